@@ -5,8 +5,7 @@
 - **Cause:** MySQL derives a placeholder's type from the other operands. It reports that type, so mysql2 3.27 binds an integer, and it converts a bound string to it. hotsplit did neither.
 - **Fix:** Both, for a placeholder that is an operand of arithmetic, `IF`, `CASE`, `COALESCE`, `IFNULL`, `GREATEST` or `LEAST`.
 - **Failed attempt:** Converting integral doubles. With Go's driver, MySQL keeps a bound double inexact, and `1 / ?` would have lost digits.
-- **Remaining:** MySQL also passes the type through functions and signs, as in `big + ABS(?)` and `big + -?`.
-- **Regressions:** A converted string has MySQL's scale of 30, which `COALESCE` stored in a text column; that is fixed, except inside another function. A selected result of over 35 integer digits still gets 1690.
-  Leaving the string its own scale may close both, and is untried. `TestBoundStringInNestedExpression` and `TestBoundStringBesideWideDecimal` mark what remains.
+- **Omission:** [Nested placeholders](bug-nested_placeholder_rounds_bigint.md), as in `big + -?`.
+- **Regressions:** A converted string has MySQL's scale of 30, which [reached text columns](bug-bound_string_stores_thirty_zeros.md) and [overflowed wide decimals](bug-bound_string_overflows_wide_decimal.md).
 - **Cost:** `? + column` with a bound string runs in the engine, not from a template.
 - **Tests:** `TestPlaceholdersMatchMySQL` in `test/conformance`, `TestPlaceholdersBesideIntegersAreDescribed` and `TestTemplateDescribesIntegerPlaceholders`.

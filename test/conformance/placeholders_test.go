@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -47,37 +48,84 @@ func TestBoundStringKeepsDigitsInTextColumn(t *testing.T) {
 	}
 }
 
+// compareWithParameter binds parameter to each placeholder of statement, which must succeed, and then compares the table t.
+func (c *comparison) compareWithParameter(statement string, parameter any) {
+	parameters := slices.Repeat([]any{parameter}, strings.Count(statement, "?"))
+	var outcomes [3]string
+	for index, current := range c.connections {
+		outcomes[index] = current.formatRows(current.session.QueryContext(c.t.Context(), statement, parameters...))
+	}
+	require.NoError(c.t, c.connections[0].lastError, "%s with %#v", statement, parameter)
+	if difference := c.describeDifference(outcomes) + c.describeDifference(c.run("SELECT * FROM t", false)); difference != "" {
+		c.t.Errorf("%s with %#v: %s", statement, parameter, difference)
+	}
+}
+
 func TestBoundStringBesideWideDecimal(t *testing.T) {
-	c := startFixture(t).startComparison(t, "wide", "CREATE DATABASE ~; USE ~")
-	knownissue.Expect(t, "bound_string_overflows_wide_decimal", func() error {
-		for _, current := range c.connections {
-			for _, operand := range []string{"CAST(? AS DECIMAL(65))", "?"} {
-				outcome := current.formatRows(current.session.QueryContext(t.Context(), "SELECT CAST(1e36 AS DECIMAL(65)) + "+operand, "3"))
-				if outcome == "error 1690" && operand == "?" {
-					return knownissue.NewViolation("the sum gets %v", current.lastError)
-				} else if current.lastError != nil {
-					return current.lastError
-				}
-			}
+	c := startFixture(t).startComparison(t, "wide", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (id INT PRIMARY KEY, d36 DECIMAL(65), d50 DECIMAL(65), d60 DECIMAL(65), price DECIMAL(5,2));
+		INSERT INTO t VALUES (1, 1e36, 1e50, 1e60, 1)`)
+	const expressions = `d36 + ?; d36 * ?; d50 + ?; d60 + ?; CONCAT(d36 + ?); COALESCE(d36, ?); CAST(d36 + ? AS DECIMAL(65,30));
+		ABS(COALESCE(?, price)) * ABS(COALESCE(?, price)) * -COALESCE(?, price)`
+	for expression := range strings.SplitSeq(expressions, ";") {
+		for _, parameter := range []string{"3", "2.5"} {
+			c.compareWithParameter("SELECT "+expression+" FROM t", parameter)
 		}
-		return nil
-	})
+	}
 }
 
 func TestBoundStringInNestedExpression(t *testing.T) {
 	c := startFixture(t).startComparison(t, "nested", `CREATE DATABASE ~; USE ~;
-		CREATE TABLE t (id INT PRIMARY KEY, big BIGINT, price DECIMAL(5,2), label VARCHAR(50)); INSERT INTO t VALUES (1, 9007199254740993, 1, NULL)`)
-	compareUpdate := func(column, expression string) error {
-		for _, current := range c.connections {
-			if _, err := current.session.ExecContext(t.Context(), "UPDATE t SET "+column+" = "+expression+" WHERE id = 1", "4"); err != nil {
-				return err
+		CREATE TABLE t (id INT PRIMARY KEY, price DECIMAL(5,2), label VARCHAR(50)); INSERT INTO t VALUES (1, 1, NULL);
+		CREATE TABLE other (id INT PRIMARY KEY, cost DECIMAL(5,2)); INSERT INTO other VALUES (1, 1)`)
+	const expressions = `ABS(COALESCE(?, price)); -COALESCE(?, price); -IF(id, ?, price); ABS(LEAST(?, price)); NULLIF(COALESCE(?, price), 0);
+		(SELECT COALESCE(?, cost) FROM other); (SELECT -IF(id, ?, cost) FROM other); (SELECT SUM(COALESCE(?, cost)) FROM other);
+		(SELECT MAX(IF(id, ?, cost)) FROM other);
+		COALESCE(CAST(id AS UNSIGNED), ?, price) DIV -1; ABS(IF(id, -9223372036854775808, ? + price))`
+	for expression := range strings.SplitSeq(expressions, ";") {
+		for _, parameter := range []string{"4", "-2.5"} {
+			c.compareWithParameter("UPDATE t SET label = "+expression+" WHERE id = 1", parameter)
+		}
+	}
+}
+
+func TestNestedPlaceholdersKeepBigintExact(t *testing.T) {
+	c := startFixture(t).startComparison(t, "inherited", "CREATE DATABASE ~; USE ~; CREATE TABLE t (id INT PRIMARY KEY, big BIGINT)")
+	compareOnInitialRow := func(statement string, parameter any) {
+		c.run("REPLACE INTO t VALUES (1, -9007199254740993)", false)
+		c.compareWithParameter(statement, parameter)
+	}
+	const expressions = `big + -?; -? + big; big + ABS(?); big + ROUND(?); big + TRUNCATE(?, 1); big + FLOOR(?); big + ? * ?; big - (? + ?);
+		big + -ABS(? * -?); big + MOD(?, ?); big + COALESCE(?, ?); big + IF(id, ?, ?); big + CASE WHEN id THEN ? END;
+		big + NULLIF(?, 0); big + GREATEST(?, ?); LEAST(-?, big); IF(id, big, -?); COALESCE(big + ?, big); COALESCE(-?, big)`
+	for expression := range strings.SplitSeq(expressions, ";") {
+		for _, parameter := range []any{"4", "-6", "2.25", 4, 4.0, nil} {
+			compareOnInitialRow("UPDATE t SET big = "+expression+" WHERE id = 1", parameter)
+		}
+	}
+	const statements = `UPDATE t SET big = -? WHERE id = 1; UPDATE t SET big = ? + ? WHERE id = 1; REPLACE INTO t VALUES (1, -?);
+		REPLACE INTO t VALUES (1, ABS(?)); INSERT INTO t VALUES (1, 0) ON DUPLICATE KEY UPDATE big = big + -?;
+		DELETE FROM t WHERE id = 1 AND big = -?; SELECT id FROM t WHERE -? > big`
+	for statement := range strings.SplitSeq(statements, ";") {
+		for _, parameter := range []string{"9007199254740992", "9007199254740993"} {
+			compareOnInitialRow(statement, parameter)
+		}
+	}
+}
+
+func TestQuotientOfPlaceholdersBesideBigint(t *testing.T) {
+	c := startFixture(t).startComparison(t, "quotient", "CREATE DATABASE ~; USE ~")
+	knownissue.Expect(t, "placeholder_quotient_rounds_bigint", func() error {
+		var outcomes [3]string
+		for index, current := range c.connections {
+			rows, err := current.session.QueryContext(t.Context(), "SELECT CAST(9007199254740993 + ? / ? AS SIGNED)", "4", "2")
+			if outcomes[index] = current.formatRows(rows, err); current.lastError != nil {
+				return current.lastError
 			}
 		}
-		if difference := c.describeDifference(c.run("SELECT "+column+" FROM t", false)); difference != "" {
+		if difference := c.describeDifference(outcomes); difference != "" {
 			return knownissue.NewViolation("%s", difference)
 		}
 		return nil
-	}
-	knownissue.Expect(t, "bound_string_stores_thirty_zeros", func() error { return compareUpdate("label", "ABS(COALESCE(?, price))") })
-	knownissue.Expect(t, "nested_placeholder_rounds_bigint", func() error { return compareUpdate("big", "big + -?") })
+	})
 }

@@ -46,6 +46,15 @@ func (c *compiler) compileArithmeticOperands(leftNode, rightNode *Node) (left, r
 	if leftNode.isPlaceholder && !rightNode.isPlaceholder {
 		value, _ := c.getConstant(leftNode)
 		c.require(ConvertPlaceholder(value, right.kind).Kind() == value.Kind())
+	} else if leftNode.isPlaceholder {
+		c.refuseBoundString(leftNode)
+		c.refuseBoundString(rightNode)
 	}
 	return left, right
+}
+
+// refuseBoundString leaves to the engine a placeholder whose conversion depends on an enclosing operation.
+func (c *compiler) refuseBoundString(node *Node) {
+	value, _ := c.getConstant(node)
+	c.require(!node.isPlaceholder || value.Kind() != rowcodec.KindString)
 }

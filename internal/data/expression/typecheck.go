@@ -89,6 +89,7 @@ func (c *compiler) compileArithmetic(node *Node) resultType {
 }
 
 func (c *compiler) compileNegation(operand *Node) resultType {
+	c.refuseBoundString(operand)
 	result := c.compileNumber(operand)
 	if c.getColumn(operand) == nil && result.kind.IsInteger() {
 		// MySQL makes the negation of some constant expressions a decimal.

@@ -27,7 +27,8 @@ func TestPlaceholdersBesideIntegersAreDescribed(t *testing.T) {
 	const signed, unsigned, unknown = rowcodec.KindInt, rowcodec.KindUint, rowcodec.KindNull
 	for expression, expected := range map[string][]rowcodec.Kind{
 		"b + ? * 2 - ?": {signed, signed}, "? + u": {unsigned}, "IF(?, ?, b)": {unknown, signed}, "GREATEST(b + ?, ?)": {signed, signed},
-		"COALESCE(?, u)": {unsigned}, "d + ?": {unknown}, "b / ? + ?": {signed, unknown}, "? + ?": {unknown, unknown},
+		"COALESCE(?, u)": {unsigned}, "d + ?": {unknown}, "b / ? + ?": {signed, unknown}, "? + ?": {signed, signed},
+		"b + -? + ?": {signed, signed}, "u + ABS(?)": {unsigned}, "b + ? * ?": {signed, signed}, "d + (? + ?)": {unknown, unknown},
 	} {
 		kinds, _, err := c.Prepare(t.Context(), "UPDATE t SET b = "+expression)
 		require.NoError(t, err)

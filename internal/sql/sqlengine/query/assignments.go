@@ -44,7 +44,7 @@ func (s *scope) compileAssignments(nodes []ast.Assignment, candidates []*table) 
 		if isDefaultKeyword(node.Value) {
 			added.value = s.compileDefault(owner.schema.Columns[column.ColumnIndex])
 		} else {
-			added.value = s.compile(node.Value).PrepareForColumn(owner.schema.Columns[column.ColumnIndex])
+			added.value = s.compileForColumn(node.Value, owner.schema.Columns[column.ColumnIndex])
 		}
 		targets[targetIndex].assignments = append(targets[targetIndex].assignments, added)
 	}
@@ -163,4 +163,9 @@ func (s *Statement) applyChanges(mutations []kvclient.Mutation) error {
 		err = s.Transaction.CheckInserts(s.Context)
 	}
 	return err
+}
+
+// compileForColumn compiles a value that is assigned to column.
+func (s *scope) compileForColumn(node ast.Expr, column *rowcodec.Column) *scalar.Expression {
+	return s.getCompiler().ConvertNestedPlaceholders(s.compile(node), column.ValueKind).PrepareForColumn(column)
 }

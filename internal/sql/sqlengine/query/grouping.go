@@ -26,6 +26,9 @@ type grouping struct {
 	// their values from its first row.
 	retained []*scalar.Expression
 	atStores storeAggregation
+	// isMaterialized is set while the window stage reads results. MySQL passes it those of
+	// GROUP BY through a temporary table, after HAVING.
+	isMaterialized bool
 }
 
 type group struct {
@@ -65,7 +68,7 @@ func (s *scope) CompileAggregate(node *ast.Call) *scalar.Expression {
 	}
 	g.aggregates = append(g.aggregates, aggregate)
 	g.results.Row = append(g.results.Row, rowcodec.Value{})
-	return aggregate.NewReference(g.results, len(g.aggregates)-1)
+	return aggregate.NewReference(g.results, len(g.aggregates)-1, &g.isMaterialized)
 }
 
 // findAggregatingBlock returns the block whose rows an aggregate runs over: of the blocks up to

@@ -84,9 +84,9 @@ func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples [
 			return nil
 		}
 		for itemIndex, node := range tuple {
-			if !scalar.IsLiteral(node) && !isDefaultKeyword(node) {
+			if !isTypedLiteral(node) && !isDefaultKeyword(node) {
 				column := builder.schema.Columns[columnIndexes[itemIndex]]
-				expressions[position{rowIndex, itemIndex}] = s.compile(node).PrepareForColumn(column)
+				expressions[position{rowIndex, itemIndex}] = s.compileForColumn(node, column)
 			}
 		}
 	}
@@ -96,7 +96,7 @@ func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples [
 			clear(isSet)
 			for itemIndex, node := range tuple {
 				index := columnIndexes[itemIndex]
-				if isSet[index] = !isDefaultKeyword(node); scalar.IsLiteral(node) {
+				if isSet[index] = !isDefaultKeyword(node); isTypedLiteral(node) {
 					values[index], err = s.getCompiler().EvaluateLiteral(node)
 				} else if isSet[index] {
 					values[index], err = expressions[position{rowIndex, itemIndex}].Evaluate()
@@ -249,4 +249,14 @@ func SummarizeInsert(addWarnings func(int, *sqlerror.Error), kind protocol.Mutat
 
 func newSkippedRowWarning(table *protocol.Table) *sqlerror.Error {
 	return sqlerror.New(sqlerror.DuplicateKey, "Duplicate entry for a key of table '%s'; the row was skipped", table.Name)
+}
+
+// isTypedLiteral is scalar.IsLiteral without "-?", which takes its type from the column.
+func isTypedLiteral(node ast.Expr) bool {
+	if negation, ok := node.(*ast.Unary); ok && negation.Operator == "-" {
+		if parameter, ok := negation.Operand.(*ast.Parameter); ok {
+			return parameter.IsLiteral
+		}
+	}
+	return scalar.IsLiteral(node)
 }

@@ -129,7 +129,10 @@ func (w *windowStage) run(runInput func(emit func() error) error, emit func() er
 	resultStart := aggregateStart + len(g.aggregates)
 	var rows [][]rowcodec.Value
 	values := make([]rowcodec.Value, resultStart+len(w.functions))
+	defer func() { g.isMaterialized = false }()
 	err := runInput(func() error {
+		g.isMaterialized = g.hasGroupBy
+		defer func() { g.isMaterialized = false }()
 		if err := scalar.EvaluateAll(w.keys, values); err != nil {
 			return err
 		}
@@ -143,6 +146,7 @@ func (w *windowStage) run(runInput func(emit func() error) error, emit func() er
 		return err
 	}
 	g.detachSources()
+	g.isMaterialized = g.hasGroupBy
 	restoreRow := func(row []rowcodec.Value) {
 		restoreColumns(g.retained, row[len(w.keys):])
 		copy(g.results.Row, row[aggregateStart:])

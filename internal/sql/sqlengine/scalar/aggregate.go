@@ -126,6 +126,9 @@ func countsEveryRow(arguments []ast.Expr) bool {
 	return isLiteral && !literal.Value.IsNull()
 }
 
+// hasVariableScale reports whether an aggregate of e keeps the scale of the values, not that of the type.
+func (e *Expression) hasVariableScale() bool { return e.unrounded != nil || e.isPaddedToMaxScale() }
+
 // defineSum adds exact numbers as decimals, so that no digit is lost.
 func (a *Aggregate) defineSum(isAverage bool) {
 	zero := rowcodec.NewDouble(0)
@@ -135,7 +138,7 @@ func (a *Aggregate) defineSum(isAverage bool) {
 	if isAverage && !a.isFloating() {
 		a.Scale = min(a.Scale+rowcodec.DivisionScaleIncrement, rowcodec.MaxDecimalScale)
 	}
-	a.hasExtraDigits = a.Kind == rowcodec.KindDecimal && (isAverage || a.operands[0].unrounded != nil)
+	a.hasExtraDigits = a.Kind == rowcodec.KindDecimal && (isAverage || a.operands[0].hasVariableScale())
 	if !a.isDistinct {
 		a.operands[0] = a.operands[0].GetUnrounded()
 	}
@@ -164,7 +167,7 @@ func (a *Aggregate) KeepOrdinal() {
 // defineExtreme compares enums as strings, as MySQL's MIN and MAX do.
 func (a *Aggregate) defineExtreme(isMaximum bool) {
 	a.Type, a.ExtremeOperand, a.IsMaximum = MergeTypes(a.operands[0].Type), a.operands[0], isMaximum
-	a.hasExtraDigits, a.operands[0] = a.operands[0].unrounded != nil, a.operands[0].GetUnrounded()
+	a.hasExtraDigits, a.operands[0] = a.operands[0].hasVariableScale(), a.operands[0].GetUnrounded()
 	a.add = func(state *accumulator, values []Value) error {
 		if state.rowCount > 1 {
 			order, _ := rowcodec.Compare(a.toUTC(values[0]), a.toUTC(state.value), a.Collation)
@@ -352,13 +355,27 @@ func (s *accumulator) GetResult() (Value, error) {
 }
 
 // NewReference returns the aggregate's value, given that source.Row[index] holds the result of an Accumulator.
-func (a *Aggregate) NewReference(source *Source, index int) *Expression {
+// While *isMaterialized is set, a decimal reads as from a temporary table of MySQL: rounded to its type's scale.
+func (a *Aggregate) NewReference(source *Source, index int, isMaterialized *bool) *Expression {
 	a.keepsDigits = a.hasExtraDigits
 	column := NewColumn(source, index, a.Type)
+	if a.keepsDigits && a.Kind == rowcodec.KindDecimal {
+		column.Evaluate = func() (Value, error) {
+			if *isMaterialized {
+				return a.Cast(source.Row[index])
+			}
+			return source.Row[index], nil
+		}
+	}
 	reference := newRoundedIf(a.keepsDigits, column)
 	if a.name == "avg" && a.Kind == rowcodec.KindDecimal {
 		// MySQL reads an integer from the average as a double, which rounds a tie to even.
-		reference.integer = newUnaryFunction(doubleType, column, doubleType.Cast)
+		reference.integer = newUnaryFunction(doubleType, column, func(average Value) (Value, error) {
+			if *isMaterialized {
+				return average, nil // readInteger rounds by the kind of the value.
+			}
+			return doubleType.Cast(average)
+		})
 	}
 	return reference
 }

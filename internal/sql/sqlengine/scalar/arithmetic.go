@@ -52,7 +52,7 @@ var arithmeticOperations = map[string]struct {
 }{
 	"+": {expression.Add, rowcodec.Add}, "-": {expression.Subtract, rowcodec.Subtract},
 	"*": {expression.Multiply, rowcodec.Multiply}, "/": {0, divideUnrounded},
-	"div": {0, rowcodec.IntegerDivide}, "%": {0, computeRemainder},
+	"div": {0, rowcodec.IntegerDivide}, "%": {0, rowcodec.Modulo},
 }
 
 func getArithmeticType(operatorText string, left, right Type) Type {
@@ -83,6 +83,16 @@ func getArithmeticType(operatorText string, left, right Type) Type {
 }
 
 func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *Expression {
+	// MySQL rounds a quotient that inherits an integer type, so a division keeps the types of its operands.
+	if operatorText == "div" || operatorText == "/" || left.hasOwnKind() || right.hasOwnKind() {
+		return c.newTypedArithmetic(operatorText, left, right)
+	}
+	return c.newInheritingOperation([]*Expression{left, right}, func(c Compiler, operands []*Expression) *Expression {
+		return c.newTypedArithmetic(operatorText, operands[0], operands[1])
+	})
+}
+
+func (c Compiler) newTypedArithmetic(operatorText string, left, right *Expression) *Expression {
 	operation, found := arithmeticOperations[operatorText]
 	if !found {
 		return c.Fail(syntax.NewUnsupportedError("the operator %s", operatorText))
@@ -106,8 +116,11 @@ func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *E
 		if values[0].IsNull() || values[1].IsNull() {
 			return Value{}, nil
 		}
-		if resultType.Kind == rowcodec.KindDecimal && values[0].Kind().IsInteger() {
-			values[0] = values[0].Rescale(0)
+		for index, value := range values {
+			if value.Kind().IsInteger() &&
+				(resultType.Kind == rowcodec.KindDecimal || sources[index].Kind == rowcodec.KindDecimal) {
+				values[index] = value.Rescale(0)
+			}
 		}
 		switch value, err := operation.compute(values[0], values[1]); {
 		case err != nil:
@@ -116,6 +129,9 @@ func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *E
 			return value, c.warn(sqlerror.DivisionByZero, "Division by 0")
 		case resultType.Kind == rowcodec.KindDouble:
 			return resultType.Cast(value)
+		case resultType.Kind == rowcodec.KindDecimal && !value.IsTrue() && operatorText != "/" &&
+			(operatorText != "+" || values[0].IsTrue()):
+			return value.Rescale(0), nil // In MySQL, a zero keeps its scale only as a quotient or a sum of zeros.
 		default:
 			return value, checkDigitCount(value)
 		}
@@ -135,8 +151,8 @@ func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *E
 		return newRoundedIf(resultType.Kind == rowcodec.KindDecimal, result)
 	case resultType.Kind == rowcodec.KindDecimal:
 		// An operand from IF can have fewer digits than its type.
-		rounded := newUnaryFunction(resultType, result, resultType.Cast)
-		rounded.Operands, rounded.uncast, result = operands, result, rounded
+		result = newPadded(result)
+		result.Operands = operands
 	}
 	return result.withOperator(operation.operator)
 }
@@ -162,6 +178,36 @@ func newRoundedIf(hasExtraDigits bool, unrounded *Expression) *Expression {
 	result := newUnaryFunction(unrounded.Type, unrounded, unrounded.Cast)
 	result.unrounded = unrounded
 	return result
+}
+
+// newPadded pads a decimal to its type's scale, and keeps the value's own scale for getUnpadded.
+func newPadded(unpadded *Expression) *Expression {
+	result := newUnaryFunction(unpadded.Type, unpadded, unpadded.Cast)
+	result.uncast = unpadded
+	return result
+}
+
+// deferPadding keeps the scale that a bound string gives to operation out of its value, also where
+// that passes through NULLIF, a subquery or an aggregate. Only a displayed result is padded.
+func deferPadding(operation *Expression) *Expression {
+	if operation.isPaddedToMaxScale() {
+		operation.unrounded, operation.uncast = operation.uncast, nil
+		operation.unrounded.Operator, operation.unrounded.Operands = operation.Operator, operation.Operands
+	}
+	return operation
+}
+
+// isPaddedToMaxScale reports whether e has the scale of a bound string, and values with fewer fractional digits.
+func (e *Expression) isPaddedToMaxScale() bool {
+	return e.Kind == rowcodec.KindDecimal && e.Scale == rowcodec.MaxDecimalScale && e.uncast != nil
+}
+
+// getUnpadded is GetUnrounded, but a decimal can also have fewer fractional digits than its type.
+func (e *Expression) getUnpadded() *Expression {
+	if e.Kind == rowcodec.KindDecimal {
+		return e.getBranchValue()
+	}
+	return e.GetUnrounded()
 }
 
 // divideUnrounded truncates a decimal quotient at a whole number of digit groups.
@@ -193,15 +239,6 @@ func divideUnrounded(left, right Value) (Value, error) {
 	return quotient, nil
 }
 
-// computeRemainder, like divideUnrounded, drops the fractional digits of a dividend that is zero.
-func computeRemainder(left, right Value) (Value, error) {
-	remainder, err := rowcodec.Modulo(left, right)
-	if remainder.Kind() == rowcodec.KindDecimal && !left.IsTrue() {
-		remainder = remainder.Rescale(0)
-	}
-	return remainder, err
-}
-
 func getPowerOfTen(exponent int) *big.Int {
 	return new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(exponent)), nil)
 }
@@ -212,7 +249,9 @@ func (c Compiler) compileUnary(node *ast.Unary) *Expression {
 	case "+":
 		return operand
 	case "-":
-		return c.newNegation(c.toUnaryOperand(operand))
+		return c.newInheritingOperation([]*Expression{operand}, func(c Compiler, operands []*Expression) *Expression {
+			return c.newNegation(c.toUnaryOperand(operands[0]))
+		})
 	case "!", "not":
 		return newNot(c.toCondition(operand))
 	case "~":
@@ -236,21 +275,20 @@ func (c Compiler) newNegation(operand *Expression) *Expression {
 			resultType.Kind = rowcodec.KindDecimal
 		}
 	}
-	minScale := resultType.Scale
-	if operand.unrounded != nil {
-		minScale = 0 // newRoundedIf applies the scale.
-	}
-	negation := newUnaryFunction(resultType, operand.GetUnrounded(), func(value Value) (Value, error) {
+	negation := newUnaryFunction(resultType, operand.getUnpadded(), func(value Value) (Value, error) {
 		switch resultType.Kind {
 		case rowcodec.KindDouble:
 			return rowcodec.NewFixedDouble(-value.Float(), resultType.Scale), nil
 		case rowcodec.KindDecimal:
-			value = value.Rescale(max(value.Scale(), minScale))
+			value = value.Rescale(value.Scale())
 		}
 		return rowcodec.Negate(value)
 	})
 	if operand.unrounded != nil {
 		return newRoundedIf(true, negation)
+	} else if resultType.Kind == rowcodec.KindDecimal {
+		negation = newPadded(negation)
+		negation.Operands = []*Expression{operand}
 	}
-	return negation.withOperator(expression.Negate)
+	return deferPadding(negation.withOperator(expression.Negate))
 }

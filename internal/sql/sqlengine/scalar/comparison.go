@@ -134,7 +134,8 @@ func (c Compiler) newRowComparison(operator expression.Operator, left, right []*
 	case len(left) != len(right):
 		return c.failColumnCount(len(left))
 	case len(left) == 1:
-		return c.NewComparison(operator, left[0], right[0])
+		return c.NewComparison(operator,
+			c.ConvertNestedPlaceholders(left[0], right[0].Kind), c.ConvertNestedPlaceholders(right[0], left[0].Kind))
 	case operator == expression.NotEqual:
 		return newNot(c.newRowComparison(expression.Equal, left, right))
 	case operator == expression.Equal || operator == expression.NullSafeEqual:

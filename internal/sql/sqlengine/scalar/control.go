@@ -14,15 +14,15 @@ import (
 
 var controlFunctions = map[string]builtin{
 	"if":        {"aaa", newIf},
-	"ifnull":    {"aa", newCoalesce},
-	"coalesce":  {"a*", newCoalesce},
-	"any_value": {"a", newCoalesce},
+	"ifnull":    {"aa", withInheritedKind(newCoalesce)},
+	"coalesce":  {"a*", withInheritedKind(newCoalesce)},
+	"any_value": {"a", withInheritedKind(newCoalesce)},
 	"nullif":    {"aa", newNullIf},
 	"isnull": {"a", func(c Compiler, arguments []*Expression) *Expression {
 		return c.newIs(arguments[0], "null")
 	}},
-	"greatest":       {"aa*", newExtreme(1)},
-	"least":          {"aa*", newExtreme(-1)},
+	"greatest":       {"aa*", withInheritedKind(newExtreme(1))},
+	"least":          {"aa*", withInheritedKind(newExtreme(-1))},
 	"field":          {"aa*", newFieldSearch},
 	"last_insert_id": {"u", newLastInsertID},
 	"sleep":          {"f", newSleep},
@@ -64,6 +64,9 @@ func (c Compiler) newChoice(
 	})
 	switch isDecimal := resultType.Kind == rowcodec.KindDecimal; {
 	case isDecimal && !slices.Equal(unrounded, branches):
+		for index, branch := range branches {
+			unrounded[index] = branch.getUnpadded()
+		}
 		result.unrounded = newOperation(resultType, operands, func() (Value, error) { return choose(unrounded) })
 	case isDecimal || resultType.Kind.IsString() && !resultType.IsJSON ||
 		resultType.Kind == rowcodec.KindDateTime || resultType.isFloating():
@@ -78,7 +81,12 @@ func (c Compiler) newChoice(
 
 // newBranch returns IF or CASE. findBranch returns an index of branches, or -1 for NULL.
 func (c Compiler) newBranch(conditions, branches []*Expression, findBranch func() (int, error)) *Expression {
-	branches = c.convertPlaceholders(branches)
+	return c.newInheritingOperation(branches, func(c Compiler, branches []*Expression) *Expression {
+		return c.newTypedBranch(conditions, c.convertPlaceholders(branches), findBranch)
+	})
+}
+
+func (c Compiler) newTypedBranch(conditions, branches []*Expression, findBranch func() (int, error)) *Expression {
 	choose := func(operands []*Expression) (Value, error) {
 		index, err := findBranch()
 		if err != nil || index < 0 {
@@ -198,15 +206,18 @@ func newCoalesce(c Compiler, arguments []*Expression) *Expression {
 	if result.Kind != rowcodec.KindDecimal {
 		result.uncast = nil
 	}
-	return result.withOperator(expression.Coalesce)
+	return deferPadding(result.withOperator(expression.Coalesce))
 }
 
 func newNullIf(c Compiler, arguments []*Expression) *Expression {
+	if arguments[0].inheritsKind() {
+		arguments = c.convertPlaceholders(arguments)
+	}
 	shared := shareOperands(arguments[:1])
 	operands := []*Expression{shared.references[0], arguments[1]}
 	c.convertListOperands(operands)
 	equality := c.NewComparison(expression.Equal, operands[0], operands[1])
-	result := c.newBranch(arguments, shared.references, func() (int, error) {
+	result := c.newTypedBranch(arguments, shared.references, func() (int, error) {
 		if err := shared.refresh(); err != nil {
 			return -1, err
 		}
@@ -261,7 +272,7 @@ func newExtreme(direction int) callBuilder {
 		} else if result.Kind == rowcodec.KindDateTime || result.isFloating() {
 			result.uncast = nil
 		}
-		return result
+		return deferPadding(result)
 	}
 }
 

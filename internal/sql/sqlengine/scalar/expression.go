@@ -80,6 +80,8 @@ type Expression struct {
 	// isParameter marks a placeholder, whose value is Parameters[parameterIndex].
 	isParameter    bool
 	parameterIndex int
+	// rebuild is set by newInheritingOperation. It returns nil if siblingKind converts no placeholder.
+	rebuild func(siblingKind rowcodec.Kind) *Expression
 	// derivedKind is set during preparation for an integer whose Type comes from placeholders without values.
 	derivedKind rowcodec.Kind
 	// hasSubquery keeps even a constant from being evaluated during compilation.
@@ -234,9 +236,8 @@ func (e *Expression) PrepareForColumn(column *rowcodec.Column) *Expression {
 	switch {
 	case column.ValueKind == rowcodec.KindBytes && e.Kind.IsString():
 		return convertCharacterSet(e, bytesType).GetUnrounded()
-	case e.Kind == rowcodec.KindDecimal && e.Scale == rowcodec.MaxDecimalScale &&
-		column.ValueKind.IsString() && column.Kind != protocol.TypeKind_TYPE_JSON:
-		// A bound string gives a conditional this scale. MySQL stores the digits of the selected branch.
+	case e.Kind == rowcodec.KindDecimal && column.ValueKind.IsString() && column.Kind != protocol.TypeKind_TYPE_JSON:
+		// MySQL stores the digits of the value, without padding them to the scale of its type.
 		return e.getBranchValue()
 	case e.Kind == rowcodec.KindDouble && column.IsLargeObject() && column.Kind != protocol.TypeKind_TYPE_JSON:
 		return convertCharacterSet(e, textType)

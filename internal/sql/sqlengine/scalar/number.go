@@ -14,7 +14,7 @@ import (
 )
 
 var numberFunctions = map[string]builtin{
-	"abs":          {"a", newAbsoluteValue},
+	"abs":          {"a", withInheritedKind(newAbsoluteValue)},
 	"sign":         {"f", newSign},
 	"round":        {"a?i", roundToNearest.newCall},
 	"truncate":     {"ai", roundToZero.newCall},
@@ -119,11 +119,14 @@ func newLogarithm(compute func(float64) float64) callBuilder {
 
 func newAbsoluteValue(c Compiler, arguments []*Expression) *Expression {
 	operand := c.toUnaryOperand(arguments[0])
-	absolute := newUnaryFunction(operand.getNumericType(), operand.GetUnrounded(), func(value Value) (Value, error) {
+	absolute := newUnaryFunction(operand.getNumericType(), operand.getUnpadded(), func(value Value) (Value, error) {
 		switch {
 		case !value.Kind().IsExact():
 			return rowcodec.NewFixedDouble(math.Abs(value.Float()), value.Scale()), nil
 		case value.ToDouble() < 0:
+			if operand.Kind == rowcodec.KindDecimal {
+				value = value.Rescale(value.Scale()) // The branch of a conditional can be an integer.
+			}
 			return rowcodec.Negate(value)
 		}
 		return value, nil

@@ -31,7 +31,9 @@ func (a *Aggregate) ToStoreAggregate(source *Source, schema *rowcodec.Schema) *p
 		return nil
 	}
 	// Stores pad the branches of IF with zeros, which beyond this scale would extend the quotient.
-	if a.name == "avg" && operand.Scale+rowcodec.DivisionScaleIncrement > digitGroupLength {
+	// With the scale of a bound string, they would reach a text column.
+	if a.name == "avg" && operand.Scale+rowcodec.DivisionScaleIncrement > digitGroupLength ||
+		a.hasExtraDigits && operand.Scale == rowcodec.MaxDecimalScale {
 		return nil
 	}
 	// An error in a constant is left to the router, which reports it only if there is a row.

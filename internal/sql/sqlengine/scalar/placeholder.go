@@ -11,27 +11,84 @@ import (
 // getDerivedKind returns the kind of e if its placeholders are bound as ParameterKinds describes them.
 func (e *Expression) getDerivedKind() rowcodec.Kind { return cmp.Or(e.derivedKind, e.Kind) }
 
-// convertPlaceholders gives the placeholders among operands the type of the others, if that is an exact number.
+// inheritsKind reports whether e is a placeholder, or an operation whose type depends only on placeholders.
+func (e *Expression) inheritsKind() bool { return e.isParameter || e.rebuild != nil }
+
+func (e *Expression) hasOwnKind() bool { return !e.inheritsKind() }
+
+// newInheritingOperation returns build(operands). If all operands inherit their kind, the
+// result passes the kind of its own siblings on to them, as the sign does in "column + -?".
+func (c Compiler) newInheritingOperation(operands []*Expression, build callBuilder) *Expression {
+	result := build(c, slices.Clone(operands))
+	if slices.ContainsFunc(operands, (*Expression).hasOwnKind) {
+		return result
+	}
+	result.rebuild = func(siblingKind rowcodec.Kind) *Expression {
+		if converted := c.propagateKind(operands, siblingKind); !slices.Equal(converted, operands) {
+			return c.reserveResult(build(c, converted))
+		}
+		return nil
+	}
+	return result
+}
+
+// withInheritedKind applies newInheritingOperation to all arguments of a function.
+func withInheritedKind(build callBuilder) callBuilder {
+	return func(c Compiler, arguments []*Expression) *Expression {
+		return c.newInheritingOperation(arguments, build)
+	}
+}
+
+// convertPlaceholders gives the placeholders among and inside operands the type of the others, if that is an exact number.
 func (c Compiler) convertPlaceholders(operands []*Expression) []*Expression {
-	if !slices.ContainsFunc(operands, func(operand *Expression) bool { return operand.isParameter }) {
+	if !slices.ContainsFunc(operands, (*Expression).inheritsKind) {
 		return operands
 	}
 	var siblingTypes []Type
+	hasTypedOperand := slices.ContainsFunc(operands, (*Expression).hasOwnKind)
 	for _, operand := range operands {
-		if operand.derivedKind != rowcodec.KindNull && !operand.isParameter {
+		switch {
+		case operand.isParameter || hasTypedOperand && operand.inheritsKind():
+		case operand.derivedKind != rowcodec.KindNull:
 			siblingTypes = append(siblingTypes, Type{Kind: operand.derivedKind})
-		} else if !operand.isParameter {
+		default:
 			siblingTypes = append(siblingTypes, operand.Type)
 		}
 	}
-	siblingKind, converted := MergeTypes(siblingTypes...).Kind, slices.Clone(operands)
+	return c.propagateKind(operands, MergeTypes(siblingTypes...).Kind)
+}
+
+// ConvertNestedPlaceholders passes kind, that of a column or comparand, to the placeholders
+// in an operation such as "? + ?". A plain placeholder is converted by its assignment or comparison.
+func (c Compiler) ConvertNestedPlaceholders(operation *Expression, kind rowcodec.Kind) *Expression {
+	if operation.rebuild == nil {
+		return operation
+	}
+	return c.propagateKind([]*Expression{operation}, kind)[0]
+}
+
+// propagateKind returns operands with their bound strings read as siblingKind. During preparation it fills ParameterKinds.
+func (c Compiler) propagateKind(operands []*Expression, siblingKind rowcodec.Kind) []*Expression {
+	converted := slices.Clone(operands)
 	for index, operand := range operands {
+		if operand.hasOwnKind() || !siblingKind.IsExact() {
+			continue
+		}
+		isDescribed := c.ParameterKinds != nil && siblingKind.IsInteger()
+		if isDescribed {
+			operand.derivedKind = siblingKind
+		}
 		switch {
-		case !operand.isParameter:
-		case c.ParameterKinds != nil && siblingKind.IsInteger():
-			operand.derivedKind, c.ParameterKinds[operand.parameterIndex] = siblingKind, siblingKind
-		case operand.Kind == rowcodec.KindString && siblingKind.IsExact():
+		case operand.rebuild != nil:
+			converted[index] = cmp.Or(operand.rebuild(siblingKind), operand)
+		case isDescribed:
+			c.ParameterKinds[operand.parameterIndex] = siblingKind
+		case operand.Kind == rowcodec.KindString:
 			converted[index] = c.convertBoundString(operand, siblingKind)
+		case operand.Kind == rowcodec.KindNull && c.ParameterKinds == nil:
+			// Arithmetic on an untyped NULL is a double, and would make an enclosing conditional one.
+			converted[index] = NewNull()
+			converted[index].Kind = siblingKind
 		}
 	}
 	return converted

@@ -30,6 +30,12 @@ var (
 )
 
 func (r rounding) newCall(c Compiler, arguments []*Expression) *Expression {
+	return c.newInheritingOperation(arguments[:1], func(c Compiler, operands []*Expression) *Expression {
+		return r.newTypedCall(c, append(operands, arguments[1:]...))
+	})
+}
+
+func (r rounding) newTypedCall(c Compiler, arguments []*Expression) *Expression {
 	operand, digitCount := arguments[0], NewConstant(rowcodec.NewInt(0))
 	if !operand.Kind.IsExact() {
 		operand = c.toDouble(operand)

@@ -212,6 +212,11 @@ func (t Type) Cast(value Value) (Value, error) {
 		return rowcodec.NewFloat(float32(value.ToDouble())), nil
 	case t.Kind == rowcodec.KindDecimal:
 		decimal, ok := value.ToDecimal()
+		if ok && t.Scale == rowcodec.MaxDecimalScale && decimal.CountDigits() <= rowcodec.MaxDecimalPrecision {
+			// A bound string has this scale whatever its value. MySQL pads within the digit groups that remain.
+			groupCount := maxDigitGroupCount - countDigitGroups(decimal.CountDigits()-decimal.Scale())
+			return decimal.Rescale(min(t.Scale, groupCount*digitGroupLength)), nil
+		}
 		if decimal = decimal.Rescale(t.Scale); !ok || decimal.CountDigits() > rowcodec.MaxDecimalPrecision {
 			return Value{}, sqlerror.New(sqlerror.ArithmeticOverflow, "DECIMAL value is out of range in '%s'", value)
 		}
