@@ -3,30 +3,36 @@ package query
 import (
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
-// soughtColumns holds the columns that a conjunct of condition compares with constants by =, <=> or IN.
+// soughtColumns holds the columns that a conjunct of condition, or of a join before it, fixes by =, <=> or IN.
 type soughtColumns struct {
 	condition ast.Expr
-	// isSought is nil until its first use.
-	isSought map[termID]bool
+	// hasConstantOperand has an entry for each of these columns. It is nil until its first use.
+	hasConstantOperand map[termID]bool
 }
 
-// IsSoughtInKey reports whether the current condition fixes column and those before it in
-// the primary key or, unless it fixes the whole primary key, in a unique key.
+// IsSoughtInKey reports whether the current condition fixes column to constants, and those before it to
+// any values, in the primary key or, unless it fixes the whole primary key, in a unique key.
 func (s *scope) IsSoughtInKey(column *scalar.Expression) bool {
 	sought := s.soughtColumns
 	if sought == nil {
 		return false
-	} else if sought.isSought == nil {
-		sought.isSought = map[termID]bool{}
+	} else if sought.hasConstantOperand == nil {
+		sought.hasConstantOperand = map[termID]bool{}
+		s.collectJoinedColumns(&s.from.group)
 		s.collectSoughtColumns(sought.condition)
 	}
+	if !sought.hasConstantOperand[termID{source: column.Source, columnIndex: column.ColumnIndex}] {
+		return false
+	}
 	isFree := func(columnIndex int) bool {
-		return !sought.isSought[termID{source: column.Source, columnIndex: columnIndex}]
+		_, isSought := sought.hasConstantOperand[termID{source: column.Source, columnIndex: columnIndex}]
+		return !isSought
 	}
 	hasFixedPrefix := func(index *rowcodec.Index) bool {
 		position := slices.Index(index.Columns, column.ColumnIndex)
@@ -38,6 +44,20 @@ func (s *scope) IsSoughtInKey(column *scalar.Expression) bool {
 	}
 	return hasFixedPrefix(schema.Primary) || slices.ContainsFunc(schema.Primary.Columns, isFree) &&
 		slices.ContainsFunc(schema.AllIndexes, func(index *rowcodec.Index) bool { return index.Unique && index.Public && hasFixedPrefix(index) })
+}
+
+// collectJoinedColumns reads the equalities of the ON and USING clauses that are already compiled.
+func (s *scope) collectJoinedColumns(group *joinGroup) {
+	for _, condition := range group.conditions {
+		if condition.Operator != expression.Equal && condition.Operator != expression.NullSafeEqual {
+			continue
+		}
+		for index, operand := range condition.Operands {
+			if operand.Source != nil && operand.Source != condition.Operands[1-index].Source {
+				s.soughtColumns.hasConstantOperand[getTermID(operand)] = false
+			}
+		}
+	}
 }
 
 func (s *scope) collectSoughtColumns(condition ast.Expr) {
@@ -53,10 +73,9 @@ func (s *scope) collectSoughtColumns(condition ast.Expr) {
 		if node.IsNegated || node.Quantifier != "" || !isEquality && node.Operator != "in" {
 			return
 		}
-		if isIndependentOfRows(node.Right) {
-			s.markSoughtColumns(node.Left)
-		} else if isEquality && isIndependentOfRows(node.Left) {
-			s.markSoughtColumns(node.Right)
+		s.markSoughtColumns(node.Left, node.Right)
+		if isEquality {
+			s.markSoughtColumns(node.Right, node.Left)
 		}
 	}
 }
@@ -70,15 +89,29 @@ func isIndependentOfRows(root ast.Expr) bool {
 	return !hasColumn && !ast.ContainsSubquery(root)
 }
 
-func (s *scope) markSoughtColumns(operand ast.Expr) {
+// markSoughtColumns marks the columns in operand, unless other is a column of the same row.
+func (s *scope) markSoughtColumns(operand, other ast.Expr) {
+	var otherColumns []*scalar.Expression
+	if node, isColumn := other.(*ast.Column); isColumn {
+		otherColumns = s.findColumns(node)
+	}
+	hasConstantOperand := s.soughtColumns.hasConstantOperand
+	for _, column := range s.listOperandColumns(operand) {
+		if !slices.ContainsFunc(otherColumns, func(other *scalar.Expression) bool { return other.Source == column.Source }) {
+			id := getTermID(column)
+			hasConstantOperand[id] = hasConstantOperand[id] || isIndependentOfRows(other)
+		}
+	}
+}
+
+func (s *scope) listOperandColumns(operand ast.Expr) (columns []*scalar.Expression) {
 	switch node := operand.(type) {
 	case ast.Tuple:
 		for _, element := range node {
-			s.markSoughtColumns(element)
+			columns = append(columns, s.listOperandColumns(element)...)
 		}
 	case *ast.Column:
-		for _, column := range s.findColumns(node) {
-			s.soughtColumns.isSought[getTermID(column)] = true
-		}
+		return s.findColumns(node)
 	}
+	return columns
 }

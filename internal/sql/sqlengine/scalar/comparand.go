@@ -96,9 +96,19 @@ func comparesExactly(number, text *Expression) bool {
 	case text.IsConstant():
 		return number.isColumn() || number.Kind == rowcodec.KindDecimal
 	}
-	hasColumn := func(index *rowcodec.Index) bool { return slices.Contains(index.Columns, number.SchemaColumnIndex) }
-	return number.isColumn() &&
-		(hasColumn(number.Schema.Primary) || slices.ContainsFunc(number.Schema.AllIndexes, hasColumn))
+	return number.isColumn() && number.isIndexed()
+}
+
+// isIndexed reports whether t has the unchanged values of a column of some index.
+func (t Type) isIndexed() bool {
+	hasColumn := func(index *rowcodec.Index) bool { return slices.Contains(index.Columns, t.SchemaColumnIndex) }
+	return t.Schema != nil && (hasColumn(t.Schema.Primary) || slices.ContainsFunc(t.Schema.AllIndexes, hasColumn))
+}
+
+// equatesInstants reports whether an equality between two rows compares instants instead of local
+// times. MySQL's does for two TIMESTAMPs when it looks one up in an index.
+func equatesInstants(left, right Type) bool {
+	return left.location != nil && right.location != nil && (left.isIndexed() || right.isIndexed())
 }
 
 // isBlankLiteral reports whether operand is a string that, as a double, is 0 without a warning.
@@ -183,19 +193,21 @@ func (c Compiler) compareAsStored(timestamp, constant *Expression) (_, _ *Expres
 	if timestamp.location == nil || !constant.IsConstant() || !c.hasInstant(timestamp, constant) {
 		return timestamp, constant
 	}
-	convertToUTC := func(operand *Expression) *Expression {
+	return c.toStoredTimestamp(timestamp), c.toStoredTimestamp(constant)
+}
+
+// toStoredTimestamp converts a local time to UTC. A TIMESTAMP column stays a column.
+func (c Compiler) toStoredTimestamp(operand *Expression) *Expression {
+	// The row of LOAD DATA holds unconverted fields.
+	if !operand.isConverted || operand.location == nil || c.IsLoad {
 		return newUnaryFunction(fullDateTimeType, operand, func(value Value) (Value, error) {
 			instant, _ := value.ToInstant(c.Location)
 			return rowcodec.NewDateTime(instant, temporal.MaxScale), nil
 		})
 	}
-	// The row of LOAD DATA holds unconverted fields.
-	if !timestamp.isConverted || c.IsLoad {
-		return convertToUTC(timestamp), convertToUTC(constant)
-	}
-	stored := NewColumn(timestamp.Source, timestamp.ColumnIndex, timestamp.Type)
+	stored := NewColumn(operand.Source, operand.ColumnIndex, operand.Type)
 	stored.location = nil
-	return stored, convertToUTC(constant)
+	return stored
 }
 
 // convertTemporalConstant converts a number that is compared with a date or time column, or a

@@ -64,6 +64,15 @@ func keepsColumnCollations(collation *rowcodec.Collation, operands []*Expression
 
 // NewComparison returns a comparison of two values.
 func (c Compiler) NewComparison(operator expression.Operator, left, right *Expression) *Expression {
+	isEquality := operator == expression.Equal || operator == expression.NullSafeEqual
+	if isEquality && equatesInstants(left.Type, right.Type) && (left.Source == nil || left.Source != right.Source) {
+		left, right = c.toStoredTimestamp(left), c.toStoredTimestamp(right)
+	}
+	return c.newValueComparison(operator, left, right)
+}
+
+// newValueComparison is NewComparison with an equality that agrees with the order of its operands.
+func (c Compiler) newValueComparison(operator expression.Operator, left, right *Expression) *Expression {
 	operands := []*Expression{left, right}
 	collation := c.convertComparands(operands)
 	for _, operand := range operands {
@@ -158,7 +167,7 @@ func (c Compiler) newRowComparison(operator expression.Operator, left, right []*
 		last := len(left) - 1
 		result := c.NewComparison(operator, left[last], right[last])
 		for index := last - 1; index >= 0; index-- {
-			tie := newLogical(expression.And, c.NewComparison(expression.Equal, left[index], right[index]), result)
+			tie := newLogical(expression.And, c.newValueComparison(expression.Equal, left[index], right[index]), result)
 			result = newLogical(expression.Or, c.NewComparison(strictOperator, left[index], right[index]), tie)
 		}
 		return result

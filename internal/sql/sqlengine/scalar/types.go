@@ -266,6 +266,8 @@ func (t *Type) toUTC(value Value) Value {
 // left equals a value of right. ok is false if there is none.
 func GetHashType(left, right Type) (hashType Type, ok bool) {
 	switch {
+	case equatesInstants(left, right):
+		return Type{Kind: left.Kind, location: left.location}, true
 	case left.Kind.IsExact() && right.Kind.IsExact(), left.Kind.HasDate() && right.Kind.HasDate(),
 		left.Kind == rowcodec.KindTime && right.Kind == rowcodec.KindTime:
 		return Type{Kind: left.Kind}, true
