@@ -1,4 +1,4 @@
-# DDL gets 1180 while most controllers have no free byte (open)
+# DDL got 1180 while most controllers had no free byte
 
 **Found by** a model that did not write the code, with a second writer that kept two of three controllers' disks at zero free bytes,
 and so took the space of their deleted ballast files.
@@ -7,12 +7,19 @@ and so took the space of their deleted ballast files.
 while `status` showed all as up. No data was lost. With one full controller the statement succeeds; 55885d9 gave no answer in 60 s.
 
 **Cause.** The preallocated Raft log still commits. But a change is acknowledged only once its [catalog copy](catalog-copies.md) is on a majority of the controllers
-(`hasWriteQuorum`), and `saveCopy` writes a new file each time, which fails with `ENOSPC`.
+(`hasWriteQuorum`), and `saveCopy` wrote a new file each time, which failed with `ENOSPC`.
 
-**Done so far.** The error also names full disks as a cause. It still does not say which node failed.
+**Fix.** `saveCopy` overwrites two padded files in place, `catalog-1` and `catalog-2`, and syncs one before it touches the other. If only one is valid, that one is written last.
+The reader takes the newer valid one. It reads the file `catalog` of older releases until the first save, which then deletes it.
 
-**The fix would be** two preallocated files, each with a length and a checksum, that `saveCopy` overwrites in turn; the reader takes the newer valid one.
-That changes the files on disk, so it needs tests of torn writes, of a catalog that outgrows the files, and of upgrades. A smaller quorum is no fix, since a standby could then
-answer with a revoked grant. The error should also quote each node's failure, and `status` should show the controllers' free space.
+| Option | Why it was not built |
+|---|---|
+| Overwrite one of two files in turn | Damage to the newer file looks like a torn write, so the node would silently answer with an older copy than it has acknowledged. |
+| A smaller quorum | A standby could answer with a revoked grant. |
 
-**Test.** `TestTruncateWorksWhenTwoControllersCannotExtendFiles` is expected to fail. It also checks the error's text, that the table is empty, and that DDL works once space is freed.
+**Cost.** A new file format. A save writes the catalog twice, with two syncs as before, and up to five for the first save of a process.
+
+**Limits.** On a full disk the catalog can grow only into the padding, which is at least 16 KiB. A copy-on-write file system needs space even to overwrite. The statement then gets 1180 as before.
+
+**Tests.** `TestTruncateWorksWhenTwoControllersCannotExtendFiles` in `controller`. `TestCatalogCopySurvivesRepeatedPowerLoss`, `TestDamagedCatalogFileNeverYieldsAnOlderCopy`,
+`TestCatalogCopyOnFullDisk`, which includes the upgrade, and `FuzzReadCatalogCopy` in `store`.

@@ -867,7 +867,9 @@ func (x *AdminResponse) GetProgress() []*CopyProgress {
 }
 
 type InspectRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not zero, the store only verifies the checksums of table files with lower numbers. Older releases ignore it.
+	EndFileNumber uint64 `protobuf:"varint,1,opt,name=end_file_number,json=endFileNumber,proto3" json:"end_file_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -902,14 +904,25 @@ func (*InspectRequest) Descriptor() ([]byte, []int) {
 	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
+func (x *InspectRequest) GetEndFileNumber() uint64 {
+	if x != nil {
+		return x.EndFileNumber
+	}
+	return 0
+}
+
 // InspectResponse lists a store's replicas and the keys that none of them owns.
 type InspectResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	StoreId         uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	Routes          []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
 	UnownedKeyCount uint64                 `protobuf:"varint,3,opt,name=unowned_key_count,json=unownedKeyCount,proto3" json:"unowned_key_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The end_file_number that continues the verification, or zero at its end.
+	NextEndFileNumber uint64 `protobuf:"varint,4,opt,name=next_end_file_number,json=nextEndFileNumber,proto3" json:"next_end_file_number,omitempty"`
+	// Describes the first table file that failed the verification.
+	FileError     string `protobuf:"bytes,5,opt,name=file_error,json=fileError,proto3" json:"file_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectResponse) Reset() {
@@ -961,6 +974,20 @@ func (x *InspectResponse) GetUnownedKeyCount() uint64 {
 		return x.UnownedKeyCount
 	}
 	return 0
+}
+
+func (x *InspectResponse) GetNextEndFileNumber() uint64 {
+	if x != nil {
+		return x.NextEndFileNumber
+	}
+	return 0
+}
+
+func (x *InspectResponse) GetFileError() string {
+	if x != nil {
+		return x.FileError
+	}
+	return ""
 }
 
 var File_admin_proto protoreflect.FileDescriptor
@@ -1027,12 +1054,16 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"split_keys\x18\x04 \x03(\fR\tsplitKeys\x125\n" +
 	"\bchecksum\x18\x05 \x01(\v2\x19.hotsplit.ReplicaChecksumR\bchecksum\x122\n" +
-	"\bprogress\x18\x06 \x03(\v2\x16.hotsplit.CopyProgressR\bprogress\"\x10\n" +
-	"\x0eInspectRequest\"\x81\x01\n" +
+	"\bprogress\x18\x06 \x03(\v2\x16.hotsplit.CopyProgressR\bprogress\"8\n" +
+	"\x0eInspectRequest\x12&\n" +
+	"\x0fend_file_number\x18\x01 \x01(\x04R\rendFileNumber\"\xd1\x01\n" +
 	"\x0fInspectResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12'\n" +
 	"\x06routes\x18\x02 \x03(\v2\x0f.hotsplit.RouteR\x06routes\x12*\n" +
-	"\x11unowned_key_count\x18\x03 \x01(\x04R\x0funownedKeyCountB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\x11unowned_key_count\x18\x03 \x01(\x04R\x0funownedKeyCount\x12/\n" +
+	"\x14next_end_file_number\x18\x04 \x01(\x04R\x11nextEndFileNumber\x12\x1d\n" +
+	"\n" +
+	"file_error\x18\x05 \x01(\tR\tfileErrorB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once

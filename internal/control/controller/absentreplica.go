@@ -65,13 +65,18 @@ func (j *schemaJob) addAbsentLearner(ctx context.Context, partition *protocol.De
 }
 
 // listAbsentStoreIDs returns the stores that may return and supply a third replica.
+// Those are the down stores, or else the dead ones, which are less likely to return.
 func (s *clusterState) listAbsentStoreIDs() (storeIDs []uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	absentStates := []protocol.StoreState{protocol.StoreState_STORE_DOWN, protocol.StoreState_STORE_DEAD}
-	for _, state := range s.stores.listStores() {
-		if s.cluster.Settings.ReplicationFactor > 2 && !state.record.Draining && slices.Contains(absentStates, s.stores.getLiveness(state)) {
-			storeIDs = append(storeIDs, state.record.StoreId)
+	for _, liveness := range []protocol.StoreState{protocol.StoreState_STORE_DOWN, protocol.StoreState_STORE_DEAD} {
+		for _, state := range s.stores.listStores() {
+			if s.cluster.Settings.ReplicationFactor > 2 && !state.record.Draining && s.stores.getLiveness(state) == liveness {
+				storeIDs = append(storeIDs, state.record.StoreId)
+			}
+		}
+		if len(storeIDs) > 0 {
+			break
 		}
 	}
 	return storeIDs

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -39,5 +40,23 @@ func TestCheckReportsNothingBesideTruncations(t *testing.T) {
 		for range 3 {
 			require.Empty(c.t, c.checkCluster().Problems)
 		}
+	})
+}
+
+// The store keeps the file open and its blocks cached, so the replicas' checksums still agree.
+func TestCheckReportsADeletedTableFile(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.fillTable(c.createTable("orders", "", 1))
+		time.Sleep(time.Minute)
+		require.Empty(c.t, c.checkCluster().Problems)
+		disk := c.stores[0].disk
+		names, err := disk.List(disk.PathJoin(dataDirectory, "tables"))
+		require.NoError(c.t, err)
+		for _, name := range names {
+			if strings.HasSuffix(name, ".sst") {
+				require.NoError(c.t, disk.Remove(disk.PathJoin(dataDirectory, "tables", name)))
+			}
+		}
+		require.Contains(c.t, strings.Join(c.checkCluster().Problems, "\n"), "store 1: table file")
 	})
 }

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
 )
 
@@ -27,7 +25,7 @@ func TestFullControllerHandsOverOrKeepsServing(t *testing.T) {
 	})
 }
 
-// The Raft log is preallocated and still commits, but each catalog copy is a new file.
+// The Raft log and the files of the catalog copy are preallocated.
 func TestTruncateWorksWhenTwoControllersCannotExtendFiles(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		c.waitForVoters(c.controllers...)
@@ -37,14 +35,7 @@ func TestTruncateWorksWhenTwoControllersCannotExtendFiles(t *testing.T) {
 		for _, node := range c.controllers {
 			node.disk.SetFaults(simdisk.Faults{IsFull: node != leader})
 		}
-		knownissue.Expect(c.t, "full_controllers_fail_truncate", func() error {
-			err := c.changeSchema(newTruncateTable(orders.Table.Id))
-			if !sqlerror.HasCode(err, sqlerror.OutcomeUnknown) {
-				return err
-			}
-			require.ErrorContains(c.t, err, "check for full disks")
-			return knownissue.NewViolation("TRUNCATE failed: %v", err)
-		})
+		require.NoError(c.t, c.changeSchema(newTruncateTable(orders.Table.Id)))
 		for _, node := range c.controllers {
 			node.disk.SetFaults(simdisk.Faults{})
 		}

@@ -3,18 +3,43 @@ package store
 import (
 	"bytes"
 	"crypto/rand"
+	"math"
 	"os"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
-
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func TestCheckFindsDamageOfCachedBlocks(t *testing.T) {
-	c := startTestCluster(t, 1, 1, func(config *Config) { config.MemoryBytes = 256 << 20 })
+	t.Run("a sole voter keeps running", func(t *testing.T) {
+		c := verifyDamagedCachedBlock(t, 1)
+		require.NoError(t, c.stores[0].ctx.Err())
+		require.False(t, c.stores[0].hasFile(corruptionFileName))
+	})
+	t.Run("a store with peers fails", func(t *testing.T) {
+		c := verifyDamagedCachedBlock(t, 3)
+		require.Error(t, c.stores[0].ctx.Err())
+		require.True(t, pebble.IsCorruptionError(<-c.stores[0].Failed()))
+		require.True(t, c.stores[0].hasFile(corruptionFileName))
+	})
+}
+
+// verifyEachTableFile verifies one file in each call, and returns the first FileError.
+func verifyEachTableFile(t *testing.T, s *Store) string {
+	for endNumber := uint64(math.MaxUint64); ; {
+		response, err := s.verifyTableFiles(t.Context(), endNumber, 0)
+		require.NoError(t, err)
+		require.Less(t, response.NextEndFileNumber, endNumber)
+		if endNumber = response.NextEndFileNumber; endNumber == 0 {
+			return response.FileError
+		}
+	}
+}
+
+func verifyDamagedCachedBlock(t *testing.T, storeCount int) *testCluster {
+	c := startTestCluster(t, storeCount, storeCount, func(config *Config) { config.MemoryBytes = 256 << 20 })
 	s, key, value := c.stores[0], makeKey(0), make([]byte, tableBlockBytes)
 	_, _ = rand.Read(value) // Never fails.
 	c.put(key, string(value))
@@ -23,6 +48,7 @@ func TestCheckFindsDamageOfCachedBlocks(t *testing.T) {
 	require.NoError(t, s.flush(t.Context()))
 	require.NoError(t, s.db.Compact(t.Context(), key, makeKey(1), false))
 	c.expectEqualReplicas(key) // Loads the file's blocks into the cache.
+	require.Empty(t, verifyEachTableFile(t, s))
 
 	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(key, makeKey(1)))
 	require.NoError(t, err)
@@ -36,18 +62,6 @@ func TestCheckFindsDamageOfCachedBlocks(t *testing.T) {
 	data[offset] ^= 1
 	require.NoError(t, os.WriteFile(path, data, 0o600))
 
-	knownissue.Expect(t, "check_misses_damage_of_cached_blocks", func() error {
-		var opened view
-		require.NoError(t, s.node.RunOnApplier(func() error {
-			opened = s.replicas.list()[0].openViewLocked()
-			return nil
-		}))
-		_, checksumErr := s.computeChecksum(t.Context(), opened)
-		require.NoError(t, opened.snapshot.Close())
-		_, inspectErr := s.inspect(t.Context(), nil)
-		if checksumErr == nil && inspectErr == nil {
-			return knownissue.NewViolation("computeChecksum and inspect succeeded with a flipped bit at offset %d of %s", offset, path)
-		}
-		return nil
-	})
+	require.Contains(t, verifyEachTableFile(t, s), path)
+	return c
 }

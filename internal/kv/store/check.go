@@ -99,8 +99,11 @@ func (r *replica) waitForChecksum(ctx context.Context, checksumID uint64) *proto
 	}
 }
 
-// inspect lists the replicas and counts the keys outside all of them.
-func (s *Store) inspect(ctx context.Context, _ *protocol.InspectRequest) (*protocol.InspectResponse, error) {
+// inspect lists the replicas and counts the keys outside all of them, or verifies table files.
+func (s *Store) inspect(ctx context.Context, request *protocol.InspectRequest) (*protocol.InspectResponse, error) {
+	if request.GetEndFileNumber() != 0 {
+		return s.verifyTableFiles(ctx, request.EndFileNumber, maxVerifyDuration)
+	}
 	response := &protocol.InspectResponse{StoreId: s.config.Identity.StoreId}
 	var owned []*protocol.Descriptor
 	var iterator *pebble.Iterator

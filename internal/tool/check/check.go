@@ -1,6 +1,6 @@
 // Package check verifies a running cluster: the partitions cover each table
 // group exactly once, the replicas of each partition have equal checksums, no
-// store holds keys that it does not own, and each global index equals its table.
+// store holds keys that it does not own or a damaged table file, and each global index equals its table.
 //
 // It runs beside live traffic, splits, moves and drops. A discrepancy that one of those
 // could explain is reported only if it outlasts Config.SettleTimeout.
@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -101,6 +102,9 @@ func CheckCluster(ctx context.Context, config Config) (*Report, error) {
 			tasks.Go(func() error {
 				inspection := &storeInspection{checker: c, store: store}
 				err := c.retryUntilSettled(ctx, func() error { return inspection.inspectStore(ctx) })
+				if err == nil {
+					err = inspection.verifyTableFiles(ctx)
+				}
 				c.addProblem(fmt.Sprintf("store %d", store.StoreId), err)
 				return nil
 			})
@@ -183,9 +187,9 @@ func (c *storeInspection) inspectStore(ctx context.Context) error {
 	store := c.store
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()
-	response := &protocol.InspectResponse{}
-	if err := c.Pool.Call(ctx, transport.NewTarget(store), protocol.MethodInspect, &protocol.InspectRequest{}, response); err != nil {
-		return fmt.Errorf("not inspected: %w", err)
+	response, err := c.callInspect(ctx, &protocol.InspectRequest{})
+	if err != nil {
+		return err
 	}
 	if response.UnownedKeyCount > 0 {
 		return fmt.Errorf("%d keys are outside all its replicas", response.UnownedKeyCount)
@@ -209,4 +213,33 @@ func (c *storeInspection) inspectStore(ctx context.Context) error {
 	}
 	c.unassignedIDs = unassignedIDs
 	return problem
+}
+
+// verifyTableFiles makes the store read all its table files, since the replicas' checksums take cached blocks from memory.
+func (c *storeInspection) verifyTableFiles(ctx context.Context) error {
+	for endNumber := uint64(math.MaxUint64); endNumber != 0; {
+		var response *protocol.InspectResponse
+		err := c.retryUntilSettled(ctx, func() (err error) {
+			ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
+			defer cancel()
+			response, err = c.callInspect(ctx, &protocol.InspectRequest{EndFileNumber: endNumber})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if response.FileError != "" {
+			return errors.New(response.FileError)
+		}
+		endNumber = response.NextEndFileNumber
+	}
+	return nil
+}
+
+func (c *storeInspection) callInspect(ctx context.Context, request *protocol.InspectRequest) (*protocol.InspectResponse, error) {
+	response := &protocol.InspectResponse{}
+	if err := c.Pool.Call(ctx, transport.NewTarget(c.store), protocol.MethodInspect, request, response); err != nil {
+		return nil, fmt.Errorf("not inspected: %w", err)
+	}
+	return response, nil
 }
