@@ -91,6 +91,7 @@ type commitAttempt struct {
 	transaction       *protocol.TransactionRef // Nil until a part is prepared.
 	preparedSpans     []*protocol.KeySpan      // Including those whose outcome is unknown.
 	budget            *prepareBudget           // Nil before begin, and below cluster version 3.
+	bulkPartCount     int                      // Zero unless the attempt has entered the commitWindow.
 	hasPendingPrepare bool                     // A prepare may still be applied.
 	onPrepared        func(*workload)          // If not nil, called for each part that is prepared.
 }
@@ -195,8 +196,13 @@ func (a *commitAttempt) prepareSecondaries(op *operation, work *workload) (*work
 		return nil, err
 	}
 	if len(parts) > minThrottledParts && len(a.preparedSpans) == 0 {
-		if err := a.client.wideCommits.waitForTurn(op, a.client.config.Timeout); err != nil {
+		isBulk := len(work.mutations) > maxPooledWriteCount
+		if err := a.client.wideCommits.waitForTurn(op, isBulk, a.client.config.Timeout); err != nil {
 			return nil, err
+		}
+		if isBulk {
+			a.bulkPartCount = len(parts)
+			defer a.client.wideCommits.bulkCommits.leave()
 		}
 	}
 	// The first stage is the secondaries, and the second runs only to explain an error.
@@ -270,14 +276,16 @@ func (a *commitAttempt) prepareParts(op *operation, parts []*workload) (result e
 		request.Budget = shares[index]
 		responses[index], errs[index] = client.writeOnce(&own, request, &protocol.WriteResponse{}, schemas)
 		if errs[index] == nil {
-			// A large commit has a longer timeout, so its slow prepares are no sign of congestion.
-			timeoutFactor := max(1, float64(own.deadline.Sub(sendTime))/float64(client.config.Timeout))
-			latencies[index] = time.Duration(float64(time.Since(sendTime)) / timeoutFactor)
+			latencies[index] = time.Since(sendTime)
 		}
 		return errs[index]
 	})
 	if len(parts) >= minThrottledParts && op.ctx.Err() == nil {
+		a.scaleLatencies(latencies, responses)
 		client.wideCommits.recordPrepares(start, latencies, firstErr, client.config.Timeout)
+		if a.bulkPartCount > 0 {
+			client.wideCommits.bulkCommits.recordPrepares(a.bulkPartCount, start, latencies, firstErr, client.config.Timeout)
+		}
 	}
 	for _, response := range responses { // Before recordPrepare divides the allowance again.
 		if a.budget != nil && response.GetFailure() == nil {
@@ -299,6 +307,22 @@ func (a *commitAttempt) prepareParts(op *operation, parts []*workload) (result e
 		op.extendDeadline(client.config.Timeout)
 	}
 	return result
+}
+
+// scaleLatencies divides the latencies of a large commit by the factor by which its work lengthens the timeout, so that
+// they are no sign of congestion. Only the reads that responses report count: the deadline also covers those that were possible.
+func (a *commitAttempt) scaleLatencies(latencies []time.Duration, responses []*protocol.WriteResponse) {
+	if a.buffers == nil {
+		return
+	}
+	var cost protocol.WriteCost
+	for _, response := range responses {
+		cost.Add(response.GetCost())
+	}
+	timeoutFactor := 1 + float64(a.buffers.getExtraTimeout(int(cost.ReadBytes)))/float64(a.client.config.Timeout)
+	for index, latency := range latencies {
+		latencies[index] = time.Duration(float64(latency) / timeoutFactor)
+	}
 }
 
 func (a *commitAttempt) recordPrepare(op *operation, part *workload, response *protocol.WriteResponse, err error) error {

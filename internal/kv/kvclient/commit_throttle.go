@@ -27,6 +27,8 @@ const (
 // every attempt would time out after most of its work, and its retry would keep the stores congested.
 // The zero value delays nothing, and it is safe for concurrent use.
 type commitThrottle struct {
+	bulkCommits commitWindow
+
 	mu       sync.Mutex    // Guards the fields below.
 	interval time.Duration // The mean time between two starts.
 	// changeTime is the last change of interval, or a first timeout. Commits that started before it say nothing about the new value.
@@ -36,15 +38,19 @@ type commitThrottle struct {
 }
 
 // waitForTurn precedes the prepares of a wide commit. An error means that nothing was sent.
-func (t *commitThrottle) waitForTurn(op *operation, timeout time.Duration) error {
-	if t.tryStart(time.Now()) {
-		return nil
+// Otherwise a commit with isBulk has entered t.bulkCommits, and must leave it.
+func (t *commitThrottle) waitForTurn(op *operation, isBulk bool, timeout time.Duration) error {
+	tryStart := func() bool {
+		if isBulk {
+			return t.bulkCommits.tryEnter(time.Now(), timeout, t.tryStart)
+		}
+		return t.tryStart(time.Now())
 	}
 	waiting := *op // The commit needs the rest of its timeout.
 	if limit := time.Now().Add(timeout / targetLatencyDivisor); limit.Before(op.deadline) {
 		waiting.deadline = limit
 	}
-	for !t.tryStart(time.Now()) {
+	for !tryStart() {
 		if err := waiting.waitToRetry("the stores are too busy for further commits over many partitions"); err != nil {
 			return err
 		}
@@ -64,20 +70,30 @@ func (t *commitThrottle) tryStart(now time.Time) bool {
 	return true
 }
 
-// recordPrepares adapts the interval to the prepares that a commit has sent since start, and of which err is the
-// first error. Only an answered one has a latency, so an outage is not taken for congestion.
-func (t *commitThrottle) recordPrepares(start time.Time, latencies []time.Duration, err error, timeout time.Duration) {
+// getPrepareLoad returns the median of latencies, which it reorders, in multiples of the target. Only an answered
+// prepare has a latency, so an outage is not taken for congestion. The result is zero if none was answered.
+func getPrepareLoad(latencies []time.Duration, timeout time.Duration) float64 {
 	if latencies = slices.DeleteFunc(latencies, func(latency time.Duration) bool { return latency == 0 }); len(latencies) == 0 {
-		return
+		return 0
 	}
 	slices.Sort(latencies)
-	load := float64(latencies[len(latencies)/2]) / float64(timeout/targetLatencyDivisor)
+	return float64(latencies[len(latencies)/2]) / float64(timeout/targetLatencyDivisor)
+}
+
+// isCongestionTimeout reports whether err ended prepares that began at start because the stores have too much load.
+func isCongestionTimeout(start time.Time, load float64, err error, timeout time.Duration) bool {
+	return err != nil && time.Since(start) > timeout/2 && load > 1
+}
+
+// recordPrepares adapts the interval to the prepares that a commit has sent since start, and of which err is the first error.
+func (t *commitThrottle) recordPrepares(start time.Time, latencies []time.Duration, err error, timeout time.Duration) {
+	load := getPrepareLoad(latencies, timeout)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch {
-	case start.Before(t.changeTime):
+	case load == 0 || start.Before(t.changeTime):
 		return
-	case err != nil && time.Since(start) > timeout/2 && load > 1:
+	case isCongestionTimeout(start, load, err, timeout):
 		// The end of an outage looks the same, but not to a commit that starts after it.
 		if t.interval > 0 || start.Sub(t.changeTime) < timeout {
 			t.interval = maxIntervalFactor * max(t.interval, timeout)

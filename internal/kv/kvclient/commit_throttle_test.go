@@ -102,25 +102,38 @@ func TestSecondTimeoutStartsTheThrottle(t *testing.T) {
 	}
 }
 
-// delayedPartitions is a Client whose 2 * minThrottledParts partitions accept every write.
+// delayedPartitions is a Client whose delayedPartitionCount partitions accept every write.
 type delayedPartitions struct {
 	client *Client
-	// getPrepareDelay returns the latency of a prepare. Set it before the first commit.
-	getPrepareDelay func(key []byte) time.Duration
-	prepareCount    atomic.Int64
+	// getDelay returns the latency of a step. Set it before the first commit.
+	getDelay func(action protocol.TransactionStep_Action, key []byte) time.Duration
+	// readBytes is the cost that each prepare reports. Set it before the first commit.
+	readBytes                     uint64
+	prepareCount, resolutionCount atomic.Int64
+}
+
+const delayedPartitionCount = 2 * maxParallelRequests
+
+func (p *delayedPartitions) delayPrepares(getDelay func(key []byte) time.Duration) {
+	p.getDelay = func(action protocol.TransactionStep_Action, key []byte) time.Duration {
+		if action != protocol.TransactionStep_PREPARE {
+			return 0
+		}
+		return getDelay(key)
+	}
 }
 
 func runDelayedPartitions(t *testing.T, body func(*testing.T, *delayedPartitions)) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &delayedPartitions{getPrepareDelay: func([]byte) time.Duration { return 0 }}
+		p := &delayedPartitions{getDelay: func(protocol.TransactionStep_Action, []byte) time.Duration { return 0 }}
 		var routes []*protocol.Route
 		start, end := hashvector.GetGroupSpan(testGroupID)
-		for index := 1; index <= 2*minThrottledParts; index++ {
+		for index := 1; index <= delayedPartitionCount; index++ {
 			partition := &protocol.Descriptor{
 				PartitionId: uint64(index), Generation: 1, Start: start, End: end, Replicas: []*protocol.Replica{{StoreId: 1, Address: "store:1"}},
 			}
-			if index < 2*minThrottledParts {
-				partition.End = append(hashvector.AppendGroupPrefix(nil, testGroupID), byte(index<<8/(2*minThrottledParts)))
+			if index < delayedPartitionCount {
+				partition.End = append(hashvector.AppendGroupPrefix(nil, testGroupID), byte(index<<8/delayedPartitionCount))
 			}
 			start, routes = partition.End, append(routes, &protocol.Route{Partition: partition, LeaderStoreId: 1, LeaderTerm: 1})
 		}
@@ -132,11 +145,16 @@ func runDelayedPartitions(t *testing.T, body func(*testing.T, *delayedPartitions
 			var request protocol.WriteRequest
 			must(0, request.UnmarshalVT(call.Payload))
 			replies.Go(func() {
-				if request.GetStep().GetAction() == protocol.TransactionStep_PREPARE {
+				action := request.GetStep().GetAction()
+				switch action {
+				case protocol.TransactionStep_PREPARE:
 					p.prepareCount.Add(1)
-					time.Sleep(p.getPrepareDelay(request.Key))
+				case protocol.TransactionStep_RESOLVE_AND_FENCE:
+					p.resolutionCount.Add(1)
+				default:
 				}
-				call.Reply(&protocol.WriteResponse{ResumeKey: end})
+				time.Sleep(p.getDelay(action, request.Key))
+				call.Reply(&protocol.WriteResponse{ResumeKey: end, Cost: &protocol.WriteCost{ReadBytes: p.readBytes}})
 			})
 		})
 		server.Serve(must(network.NewHost("store").Listen("store:1")))
@@ -160,15 +178,20 @@ func (p *delayedPartitions) writeRows(kind protocol.MutationKind, rowCount int64
 	return err
 }
 
-// Prepares of 0.8 s exceed a quarter of DefaultTimeout, but not of the timeout of a commit of 10 MB.
+// Prepares of 0.8 s exceed a quarter of DefaultTimeout, but not of the timeout that 10 MB of writes or 1 GB of reads get.
 func TestThrottleScalesLatencyByCommitSize(t *testing.T) {
-	for _, paddingBytes := range []int{0, 50_000} {
+	for _, test := range []struct {
+		kind         protocol.MutationKind
+		paddingBytes int
+		readBytes    uint64
+		isCongested  bool
+	}{{Insert, 0, 0, true}, {Insert, 10_000, 0, false}, {Upsert, 0, 0, true}, {Upsert, 0, 16 << 20, false}} {
 		runDelayedPartitions(t, func(t *testing.T, p *delayedPartitions) {
-			p.getPrepareDelay = func([]byte) time.Duration { return 800 * time.Millisecond }
-			p.client.wideCommits.interval = time.Second
-			require.NoError(t, p.writeRows(Insert, 200, paddingBytes))
-			require.Equal(t, paddingBytes == 0, p.client.wideCommits.interval > time.Second, "paddingBytes %d", paddingBytes)
-			require.Equal(t, paddingBytes > 0, p.client.wideCommits.interval < time.Second, "paddingBytes %d", paddingBytes)
+			p.delayPrepares(func([]byte) time.Duration { return 800 * time.Millisecond })
+			p.readBytes, p.client.wideCommits.interval = test.readBytes, time.Second
+			require.NoError(t, p.writeRows(test.kind, 1000, test.paddingBytes))
+			require.Equal(t, test.isCongested, p.client.wideCommits.interval > time.Second, test)
+			require.NotEqual(t, time.Second, p.client.wideCommits.interval, test)
 		})
 	}
 }
@@ -187,7 +210,7 @@ func TestThrottledCommitWaitsForAQuarterOfTheTimeout(t *testing.T) {
 
 func TestWaitForTheThrottleKeepsTheDeadline(t *testing.T) {
 	runDelayedPartitions(t, func(t *testing.T, p *delayedPartitions) {
-		p.getPrepareDelay = func([]byte) time.Duration { return time.Minute }
+		p.delayPrepares(func([]byte) time.Duration { return time.Minute })
 		start := time.Now()
 		p.client.wideCommits.interval, p.client.wideCommits.lastStart = DefaultTimeout/8, start
 		expectCode(t, p.writeRows(Insert, 200, 0), sqlerror.Retryable)

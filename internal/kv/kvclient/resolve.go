@@ -81,7 +81,12 @@ func (c *Client) finishTransaction(
 		resolution, err = c.abortUnlessCommitted(new(c.newOperation(c.background)), record.Transaction)
 	}
 	if err == nil {
-		err = c.resolveSpans(record, resolution, locks)
+		timeout := c.config.Timeout
+		if resolution != protocol.TransactionStep_RESOLVE_COMMITTED && len(record.PreparedSpans) > maxParallelRequests {
+			// The stores may be congested. After a timeout the later spans would stay locked, and block the commit's retry.
+			timeout += maxExtension
+		}
+		err = c.resolveSpans(record, resolution, locks, timeout)
 	}
 	if locks.finish(); err == nil && resolution == protocol.TransactionStep_RESOLVE_COMMITTED {
 		err = c.forgetTransaction(record.Transaction)
@@ -91,8 +96,9 @@ func (c *Client) finishTransaction(
 	}
 }
 
+// resolveSpans gives each request timeout, and sends no more after an error.
 func (c *Client) resolveSpans(
-	record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action, locks *lockSet,
+	record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action, locks *lockSet, timeout time.Duration,
 ) error {
 	// A resolution also releases the row locks of its partition, unless a predecessor
 	// could delay it, or there are too many spans to compare with each lock.
@@ -105,7 +111,7 @@ func (c *Client) resolveSpans(
 		for key := span.Start; bytes.Compare(key, span.End) < 0; {
 			request := newStepRequest(resolution, record.Transaction, key)
 			request.LockOwner = lockOwner
-			response, err := c.writeIdempotent(new(c.newOperation(c.background)), request, nil)
+			response, err := c.writeIdempotent(&operation{ctx: c.background, deadline: time.Now().Add(timeout)}, request, nil)
 			if errors.Is(err, ErrStaleSchema) {
 				return nil // The table group is dropped, and its locks with it.
 			} else if err != nil {
