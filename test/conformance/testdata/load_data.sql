@@ -27,3 +27,8 @@ CREATE TABLE tokens (id INT PRIMARY KEY, token VARBINARY(8), label VARCHAR(8), a
 FILE "1\t\xe9\xff\x81\x8d\t\xe9\x80\x81\x9d\t\xe9\x81\n"
 LOAD DATA LOCAL INFILE 'f' INTO TABLE tokens CHARACTER SET latin1 (id, token, label, @v) SET assigned = @v, assigned_label = @v;
 SELECT HEX(token), HEX(label), HEX(assigned), HEX(assigned_label) FROM tokens;
+-- A quote that is also the escape character is doubled outside quoted fields too.
+CREATE TABLE products (id INT PRIMARY KEY, a VARCHAR(20), b VARCHAR(20));
+FILE "1,5\"\" disk,3\"\"\n2,a\"\"\"b,c\"\n3,\"\"\"\",\"\"\n4,\"a\"\"b\",\"c\"\"\"\n"
+LOAD DATA LOCAL INFILE 'f' INTO TABLE products FIELDS TERMINATED BY ',' ENCLOSED BY '"' ESCAPED BY '"';
+SELECT * FROM products ORDER BY id;

@@ -86,6 +86,8 @@ type Reader struct {
 	refusesCRLF bool
 	// refusesInnerQuotes makes it an error if a quote within a quoted field is neither doubled nor escaped.
 	refusesInnerQuotes bool
+	// escapedEnclosure is set if ESCAPED BY equals ENCLOSED BY. It is then the only escape sequence, also outside quotes.
+	escapedEnclosure string
 	// specialBytes marks the bytes that can start a delimiter or an escape.
 	specialBytes     [256]bool
 	text             []byte
@@ -119,7 +121,7 @@ func NewReader(input io.Reader, format Format) (*Reader, error) {
 		reader.lineTerminators = []string{"\r\n", "\n"}
 	}
 	if format.Escape == format.Enclosure {
-		reader.format.Escape = ""
+		reader.format.Escape, reader.escapedEnclosure = "", format.Escape+format.Enclosure
 	}
 	for _, special := range append([]string{format.FieldTerminator, format.Enclosure, format.Escape, "\n"}, reader.lineTerminators...) {
 		if special != "" {
@@ -201,7 +203,7 @@ func (r *Reader) SkipLine(fields []Field) ([]Field, error) {
 func (r *Reader) newHeaderReader(input io.Reader) *Reader {
 	header := &Reader{
 		format: r.format, input: bufio.NewReader(input), lineTerminators: r.lineTerminators,
-		isLatin1: r.isLatin1, specialBytes: r.specialBytes,
+		isLatin1: r.isLatin1, escapedEnclosure: r.escapedEnclosure, specialBytes: r.specialBytes,
 	}
 	header.accept(r.format.LinePrefix)
 	return header
@@ -245,6 +247,8 @@ func (r *Reader) readField() (field Field, isLast bool) {
 			r.text = append(r.text, r.readByte())
 		} else if r.accept(r.format.Escape) {
 			field.isLiteral, hasNullEscape = true, r.readEscape()
+		} else if r.accept(r.escapedEnclosure) {
+			field.isLiteral, r.text = true, append(r.text, r.format.Enclosure...)
 		} else if isOpen && r.accept(r.format.Enclosure) {
 			// A doubled quote, or one that no terminator follows, is text.
 			isDoubled := r.accept(r.format.Enclosure)

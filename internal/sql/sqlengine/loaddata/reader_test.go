@@ -39,6 +39,8 @@ func TestReadRecord(t *testing.T) {
 		expected      [][]string
 	}{
 		{"quotes", "\"a,\"\"b\"\"\r\nc\",5\" disk,\"x\"y\"\r\nNULL,\"NULL\",", csvFormat, [][]string{{"a,\"b\"\r\nc", `5" disk`, `x"y`}, {"<null>", "NULL", ""}}},
+		{"doubled quote outside quotes", `5"" disk,a"""b,c""` + "\n", csvFormat, [][]string{{`5" disk`, `a""b`, `c"`}}},
+		{"quoted field at the end of the file", `a,"b"`, csvFormat, [][]string{{"a", "b"}}},
 		{"escapes", "\\N\ta\\tb\\\\\\\n\\0\tNULL\n", defaultFormat, [][]string{{"<null>", "a\tb\\\n\x00", "NULL"}}},
 		{"UTF-8 mark", "\xef\xbb\xbfé\r\n", defaultFormat, [][]string{{"é"}}},
 		{"UTF-16 mark", "\xff\xfe\xe9\x00\t\x001\x00", defaultFormat, [][]string{{"é", "1"}}},
