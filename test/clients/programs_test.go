@@ -41,6 +41,18 @@ func TestNodeMySQL2(t *testing.T) {
 	requireEqual(t, queryText(t, f.db, "SELECT order_id, status, created_at FROM orders"), "1|paid|2024-02-29 12:34:56.789")
 }
 
+// The expected values are those of MySQL 8.4.
+func TestBoundDateHasNoFractionInTextColumn(t *testing.T) {
+	f := startShop(t, cluster.Options{})
+	f.Execute(f.db, "CREATE TABLE events (id INT PRIMARY KEY, label VARCHAR(30), happened_at DATETIME(3))")
+	output := runProgram(t, "", "node", "testdata/node/bound_date.js", f.host, f.port)
+	const (
+		truncated = "2024-02-29 12:34:56|2024-02-29 12:34:56.789\n"
+		complete  = "2024-02-29 12:34:56.789000|2024-02-29 12:34:56.789\n"
+	)
+	requireEqual(t, output, strings.Repeat(strings.Repeat(truncated, 4)+complete, 2))
+}
+
 func TestMariaDBJDBC(t *testing.T) {
 	f := startShop(t, cluster.Options{})
 	for index, options := range []string{"", "useServerPrepStmts=true", "rewriteBatchedStatements=true"} {

@@ -3,7 +3,9 @@ package expression
 import (
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
@@ -30,6 +32,19 @@ func ConvertPlaceholder(value rowcodec.Value, siblingKind rowcodec.Kind) rowcode
 		return value
 	}
 	return decimal
+}
+
+// ConvertAssignedPlaceholder returns a bound value as MySQL assigns it to column: a string column
+// gets a binary DATETIME or TIME without its fractional seconds.
+func ConvertAssignedPlaceholder(value rowcodec.Value, column *rowcodec.Column) rowcodec.Value {
+	switch {
+	case !column.ValueKind.IsString() || column.Kind == protocol.TypeKind_TYPE_JSON:
+	case value.Kind() == rowcodec.KindDateTime:
+		return rowcodec.NewDateTime(value.Time().Truncate(time.Second), 0)
+	case value.Kind() == rowcodec.KindTime:
+		return rowcodec.NewTime(value.Duration().Truncate(time.Second), 0)
+	}
+	return value
 }
 
 // compileArithmeticOperands converts a placeholder on the right. One on the left

@@ -35,6 +35,9 @@ func getColumnType(column *rowcodec.Column) resultType {
 // JSON, so it gets no stored document, and callers must check the inserted rows for marks.
 func (c *compiler) compileAssignedValue(column *rowcodec.Column, node *Node) {
 	if value, ok := c.getConstant(node); ok {
+		if node.isPlaceholder {
+			value = ConvertAssignedPlaceholder(value, column)
+		}
 		converted, err := column.ConvertInput(value, time.UTC, 1)
 		if c.require(err == nil); converted.Kind() == rowcodec.KindEnum {
 			converted = rowcodec.NewUint(converted.Uint())

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
@@ -98,6 +99,9 @@ func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples [
 				index := columnIndexes[itemIndex]
 				if isSet[index] = !isDefaultKeyword(node); isTypedLiteral(node) {
 					values[index], err = s.getCompiler().EvaluateLiteral(node)
+					if _, isParameter := node.(*ast.Parameter); isParameter {
+						values[index] = expression.ConvertAssignedPlaceholder(values[index], builder.schema.Columns[index])
+					}
 				} else if isSet[index] {
 					values[index], err = expressions[position{rowIndex, itemIndex}].Evaluate()
 				}

@@ -234,6 +234,10 @@ func (e *Expression) Materialize() *Expression {
 // PrepareForColumn returns e as MySQL reads it for an assignment to column.
 func (e *Expression) PrepareForColumn(column *rowcodec.Column) *Expression {
 	switch {
+	case e.isParameter && e.isTemporal() && column.ValueKind.IsString():
+		return newUnaryFunction(e.Type, e, func(value Value) (Value, error) {
+			return expression.ConvertAssignedPlaceholder(value, column), nil
+		})
 	case column.ValueKind == rowcodec.KindBytes && e.Kind.IsString():
 		return convertCharacterSet(e, bytesType).GetUnrounded()
 	case e.Kind == rowcodec.KindDecimal && column.ValueKind.IsString() && column.Kind != protocol.TypeKind_TYPE_JSON:
