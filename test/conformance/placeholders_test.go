@@ -113,6 +113,31 @@ func TestNestedPlaceholdersKeepBigintExact(t *testing.T) {
 	}
 }
 
+func TestBoundNullBesideDecimalHasMaxScale(t *testing.T) {
+	c := startFixture(t).startComparison(t, "nullscale", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (id INT PRIMARY KEY, price DECIMAL(5,2), label VARCHAR(50)); INSERT INTO t VALUES (1, 1.5, NULL)`)
+	const expressions = `IFNULL(? / price, 0) * 30000; COALESCE(? + price, 2); COALESCE(?, price); IF(id, price, ?); COALESCE(? + id, 2)`
+	for expression := range strings.SplitSeq(expressions, ";") {
+		c.compareWithParameter("SELECT "+expression+" FROM t", nil)
+		c.compareWithParameter("UPDATE t SET label = "+expression+" WHERE id = 1", nil)
+	}
+}
+
+func TestBoundStringIsRoundedToInteger(t *testing.T) {
+	c := startFixture(t).startComparison(t, "rounded", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (id INT PRIMARY KEY, due DATETIME, alphabet VARCHAR(26), result VARCHAR(40));
+		INSERT INTO t VALUES (1, '2024-01-01', 'abcdefghijklmnopqrstuvwxyz', NULL)`)
+	const expressions = `due + INTERVAL ? DAY; due - INTERVAL ? MONTH; due + INTERVAL -? HOUR; ADDDATE(due, ?); TIMESTAMPADD(MICROSECOND, ?, due);
+		LEFT(alphabet, ?); SUBSTRING(alphabet, ?, ?); REPEAT('a', COALESCE(?, ?)); ? | 0; 1 << ?; (? - (? + ?)) & 255; HEX(CHAR(?));
+		CAST(? AS SIGNED); CAST(? AS UNSIGNED); CAST(? - (? + ?) AS SIGNED)`
+	for expression := range strings.SplitSeq(expressions, ";") {
+		for _, parameter := range []any{"19.99", "2.5", "-1.6", "1e1", "3", nil} {
+			c.compareWithParameter("SELECT "+expression+" FROM t", parameter)
+			c.compareWithParameter("UPDATE t SET result = "+expression+" WHERE id = 1", parameter)
+		}
+	}
+}
+
 func TestQuotientOfPlaceholdersBesideBigint(t *testing.T) {
 	c := startFixture(t).startComparison(t, "quotient", "CREATE DATABASE ~; USE ~")
 	knownissue.Expect(t, "placeholder_quotient_rounds_bigint", func() error {

@@ -26,10 +26,17 @@ func (c Compiler) refuseBitString(operands ...*Expression) {
 }
 
 func (c Compiler) newBitOperation(operator string, left, right *Expression) *Expression {
-	if operator == "<<" || operator == ">>" {
+	isShift := operator == "<<" || operator == ">>"
+	if isShift {
 		c.refuseBitString(left)
 	}
 	c.refuseBitString(left, right)
+	// A placeholder takes an integer type only from the other operand, and not from a shift count.
+	if left.hasOwnKind() && left.Collation != rowcodec.BinaryCollation {
+		right = c.convertIntegerPlaceholder(right, rowcodec.KindUint)
+	} else if !isShift && right.hasOwnKind() && right.Collation != rowcodec.BinaryCollation {
+		left = c.convertIntegerPlaceholder(left, rowcodec.KindUint)
+	}
 	operation, operands := bitOperations[operator], []*Expression{c.toBits(left), c.toBits(right)}
 	return newStrictFunction(unsignedType, operands, func(values []Value) (Value, error) {
 		return rowcodec.NewUint(operation(values[0].Uint(), values[1].Uint())), nil

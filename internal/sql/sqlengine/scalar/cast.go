@@ -19,6 +19,7 @@ func (c Compiler) compileCast(node *ast.Cast) *Expression {
 	case "":
 		return c.newCharacterSetCast(operand, node.Type.CharacterSet, coercibilityColumn)
 	case "signed":
+		operand = c.convertIntegerPlaceholder(operand, rowcodec.KindInt)
 		return newUnaryFunction(integerType, c.toBits(dropBranchValue(operand)), func(value Value) (Value, error) {
 			return rowcodec.NewInt(value.Int()), nil
 		})
@@ -79,7 +80,7 @@ func dropBranchValue(operand *Expression) *Expression {
 
 // newUnsignedCast differs from toBits in that a decimal can exceed math.MaxInt64.
 func (c Compiler) newUnsignedCast(operand *Expression) *Expression {
-	if operand.Kind == rowcodec.KindDecimal {
+	if operand = c.convertIntegerPlaceholder(operand, rowcodec.KindUint); operand.Kind == rowcodec.KindDecimal {
 		operand = newConversion(textType, operand, func(value Value) (Value, error) {
 			return textType.Cast(value.Rescale(0))
 		})

@@ -97,7 +97,7 @@ func (c Compiler) toBits(operand *Expression) *Expression {
 
 // toInteger converts a count or a position, saturating at the range of int64.
 func (c Compiler) toInteger(operand *Expression) *Expression {
-	if operand.Kind == rowcodec.KindInt {
+	if operand = c.convertIntegerPlaceholder(operand, rowcodec.KindInt); operand.Kind == rowcodec.KindInt {
 		return operand
 	}
 	return newUnaryFunction(integerType, operand.getIntegerSource(), func(value Value) (Value, error) {

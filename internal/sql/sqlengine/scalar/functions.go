@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
@@ -65,7 +66,7 @@ func (c Compiler) convertArgument(argument *Expression, letter byte) *Expression
 	case 'i':
 		return c.toInteger(argument)
 	case 'u':
-		return c.toBits(argument)
+		return c.toBits(c.convertIntegerPlaceholder(argument, rowcodec.KindUint))
 	case 's':
 		return c.toText(argument)
 	case 'b':

@@ -67,6 +67,15 @@ func (c Compiler) ConvertNestedPlaceholders(operation *Expression, kind rowcodec
 	return c.propagateKind([]*Expression{operation}, kind)[0]
 }
 
+// convertIntegerPlaceholder makes a bound string a number where an integer of kind is expected.
+// It is then rounded, whereas a string literal ends at its first non-digit.
+func (c Compiler) convertIntegerPlaceholder(operand *Expression, kind rowcodec.Kind) *Expression {
+	if !operand.isParameter {
+		kind = rowcodec.KindInt // With unsigned operands, a negative result of "? - ?" would overflow.
+	}
+	return c.propagateKind([]*Expression{operand}, kind)[0]
+}
+
 // propagateKind returns operands with their bound strings read as siblingKind. During preparation it fills ParameterKinds.
 func (c Compiler) propagateKind(operands []*Expression, siblingKind rowcodec.Kind) []*Expression {
 	converted := slices.Clone(operands)
@@ -88,7 +97,9 @@ func (c Compiler) propagateKind(operands []*Expression, siblingKind rowcodec.Kin
 		case operand.Kind == rowcodec.KindNull && c.ParameterKinds == nil:
 			// Arithmetic on an untyped NULL is a double, and would make an enclosing conditional one.
 			converted[index] = NewNull()
-			converted[index].Kind = siblingKind
+			if converted[index].Kind = siblingKind; siblingKind == rowcodec.KindDecimal {
+				converted[index].Scale = rowcodec.MaxDecimalScale
+			}
 		}
 	}
 	return converted
