@@ -10,6 +10,6 @@ so they race with `EnforceAccounts`.
 **Fix.** After its refresh, such a statement waits for `EnforceAccounts` if the new accounts would not admit its login. That either closes the connection or
 lets it go on. After 2 s it gets 1213.
 
-**Not examined.** `KILL` and named locks under a replaced password. They change no row and no account.
+`KILL`, named locks and `AUTO_INCREMENT` had [the same gap](bug-revoked_login_changes_state_at_controller.md).
 
 **Test.** `TestReplacedPasswordRunsNoDDL` in `sqlengine`.

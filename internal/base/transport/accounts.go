@@ -1,13 +1,15 @@
 package transport
 
 import (
+	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
-// ErrStaleAccounts reports that a store refuses the caller, which lacks a revocation of access.
+// ErrStaleAccounts reports that a node refuses the caller, which lacks a revocation of access.
 var ErrStaleAccounts = errors.New("the router's accounts are out of date")
 
 // AccountsReport makes a Pool tell the version of its accounts, before the requests to which it applies.
@@ -67,13 +69,32 @@ func (c *serverConnection) admitByAccounts(method protocol.Method) bool {
 	case protocol.MethodRaft:
 		c.server.RaiseMinAccountsVersion(c.accountsVersion)
 	case protocol.MethodRead, protocol.MethodWrite, protocol.MethodLock, protocol.MethodRelayList:
-		minVersion := c.server.GetMinAccountsVersion()
-		// A router of an earlier release sends no greeting and no version. Any store reports 1 to its peers, but a higher
-		// minimum exists only from cluster version 3, of which this store may not have heard.
-		if c.greeting == nil && minVersion > 1 {
-			return false
-		}
-		return c.accountsVersion == 0 || c.accountsVersion >= minVersion
+		return c.getAccountsVersion() >= c.server.GetMinAccountsVersion()
 	}
 	return true
+}
+
+// getAccountsVersion returns the highest minimum under which the current frame is admitted.
+func (c *serverConnection) getAccountsVersion() uint64 {
+	switch {
+	case c.greeting == nil:
+		// A router of an earlier release sends no greeting and no version. Any store reports 1 to its peers, but a higher
+		// minimum exists only from cluster version 3, of which this node may not have heard.
+		return 1
+	case c.accountsVersion == 0:
+		return math.MaxUint64
+	}
+	return c.accountsVersion
+}
+
+// accountsVersionKey is the context key of the getAccountsVersion of a unary request.
+type accountsVersionKey struct{}
+
+// CheckCallerAccounts returns ErrStaleAccounts if a request was sent under an accounts version
+// below minVersion. ctx must derive from the one that HandleUnary passed to its handler.
+func CheckCallerAccounts(ctx context.Context, minVersion uint64) error {
+	if version, _ := ctx.Value(accountsVersionKey{}).(uint64); version < minVersion {
+		return ErrStaleAccounts
+	}
+	return nil
 }

@@ -85,12 +85,13 @@ func HandleUnary[Request any, P interface {
 			call.refuse(fmt.Sprintf("method %d is running %d handlers", method, maxUnaryHandlers))
 			return
 		}
+		ctx := context.WithValue(call.connection.ctx, accountsVersionKey{}, call.connection.getAccountsVersion())
 		s.group.Go(func() {
 			defer runningCount.Add(-1)
 			request := P(new(Request))
 			if err := Decode(request, call.Payload); err != nil {
 				call.Fail(fmt.Errorf("decode request of method %d: %w", method, err))
-			} else if response, err := handler(call.connection.ctx, request); err != nil {
+			} else if response, err := handler(ctx, request); err != nil {
 				call.Fail(err)
 			} else {
 				call.Reply(response)

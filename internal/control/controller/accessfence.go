@@ -8,6 +8,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 )
 
@@ -52,6 +53,46 @@ func (s *service) setPrivileges(
 	}
 	response.UnconfirmedStoreIds, err = s.copier.fenceAccess(ctx)
 	return response, err
+}
+
+// checkCallerAccounts refuses a router that lacks a revocation, as the stores do. The router repeats the
+// request, and reports the new version once it has ended the statements that the revocation forbids.
+//
+// It guards the changes for which a router does not first refresh its catalog.
+func (s *service) checkCallerAccounts(ctx context.Context) error {
+	s.state.mu.Lock()
+	defer s.state.mu.Unlock()
+	return transport.CheckCallerAccounts(ctx, s.copier.getMinPrivilegesVersion())
+}
+
+func (s *service) allocateAutoIncrement(
+	ctx context.Context, request *protocol.AllocateAutoIncrementRequest,
+) (*protocol.AllocateAutoIncrementResponse, error) {
+	if err := s.checkCallerAccounts(ctx); err != nil {
+		return nil, err
+	}
+	return s.state.allocateAutoIncrement(ctx, request)
+}
+
+// changeNamedLock lets any router renew and release, since a revoked session waits for its release before it ends.
+func (s *service) changeNamedLock(ctx context.Context, request *protocol.NamedLockRequest) (*protocol.NamedLock, error) {
+	if request.Action == protocol.NamedLockRequest_ACQUIRE {
+		if err := s.checkCallerAccounts(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return s.namedLocks.changeNamedLock(ctx, request)
+}
+
+func (s *service) relayKill(ctx context.Context, request *protocol.KillRequest) (*protocol.KillResult, error) {
+	if err := s.checkCallerAccounts(ctx); err != nil {
+		return nil, err
+	}
+	// A deposed leader lacks the revocations of its successor.
+	if err := s.state.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	return s.kills.deliverRequest(ctx, request)
 }
 
 // fenceAccess gives the latest copy to all stores. It returns those that have not

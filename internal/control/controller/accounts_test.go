@@ -104,6 +104,51 @@ func TestRoutersAreNotLateForRevocationAfterFailover(t *testing.T) {
 	})
 }
 
+func TestControllerRefusesRouterWithoutRevocation(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.waitForVoters(c.controllers...)
+		tableID := c.createTable("orders", "", 1).Table.Id
+		c.replacePrivileges("granted")
+		var enforcedVersion atomic.Uint64
+		enforcedVersion.Store(c.watcher.Get().Catalog.PrivilegesVersion)
+		pool := transport.NewPool(c.network.NewHost("router"))
+		defer pool.Close()
+		pool.ReportAccounts(transport.AccountsReport{GetVersion: enforcedVersion.Load})
+		client, lock := controlclient.New(pool, c.addresses), &protocol.NamedLock{Name: "job", Token: 1}
+		c.replacePrivileges("revoked")
+
+		requireRefusal := func(call func(context.Context) error) {
+			ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+			defer cancel()
+			require.ErrorIs(c.t, call(ctx), controlclient.ErrUnavailable)
+		}
+		requireRefusals := func() {
+			requireRefusal(func(ctx context.Context) error {
+				_, _, _, err := client.RaiseAutoIncrement(ctx, tableID, 1000)
+				return err
+			})
+			requireRefusal(func(ctx context.Context) error {
+				_, err := client.ChangeNamedLock(ctx, protocol.NamedLockRequest_ACQUIRE, lock)
+				return err
+			})
+			requireRefusal(func(ctx context.Context) error { return client.Kill(ctx, &protocol.KillRequest{ConnectionId: 1 << 20}) })
+			holder, err := client.ChangeNamedLock(c.ctx, protocol.NamedLockRequest_RENEW, lock)
+			require.NoError(c.t, err)
+			require.Zero(c.t, holder.Token)
+			_, err = client.ChangeNamedLock(c.ctx, protocol.NamedLockRequest_RELEASE, lock)
+			require.NoError(c.t, err)
+		}
+		requireRefusals()
+		c.findLeader().kill()
+		requireRefusals()
+
+		defer time.AfterFunc(time.Second, func() { enforcedVersion.Add(1) }).Stop()
+		first, err := client.AllocateAutoIncrement(c.ctx, tableID, 1, 0)
+		require.NoError(c.t, err)
+		require.EqualValues(c.t, 1, first)
+	})
+}
+
 func TestStoresRefuseRouterWithoutRevocation(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		c.replacePrivileges("granted")

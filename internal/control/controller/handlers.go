@@ -30,7 +30,6 @@ func (c *Controller) registerHandlers() {
 	getState := func(s *service) *clusterState { return s.state }
 	getJobs := func(s *service) *jobRunner { return s.jobs }
 	getRoutePages := func(s *service) *routePageCache { return s.routePages }
-	getNamedLocks := func(s *service) *namedLockTable { return s.namedLocks }
 	getKills := func(s *service) *killRelay { return s.kills }
 	getMonitor := func(s *service) *monitor { return s.monitor }
 	getHotValues := func(s *service) *hotValueTable { return s.hotValues }
@@ -42,10 +41,10 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, protocol.MethodListRoutes, bindPart(getRoutePages, (*routePageCache).listRoutes))
 	handleOnLeader(c, protocol.MethodGetCatalog, (*service).getCatalog)
 	handleOnLeader(c, protocol.MethodSetPrivileges, (*service).setPrivileges)
-	handleOnLeader(c, protocol.MethodChangeNamedLock, bindPart(getNamedLocks, (*namedLockTable).changeNamedLock))
-	handleOnLeader(c, protocol.MethodKill, bindPart(getKills, (*killRelay).deliverRequest))
+	handleOnLeader(c, protocol.MethodChangeNamedLock, (*service).changeNamedLock)
+	handleOnLeader(c, protocol.MethodKill, (*service).relayKill)
 	handleOnLeader(c, protocol.MethodPollKills, bindPart(getKills, (*killRelay).waitForRequest))
-	handleOnLeader(c, protocol.MethodAllocateAutoIncrement, bindPart(getState, (*clusterState).allocateAutoIncrement))
+	handleOnLeader(c, protocol.MethodAllocateAutoIncrement, (*service).allocateAutoIncrement)
 	handleOnLeader(c, protocol.MethodChangeSchema, withCatalogCopy(bindPart(getJobs, (*jobRunner).changeSchema)))
 	handleOnLeader(c, protocol.MethodChangePartitions, bindPart(getJobs, (*jobRunner).changePartitions))
 	handleOnLeader(c, protocol.MethodChangeStore, bindPart(getStoreHandler, (*storeHandler).changeStore))
@@ -154,7 +153,8 @@ func (c *Controller) newReply(response marshaler, err error) *protocol.Controlle
 		reply.ErrorCode, reply.ErrorMessage = uint32(refusal.Code), refusal.Message
 	} else if err != nil {
 		reply.RetryReason = err.Error()
-		if route, isLeader := c.getLeadership(); route != nil && (!isLeader || errors.Is(err, errNotLeader) || errors.Is(err, errOverloaded)) {
+		namesLeader := errors.Is(err, errNotLeader) || errors.Is(err, errOverloaded) || errors.Is(err, transport.ErrStaleAccounts)
+		if route, isLeader := c.getLeadership(); route != nil && (!isLeader || namesLeader) {
 			reply.ControllerAddresses = listAddresses(route.Partition)
 			reply.LeaderAddress = route.Partition.FindReplicaOnStore(route.LeaderStoreId).GetAddress()
 		}

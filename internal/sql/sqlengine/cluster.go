@@ -121,7 +121,9 @@ func (x *execution) evaluatePartitionValue(
 
 // showCluster runs the SHOW statements that ask the controller.
 func (x *execution) showCluster(statement any) (err error) {
-	x.refreshCatalog()
+	if err := x.confirmAccess(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(x.ctx, controllerTimeout)
 	defer cancel()
 	var relation *scalar.Relation

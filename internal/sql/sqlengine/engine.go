@@ -77,6 +77,7 @@ type Engine struct {
 	statementMemoryBytes int
 	accounts             atomic.Pointer[accountsVersion]
 	enforcedVersion      atomic.Uint64
+	confirmedVersion     atomic.Uint64 // See EnforceAccounts.
 	requiresRootPassword bool
 	planReuseCount       atomic.Uint64
 	// sessions maps connection ids to *Session.

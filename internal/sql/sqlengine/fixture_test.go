@@ -14,6 +14,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
@@ -44,13 +45,21 @@ func (f *fixture) startEngine(t *testing.T) *Engine { return f.startEngineWith(t
 
 // startEngineWith takes the kvclient.Config.Timeout.
 func (f *fixture) startEngineWith(t *testing.T, network transport.Network, timeout time.Duration) *Engine {
-	pool := transport.NewPool(network)
+	return f.startEngineOnPool(t, transport.NewPool(network), timeout, func(*catalog.Snapshot) {})
+}
+
+// startEngineOnPool calls onCatalog before the engine gets each catalog, and closes pool.
+func (f *fixture) startEngineOnPool(t *testing.T, pool *transport.Pool, timeout time.Duration, onCatalog func(*catalog.Snapshot)) *Engine {
 	t.Cleanup(pool.Close)
 	controller := controlclient.New(pool, []string{f.processes.Controllers[0].Address})
 	kv := kvclient.New(kvclient.Config{Pool: pool, Directory: controller, Timeout: timeout})
 	t.Cleanup(kv.Close)
 	watcher, err := controller.StartWatcher(t.Context(), controlclient.WatcherConfig{
-		OnRoutes: kv.UpdateRoutes, OnCatalog: kv.UpdateClusterVersion,
+		OnRoutes: kv.UpdateRoutes,
+		OnCatalog: func(snapshot *catalog.Snapshot) {
+			onCatalog(snapshot)
+			kv.UpdateClusterVersion(snapshot)
+		},
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -85,11 +85,18 @@ func (x *execution) ResolveSystemTable(name ast.TableName) (*scalar.Relation, er
 	database, table := x.qualifyName(name)
 	switch strings.ToLower(database) {
 	case metadata.InformationSchemaName:
-		if relation := x.newMetadataView().GetTable(table); relation != nil {
+		view, err := x.newMetadataView()
+		if err != nil {
+			return nil, err
+		}
+		if relation := view.GetTable(table); relation != nil {
 			return relation, nil
 		}
 		return nil, sqlerror.New(sqlerror.UnknownTargetTable, "Unknown table '%.100s' in information_schema", table)
 	case accounts.DatabaseName:
+		if err := x.confirmKnownAccess(); err != nil {
+			return nil, err
+		}
 		if err := x.getGrants().Check(database, table, PrivilegeSelect); err != nil {
 			return nil, err
 		}
@@ -103,10 +110,12 @@ func (x *execution) ResolveSystemTable(name ast.TableName) (*scalar.Relation, er
 }
 
 // newMetadataView shows the changes made through other routers too.
-func (x *execution) newMetadataView() *metadata.View {
-	x.refreshCatalog()
+func (x *execution) newMetadataView() (*metadata.View, error) {
+	if err := x.confirmKnownAccess(); err != nil {
+		return nil, err
+	}
 	return &metadata.View{
 		Snapshot: x.snapshot, Grants: x.getGrants(), Location: x.settings.location,
 		ListProcesses: x.listProcesses, EstimateSizes: x.estimateSizes,
-	}
+	}, nil
 }

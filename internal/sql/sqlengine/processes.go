@@ -54,6 +54,7 @@ func (a *activity) setStartTime(startTime time.Time) {
 func (s *Session) StartStatement(connection context.Context, startTime time.Time) context.Context {
 	s.hasFailedCommit = false
 	a := &s.activity
+	a.dropUnusedGrants()
 	a.statementCount++
 	a.runningNumber.Store(a.statementCount)
 	if a.setStartTime(startTime); a.ctx == nil || a.ctx.Err() != nil {
@@ -124,12 +125,19 @@ func (x *execution) kill(node *syntax.Kill) error {
 	if err != nil {
 		return sqlerror.New(sqlerror.UnknownConnection, "Unknown thread id: %.64s", value)
 	}
+	_, isLocal := x.engine.sessions.Load(uint32(id))
+	// The controller checks the router's accounts only for a request that it relays.
+	if isLocal && uint32(id) != x.options.ConnectionID {
+		if err := x.confirmKnownAccess(); err != nil {
+			return err
+		}
+	}
 	request := &protocol.KillRequest{
 		ConnectionId: uint32(id), ClosesConnection: !node.IsQueryOnly,
 		User: x.account.User, Host: x.account.Host, AccountId: x.account.ID,
 		IsPrivileged: x.getGrants().Check("", "", accounts.PrivilegeSuper) == nil,
 	}
-	if _, isLocal := x.engine.sessions.Load(request.ConnectionId); isLocal || id>>protocol.ConnectionCounterBits == 0 {
+	if isLocal || id>>protocol.ConnectionCounterBits == 0 {
 		// A session that kills itself is interrupted.
 		return cmp.Or(x.engine.Kill(request), x.ctx.Err())
 	}

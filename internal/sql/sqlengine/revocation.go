@@ -41,18 +41,27 @@ func (e *Engine) GetEnforcedAccountsVersion() uint64 { return e.enforcedVersion.
 // A router that learns of a revocation in time leaves running statements and open connections
 // alone, as MySQL does. One that is late cannot tell which of them began after the revocation
 // had returned, and first ends all that the current accounts would not admit.
+//
+// Invariant: what accounts below the confirmed version admitted began before its revocation had returned.
+// That version rises only with the controller's proof, because a later revocation than the current
+// accounts show may already have returned.
 func (e *Engine) EnforceAccounts(ctx context.Context) {
 	current, enforcedVersion := e.getAccounts(), e.enforcedVersion.Load()
 	if current.version <= enforcedVersion {
 		return
 	}
+	confirmedVersion := e.confirmedVersion.Load()
 	var endings []func() (hasEnded bool)
 	for _, entry := range e.sessions.Range {
-		if ending := entry.(*Session).findRevokedAccess(current, enforcedVersion); ending != nil {
+		if ending := entry.(*Session).findRevokedAccess(current, confirmedVersion); ending != nil {
 			endings = append(endings, ending)
 		}
 	}
-	if len(endings) > 0 && e.watcher.MayHaveMissedRevocation(ctx, enforcedVersion) {
+	switch {
+	case len(endings) == 0:
+	case !e.watcher.MayHaveMissedRevocation(ctx, enforcedVersion):
+		e.confirmedVersion.Store(current.version)
+	default:
 		e.logger.Warn("ending statements and connections whose access was revoked", "count", len(endings))
 		for len(endings) > 0 {
 			endings = slices.DeleteFunc(endings, func(ending func() bool) bool { return ending() })
@@ -65,16 +74,33 @@ func (e *Engine) EnforceAccounts(ctx context.Context) {
 }
 
 // hasDoubtfulLogin reports whether current would not admit the session, and that may have begun after the change.
-func (s *Session) hasDoubtfulLogin(current *accountsVersion, enforcedVersion uint64) bool {
+func (s *Session) hasDoubtfulLogin(current *accountsVersion, confirmedVersion uint64) bool {
 	identity, passwordHash, _ := current.FindLogin(s.options.User, s.options.Host)
-	return s.login.version >= enforcedVersion && (identity != s.account || !bytes.Equal(passwordHash, s.login.passwordHash))
+	return s.login.version >= confirmedVersion && (identity != s.account || !bytes.Equal(passwordHash, s.login.passwordHash))
 }
 
-// confirmLogin waits until EnforceAccounts has kept a doubtful login. It must precede a change at the
-// controllers, which, unlike the stores, do not know the version that the router enforces.
+// confirmAccess loads the current catalog and confirms the login, or fails without a controller. It
+// precedes the privilege check of a statement whose requests no node checks for the enforced version.
+func (x *execution) confirmAccess() error {
+	snapshot, err := x.engine.watcher.Refresh(x.ctx)
+	if err != nil {
+		return err
+	}
+	x.snapshot = snapshot
+	return x.confirmLogin(x.engine.getAccounts())
+}
+
+// confirmKnownAccess is confirmAccess for a statement that must work without a controller.
+// It then goes by the catalog copies of the stores that answer in time.
+func (x *execution) confirmKnownAccess() error {
+	x.refreshCatalog()
+	return x.confirmLogin(x.engine.getAccounts())
+}
+
+// confirmLogin waits until EnforceAccounts has kept a doubtful login.
 func (x *execution) confirmLogin(current *accountsVersion) error {
 	for start := time.Now(); ; {
-		if enforced := x.engine.enforcedVersion.Load(); enforced >= current.version || !x.hasDoubtfulLogin(current, enforced) {
+		if x.engine.enforcedVersion.Load() >= current.version || !x.hasDoubtfulLogin(current, x.engine.confirmedVersion.Load()) {
 			return nil
 		} else if time.Since(start) > loginConfirmationTimeout {
 			return sqlerror.New(sqlerror.Retryable, "the account has changed since this login; not applied, retry")
@@ -84,10 +110,10 @@ func (x *execution) confirmLogin(current *accountsVersion) error {
 	}
 }
 
-// findRevokedAccess returns nil if current allows what the session has been doing since enforcedVersion.
+// findRevokedAccess returns nil if current allows what the session has been doing since confirmedVersion.
 // Otherwise it returns a function to call until that has ended. Any goroutine may call both.
-func (s *Session) findRevokedAccess(current *accountsVersion, enforcedVersion uint64) (ending func() (hasEnded bool)) {
-	if s.hasDoubtfulLogin(current, enforcedVersion) {
+func (s *Session) findRevokedAccess(current *accountsVersion, confirmedVersion uint64) (ending func() (hasEnded bool)) {
+	if s.hasDoubtfulLogin(current, confirmedVersion) {
 		return s.disconnect
 	}
 	a := &s.activity
@@ -99,7 +125,7 @@ func (s *Session) findRevokedAccess(current *accountsVersion, enforcedVersion ui
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if !slices.ContainsFunc(a.usedGrants, func(used usedGrants) bool {
-		return used.version >= enforcedVersion && used.version < current.version && !grants.Includes(used.Grants)
+		return used.version >= confirmedVersion && used.version < current.version && !grants.Includes(used.Grants)
 	}) {
 		return nil
 	}
@@ -132,10 +158,19 @@ func (s *Session) getGrants() *accounts.Grants {
 		if count > 0 && a.usedGrants[count-1].version == current.version {
 			return a.usedGrants[count-1].Grants
 		}
-		loaded, enforcedVersion := usedGrants{current.GetGrants(s.account), current.version}, s.engine.enforcedVersion.Load()
+		loaded, confirmedVersion := usedGrants{current.GetGrants(s.account), current.version}, s.engine.confirmedVersion.Load()
 		a.mu.Lock()
-		a.usedGrants = slices.DeleteFunc(a.usedGrants, func(used usedGrants) bool { return used.version < enforcedVersion })
+		a.usedGrants = slices.DeleteFunc(a.usedGrants, func(used usedGrants) bool { return used.version < confirmedVersion })
 		a.usedGrants = append(a.usedGrants, loaded)
 		a.mu.Unlock()
+	}
+}
+
+// dropUnusedGrants starts a statement. It keeps the latest grants, whose answers callers may have cached.
+func (a *activity) dropUnusedGrants() {
+	if count := len(a.usedGrants); count > 1 && !a.hasWrites.Load() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.usedGrants = slices.Delete(a.usedGrants, 0, count-1)
 	}
 }

@@ -46,17 +46,14 @@ func (x *execution) findSchemaChange(statement any) func() error {
 // runSchemaChange commits the open transaction and runs change on the current
 // catalog. The refresh fails early if there is no controller, for which change
 // would wait without a timeout.
-func (x *execution) runSchemaChange(change func() error) (err error) {
+func (x *execution) runSchemaChange(change func() error) error {
 	if err := x.commitImplicitly(); err != nil {
 		return err
 	}
 	if x.getCharacteristics().isReadOnly {
 		return errReadOnly
 	}
-	if x.snapshot, err = x.engine.watcher.Refresh(x.ctx); err != nil {
-		return err
-	}
-	if err := x.confirmLogin(x.engine.getAccounts()); err != nil {
+	if err := x.confirmAccess(); err != nil {
 		return err
 	}
 	return convertChangeError(change())

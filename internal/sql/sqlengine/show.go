@@ -37,7 +37,10 @@ func (x *execution) buildShowResult(node *syntax.Show, database string) (*scalar
 	case "status":
 		return scalar.NewTable([]string{"Variable_name", "Value"}, x.listStatus()), nil
 	}
-	view := x.newMetadataView()
+	view, err := x.newMetadataView()
+	if err != nil {
+		return nil, err
+	}
 	switch kind {
 	case "tables", "table status", "triggers", "events", "create database":
 		definition, err := x.resolveDatabase(x.snapshot, database)

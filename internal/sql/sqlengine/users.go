@@ -112,7 +112,9 @@ func (x *execution) changeAccounts(statement syntax.AccountStatement) error {
 }
 
 func (x *execution) showGrants(statement *syntax.ShowGrants) error {
-	x.refreshCatalog()
+	if err := x.confirmKnownAccess(); err != nil {
+		return err
+	}
 	name, lines, err := x.engine.getAccounts().ShowGrants(x.account, statement)
 	if err != nil {
 		return err

@@ -1,0 +1,167 @@
+package sqlengine
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+)
+
+// delayedEngine gets an accounts version only when the test delivers it.
+type delayedEngine struct {
+	*Engine
+	t        *testing.T
+	received chan struct{}
+	released chan struct{}
+}
+
+func (f *fixture) startDelayedEngine(t *testing.T) *delayedEngine {
+	e := &delayedEngine{t: t, received: make(chan struct{}, 8), released: make(chan struct{})}
+	pool, version := transport.NewPool(transport.TCP{}), uint64(0)
+	e.Engine = f.startEngineOnPool(t, pool, 0, func(snapshot *catalog.Snapshot) {
+		if version != 0 && snapshot.Catalog.PrivilegesVersion > version {
+			e.received <- struct{}{}
+			select {
+			case <-e.released:
+			case <-t.Context().Done():
+			}
+		}
+		version = snapshot.Catalog.PrivilegesVersion
+	})
+	pool.ReportAccounts(transport.AccountsReport{GetVersion: e.GetEnforcedAccountsVersion})
+	return e
+}
+
+// deliverAccounts installs and enforces the version that is held back.
+func (e *delayedEngine) deliverAccounts() {
+	previous := e.getAccounts().version
+	e.released <- struct{}{}
+	clustertest.WaitUntil(e.t, time.Minute, func() error {
+		if e.getAccounts().version == previous {
+			return fmt.Errorf("the accounts version is still %d", previous)
+		}
+		return nil
+	})
+	e.EnforceAccounts(e.t.Context())
+}
+
+// recordDisconnection makes the engine able to close the session.
+func (c *client) recordDisconnection() (isClosed *atomic.Bool) {
+	isClosed = &atomic.Bool{}
+	c.options.CloseConnection = func() {
+		isClosed.Store(true)
+		c.Close()
+	}
+	return isClosed
+}
+
+func createClerk(t *testing.T) (f *fixture, root *client) {
+	f = startFixture(t)
+	root = f.connectToNewDatabase(t, "shop")
+	root.mustRun("CREATE TABLE items (id INT AUTO_INCREMENT PRIMARY KEY)")
+	root.mustRun("CREATE TABLE notes (id INT PRIMARY KEY)")
+	root.mustRun("CREATE USER clerk")
+	root.mustRun("GRANT ALL ON *.* TO clerk")
+	return f, root
+}
+
+// A paused router finds the reply with the earlier version in its socket, and needs a round trip for the revocation.
+func TestEarlierAccountsVersionConfirmsNoRevokedAccess(t *testing.T) {
+	for _, revocation := range []string{"ALTER USER clerk ACCOUNT LOCK", "REVOKE INSERT ON *.* FROM clerk"} {
+		t.Run(revocation, func(t *testing.T) {
+			f, root := createClerk(t)
+			engine := f.startDelayedEngine(t)
+			root.mustRun("CREATE USER other")
+			<-engine.received
+			root.mustRun(revocation)
+			clerk := f.connectToEngine(t, engine.Engine, "clerk")
+			isClosed := clerk.recordDisconnection()
+			clerk.mustRun("SET hotsplit_check_inserts = OFF")
+			clerk.mustRun("BEGIN")
+			clerk.mustRun("INSERT INTO shop.notes VALUES (1)")
+			clerk.EndStatement()
+			engine.deliverAccounts()
+			engine.deliverAccounts()
+			require.True(t, isClosed.Load(), "the session can commit its insert")
+		})
+	}
+}
+
+func TestLateRouterKeepsSessionThatNoLongerUsesRevokedGrants(t *testing.T) {
+	f, root := createClerk(t)
+	engine := f.startDelayedEngine(t)
+	clerk := f.connectToEngine(t, engine.Engine, "clerk")
+	isClosed := clerk.recordDisconnection()
+	clerk.mustRun("SELECT * FROM shop.notes")
+	clerk.EndStatement()
+	root.mustRun("REVOKE DELETE ON *.* FROM clerk")
+	engine.deliverAccounts()
+	for _, statement := range []string{"SELECT * FROM shop.notes", "BEGIN", "INSERT INTO shop.notes VALUES (1)"} {
+		clerk.mustRun(statement)
+		clerk.EndStatement()
+	}
+	root.mustRun("DROP USER IF EXISTS other")
+	engine.deliverAccounts()
+	require.False(t, isClosed.Load())
+	clerk.mustRun("COMMIT")
+}
+
+func TestRevokedAccessChangesNothingAtTheController(t *testing.T) {
+	f, root := createClerk(t)
+	engine := f.startDelayedEngine(t)
+	root.mustRun("DROP USER clerk")
+	var running sync.WaitGroup
+	for _, statement := range []string{"INSERT INTO shop.items VALUES (2147483647)", "SELECT GET_LOCK('job', 0)"} {
+		clerk := f.connectToEngine(t, engine.Engine, "clerk")
+		running.Go(func() { clerk.expect(statement, "error 1213") })
+	}
+	running.Wait()
+	root.expect("SELECT IS_FREE_LOCK('job')", "1")
+	root.expect("INSERT INTO items VALUES ()", "affected 1, id 1")
+}
+
+// The fixture does not call EnforceAccounts, so the statements always precede it.
+func TestLockedAccountNeitherKillsNorReadsMetadata(t *testing.T) {
+	f, root := createClerk(t)
+	initial, disconnect := context.WithCancel(t.Context())
+	network := &disconnectableNetwork{initial: initial}
+	engine := f.startEngineWith(t, network, 0)
+	network.isDown.Store(true)
+	disconnect()
+	root.mustRun("ALTER USER clerk ACCOUNT LOCK")
+	target := f.connectToEngine(t, engine, "root")
+	isClosed := target.recordDisconnection()
+	clients := map[string]*client{}
+	for _, statement := range []string{
+		fmt.Sprint("KILL ", target.options.ConnectionID), "SHOW STORES", "SHOW PROCESSLIST", "SHOW GRANTS FOR root@localhost",
+		"SELECT * FROM information_schema.tables", "SELECT * FROM mysql.user",
+	} {
+		clients[statement] = f.connectToEngine(t, engine, "clerk")
+	}
+	network.isDown.Store(false)
+	_, err := engine.watcher.Refresh(t.Context())
+	require.NoError(t, err)
+	var running sync.WaitGroup
+	for statement, clerk := range clients {
+		running.Go(func() { clerk.expect(statement, "error 1213") })
+	}
+	running.Wait()
+	require.False(t, isClosed.Load())
+}
+
+func TestLocalKillNeedsNoController(t *testing.T) {
+	f := startFixture(t)
+	root, target := f.connect(t, 0, "root"), f.connect(t, 0, "root")
+	isClosed := target.recordDisconnection()
+	f.processes.Controllers[0].Kill()
+	root.mustRun(fmt.Sprint("KILL ", target.options.ConnectionID))
+	require.True(t, isClosed.Load())
+}
