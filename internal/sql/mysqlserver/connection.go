@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"regexp"
 	"runtime/debug"
 	"strings"
 	"sync/atomic"
@@ -143,7 +144,7 @@ func (c *connection) serveCommand() error {
 	if c.pending.isActive {
 		return c.sendResponse(c.resumeCommand())
 	}
-	if c.server.isDraining.Load() && (c.session.GetStatus()&StatusInTransaction == 0 || c.ctx.Err() != nil) {
+	if c.server.isDraining.Load() && (c.session.GetStatus()&(StatusInTransaction|StatusAutocommit) == StatusAutocommit || c.ctx.Err() != nil) {
 		// A client whose next command is already in flight reads this packet as
 		// the response, and so learns that the command was not run.
 		c.sequence = 1
@@ -171,11 +172,22 @@ func (c *connection) serveCommand() error {
 	if payload[0] == commandQuit {
 		return io.EOF
 	}
+	if c.server.isDraining.Load() && c.session.GetStatus()&(StatusInTransaction|StatusAutocommit) == 0 && !isAutocommitReset(payload) {
+		return c.refusePacket(errShutdown)
+	}
 	c.pending.isAllowed = c.polled != nil && len(payload) <= maxPendingCommandBytes
 	if err = c.runCommand(payload[0], payload[1:]); errors.Is(err, ErrPending) {
 		return c.suspendCommand(payload)
 	}
 	return c.sendResponse(err)
+}
+
+var autocommitResetPattern = regexp.MustCompile(`(?i)^\s*SET\s+(@@)?(SESSION\s+|SESSION\.)?autocommit\s*=\s*(1|ON|TRUE)[\s;]*$`)
+
+// isAutocommitReset reports whether a command only turns autocommit on. A draining server waits for it, because
+// frameworks send it after COMMIT, and report its error as one of the committed transaction.
+func isAutocommitReset(payload []byte) bool {
+	return payload[0] == commandQuery && autocommitResetPattern.Match(payload[1:])
 }
 
 // refuseCommand answers a command that was skipped for lack of memory, of which start remains.

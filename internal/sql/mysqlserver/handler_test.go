@@ -47,6 +47,8 @@ type testSession struct {
 	database      string
 	inTransaction bool
 	pendingText   string
+
+	isAutocommitOff bool
 }
 
 func (s *testSession) UseDatabase(_ context.Context, name string) error {
@@ -60,10 +62,14 @@ func (s *testSession) UseDatabase(_ context.Context, name string) error {
 func (*testSession) GetIdleTimeout() time.Duration { return 0 }
 
 func (s *testSession) GetStatus() Status {
-	if s.inTransaction {
-		return StatusAutocommit | StatusInTransaction
+	var status Status
+	if !s.isAutocommitOff {
+		status = StatusAutocommit
 	}
-	return StatusAutocommit
+	if s.inTransaction {
+		status |= StatusInTransaction
+	}
+	return status
 }
 
 func (s *testSession) Reset(context.Context) error {
@@ -104,6 +110,9 @@ func (s *testSession) Query(ctx context.Context, statement []byte, writer *Resul
 		return writeText(writer, fmt.Sprint(s.client.User, " ", s.database, " ", s.client.CountsFoundRows))
 	case "begin", "commit":
 		s.inTransaction = command == "begin"
+		return Result{}, nil
+	case "set":
+		s.isAutocommitOff = argument == "autocommit=0"
 		return Result{}, nil
 	case "insert":
 		return Result{AffectedRowCount: 300, LastInsertID: 1 << 40, Info: "Records: 300"}, nil

@@ -165,8 +165,8 @@ func (s *Server) IsDraining() bool {
 }
 
 // Drain stops accepting connections and closes each open one as soon as it has
-// no running statement and no open transaction. It returns when all are closed
-// or ctx ends.
+// no running statement and no open transaction. One with autocommit off is closed
+// at its next command. Drain returns when all are closed or ctx ends.
 func (s *Server) Drain(ctx context.Context) {
 	s.stop((*connection).interruptRead)
 	select {

@@ -195,6 +195,31 @@ func TestCloseCancelsRunningStatements(t *testing.T) {
 	requireEqual(t, server.GetConnectionCount(), 0)
 }
 
+// Django reports an error of the SET that follows its COMMIT as an error of the transaction.
+func TestDrainServesSetAutocommitAfterCommit(t *testing.T) {
+	server := startTestServer(t, Config{})
+	open, committed, continuing := server.logInRaw(0), server.logInRaw(0), server.logInRaw(0)
+	runStatements := func(client *rawClient, statements ...string) {
+		for _, statement := range statements {
+			client.sendCommand(commandQuery, statement)
+			client.requireOK()
+		}
+	}
+	runStatements(open, "set autocommit=0", "begin")
+	runStatements(committed, "set autocommit=0", "begin", "commit")
+	runStatements(continuing, "set autocommit=0", "begin")
+	server.stop((*connection).interruptRead)
+	runStatements(open, "commit")
+	for _, client := range []*rawClient{open, committed} {
+		runStatements(client, "set autocommit=1")
+		client.sequence = 1
+		client.requireError(sqlerror.ServerShutdown)
+	}
+	runStatements(continuing, "commit")
+	continuing.sendCommand(commandQuery, "set autocommit=1; insert")
+	continuing.requireError(sqlerror.ServerShutdown)
+}
+
 func TestDrainFinishesStatementsAndTransactions(t *testing.T) {
 	server := startTestServer(t, Config{})
 	idle, running, transaction := server.logInRaw(0), server.logInRaw(0), server.connectAsRoot("")
