@@ -175,6 +175,15 @@ func (t *Transaction) findLocal(
 	return read.value, read.isCached
 }
 
+// PeekWrite returns the row that the transaction has buffered for key, or nil. It adds no
+// check to the commit, so no result of a statement may depend on the row.
+func (t *Transaction) PeekWrite(key []byte) []byte {
+	if index := t.writes.Find(key); index >= 0 {
+		return t.writes.Writes[index].Value
+	}
+	return nil
+}
+
 // Get implements Executor.
 func (t *Transaction) Get(ctx context.Context, schema *rowcodec.Schema, key []byte) ([]byte, error) {
 	return t.getColumns(ctx, schema, key, rowcodec.AllColumns)

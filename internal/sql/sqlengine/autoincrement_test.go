@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -92,6 +93,16 @@ func testExplicitValuesKeepBlocks(t *testing.T, f *fixture, c *client) {
 	other.mustRun("INSERT INTO t VALUES (1, ?, 1) ON DUPLICATE KEY UPDATE n = 1", generatedID)
 	other.mustRun("REPLACE INTO t VALUES (1, ?, 2), (2, 7, 0), (2, 1000000, 0)", generatedID)
 	c.mustRun("INSERT INTO t VALUES (3, ?, 0), (3, ? + 1, 0)", generatedID, generatedID)
+
+	// The transaction's own row has the value, from a block that this engine has since used up.
+	c.mustRun("BEGIN")
+	c.mustRun("INSERT INTO t (seller) VALUES (4)")
+	generatedID = rowcodec.NewUint(c.lastInsertID)
+	other.mustRun("INSERT INTO t (seller) VALUES (5)")
+	loader := f.connect(t, 0, "root")
+	loader.mustRun("INSERT INTO " + c.GetDatabase() + ".t (seller) VALUES (6)" + strings.Repeat(", (6)", 1100))
+	c.mustRun("INSERT INTO t VALUES (4, ?, 1) ON DUPLICATE KEY UPDATE n = 1", generatedID)
+	c.mustRun("COMMIT")
 	require.Equal(t, uint64(1), c.getTable("t").Table.Version)
 }
 

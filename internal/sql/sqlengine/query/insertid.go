@@ -92,6 +92,7 @@ func (b *rowBuilder) skipExplicitValue(value rowcodec.Value, hasRun bool) (isSki
 
 // generateValues observes the values of explicitRows, and then gives consecutive values to run.
 func (b *rowBuilder) generateValues(explicitRows, run [][]rowcodec.Value) error {
+	explicitRows = slices.DeleteFunc(explicitRows, b.hasBufferedValue)
 	if err := b.AutoIncrement.ObserveAutoIncrement(b.Context, b.schema, b.autoIncrementIndex, explicitRows...); err != nil || len(run) == 0 {
 		return err
 	}
@@ -107,6 +108,20 @@ func (b *rowBuilder) generateValues(explicitRows, run [][]rowcodec.Value) error 
 	b.ids.next += uint64(len(run))
 	b.ids.runs, b.result.GeneratedID = append(b.ids.runs, run), cmp.Or(b.result.GeneratedID, first)
 	return b.numberRows(run, first)
+}
+
+// hasBufferedValue reports whether the transaction has written the key of row with
+// the same AUTO_INCREMENT value, which was generated or observed then.
+func (b *rowBuilder) hasBufferedValue(row []rowcodec.Value) bool {
+	if b.Transaction == nil {
+		return false
+	}
+	encoded := b.Transaction.PeekWrite(b.schema.AppendKey(nil, row))
+	if encoded == nil {
+		return false
+	}
+	buffered, err := b.schema.DecodeColumn(encoded, b.autoIncrementIndex)
+	return err == nil && buffered.Uint() == row[b.autoIncrementIndex].Uint()
 }
 
 func (b *rowBuilder) numberRows(rows [][]rowcodec.Value, firstID uint64) (err error) {
