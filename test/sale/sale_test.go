@@ -144,7 +144,7 @@ func (s *sale) findLeader(seller int) *cluster.Node {
 	connection := s.driver.NewConnection(0)
 	defer connection.Close()
 	var partitions []map[string]string
-	clustertest.WaitUntil(s.t, 10*time.Second, func() (err error) {
+	clustertest.WaitUntil(s.t, 2*time.Second, func() (err error) {
 		if partitions, err = connection.QueryRecords(fmt.Sprintf("SHOW TOPOLOGY FROM orders FOR VALUE (%d)", seller)); err != nil {
 			s.t.Fatal(err)
 		}
