@@ -68,6 +68,11 @@ var skipScripts = []struct {
 	{"BEGIN", []string{"COMMIT; SET @q = 'BEGIN'!", "PREPARE p FROM @q!"}, ""},
 	{"BEGIN", []string{"SET @q = 'DO 1'", "COMMIT; SELECT 'BEGIN' INTO @Q!", "SET @r = @q", "PREPARE p FROM @r!"}, ""},
 	{"BEGIN", []string{"COMMIT; SET @q = 'BEGIN'!", "SET @Q = 'INSERT INTO entries VALUES (2)'", "PREPARE p FROM @q", "EXECUTE p"}, "2"},
+	{"BEGIN", []string{"COMMIT; SET @q = 'DO ?', @a = 2!", "SET @q = 'INSERT INTO entries VALUES (?)'", "PREPARE p FROM @q", "SET @a = 2", "EXECUTE p USING @a"}, "2"},
+	{"BEGIN", []string{"SET @a = 1", "COMMIT; SET @a = 0!", "SET autocommit = @a!"}, ""},
+	{"BEGIN", []string{"SET @a = 1", "PREPARE p FROM 'SET autocommit = ?'", "COMMIT; SET @a = 0!", "EXECUTE p USING @a!"}, ""},
+	{"BEGIN", []string{"SET @q = 'DO 1 AS '", "COMMIT; SET @q = 'START '!", "SET @q = CONCAT(@q, 'TRANSACTION')", "PREPARE p FROM @q!"}, ""},
+	{"BEGIN", []string{"SET @r = 'DO 1'", "COMMIT; SET @r = 'BEGIN'!", "SELECT @r INTO @q", "SET @r = NULL", "PREPARE p FROM @q!"}, ""},
 	{"BEGIN", []string{"PREPARE p FROM 'COMMIT'", resetCounter + "; EXECUTE p!", "INSERT INTO entries VALUES (2)"}, "2"},
 }
 

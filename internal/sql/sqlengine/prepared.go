@@ -1,10 +1,10 @@
 package sqlengine
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -38,12 +38,8 @@ func (x *execution) runInDatabase(database string, statement *syntax.Statement) 
 }
 
 func (x *execution) prepareNamed(node *syntax.Prepare) error {
-	if _, isLiteral := node.Text.(*ast.Literal); !isLiteral && len(x.skippedVariables) > 0 && x.options.CloseAfterResponse != nil {
-		x.options.CloseAfterResponse()
-		return errSkippedAssignment
-	}
 	value, err := x.evaluate(node.Text)
-	if err != nil {
+	if err := cmp.Or(x.checkVariablesKnown(), err); err != nil {
 		return err
 	}
 	name, text := strings.ToLower(node.Name), value.String()
@@ -81,7 +77,7 @@ func (x *execution) executeNamed(node *syntax.Execute) error {
 	}
 	x.parameters = nil
 	for _, variable := range node.Variables {
-		x.parameters = append(x.parameters, x.getUserVariable(variable))
+		x.parameters = append(x.parameters, x.getUserVariable(variable).Value)
 	}
 	return x.runInDatabase(prepared.Database, statement)
 }

@@ -64,7 +64,7 @@ type sessionState struct {
 	namedStatements map[string]PreparedStatement
 	// hasSkippedPrepare says that an error which ended a transaction has prevented a PREPARE.
 	hasSkippedPrepare bool
-	// skippedVariables holds the user variables whose latest assignment such an error has prevented.
+	// skippedVariables holds the user variables whose latest assignment such an error has prevented, and those computed from them.
 	skippedVariables map[string]bool
 
 	transaction *kvclient.Transaction

@@ -26,6 +26,9 @@ func (x *execution) setVariables(statement *syntax.Set) error {
 	assignments := statement.Assignments
 	setsAutocommit := slices.ContainsFunc(assignments, isAutocommitAssignment)
 	values, types, err := x.evaluateAssignments(assignments)
+	if setsAutocommit {
+		err = cmp.Or(x.checkVariablesKnown(), err)
+	}
 	if err != nil {
 		if setsAutocommit && sqlerror.HasCode(convertError(err), sqlerror.Retryable) {
 			x.skippedAutocommit = autocommitUnknown

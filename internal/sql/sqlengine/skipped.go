@@ -121,7 +121,7 @@ func (s *Session) skipPrepare(name string) {
 	s.hasSkippedPrepare = true
 }
 
-// skipAssignment keeps a queued PREPARE from taking its text from an outdated user variable, or from a copy of one.
+// skipAssignment marks a user variable as outdated.
 func (s *Session) skipAssignment(name string) {
 	if s.skippedVariables == nil {
 		s.skippedVariables = map[string]bool{}
@@ -129,6 +129,15 @@ func (s *Session) skipAssignment(name string) {
 	if len(s.skippedVariables) < maxUserVariableCount && len(name) <= maxVariableNameLength {
 		s.skippedVariables[strings.Clone(name)] = true
 	}
+}
+
+// checkVariablesKnown refuses a statement that may start or end a transaction, if it has read an outdated user variable.
+func (x *execution) checkVariablesKnown() error {
+	if !x.hasReadSkippedVariable || x.options.CloseAfterResponse == nil {
+		return nil
+	}
+	x.options.CloseAfterResponse()
+	return errSkippedAssignment
 }
 
 func (e *expectedState) applyAssignments(assignments []syntax.VariableAssignment) {
