@@ -35,7 +35,7 @@ const (
 type RowWatch struct {
 	transaction *Transaction
 	schema      *rowcodec.Schema
-	selection   *protocol.Selection
+	selection   *protocol.Selection // Replaced under mu, by the caller's goroutine.
 	stopPolling func()
 	// rowLimit bounds reportedRowCount. The router would never catch up with writers that are faster than its reads.
 	rowLimit         uint64
@@ -92,6 +92,14 @@ func (t *Transaction) StartWatch(
 		polling.Wait()
 	}
 	return w, nil
+}
+
+// SetFilter replaces the filter of StartWatch. A row that either filter rejects may then be missing from VisitChanges.
+func (w *RowWatch) SetFilter(filter []byte) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.selection = w.selection.CloneVT()
+	w.selection.Filter = filter
 }
 
 // checkRowLimit returns an error once w, which may be nil, has reported more than rowLimit rows.

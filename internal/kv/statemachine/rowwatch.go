@@ -67,6 +67,7 @@ func (r *rowWatches) readWatch(
 		receivedBytes := min(position-watch.start, uint64(len(watch.keys)))
 		watch.keys, watch.start = bytes.Clone(watch.keys[receivedBytes:]), watch.start+receivedBytes
 	}
+	watch.selection.Filter = bytes.Clone(selection.Filter) // A delayed request restores a wider one, until the next.
 	if watch.idleSince, r.watches = 0, append(r.watches, watch); len(r.watches) > maxWatchCount {
 		r.watches = slices.Delete(r.watches, 0, 1)
 	}

@@ -199,10 +199,23 @@ func TestLargeWriteIsSerializable(t *testing.T) {
 		other.mustRun("REPLACE INTO logs VALUES (1, 5, -5)")
 		network.replaceHooks(newRoundHooks(newAction("UPDATE logs SET age = -3 - age WHERE seller_id = 2"))...)
 		defer network.replaceHooks()
-		output, err := c.run("DELETE FROM logs WHERE age < 0 ORDER BY age LIMIT 1")
+		output, err := c.run("DELETE FROM logs WHERE age < 0 ORDER BY age + 0 LIMIT 1") // An expression does not narrow the watch.
 		require.NoError(t, err)
 		require.Equal(t, "affected 1", output)
 		require.Equal(t, "no rows", other.mustRun("SELECT id FROM logs WHERE seller_id = 1 AND id = 5"))
+	})
+	t.Run("BulkUpdateOfLaterRowsIsNotRead", func(t *testing.T) {
+		other.mustRun("REPLACE INTO logs VALUES (1, 5, -5)")
+		other.mustRun("UPDATE logs SET age = 1 WHERE seller_id = 2") // The search locks no such row.
+		isBatchRead := func(read *protocol.ReadRequest, _ *protocol.WriteRequest) bool { return len(read.GetMoreKeys()) > 0 }
+		network.replaceHooks(
+			requestHook{isWrite, newAction("UPDATE logs SET age = -1 WHERE seller_id = 2", formatCopy(7))},
+			requestHook{isBatchRead, func() {}})
+		output, err := c.run("DELETE FROM logs WHERE age < 0 ORDER BY age LIMIT 1")
+		require.Equal(t, 1, network.replaceHooks(), "the statement read the updated rows under its range lock")
+		require.NoError(t, err)
+		require.Equal(t, "affected 1", output)
+		require.Equal(t, "5", other.mustRun("SELECT id FROM logs WHERE seller_id = 1 AND id IN (5, 7)"))
 	})
 	other.mustRun("DELETE FROM logs WHERE seller_id = 2")
 

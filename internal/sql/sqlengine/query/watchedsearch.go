@@ -30,11 +30,17 @@ func (c *change) startWatch() (*kvclient.RowWatch, error) {
 	if path.index.Global != nil || prefixes == nil {
 		prefixes = [][]byte{hashvector.AppendGroupPrefix(nil, only.schema.Table.GroupId)}
 	}
-	filter, _, err := only.compileFilter(&accessPath{index: only.schema.Primary, conditions: only.localConditions})
+	filter, err := only.compileWatchFilter()
 	if err != nil {
 		return nil, err
 	}
 	return c.Transaction.StartWatch(c.Context, only.schema, prefixes, filter)
+}
+
+// compileWatchFilter returns a filter that accepts every row that satisfies bounds and the conditions of t.
+func (t *table) compileWatchFilter(bounds ...*scalar.Expression) ([]byte, error) {
+	filter, _, err := t.compileFilter(&accessPath{index: t.schema.Primary, conditions: slices.Concat(bounds, t.localConditions)})
+	return filter, err
 }
 
 // watchedSearch adds the rows that a watch reports to the result of a search.
@@ -62,6 +68,9 @@ func (c *change) completeMatches(watch *kvclient.RowWatch, rows [][]rowcodec.Val
 		return s.addChanges(changed)
 	}
 	for round := range maxWatchRounds {
+		if err := s.narrowWatch(watch); err != nil {
+			return nil, err
+		}
 		isBehind, err := watch.VisitChanges(ctx, visit)
 		if err != nil || c.isAnyChoiceCorrect(s.rows) {
 			return s.rows, err
@@ -76,6 +85,18 @@ func (c *change) completeMatches(watch *kvclient.RowWatch, rows [][]rowcodec.Val
 		}
 	}
 	return nil, errSearchConflict
+}
+
+// narrowWatch leaves out the rows that cannot displace one of s.rows. Those are locked, so the last of them can only move forward.
+func (s *watchedSearch) narrowWatch(watch *kvclient.RowWatch) error {
+	if len(s.rows) == 0 || len(s.rows) < s.matches.limit {
+		return nil
+	}
+	filter, err := s.table.compileWatchFilter(s.table.buildOrderBound(s.matches.order, s.rows[len(s.rows)-1]))
+	if err == nil {
+		watch.SetFilter(filter)
+	}
+	return err
 }
 
 func (s *watchedSearch) setRows(rows [][]rowcodec.Value) {
