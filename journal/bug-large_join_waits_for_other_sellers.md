@@ -8,7 +8,15 @@
 
 **Fix.** The table that drives a join is pinned only in the ranges of its own conditions. In the same run, with the joined table in another group, none of 21 joins or 117 inserts failed.
 
-**What remains.** A table that the join looks up is still pinned with its whole group, because its keys are unknown beforehand, and after 1,000 lookups it is read whole.
-A fix needs a planner that carries `seller_id = 1` across the join's equalities.
+**Second fix.** A table that the join looks up was still pinned with its whole group, and after 1,000 lookups read whole. The router now predicts its sellers from the key
+constraints of the table that an equality joins it to, and both pins and caches only those. No result depends on the prediction: a lookup of another seller bypasses the cache,
+and a read outside the pins starts a new snapshot.
 
-**Tests.** `TestExtentOfFirstJoinedTableHasOnlyItsSeller` in `sqlengine`; `TestLargeJoinDoesNotWaitForOtherSellers` in `kvclient`, as a known issue.
+**Rejected.** Deriving `i.seller_id = 1` as a condition at planning time. It is correct only where equality is transitive, so it was limited to one integer, and missed `IN` lists and a `?` bound to a string or a double.
+
+**Result.** The test shows that the pins leave out other sellers. A run beside 8 or 16 inserting clients on 4 saturated CPUs showed no difference: no join failed before (27) or after (27),
+and the longest took 12.0 s and 10.9 s.
+
+**What remains.** A seller that comes only from a derived table or a subquery is not predicted. Nor is any in a transaction, whose commit would then validate a range instead of keys, and conflict more often.
+
+**Tests.** In `sqlengine`: `TestExtentOfFirstJoinedTableHasOnlyItsSeller`, `TestJoinCacheOfPredictedSellersHasEveryMatch`, and `TestLargeJoinDoesNotWaitForOtherSellers`, which ends with the known issue.

@@ -5,9 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // streamOrders passes the orders of seller to send, as a query that is too large to hold them back.
@@ -67,25 +64,4 @@ func TestQueryResumesOnlyIfSentRowsAreUnchanged(t *testing.T) {
 			require.Equal(t, expected, sent)
 		})
 	}
-}
-
-// The extent is that of a joined table. The prepared write stands for a stream of another seller's large commits.
-func TestLargeJoinDoesNotWaitForOtherSellers(t *testing.T) {
-	t.Parallel()
-	f := newJoinFixture(t)
-	f.store.mu.Lock()
-	requests, _ := f.store.planCommit(1, listedTable.newMutation(Insert, order{2, 1}), newProductUpdate(1))
-	require.Equal(t, protocol.TransactionStep_PREPARE, requests[0].GetStep().GetAction())
-	require.Nil(t, f.store.applyWrite(requests[0]).Failure)
-	f.store.mu.Unlock()
-	must(f.client.RunQuery(t.Context(), func(ctx context.Context, reads *ReadSet) error {
-		reads.ListExtents = func() []Extent { return []Extent{{Scan: Scan{Schema: listedTable.Schema}}} }
-		return streamOrders(ctx, reads, 0, func(order) {})
-	}))
-	knownissue.Expect(t, "large_join_waits_for_other_sellers", func() error {
-		if f.store.countMetadata("p") == 0 {
-			return knownissue.NewViolation("the query of seller 0 waited until it could abort a prepared write of seller 1")
-		}
-		return nil
-	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -16,14 +17,7 @@ func TestExtentOfFirstJoinedTableHasOnlyItsSeller(t *testing.T) {
 	c.mustRun("CREATE TABLE orders (seller_id INT, id INT, product_id INT, PRIMARY KEY (seller_id, id)) PARTITION BY KEY (seller_id, id) PARTITIONS 1")
 	c.mustRun("CREATE TABLE products (id INT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 1")
 	for condition, isNarrowed := range map[string]bool{"seller_id = 1": true, "seller_id = (SELECT MAX(id) FROM products)": false} {
-		parsed, err := syntax.Parse("SELECT * FROM orders LEFT JOIN products ON products.id = product_id WHERE "+condition, syntax.Options{})
-		require.NoError(t, err)
-		x := &execution{Session: c.Session, ctx: t.Context(), snapshot: c.engine.watcher.Get(), parsed: parsed}
-		statement := x.newStatement()
-		statement.Parsed = parsed
-		_, err = statement.CompileSelect(parsed.Node.(ast.Query))
-		require.NoError(t, err)
-		extents := statement.ListExtents()
+		extents := c.listExtents("SELECT * FROM orders LEFT JOIN products ON products.id = product_id WHERE " + condition)
 		require.Nil(t, extents[1].Ranges)
 		if orders := extents[0]; isNarrowed {
 			require.Len(t, orders.Ranges, 1)
@@ -31,6 +25,17 @@ func TestExtentOfFirstJoinedTableHasOnlyItsSeller(t *testing.T) {
 		} else {
 			require.Nil(t, orders.Ranges)
 		}
-		x.releaseMemory()
 	}
+}
+
+func (c *client) listExtents(text string) []kvclient.Extent {
+	parsed, err := syntax.Parse(text, syntax.Options{})
+	require.NoError(c.t, err)
+	x := &execution{Session: c.Session, ctx: c.t.Context(), snapshot: c.engine.watcher.Get(), parsed: parsed}
+	defer x.releaseMemory()
+	statement := x.newStatement()
+	statement.Parsed = parsed
+	_, err = statement.CompileSelect(parsed.Node.(ast.Query))
+	require.NoError(c.t, err)
+	return statement.ListExtents()
 }

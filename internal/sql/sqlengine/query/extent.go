@@ -3,18 +3,20 @@ package query
 import (
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
 // ListExtents returns the keys that a compiled query, which is not running, may read. They are
-// narrower than whole tables only for a table that no other source or subquery drives.
+// narrower than whole tables only for a table that no other source or subquery drives, or whose first partition column has known values.
 func (s *Statement) ListExtents() []kvclient.Extent {
 	extents := make([]kvclient.Extent, len(s.storedTables))
 	for index, t := range s.storedTables {
 		extents[index].Scan.Schema = t.schema
 		if len(t.joinConditions) > 0 || len(s.storedTables) > 1 && (t.isRepeated || slices.ContainsFunc(t.localConditions, (*scalar.Expression).HasSubquery)) {
+			extents[index].Ranges = t.listLookupRanges()
 			continue
 		}
 		if path, err := t.planAccess(t.localConditions, true); err == nil {
@@ -25,4 +27,37 @@ func (s *Statement) ListExtents() []kvclient.Extent {
 		}
 	}
 	return extents
+}
+
+// listLookupRanges returns ranges whose prefixes cover the lookups and the rowCache of t, or nil if those may read any key.
+func (t *table) listLookupRanges() (ranges []rowcodec.Range) {
+	if slices.ContainsFunc(t.localConditions, (*scalar.Expression).HasSubquery) || t.mayUseGlobalIndex() {
+		return nil
+	}
+	path, err := t.choosePath(t.predictKeys().narrowConditions(t.localConditions), false)
+	if err != nil {
+		return nil
+	}
+	// A lookup of an unstorable key calls confirmVersion.
+	probe := t.schema.NewRange(t.schema.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})
+	probe.Prefix = buildProbeKey(t.schema)
+	prefixLength := hashvector.GetPrefixLength(t.schema.Table.Layout, 1)
+	for _, keys := range path.ranges {
+		if len(keys.Prefix) < prefixLength {
+			return nil
+		}
+		keys.Prefix = keys.Prefix[:prefixLength]
+		ranges = append(ranges, keys.Range)
+	}
+	return append(ranges, probe)
+}
+
+// mayUseGlobalIndex reports whether a condition of t has the first column of a global index.
+func (t *table) mayUseGlobalIndex() bool {
+	var hasColumn func(*scalar.Expression) bool
+	hasColumn = func(current *scalar.Expression) bool {
+		return slices.ContainsFunc(current.Operands, hasColumn) || current.Source == t.source &&
+			slices.ContainsFunc(t.schema.GlobalIndexes, func(index *rowcodec.Index) bool { return index.Columns[0] == current.ColumnIndex })
+	}
+	return slices.ContainsFunc(slices.Concat(t.localConditions, t.joinConditions), hasColumn)
 }

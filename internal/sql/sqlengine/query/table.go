@@ -93,6 +93,8 @@ func (s *Statement) newTable(alias string, columnCount int) *table {
 type rowCache struct {
 	rowsByKey map[string][][]rowcodec.Value
 	keys      []hashKey
+	// prediction, if set, has the only values of the first partition column whose rows were read.
+	prediction *keyPrediction
 }
 
 type hashKey struct {
@@ -150,7 +152,7 @@ func (t *table) run(emit func() error) error {
 		t.prefetched = nil
 		return consumeRows(prefetched.rows, t.newConsumer(prefetched.conditions, emit))
 	}
-	if t.cache == nil {
+	if t.cache == nil || !t.cache.prediction.coversRun() {
 		return t.readRows(slices.Concat(t.localConditions, t.joinConditions), true, emit)
 	}
 	if err := t.CheckInterrupt(); err != nil {
@@ -206,9 +208,9 @@ func (t *table) fillOptionalCache() error {
 
 // fillCache fails with errCacheTooLarge above maxRowCount, or above maxBytes unless that is zero.
 func (t *table) fillCache(maxBytes, maxRowCount int) error {
-	cache := &rowCache{rowsByKey: map[string][][]rowcodec.Value{}, keys: t.findHashKeys()}
+	cache := &rowCache{rowsByKey: map[string][][]rowcodec.Value{}, keys: t.findHashKeys(), prediction: t.predictKeys()}
 	reservation := t.NewReservation("join")
-	err := t.readRows(t.localConditions, false, func() error {
+	err := t.readRows(cache.prediction.narrowConditions(t.localConditions), false, func() error {
 		key, isNull, err := cache.encodeKey(t.Environment, true)
 		if err != nil || isNull {
 			return err
