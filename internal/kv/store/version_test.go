@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
+	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 )
 
@@ -43,5 +45,32 @@ func TestUnknownCommandIsNeverApplied(t *testing.T) {
 		}
 		_, _, err := s.db.Get(key)
 		require.ErrorIs(t, err, pebble.ErrNotFound)
+	}
+}
+
+// The leader applies its decoded request and the followers the payload, so both must lose the mark.
+func TestLegacyIncrementIsUnmarkedInRequestAndLog(t *testing.T) {
+	c := startTestCluster(t, 1, 1, nil)
+	key := makeKey(1)
+	c.put(key, "value")
+	payload, err := (&protocol.WriteRequest{Key: key, Mutations: []*protocol.Mutation{{
+		Kind: protocol.MutationKind_MUTATION_UPDATE, TableId: 20, TableVersion: 1, Key: key, Increments: []*protocol.ColumnIncrement{{ColumnId: 1}},
+	}}}).MarshalVT()
+	require.NoError(t, err)
+	w := &write{store: c.stores[0], local: make(chan *protocol.WriteResponse, 1)}
+	w.start(payload)
+	<-w.local
+	var logged protocol.WriteRequest
+	require.NoError(t, logged.UnmarshalVT(w.proposal.Write))
+	require.Empty(t, logged.Mutations[0].Increments)
+	require.Empty(t, w.request.Mutations[0].Increments)
+
+	require.NotZero(t, w.replica.exclusiveBatchEnd.Swap(math.MaxInt64))
+	w.store.rowLocks.mu.Lock()
+	defer w.store.rowLocks.mu.Unlock()
+	for owner := range uint64(2) {
+		call := &lockCall{store: w.store, replica: w.replica, request: protocol.LockRequest{Owner: 1 + owner, Mode: rowlock.Batch, Keys: [][]byte{key}}}
+		require.Nil(t, call.applyToTable())
+		require.Equal(t, owner == 0, call.response.Outcomes[0].IsGranted)
 	}
 }

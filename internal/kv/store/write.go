@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
@@ -51,6 +52,15 @@ func (w *write) start(payload []byte) {
 	switch failure := w.accept(payload); {
 	case failure != nil:
 		w.finish(&protocol.WriteResponse{Failure: failure})
+	case statemachine.NeedsScreening(&w.request):
+		go w.screen() // The connection must not wait for the replica's lock.
+	default:
+		w.dispatch()
+	}
+}
+
+func (w *write) dispatch() {
+	switch {
 	case statemachine.IsCleanup(&w.request):
 		w.propose()
 	case w.replica.holds.delayWrite(w):
@@ -88,6 +98,25 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 		return protocol.NewFailure(protocol.FailureCode_DISK_FULL, "partition %d has no majority with free disk space", r.id)
 	}
 	return nil
+}
+
+// screen makes the proposal follow a change of the request, because the followers apply its payload.
+func (w *write) screen() {
+	w.replica.mu.RLock()
+	isChanged, response := w.replica.machine.ScreenProposal(&w.request)
+	w.replica.mu.RUnlock()
+	if isChanged {
+		w.replica.exclusiveBatchEnd.Store(int64(time.Since(w.store.start) + rowlock.Lease))
+		var err error
+		if w.proposal.Write, err = w.request.MarshalVT(); err != nil {
+			response = &protocol.WriteResponse{Failure: newInvalidFailure(err)}
+		}
+	}
+	if response != nil {
+		w.finish(response)
+	} else {
+		w.dispatch()
+	}
 }
 
 // isAllowedOnFullDisk reports whether request adds no rows. Reads need a table's current schema,
