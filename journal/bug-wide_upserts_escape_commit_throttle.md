@@ -23,6 +23,9 @@
 | | Fix 1 | 45 | 6 in 70 s |
 | | Fixes 1 and 2 | 35, 24 | 35, 123 in 50 s |
 | | All | 22, 23, 23 | 72, 77 in 50 s; 85 in 70 s |
+| With 16 routers | All | 26 | 216 in 70 s |
+| With 30 partitions and 1,000 clients | Before; all | 25; 5 | 26; 782 in 45 s |
+| With 36 clients, who get no error | Before; all | 4; 5 | 265; 290 in 45 s |
 | Insert of 1,000 rows | Before; all | 12; 9 | 55; 133 in 70 s |
 | Insert of 128 rows | Before; all | 37; 7 | 5; 208 in 40 s |
 
