@@ -37,7 +37,7 @@ func AppendValue(buffer []byte, value Value) []byte {
 	case KindFloat, KindDouble:
 		return binary.LittleEndian.AppendUint64(append(buffer, tag), value.number)
 	case KindDecimal, KindDateTime, KindTime:
-		if value.text == "" {
+		if value.text == "" || value.kind != KindDecimal { // The text of another kind is an annotation.
 			return binary.AppendVarint(append(buffer, tag, value.scale), value.Int())
 		}
 		buffer = append(buffer, bigDecimalTag, value.scale)

@@ -64,7 +64,7 @@ func keepsColumnCollations(collation *rowcodec.Collation, operands []*Expression
 
 // NewComparison returns a comparison of two values.
 func (c Compiler) NewComparison(operator expression.Operator, left, right *Expression) *Expression {
-	isEquality := operator == expression.Equal || operator == expression.NullSafeEqual
+	isEquality := operator == expression.Equal || operator == expression.NullSafeEqual || operator == expression.NotEqual
 	if isEquality && equatesInstants(left.Type, right.Type) && (left.Source == nil || left.Source != right.Source) {
 		left, right = c.toStoredTimestamp(left), c.toStoredTimestamp(right)
 	}
