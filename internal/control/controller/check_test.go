@@ -43,6 +43,23 @@ func TestCheckReportsNothingBesideTruncations(t *testing.T) {
 	})
 }
 
+func TestCheckReportsNothingBesideARemoval(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.fillTable(c.createTable("orders", "", 1))
+		removed := c.addStore()
+		c.waitUntil("the store is drained", func() bool { return c.changeStore(removed, protocol.StoreAction_STORE_ACTION_DRAIN) == nil })
+		c.waitForStore(removed.identity.StoreId, "is empty", hasNoReplicas)
+		removed.kill()
+		var removal sync.WaitGroup
+		defer removal.Wait()
+		removal.Go(func() {
+			time.Sleep(time.Second)
+			assert.NoError(c.t, c.changeStore(removed, protocol.StoreAction_STORE_ACTION_REMOVE))
+		})
+		require.Empty(c.t, c.checkCluster().Problems)
+	})
+}
+
 // The store keeps the file open and its blocks cached, so the replicas' checksums still agree.
 func TestCheckReportsADeletedTableFile(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {

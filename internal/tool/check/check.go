@@ -105,7 +105,9 @@ func CheckCluster(ctx context.Context, config Config) (*Report, error) {
 				if err == nil {
 					err = inspection.verifyTableFiles(ctx)
 				}
-				c.addProblem(fmt.Sprintf("store %d", store.StoreId), err)
+				if err != nil && !c.isStoreRemoved(ctx, store.StoreId) {
+					c.addProblem(fmt.Sprintf("store %d", store.StoreId), err)
+				}
 				return nil
 			})
 		}
@@ -113,6 +115,12 @@ func CheckCluster(ctx context.Context, config Config) (*Report, error) {
 	err = errors.Join(tasks.Wait(), c.checkGlobalIndexes(ctx, catalog))
 	slices.Sort(c.report.Problems)
 	return &c.report, err
+}
+
+// isStoreRemoved reports whether the controller confirms that a store has left the cluster.
+func (c *checker) isStoreRemoved(ctx context.Context, storeID uint64) bool {
+	status, err := c.Controller.GetStatus(ctx)
+	return err == nil && !slices.ContainsFunc(status.Stores, func(store *protocol.StoreStatus) bool { return store.StoreId == storeID })
 }
 
 func (c *checker) addProblem(subject string, err error) {
