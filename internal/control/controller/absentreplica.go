@@ -17,21 +17,31 @@ const stopCheckTimeout = time.Second
 // stopChecker finds the stores whose process has ended. It dials each address once, and is safe for concurrent use.
 type stopChecker struct {
 	network transport.Network
-	results sync.Map // Of func() bool, by address.
+	results sync.Map // Of *stopResult, by address.
+}
+
+type stopResult struct {
+	done      chan struct{} // Closed once isStopped is set.
+	isStopped bool
 }
 
 // isStopped reports whether address has refused a connection. A store that is paused or cut off does not.
 func (c *stopChecker) isStopped(ctx context.Context, address string) bool {
-	getResult, _ := c.results.LoadOrStore(address, sync.OnceValue(func() bool {
+	// Not sync.OnceValue: a wait for its mutex would stop the virtual clock of a simulation.
+	entry, isStarted := c.results.LoadOrStore(address, &stopResult{done: make(chan struct{})})
+	result := entry.(*stopResult)
+	if !isStarted {
 		ctx, cancel := context.WithTimeout(ctx, stopCheckTimeout)
 		defer cancel()
 		connection, err := c.network.Dial(ctx, address)
 		if err == nil {
 			_ = connection.Close()
 		}
-		return errors.Is(err, syscall.ECONNREFUSED)
-	}))
-	return getResult.(func() bool)()
+		result.isStopped = errors.Is(err, syscall.ECONNREFUSED)
+		close(result.done)
+	}
+	<-result.done
+	return result.isStopped
 }
 
 // addAbsentLearner gives a new partition of replication factor 3 that only two stores have created an absent

@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 )
 
 // Invariant: before a table's name is free or passes to another table, every partition refuses the
@@ -217,4 +218,15 @@ func (s *clusterState) FindLostPartition(key []byte) *protocol.Descriptor {
 		return nil
 	}
 	return owner.route.Partition
+}
+
+// findLostPartitionOfGroup returns a partition of a group whose forgotten stores leave it no quorum, or nil.
+// The caller holds mu.
+func (s *clusterState) findLostPartitionOfGroup(groupID uint32) *protocol.Descriptor {
+	for _, entry := range s.directory.listSpan(hashvector.GetGroupSpan(groupID)) {
+		if s.stores.isPartitionLost(entry.route.Partition) {
+			return entry.route.Partition
+		}
+	}
+	return nil
 }

@@ -393,6 +393,21 @@ func TestDropEndsACreationWithoutAQuorum(t *testing.T) {
 	}
 }
 
+func TestCreationSucceedsIfItsTableIsDroppedMeanwhile(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		require.NoError(c.t, c.changeSchema(newDropTable(c.createTable("first", "", 1).Table.Id)))
+		c.network.SetInterceptor(func(frame simnet.Frame) bool {
+			return frame.Method == protocol.MethodAdmin && frame.To == c.stores[0].name
+		})
+		creation := c.startChange(newCreateTable("orders", "", 1))
+		drop := c.startChange(newDropTable(c.getTable("orders").Table.Id))
+		c.waitUntil("the creation returns", func() bool { return len(creation) > 0 })
+		require.NoError(c.t, <-creation)
+		c.network.SetInterceptor(nil)
+		require.NoError(c.t, <-drop)
+	})
+}
+
 func TestTruncateDuringAnUpgradeIsVisibleOnlyAfterItsFence(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		defer c.holdClusterVersion(clusterversion.V2)()

@@ -1,7 +1,9 @@
 package controller
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -64,6 +66,30 @@ func (j *schemaJob) listIndexGroupIDs(tableID uint32) (groupIDs []uint32) {
 		groupIDs = append(groupIDs, entries.GroupId)
 	}
 	return groupIDs
+}
+
+// isUnfinishedIndexGroup reports whether a group holds the entries of an index of the job's table that is not public.
+func (j *schemaJob) isUnfinishedIndexGroup(groupID uint32) bool {
+	tableID := j.state.getJobRecord(j.job).TableId
+	j.state.mu.Lock()
+	defer j.state.mu.Unlock()
+	table, _ := j.state.findTable(tableID)
+	return slices.ContainsFunc(table.GetIndexes(), func(index *protocol.Index) bool { return !index.Public && index.Global.GetGroupId() == groupID })
+}
+
+// checkIndexPartitions refuses a global index that cannot be completed, because rows or entries are lost.
+// The caller holds mu.
+func (j *schemaJob) checkIndexPartitions(tableID, indexID uint32) *sqlerror.Error {
+	table, _ := j.state.findTable(tableID)
+	for _, index := range table.GetIndexes() {
+		if index.Id != indexID || index.Global == nil {
+			continue
+		}
+		if partition := cmp.Or(j.state.findLostPartitionOfGroup(table.GroupId), j.state.findLostPartitionOfGroup(index.Global.GroupId)); partition != nil {
+			return sqlerror.New(sqlerror.Unknown, "Can't create global index '%s' because partition %d is lost", index.Name, partition.PartitionId)
+		}
+	}
+	return nil
 }
 
 // backfillIndex fills a local or global index.

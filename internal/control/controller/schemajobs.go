@@ -37,6 +37,15 @@ type schemaJob struct {
 }
 
 func (j *schemaJob) run() error {
+	err := j.runSteps()
+	record := j.state.getJobRecord(j.job)
+	if errors.Is(err, errObsolete) && record.PendingChange == nil && record.PendingAlter == nil && record.BackfillIndexId == 0 {
+		return nil // The change was applied, and a later one has dropped its table.
+	}
+	return err
+}
+
+func (j *schemaJob) runSteps() error {
 	if j.state.getJobRecord(j.job).PendingChange != nil {
 		if err := j.fenceTables(); err != nil {
 			return err
@@ -87,12 +96,10 @@ func (j *schemaJob) checkTruncatedTable(record *protocol.JobRecord) error {
 	}
 	j.state.mu.Lock()
 	defer j.state.mu.Unlock()
-	for _, entry := range j.state.directory.listSpan(hashvector.GetGroupSpan(record.GroupId)) {
-		if partition := entry.route.Partition; j.state.stores.isPartitionLost(partition) {
-			return sqlerror.New(sqlerror.Unknown,
-				"The rows were deleted, but the table stays unavailable because partition %d of its table group is lost; "+
-					"drop the table, and create it in a new table group", partition.PartitionId)
-		}
+	if partition := j.state.findLostPartitionOfGroup(record.GroupId); partition != nil {
+		return sqlerror.New(sqlerror.Unknown,
+			"The rows were deleted, but the table stays unavailable because partition %d of its table group is lost; "+
+				"drop the table, and create it in a new table group", partition.PartitionId)
 	}
 	return nil
 }
@@ -187,8 +194,9 @@ func (j *schemaJob) createMajority(ctx context.Context, route *protocol.Route, c
 			j.addAbsentLearner(ctx, route.Partition, missing, checker)
 			return nil
 		}
-		// A dropped group's partitions are created only to be fenced, which skips a lost one.
-		if !j.state.isGroupInCatalog(hashvector.GetGroupID(route.Partition.Start)) && j.state.FindLostPartition(route.Partition.Start) != nil {
+		// A dropped group's partitions are created only to be fenced, which skips a lost one. fillIndex refuses one.
+		groupID := hashvector.GetGroupID(route.Partition.Start)
+		if j.state.FindLostPartition(route.Partition.Start) != nil && (!j.state.isGroupInCatalog(groupID) || j.isUnfinishedIndexGroup(groupID)) {
 			return nil
 		}
 		_ = wait.Sleep(ctx, retryInterval)
@@ -214,14 +222,22 @@ func (j *schemaJob) fillIndex(indexID uint32) (violation *sqlerror.Error, err er
 	if err := j.pushSchema(tableID); err != nil {
 		return nil, err
 	}
-	err = j.runTableStep(tableID, func(ctx context.Context, table *protocol.Table) error {
+	isNeeded := func() bool {
+		return j.state.catalog.GetTableByID(tableID) != nil && j.checkIndexPartitions(tableID, indexID) == nil
+	}
+	err = j.runStep(isNeeded, j.bindTable(tableID, func(ctx context.Context, table *protocol.Table) error {
 		err := j.backfillIndex(ctx, table, indexID)
 		if refusal, ok := errors.AsType[*sqlerror.Error](err); ok && refusal.Code != sqlerror.Retryable && refusal.Code != sqlerror.OutcomeUnknown && ctx.Err() == nil {
 			violation = refusal
 			return nil
 		}
 		return err
-	})
+	}))
+	j.state.mu.Lock()
+	defer j.state.mu.Unlock()
+	if refusal := j.checkIndexPartitions(tableID, indexID); refusal != nil {
+		return refusal, j.state.ctx.Err()
+	}
 	return violation, err
 }
 
@@ -287,7 +303,12 @@ func (j *schemaJob) newProgressSaver() kvclient.Progress {
 
 // runTableStep runs step with the table's current definition for as long as the table exists.
 func (j *schemaJob) runTableStep(tableID uint32, step func(context.Context, *protocol.Table) error) error {
-	return j.runStep(func() bool { return j.state.catalog.GetTableByID(tableID) != nil }, func(ctx context.Context) error {
+	return j.runStep(func() bool { return j.state.catalog.GetTableByID(tableID) != nil }, j.bindTable(tableID, step))
+}
+
+// bindTable returns a function that calls step with the table's current definition.
+func (j *schemaJob) bindTable(tableID uint32, step func(context.Context, *protocol.Table) error) func(context.Context) error {
+	return func(ctx context.Context) error {
 		j.state.mu.Lock()
 		table, err := j.state.findTable(tableID)
 		j.state.mu.Unlock()
@@ -295,7 +316,7 @@ func (j *schemaJob) runTableStep(tableID uint32, step func(context.Context, *pro
 			return err
 		}
 		return step(ctx, table)
-	})
+	}
 }
 
 // runStep repeats step until it succeeds or the term ends. It gives up with

@@ -1,0 +1,88 @@
+package controller_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
+)
+
+// listOtherStores returns the stores that hold no replica of a table with one partition.
+func (c *testCluster) listOtherStores(schema *rowcodec.Schema) []*testNode {
+	partition := c.listPartitions(schema)[0].Route.Partition
+	return slices.DeleteFunc(slices.Clone(c.stores), func(node *testNode) bool {
+		return partition.FindReplicaOnStore(node.identity.StoreId) != nil
+	})
+}
+
+func TestIndexWithALostPartitionIsRemoved(t *testing.T) {
+	for name, isCreated := range map[string]bool{"during its creation": false, "during its backfill": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 5, func(c *testCluster) {
+				orders := c.createTable("orders", "", 1)
+				c.fillTable(orders)
+				lostStores := c.listOtherStores(orders)
+				c.network.SetInterceptor(func(frame simnet.Frame) bool {
+					isHeld := frame.Method == protocol.MethodWrite || !isCreated && frame.Method == protocol.MethodAdmin
+					return isHeld && strings.HasPrefix(frame.From, "controller")
+				})
+				index := &protocol.Index{Name: "by_amount", ColumnIds: []uint32{3}, Global: &protocol.GlobalIndex{}}
+				result := c.startChange(newCreateIndex(orders.Table.Id, index))
+				for _, node := range lostStores {
+					node.kill()
+				}
+				c.network.SetInterceptor(nil)
+				time.Sleep(outageDuration)
+				for _, node := range lostStores {
+					c.forgetStore(node)
+				}
+				c.waitUntil("the statement returns", func() bool { return len(result) > 0 })
+				require.ErrorContains(c.t, <-result, "is lost")
+				orders = c.getTable("orders")
+				require.Empty(c.t, orders.Table.Indexes)
+				require.NoError(c.t, c.insertRows(orders, sellerCount, 0, 1))
+				c.assertKeyCount(sellerCount*ordersPerSeller + 1)
+			})
+		})
+	}
+}
+
+func TestRowWhoseCommitRecordIsLost(t *testing.T) {
+	runCluster(t, 5, func(c *testCluster) {
+		orders, archive := c.createTable("orders", "", 1), c.createArchive()
+		c.loseWrites(isResolution)
+		row := c.newMutation(kvclient.Insert, archive, 1, 1)
+		_, err := c.rows.Mutate(c.ctx, c.newMutation(kvclient.Insert, orders, 1, 1), row)
+		require.NoError(c.t, err)
+		lostStores := c.listOtherStores(archive)
+		for _, node := range lostStores {
+			node.kill()
+		}
+		time.Sleep(outageDuration)
+		c.network.SetInterceptor(nil)
+		for _, node := range lostStores {
+			c.forgetStore(node)
+		}
+		time.Sleep(outageDuration)
+		knownissue.Expect(c.t, "forced_forget_leaves_rows_locked", func() error {
+			_, err := c.rows.Get(c.ctx, archive, row.Key)
+			if sqlerror.HasCode(err, sqlerror.Retryable) {
+				return knownissue.NewViolation("a row of a surviving partition cannot be read: %v", err)
+			}
+			return err
+		})
+		rename := newRenameTable(archive.Table.Id, "renamed")
+		require.NoError(c.t, c.changeSchema(rename))
+		_, err = c.rows.Get(c.ctx, c.getTable("renamed"), row.Key)
+		require.NoError(c.t, err)
+	})
+}
