@@ -70,6 +70,8 @@ type connection struct {
 	// localFile is the LOAD DATA LOCAL transfer of the running statement, if any.
 	localFile     *localFile
 	isLastCommand bool
+	// hasSucceededInDrain says that the latest command succeeded while the server was draining.
+	hasSucceededInDrain bool
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
@@ -145,6 +147,9 @@ func (c *connection) serveCommand() error {
 		return c.sendResponse(c.resumeCommand())
 	}
 	if c.server.isDraining.Load() && (c.session.GetStatus()&(StatusInTransaction|StatusAutocommit) == StatusAutocommit || c.ctx.Err() != nil) {
+		if c.hasSucceededInDrain && c.isBetweenTransactions() {
+			return io.EOF // See isAutocommitReset: errShutdown would deny the commit.
+		}
 		// A client whose next command is already in flight reads this packet as
 		// the response, and so learns that the command was not run.
 		c.sequence = 1
@@ -172,7 +177,7 @@ func (c *connection) serveCommand() error {
 	if payload[0] == commandQuit {
 		return io.EOF
 	}
-	if c.server.isDraining.Load() && c.session.GetStatus()&(StatusInTransaction|StatusAutocommit) == 0 && !isAutocommitReset(payload) {
+	if c.server.isDraining.Load() && c.isBetweenTransactions() && !isAutocommitReset(payload) {
 		return c.refusePacket(errShutdown)
 	}
 	c.pending.isAllowed = c.polled != nil && len(payload) <= maxPendingCommandBytes
@@ -180,6 +185,11 @@ func (c *connection) serveCommand() error {
 		return c.suspendCommand(payload)
 	}
 	return c.sendResponse(err)
+}
+
+// isBetweenTransactions reports whether the session has autocommit off and no open transaction.
+func (c *connection) isBetweenTransactions() bool {
+	return c.session.GetStatus()&(StatusInTransaction|StatusAutocommit) == 0
 }
 
 var autocommitResetPattern = regexp.MustCompile(`(?i)^\s*SET\s+(@@)?(SESSION\s+|SESSION\.)?autocommit\s*=\s*(1|ON|TRUE)[\s;]*$`)
@@ -227,6 +237,7 @@ func (c *connection) waitForCommand() error {
 
 // sendResponse ends a command. An error ends the connection.
 func (c *connection) sendResponse(commandErr error) error {
+	c.hasSucceededInDrain = commandErr == nil && c.server.isDraining.Load()
 	if commandErr != nil {
 		if c.server.isDraining.Load() && c.ctx.Err() != nil && errors.Is(commandErr, sqlerror.ErrInterrupted) {
 			commandErr = errShutdown

@@ -199,25 +199,42 @@ func TestCloseCancelsRunningStatements(t *testing.T) {
 func TestDrainServesSetAutocommitAfterCommit(t *testing.T) {
 	server := startTestServer(t, Config{})
 	open, committed, continuing := server.logInRaw(0), server.logInRaw(0), server.logInRaw(0)
-	runStatements := func(client *rawClient, statements ...string) {
-		for _, statement := range statements {
-			client.sendCommand(commandQuery, statement)
-			client.requireOK()
-		}
-	}
-	runStatements(open, "set autocommit=0", "begin")
-	runStatements(committed, "set autocommit=0", "begin", "commit")
-	runStatements(continuing, "set autocommit=0", "begin")
+	open.runStatements("set autocommit=0", "begin")
+	committed.runStatements("set autocommit=0", "begin", "commit")
+	continuing.runStatements("set autocommit=0", "begin")
 	server.stop((*connection).interruptRead)
-	runStatements(open, "commit")
+	open.runStatements("commit")
 	for _, client := range []*rawClient{open, committed} {
-		runStatements(client, "set autocommit=1")
+		client.runStatements("set autocommit=1")
 		client.sequence = 1
 		client.requireError(sqlerror.ServerShutdown)
 	}
-	runStatements(continuing, "commit")
+	continuing.runStatements("commit")
 	continuing.sendCommand(commandQuery, "set autocommit=1; insert")
 	continuing.requireError(sqlerror.ServerShutdown)
+}
+
+// The client may be about to send SET autocommit, so error 1053 would say that its transaction is not applied.
+func TestCloseSendsNoErrorRightAfterCommit(t *testing.T) {
+	server := startTestServer(t, Config{})
+	idle, committing := server.logInRaw(0), server.logInRaw(0)
+	idle.runStatements("set autocommit=0", "begin", "commit")
+	committing.runStatements("set autocommit=0", "begin")
+	server.stop((*connection).interruptRead)
+	committing.runStatements("commit")
+	server.Close()
+	idle.sequence, committing.sequence = 1, 1
+	idle.requireError(sqlerror.ServerShutdown)
+	if payload, err := committing.readPacket(); err == nil {
+		t.Fatalf("expected a closed connection, got packet %q", payload)
+	}
+}
+
+func (c *rawClient) runStatements(statements ...string) {
+	for _, statement := range statements {
+		c.sendCommand(commandQuery, statement)
+		c.requireOK()
+	}
 }
 
 func TestDrainFinishesStatementsAndTransactions(t *testing.T) {
