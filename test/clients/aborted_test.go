@@ -73,6 +73,9 @@ var skipScripts = []struct {
 	{"BEGIN", []string{"SET @a = 1", "PREPARE p FROM 'SET autocommit = ?'", "COMMIT; SET @a = 0!", "EXECUTE p USING @a!"}, ""},
 	{"BEGIN", []string{"SET @q = 'DO 1 AS '", "COMMIT; SET @q = 'START '!", "SET @q = CONCAT(@q, 'TRANSACTION')", "PREPARE p FROM @q!"}, ""},
 	{"BEGIN", []string{"SET @r = 'DO 1'", "COMMIT; SET @r = 'BEGIN'!", "SELECT @r INTO @q", "SET @r = NULL", "PREPARE p FROM @q!"}, ""},
+	{"BEGIN", []string{"SET @q = 'DO 1', @a = 0", "COMMIT; SET @a = 1!", "SELECT 'BEGIN' INTO @q FROM DUAL WHERE @a = 1", "PREPARE p FROM @q!"}, ""},
+	{"BEGIN", []string{"SET @a = 1", "COMMIT; SET @a = 0!", "SET unique_checks = @a", "SET autocommit = @@unique_checks!"}, ""},
+	{"BEGIN", []string{"SET @a = 1", "COMMIT; SET @a = 0!", "DO @a", "SET autocommit = 1", "PREPARE p FROM 'INSERT INTO entries VALUES (2)'", "EXECUTE p"}, "2"},
 	{"BEGIN", []string{"PREPARE p FROM 'COMMIT'", resetCounter + "; EXECUTE p!", "INSERT INTO entries VALUES (2)"}, "2"},
 }
 

@@ -62,8 +62,6 @@ type execution struct {
 	hasCommitted bool
 	// hasUsedTable says that the statement is a transaction, or part of one.
 	hasUsedTable bool
-	// hasReadSkippedVariable says that the statement's values depend on one of skippedVariables.
-	hasReadSkippedVariable bool
 	// statements hold memory reservations until the execution ends.
 	statements []*query.Statement
 	treeMemory scalar.Environment

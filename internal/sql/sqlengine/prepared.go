@@ -39,7 +39,7 @@ func (x *execution) runInDatabase(database string, statement *syntax.Statement) 
 
 func (x *execution) prepareNamed(node *syntax.Prepare) error {
 	value, err := x.evaluate(node.Text)
-	if err := cmp.Or(x.checkVariablesKnown(), err); err != nil {
+	if err := cmp.Or(x.checkVariablesKnown(node.Text), err); err != nil {
 		return err
 	}
 	name, text := strings.ToLower(node.Name), value.String()

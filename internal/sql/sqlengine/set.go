@@ -26,8 +26,10 @@ func (x *execution) setVariables(statement *syntax.Set) error {
 	assignments := statement.Assignments
 	setsAutocommit := slices.ContainsFunc(assignments, isAutocommitAssignment)
 	values, types, err := x.evaluateAssignments(assignments)
-	if setsAutocommit {
-		err = cmp.Or(x.checkVariablesKnown(), err)
+	for _, assignment := range assignments {
+		if isAutocommitAssignment(assignment) {
+			err = cmp.Or(x.checkVariablesKnown(assignment.Value), err)
+		}
 	}
 	if err != nil {
 		if setsAutocommit && sqlerror.HasCode(convertError(err), sqlerror.Retryable) {

@@ -131,9 +131,10 @@ func (s *Session) skipAssignment(name string) {
 	}
 }
 
-// checkVariablesKnown refuses a statement that may start or end a transaction, if it has read an outdated user variable.
-func (x *execution) checkVariablesKnown() error {
-	if !x.hasReadSkippedVariable || x.options.CloseAfterResponse == nil {
+// checkVariablesKnown refuses a statement that may start or end a transaction, if its operand is
+// not a literal and the session has read an outdated user variable.
+func (x *execution) checkVariablesKnown(operand ast.Expr) error {
+	if _, isLiteral := operand.(*ast.Literal); isLiteral || !x.hasReadSkippedVariable || x.options.CloseAfterResponse == nil {
 		return nil
 	}
 	x.options.CloseAfterResponse()

@@ -87,31 +87,29 @@ func (s expressionSession) GetUserVariable(name string) scalar.Variable {
 	return s.getUserVariable(name)
 }
 
-func (x *execution) getUserVariable(name string) scalar.Variable {
-	x.hasReadSkippedVariable = x.hasReadSkippedVariable || x.skippedVariables[name]
-	return x.userVariables[name]
+func (s *Session) getUserVariable(name string) scalar.Variable {
+	s.hasReadSkippedVariable = s.hasReadSkippedVariable || s.skippedVariables[name]
+	return s.userVariables[name]
 }
 
-func (x *execution) setUserVariable(name string, variable scalar.Variable) error {
+func (s *Session) setUserVariable(name string, variable scalar.Variable) error {
 	byteCount := len(variable.Value.Text())
-	for otherName, other := range x.userVariables {
+	for otherName, other := range s.userVariables {
 		if otherName != name {
 			byteCount += len(other.Value.Text())
 		}
 	}
-	if _, exists := x.userVariables[name]; !exists && len(x.userVariables) == maxUserVariableCount || byteCount > maxUserVariableBytes || len(name) > maxVariableNameLength {
+	if _, exists := s.userVariables[name]; !exists && len(s.userVariables) == maxUserVariableCount || byteCount > maxUserVariableBytes || len(name) > maxVariableNameLength {
 		return sqlerror.New(sqlerror.CapacityExceeded, "a session can have %d user variables with %d MiB in total and names of %d bytes",
 			maxUserVariableCount, maxUserVariableBytes>>20, maxVariableNameLength)
 	}
-	if err := x.memory.TrySet(&x.charges.userVariables, byteCount); err != nil {
+	if err := s.memory.TrySet(&s.charges.userVariables, byteCount); err != nil {
 		return err
 	}
-	if x.userVariables == nil {
-		x.userVariables = map[string]scalar.Variable{}
+	if s.userVariables == nil {
+		s.userVariables = map[string]scalar.Variable{}
 	}
-	x.userVariables[strings.Clone(name)] = variable
-	if delete(x.skippedVariables, name); x.hasReadSkippedVariable {
-		x.skipAssignment(name)
-	}
+	s.userVariables[strings.Clone(name)] = variable
+	delete(s.skippedVariables, name)
 	return nil
 }
