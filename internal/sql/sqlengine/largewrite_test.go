@@ -23,7 +23,8 @@ type requestHook struct {
 	action func()
 }
 
-// hookedNetwork runs hooks in order. It sends nothing meanwhile.
+// hookedNetwork runs hooks in order, and delays all reads and writes meanwhile. Lock renewals on
+// other connections continue, so an action must not write a row that the statement has locked.
 type hookedNetwork struct {
 	transport.TCP
 	mu    sync.Mutex
@@ -99,12 +100,16 @@ func isMutation(_ *protocol.ReadRequest, write *protocol.WriteRequest) bool {
 	return len(write.GetMutations()) > 0
 }
 
-// newRoundHooks runs action at the first poll of a watch, and then once in each round of
-// reads of the same keys, until a range is locked. It covers more rounds than a statement makes.
-func newRoundHooks(action func()) []requestHook {
+// newRoundHooks runs startAction before the search that follows the start of a watch, and then roundAction
+// once in each round of reads of the same keys, until a range is locked. It covers more rounds than a statement makes.
+func newRoundHooks(startAction, roundAction func()) []requestHook {
 	const roundCount = 40
 	var firstKey []byte
-	isLocked := false
+	hasWatch, isLocked := false, false
+	isWatchedSearch := func(read *protocol.ReadRequest, _ *protocol.WriteRequest) bool {
+		hasWatch = hasWatch || read.GetWatch() != nil && !read.Watch.Closes
+		return hasWatch && read.GetScan() != nil && read.Watch == nil
+	}
 	isFirstBatch := func(read *protocol.ReadRequest, write *protocol.WriteRequest) bool {
 		if isLocked = isLocked || isWrite(read, write); isLocked || len(read.GetMoreKeys()) == 0 {
 			return false
@@ -114,13 +119,13 @@ func newRoundHooks(action func()) []requestHook {
 		}
 		return bytes.Equal(read.Key, firstKey)
 	}
-	// A first batch that action has delayed may be sent again.
+	// A first batch that roundAction has delayed may be sent again.
 	isLaterBatch := func(read *protocol.ReadRequest, write *protocol.WriteRequest) bool {
 		return !isFirstBatch(read, write) && len(read.GetMoreKeys()) > 0
 	}
-	hooks := []requestHook{{isWatchPoll, action}}
+	hooks := []requestHook{{isWatchedSearch, startAction}}
 	for range roundCount {
-		hooks = append(hooks, requestHook{isFirstBatch, action}, requestHook{isLaterBatch, func() {}})
+		hooks = append(hooks, requestHook{isFirstBatch, roundAction}, requestHook{isLaterBatch, func() {}})
 	}
 	return hooks
 }
@@ -193,13 +198,24 @@ func TestLargeWriteIsSerializable(t *testing.T) {
 
 	// Each round that reads the changed rows of seller 2 has all of them change again, until the range is locked.
 	for first := 0; first < 12_000; first += 4000 {
-		other.mustRun(fmt.Sprintf("INSERT INTO logs SELECT 2, n + %d, -1 FROM numbers WHERE n < 4000", first))
+		other.mustRun(fmt.Sprintf("INSERT INTO logs SELECT 2, n + %d, 1 FROM numbers WHERE n < 4000", first))
 	}
 	t.Run("BulkUpdateInEveryRound", func(t *testing.T) {
 		other.mustRun("REPLACE INTO logs VALUES (1, 5, -5)")
-		network.replaceHooks(newRoundHooks(newAction("UPDATE logs SET age = -3 - age WHERE seller_id = 2"))...)
-		defer network.replaceHooks()
+		const maxUnlockedRoundCount = 4 // Three rounds to catch up, and the one that precedes the lock.
+		roundCount := 0
+		hooks := newRoundHooks(
+			// The watch reports these rows, but the search, which would lock them, finds none.
+			newAction("UPDATE logs SET age = -1 WHERE seller_id = 2", "UPDATE logs SET age = 1 WHERE seller_id = 2"),
+			func() {
+				if roundCount++; roundCount <= maxUnlockedRoundCount+1 {
+					newAction("UPDATE logs SET age = IF(age = -1, -2, -1) WHERE seller_id = 2")()
+				}
+			})
+		network.replaceHooks(hooks...)
 		output, err := c.run("DELETE FROM logs WHERE age < 0 ORDER BY age + 0 LIMIT 1") // An expression does not narrow the watch.
+		require.Less(t, network.replaceHooks(), len(hooks), "no hook has run")
+		require.LessOrEqual(t, roundCount, maxUnlockedRoundCount, "rounds without the range lock")
 		require.NoError(t, err)
 		require.Equal(t, "affected 1", output)
 		require.Equal(t, "no rows", other.mustRun("SELECT id FROM logs WHERE seller_id = 1 AND id = 5"))
