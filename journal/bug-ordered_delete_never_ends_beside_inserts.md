@@ -8,6 +8,7 @@
 - **Result:** The same statement took 5.9 s (one run).
 - **Faster writers:** Beside 200,000 matching inserted rows a second it still had no answer in 45 s, with 148 MB of keys left to read. The rows that a watch may report
   are now limited to the keys of the first search plus 1 million. The statement then gets 1213 with advice, after 13 s in one run.
+  Repeated searches have [their own limit](bug-large_write_refused_after_two_rescans.md).
 - **Rejected:** A fixed limit of rows or time would refuse a very large table beside slow writers.
 - **Cost:** A statement that passes the limit is refused even if the writers were about to stop.
 - **Tests:** `TestWatchOutlastsItsCapacity` and `TestLargeWriteIsSerializable/BulkUpdateInEveryRound` in `sqlengine`; `TestWatchEndsAtItsRowLimit` in `kvclient`.

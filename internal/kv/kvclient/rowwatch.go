@@ -24,6 +24,9 @@ const (
 	maxKeysPerVisit = 10_000
 	// baseWatchRowLimit is the rows that a watch may report beyond the keys that its transaction has searched.
 	baseWatchRowLimit = 1_000_000
+	// maxRescanCount is how often the spans of lost watches may repeat that search in full. A rolling
+	// restart alone ends a watch at each change of leader. See journal/bug-large_write_refused_after_two_rescans.md.
+	maxRescanCount = 10
 )
 
 // RowWatch replaces the validation of a search that is too large for a commit to repeat. The leaders
@@ -39,7 +42,9 @@ type RowWatch struct {
 	stopPolling func()
 	// rowLimit bounds reportedRowCount. The router would never catch up with writers that are faster than its reads.
 	rowLimit         uint64
-	reportedRowCount atomic.Uint64 // Includes the rows of the spans that are scanned again.
+	reportedRowCount atomic.Uint64
+	// rescanRowLimit bounds rescannedRowCount, the rows of the spans that have lost their watches. Most of those are unchanged.
+	rescanRowLimit, rescannedRowCount uint64
 
 	mu      sync.Mutex     // Held during a poll.
 	pieces  []watchedPiece // In key order. They cover selection. Guarded by mu.
@@ -76,6 +81,7 @@ func (t *Transaction) StartWatch(
 	}
 	w := &RowWatch{transaction: t, schema: schema, selection: selection.CloneVT(), stopPolling: func() {}}
 	t.watch, w.rowLimit = w, baseWatchRowLimit+t.visitedKeyCount
+	w.rescanRowLimit = baseWatchRowLimit + maxRescanCount*t.visitedKeyCount
 	w.changes.meter = t.client.newRowMeter(context.Background())
 	for _, span := range spans {
 		w.pieces = append(w.pieces, watchedPiece{start: span.Start, end: span.End})
@@ -108,8 +114,8 @@ func (w *RowWatch) checkRowLimit() error {
 		return nil
 	}
 	return sqlerror.New(sqlerror.Retryable,
-		"other transactions wrote matching rows faster than the statement could read them (over %d rows); "+
-			"not applied, retry or narrow its WHERE clause to exclude new rows", w.rowLimit)
+		"other transactions wrote rows faster than the statement could read them (over %d rows); "+
+			"not applied, retry or exclude those rows with a condition that the stores evaluate (Filter at stores in EXPLAIN)", w.rowLimit)
 }
 
 func (w *RowWatch) newRequest(piece watchedPiece, step *protocol.WatchStep) *protocol.ReadRequest {
@@ -258,7 +264,11 @@ func (w *RowWatch) scanSpan(ctx context.Context, span keySpan, visit func([]Row)
 		if err != nil {
 			return err
 		}
-		w.reportedRowCount.Add(uint64(len(scanned)))
+		if w.rescannedRowCount += uint64(len(scanned)); w.rescannedRowCount > w.rescanRowLimit {
+			return sqlerror.New(sqlerror.Retryable,
+				"changes of leader, splits, merges or bulk writes made the statement repeat its search too often (over %d rows); "+
+					"not applied, retry", w.rescanRowLimit)
+		}
 		if err := w.checkRowLimit(); err != nil {
 			return err
 		}

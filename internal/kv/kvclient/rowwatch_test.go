@@ -161,34 +161,69 @@ func TestCommitUnderRangeLocks(t *testing.T) {
 	})
 }
 
-// Without the limit, a statement would follow faster writers without end.
+// startWatchAfterSearch returns a watch that polls only in VisitChanges, and the number of rows that transaction has searched.
+func (f *shortcutFixture) startWatchAfterSearch(transaction *Transaction) (watch *RowWatch, searchedCount uint64) {
+	searchedCount = must(transaction.Count(f.Context(), f.table.newScan(f.table.Primary)))
+	require.Positive(f, searchedCount)
+	watch = f.startWatch(transaction)
+	watch.stopPolling()
+	return watch, searchedCount
+}
+
+func (f *shortcutFixture) requireWatchError(watch *RowWatch, expectedText string) {
+	_, err := watch.VisitChanges(f.Context(), func([]Row) error { return nil })
+	require.True(f, sqlerror.HasCode(err, sqlerror.Retryable), "VisitChanges returned %v", err)
+	require.False(f, IsConflict(err), "the router would repeat the statement")
+	require.ErrorContains(f, err, expectedText)
+}
+
+// Without the limits, a statement would follow faster writers without end.
 func TestWatchEndsAtItsRowLimit(t *testing.T) {
 	const rowLimit = 10
-	testLimit := func(f *shortcutFixture, runEvent func()) {
-		transaction := f.beginTransaction(lockingOptions)
-		scan := f.table.newScan(f.table.Primary)
-		searchedCount := must(transaction.Count(f.Context(), scan))
-		watch := f.startWatch(transaction)
-		require.Positive(f, searchedCount)
-		require.GreaterOrEqual(f, watch.rowLimit, baseWatchRowLimit+searchedCount)
-		watch.stopPolling()
-		watch.rowLimit = rowLimit
+	insertMatches := func(f *shortcutFixture, watch *RowWatch, runEvent func()) {
 		for id := range int64(rowLimit) {
 			f.writeRows(Insert, order{0, 100 + id, 0, minWatchedCode})
 		}
+		runEvent()
 		changes, _ := f.collectChanges(watch)
 		require.Len(f, changes, rowLimit)
-
 		f.writeRows(Insert, order{0, 100 + rowLimit, 0, minWatchedCode})
 		runEvent()
-		_, err := watch.VisitChanges(f.Context(), func([]Row) error { return nil })
-		require.True(f, sqlerror.HasCode(err, sqlerror.Retryable), "VisitChanges returned %v", err)
-		require.False(f, IsConflict(err), "the router would repeat the statement")
-		_, err = transaction.Count(f.Context(), scan)
-		require.ErrorContains(f, err, "faster than the statement could read")
 	}
 	runShortcutTests(t, map[string]func(*shortcutFixture){
-		"ReportedKeys":  func(f *shortcutFixture) { testLimit(f, func() {}) },
-		"RescannedRows": func(f *shortcutFixture) { testLimit(f, f.replaceLeaders) },
+		"ReportedKeys": func(f *shortcutFixture) {
+			transaction := f.beginTransaction(lockingOptions)
+			watch, searchedCount := f.startWatchAfterSearch(transaction)
+			require.GreaterOrEqual(f, watch.rowLimit, baseWatchRowLimit+searchedCount)
+			watch.rowLimit = rowLimit
+			insertMatches(f, watch, func() {})
+			f.requireWatchError(watch, "Filter at stores")
+			_, err := transaction.Count(f.Context(), f.table.newScan(f.table.Primary))
+			require.ErrorContains(f, err, "faster than the statement could read")
+		},
+		"RescannedRows": func(f *shortcutFixture) {
+			watch, _ := f.startWatchAfterSearch(f.beginTransaction(lockingOptions))
+			watch.rescanRowLimit = rowLimit
+			insertMatches(f, watch, f.replaceLeaders)
+			f.requireWatchError(watch, "repeat its search too often")
+		},
+	})
+}
+
+func TestWatchOutlastsChangesOfLeader(t *testing.T) {
+	const rowCount = 1000
+	runShortcutTests(t, map[string]func(*shortcutFixture){
+		"AllRowsMatch": func(f *shortcutFixture) {
+			f.table.insertOrders(f, f.client, rowCount, func(index int64) order { return order{0, 1000, index, minWatchedCode} })
+			watch, _ := f.startWatchAfterSearch(f.beginTransaction(lockingOptions))
+			// As for a table that is far larger than baseWatchRowLimit.
+			watch.rowLimit -= baseWatchRowLimit
+			watch.rescanRowLimit -= baseWatchRowLimit
+			for range maxRescanCount {
+				f.replaceLeaders()
+				changes, _ := f.collectChanges(watch)
+				require.Len(f, changes, rowCount)
+			}
+		},
 	})
 }
