@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"sync"
@@ -77,6 +78,19 @@ func (b *ballast) release() error {
 	}
 	b.sizeBytes = 0
 	return nil
+}
+
+// checkSpaceForStart writes and deletes a file of startBallastBytes, since the free space does not show a quota.
+func checkSpaceForStart(fileSystem vfs.FS, directory string) error {
+	path := fileSystem.PathJoin(directory, startBallastFileName)
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	data := make([]byte, startBallastBytes)
+	_, _ = rand.Read(data) // Never fails. A file system could compress zeros.
+	_, err = file.Write(data)
+	return errors.Join(err, file.Sync(), file.Close(), fileSystem.Remove(path))
 }
 
 func (d *diskSpace) initialize(l *lifecycle) {

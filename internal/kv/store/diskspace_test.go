@@ -17,7 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // limitedDisk gives a directory a capacity. Writes that extend a file fail once that is reached.
@@ -250,6 +252,52 @@ func TestStoreWithoutAFreeByteStopsCleanly(t *testing.T) {
 	disks[0].setFreeBytes(1 << 30)
 	c.start(0)
 	c.expectValue(makeKey(1), "unflushed")
+}
+
+func TestUpgradeWithoutAFreeByteKeepsTheOldFormat(t *testing.T) {
+	c, disks := startLimitedCluster(t, 3)
+	c.stop(0)
+	c.writeVersion2Files(0)
+	disk, directory := disks[0], c.getDirectory(0)
+	readDirectory := func() []string {
+		names, err := disk.List(directory)
+		require.NoError(t, err)
+		identity, err := readFile(disk, filepath.Join(directory, identityFileName))
+		require.NoError(t, err)
+		return append(slices.Sorted(slices.Values(names)), string(identity))
+	}
+	expected := readDirectory()
+	disk.setFreeBytes(0)
+	knownissue.Expect(t, "first_start_after_upgrade_fails_on_full_disk", func() error {
+		_, err := LoadIdentity(disk, directory)
+		if !isDiskFullError(err) {
+			return err
+		}
+		require.Equal(t, expected, readDirectory())
+		require.ErrorContains(t, err, "keeps format version 2")
+		return knownissue.NewViolation("the store does not start without a free byte: %v", err)
+	})
+
+	disk.setFreeBytes(2 * startBallastBytes)
+	_, err := LoadIdentity(disk, directory)
+	require.NoError(t, err)
+	c.start(0)
+	c.expectEqualReplicas(makeKey(0))
+}
+
+func TestStartWithoutSpaceForTheManifestReturnsAnError(t *testing.T) {
+	c := startTestCluster(t, 1, 1, nil)
+	config := c.stores[0].config
+	c.stop(0)
+	config.Server = transport.NewServer(config.Logger)
+	config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && isManifest(vfs.Default, operation.Path) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	_, err := Open(config)
+	require.ErrorContains(t, err, syscall.ENOSPC.Error())
 }
 
 func TestFullVoterThatNeedsASnapshotCountsForNoQuorum(t *testing.T) {

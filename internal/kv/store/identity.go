@@ -78,6 +78,11 @@ func LoadIdentity(fileSystem vfs.FS, directory string) (*protocol.StoreIdentity,
 		}
 	}
 	if identity.FormatVersion < uint32(clusterversion.V3) {
+		// Older releases kept no start ballast.
+		if err := checkSpaceForStart(fileSystem, directory); err != nil {
+			return nil, fmt.Errorf("data directory %s keeps format version %d, because the first start of this release could not write %d MiB there: %w",
+				directory, identity.FormatVersion, startBallastBytes>>20, err)
+		}
 		// Older releases wrote neither file, so their absence shows nothing. The first
 		// start that can read the tables removes soleVoterFileName if it does not apply.
 		for _, name := range []string{soleVoterFileName, creationFileName} {

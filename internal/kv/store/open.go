@@ -136,13 +136,50 @@ func (s *Store) openTables(damage error) (err error) {
 		return err
 	}
 	options := s.buildPebbleOptions()
-	if s.db, err = pebble.Open(s.getPath(tablesDirectoryName), options); err != nil {
+	if s.db, err = openPebble(s.getPath(tablesDirectoryName), options); err != nil {
 		s.markIfCorrupt(err)
 		return err
 	}
 	s.isOpen.Store(true)
 	s.writerOptions = options.MakeWriterOptions(len(options.Levels)-1, s.db.TableFormat())
 	return nil
+}
+
+// openPebble is pebble.Open that also returns the errors that Pebble treats as fatal, such as a full disk
+// for its MANIFEST. After such an error the directory stays locked until the process ends.
+func openPebble(directory string, options *pebble.Options) (*pebble.DB, error) {
+	logger := openingLogger{options.Logger, make(chan error), make(chan struct{})}
+	defer close(logger.hasReturned)
+	options.Logger = logger
+	var db *pebble.DB
+	openErrors := make(chan error, 1)
+	go func() {
+		var err error
+		db, err = pebble.Open(directory, options)
+		openErrors <- err
+	}()
+	select {
+	case err := <-openErrors:
+		return db, err
+	case err := <-logger.fatalErrors:
+		return nil, err
+	}
+}
+
+// openingLogger passes a fatal error to openPebble until that has returned.
+type openingLogger struct {
+	pebble.Logger
+	fatalErrors chan error
+	hasReturned chan struct{}
+}
+
+func (l openingLogger) Fatalf(format string, arguments ...any) {
+	select {
+	case l.fatalErrors <- fmt.Errorf(format, arguments...):
+		select {} // Like pebbleLogger.Fatalf, it must not return.
+	case <-l.hasReturned:
+		l.Logger.Fatalf(format, arguments...)
+	}
 }
 
 // findDamage fails if an earlier process has found a corrupt file, or the tables have lost a flush.

@@ -35,7 +35,7 @@ func (s *Store) salvageTables(damage error) error {
 	}
 	options := s.buildPebbleOptions()
 	options.FS, options.EventListener = fileSystem, &pebble.EventListener{BackgroundError: s.fail}
-	target, err := pebble.Open(temporaryPath, options)
+	target, err := openPebble(temporaryPath, options)
 	if err == nil {
 		v := salvager{Store: s, target: target, isKnown: map[uint64]bool{}}
 		err = errors.Join(v.copyReplicas(), target.Close())

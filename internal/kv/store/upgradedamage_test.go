@@ -13,16 +13,23 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 )
 
-// upgradeFromVersion2 gives a stopped store the files of format version 2, and loads its identity as the command does.
-func (c *testCluster) upgradeFromVersion2(index int) {
+// writeVersion2Files gives a stopped store the files of format version 2.
+func (c *testCluster) writeVersion2Files(index int) {
 	directory := c.getDirectory(index)
 	identity := &protocol.StoreIdentity{ClusterId: 7, StoreId: uint64(index + 1), Address: c.addresses[index], FormatVersion: uint32(clusterversion.V2)}
 	identity.Checksum = computeIdentityChecksum(identity)
 	data, err := protojson.Marshal(identity)
 	require.NoError(c.t, err)
 	require.NoError(c.t, os.WriteFile(filepath.Join(directory, identityFileName), data, 0o600))
-	require.NoError(c.t, os.RemoveAll(filepath.Join(directory, soleVoterFileName)))
-	_, err = LoadIdentity(Config{}.withDefaults().FS, directory)
+	for _, name := range []string{soleVoterFileName, ballastFileName, startBallastFileName} {
+		require.NoError(c.t, os.RemoveAll(filepath.Join(directory, name)))
+	}
+}
+
+// upgradeFromVersion2 is writeVersion2Files that then loads the identity as the command does.
+func (c *testCluster) upgradeFromVersion2(index int) {
+	c.writeVersion2Files(index)
+	_, err := LoadIdentity(Config{}.withDefaults().FS, c.getDirectory(index))
 	require.NoError(c.t, err)
 }
 
