@@ -13,7 +13,7 @@
 |---|---|
 | Reserving or raising `AUTO_INCREMENT` values, `GET_LOCK`, a relayed `KILL` | The controller refuses a router below the stores' minimum version. The router repeats the request, and reports the new version once it has ended the revoked statements |
 | DDL, account statements, `SHOW` of the cluster's state | The router loads the current catalog and confirms the login, or fails |
-| A `KILL` within the router, other `SHOW` statements, `information_schema`, `mysql` | The same, but after 1 s without a controller it goes by the stores' copies |
+| A `KILL` within the router, other `SHOW` statements, [`EXPLAIN` and `ANALYZE TABLE`](bug-revoked_access_explains_at_late_router.md), `information_schema`, `mysql` | The same, but after 1 s without a controller it goes by the stores' copies |
 | Revoking `AUTO_INCREMENT` blocks | It follows a read at the stores, or is DDL |
 | Renewing and releasing a named lock | None. A session waits for its release, and an open connection keeps its locks in MySQL too |
 

@@ -29,6 +29,10 @@ func (s *service) setPrivileges(
 			return nil, err
 		}
 	}
+	// Without a saved minimum, a successor would take this change to be fenced.
+	if err := s.copier.saveMinPrivilegesVersion(ctx, 0); err != nil {
+		return nil, err
+	}
 	routerCount := s.state.watchers.getRouterCount()
 	response, err := s.jobs.swapPrivileges(ctx, request)
 	if err != nil {
@@ -44,15 +48,39 @@ func (s *service) setPrivileges(
 		s.state.watchers.waitForRouters(ctx, routerCount)
 	}
 	if needsFence {
-		s.state.mu.Lock()
-		s.copier.minPrivilegesVersion = max(s.copier.minPrivilegesVersion, version)
-		s.state.mu.Unlock()
+		if err := s.copier.saveMinPrivilegesVersion(ctx, version); err != nil {
+			return nil, err
+		}
 	}
 	if err := s.copier.copyCatalog(ctx); err != nil || !needsFence {
 		return response, err
 	}
 	response.UnconfirmedStoreIds, err = s.copier.fenceAccess(ctx)
 	return response, err
+}
+
+// saveMinPrivilegesVersion commits a minimum of at least version.
+//
+// Invariant: a revocation returns only once the saved minimum covers it, so every later leader can
+// prove to a router that a revocation above the minimum has not returned.
+func (c *catalogCopier) saveMinPrivilegesVersion(ctx context.Context, version uint64) error {
+	return c.state.commitUpdate(ctx, func(u *update) error {
+		c.putMinPrivilegesVersion(u, version)
+		return ctx.Err() // It may have ended the wait for the routers.
+	})
+}
+
+func (c *catalogCopier) putMinPrivilegesVersion(u *update, version uint64) {
+	if c.state.getClusterVersion() < clusterversion.V3 || c.isMinPrivilegesVersionSaved && version <= c.minPrivilegesVersion {
+		return
+	}
+	record := &protocol.CatalogCopy{MinPrivilegesVersion: max(c.minPrivilegesVersion, version)}
+	u.putRecord(newKey(accessFenceTag), record)
+	u.afterCommit(func() { c.installMinPrivilegesVersion(record) })
+}
+
+func (c *catalogCopier) installMinPrivilegesVersion(record *protocol.CatalogCopy) {
+	c.minPrivilegesVersion, c.isMinPrivilegesVersionSaved = record.MinPrivilegesVersion, true
 }
 
 // checkCallerAccounts refuses a router that lacks a revocation, as the stores do. The router repeats the
@@ -65,11 +93,14 @@ func (s *service) checkCallerAccounts(ctx context.Context) error {
 	return transport.CheckCallerAccounts(ctx, s.copier.getMinPrivilegesVersion())
 }
 
+// allocateAutoIncrement lets any router read the counter.
 func (s *service) allocateAutoIncrement(
 	ctx context.Context, request *protocol.AllocateAutoIncrementRequest,
 ) (*protocol.AllocateAutoIncrementResponse, error) {
-	if err := s.checkCallerAccounts(ctx); err != nil {
-		return nil, err
+	if request.Count > 0 || request.Minimum > 0 {
+		if err := s.checkCallerAccounts(ctx); err != nil {
+			return nil, err
+		}
 	}
 	return s.state.allocateAutoIncrement(ctx, request)
 }

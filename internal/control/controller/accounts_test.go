@@ -52,6 +52,7 @@ func TestRolledBackSoleControllerTakesAccountsFromStores(t *testing.T) {
 		served := restarted.Get().Catalog
 		require.Equal(c.t, "newest", string(served.Privileges))
 		require.GreaterOrEqual(c.t, served.PrivilegesVersion, c.readCatalogCopy(store).MinPrivilegesVersion)
+		require.True(c.t, restarted.MayHaveMissedRevocation(c.ctx, served.PrivilegesVersion-1))
 		c.replacePrivileges("next")
 		require.Equal(c.t, "next", string(c.readCatalogCopy(store).Catalog.Privileges))
 	})
@@ -102,6 +103,46 @@ func TestRoutersAreNotLateForRevocationAfterFailover(t *testing.T) {
 		c.waitUntil("all routers have the change", func() bool { return informedCount.Load() == routerCount })
 		require.Zero(c.t, lateCount.Load())
 	})
+}
+
+func TestFailoverKeepsMinAccountsVersion(t *testing.T) {
+	for _, returnedCount := range []uint64{0, 1} {
+		t.Run(fmt.Sprint(returnedCount, " earlier revocations"), func(t *testing.T) {
+			runCluster(t, 3, func(c *testCluster) {
+				c.waitForVoters(c.controllers...)
+				for range returnedCount {
+					c.replacePrivileges("returned")
+				}
+				// The leader waits for this router, and so fails between the commit and the fence.
+				pool := transport.NewPool(c.network.NewHost("router"))
+				defer pool.Close()
+				var isPaused atomic.Bool
+				paused, err := controlclient.New(pool, c.addresses).StartWatcher(c.ctx, controlclient.WatcherConfig{
+					BeforeWatch: func(ctx context.Context) {
+						if isPaused.Load() {
+							<-ctx.Done()
+						}
+					},
+				})
+				require.NoError(c.t, err)
+				defer paused.Close()
+				time.Sleep(5 * time.Second)
+				isPaused.Store(true)
+				ctx, cancel := context.WithTimeout(c.ctx, 500*time.Millisecond)
+				defer cancel()
+				_, err = c.watcher.SetPrivileges(ctx, returnedCount, []byte("pending"))
+				require.ErrorIs(c.t, err, controlclient.ErrUnavailable)
+				c.findLeader().kill()
+				c.waitUntil("a new leader serves", func() bool {
+					_, err := c.watcher.Refresh(c.ctx)
+					return err == nil
+				})
+				require.Equal(c.t, "pending", string(c.watcher.Get().Catalog.Privileges))
+				require.False(c.t, c.watcher.MayHaveMissedRevocation(c.ctx, returnedCount))
+				require.Equal(c.t, returnedCount > 0, c.watcher.MayHaveMissedRevocation(c.ctx, 0))
+			})
+		})
+	}
 }
 
 func TestControllerRefusesRouterWithoutRevocation(t *testing.T) {

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
@@ -17,7 +16,8 @@ func (c *catalogCopier) recoverAccounts(initial *protocol.Catalog) {
 	if len(own.VoterIds) != 1 || clusterversion.Decode(initial.ClusterVersion) < clusterversion.V2 {
 		return
 	}
-	known := &protocol.CatalogCopyVersion{CatalogVersion: initial.Version, Term: math.MaxUint64}
+	// A copy of the same catalog can have a higher minimum accounts version.
+	known := &protocol.CatalogCopyVersion{CatalogVersion: initial.Version}
 	request := &protocol.SurveyRequest{ClusterId: c.state.clusterID, KnownVersion: known}
 	// replaceableVersion is that of the latest accounts which no statement of this term has written.
 	replaceableVersion := initial.PrivilegesVersion
@@ -29,11 +29,15 @@ func (c *catalogCopier) recoverAccounts(initial *protocol.Catalog) {
 		// A failed commit ends the service, and the next one asks again.
 		_ = c.state.commitUpdate(ctx, func(u *update) error {
 			current := c.state.catalog.Catalog
-			newest := current
+			newest, minVersion := current, uint64(0)
 			for _, response := range responses {
+				minVersion = max(minVersion, response.Copy.GetMinPrivilegesVersion())
 				if copied := response.Copy.GetCatalog(); copied.GetPrivilegesVersion() > newest.PrivilegesVersion {
 					newest = copied
 				}
+			}
+			if minVersion > c.minPrivilegesVersion {
+				c.putMinPrivilegesVersion(u, minVersion)
 			}
 			if newest == current {
 				return nil

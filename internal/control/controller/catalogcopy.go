@@ -46,8 +46,9 @@ type catalogCopier struct {
 	// sharedStoreID is the highest store id in a copy that every controller has saved. A reader's
 	// list of stores may end there, or at any later store. It is guarded by the state's mu.
 	sharedStoreID uint64
-	// minPrivilegesVersion is the accounts version that stores require of routers. It is guarded by the state's mu.
-	minPrivilegesVersion uint64
+	// minPrivilegesVersion is the accounts version that stores require of routers. Both fields are guarded by the state's mu.
+	minPrivilegesVersion        uint64
+	isMinPrivilegesVersionSaved bool
 }
 
 func countNodes(nodes []*protocol.NodeAddress, isCounted map[uint64]bool) (count int) {

@@ -22,6 +22,7 @@ const (
 	barrierTag       = 'b' // Written before each load.
 	clusterTag       = 'c' // ClusterRecord.
 	eventTag         = 'e' // Event id: ClusterEvent.
+	accessFenceTag   = 'f' // CatalogCopy with only catalogCopier.minPrivilegesVersion.
 	groupTag         = 'g' // Group id: GroupRecord.
 	jobTag           = 'j' // Job id: JobRecord.
 	catalogTag       = 'k' // Catalog.
@@ -133,6 +134,8 @@ func (s *service) loadRecord(tag byte, value []byte) error {
 		return decodeRecord(value, func(record *protocol.ClusterRecord) { s.state.cluster = record })
 	case eventTag:
 		return decodeRecord(value, func(event *protocol.ClusterEvent) { s.state.events.saved = append(s.state.events.saved, event) })
+	case accessFenceTag:
+		return decodeRecord(value, s.copier.installMinPrivilegesVersion)
 	case groupTag:
 		return decodeRecord(value, func(record *protocol.GroupRecord) { s.state.groups[record.GroupId] = record })
 	case namedLockTag:

@@ -82,7 +82,9 @@ func (s *service) startServing() {
 	s.state.startGoroutine(s.upgrader.runUpgrade)
 	s.state.startGoroutine(s.namedLocks.expireLocks)
 	s.monitor.start()
-	s.copier.minPrivilegesVersion = s.state.catalog.Catalog.PrivilegesVersion // An earlier leader may have fenced it.
+	if !s.copier.isMinPrivilegesVersionSaved { // The accounts have not changed under cluster version 3.
+		s.copier.minPrivilegesVersion = s.state.catalog.Catalog.PrivilegesVersion
+	}
 	s.state.startGoroutine(s.copier.runCatalogCopies)
 	initial := s.state.catalog.Catalog
 	s.state.startGoroutine(func() { s.copier.recoverAccounts(initial) })

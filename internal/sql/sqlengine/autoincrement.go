@@ -181,17 +181,20 @@ func convertSequenceError(err error, table *protocol.Table) error {
 	return convertError(err)
 }
 
-// peekAutoIncrement returns a value above all generated ones, or zero if the
-// table has no such column or the controller is unavailable.
-func (e *Engine) peekAutoIncrement(ctx context.Context, table *protocol.Table) uint64 {
+// peekAutoIncrement follows refreshCatalog, and returns a value above all generated ones. It returns
+// zero if the table has no such column or, with a warning, if no controller answered that refresh.
+func (x *execution) peekAutoIncrement(table *protocol.Table) (uint64, error) {
 	maxValue := getMaxAutoIncrement(table)
 	if maxValue == 0 {
-		return 0
+		return 0, nil
+	} else if x.isCatalogUnconfirmed {
+		x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.Retryable, "the controller is unavailable; the definition omits the AUTO_INCREMENT counter"))
+		return 0, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, optionalRefreshTimeout)
+	ctx, cancel := context.WithTimeout(x.ctx, controllerTimeout)
 	defer cancel()
-	next, _ := e.controller.AllocateAutoIncrement(ctx, table.Id, 0, 0)
-	return min(next, maxValue)
+	next, err := x.engine.controller.AllocateAutoIncrement(ctx, table.Id, 0, 0)
+	return min(next, maxValue), err
 }
 
 func getMaxAutoIncrement(table *protocol.Table) uint64 {

@@ -215,6 +215,9 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 	case ast.Write:
 		return x.retryWithNewerCatalog(func() error { return x.runWrite(node) })
 	case *syntax.Explain:
+		if err := x.confirmKnownAccess(); err != nil {
+			return err
+		}
 		return x.retryWithNewerCatalog(func() error { return x.explain(node) })
 	case *syntax.Load:
 		return x.loadData(node)

@@ -21,7 +21,9 @@ func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
 	if err := x.commitImplicitly(); err != nil {
 		return err
 	}
-	x.refreshCatalog()
+	if err := x.confirmKnownAccess(); err != nil {
+		return err
+	}
 	if err := x.checkMaintenancePrivileges(statement); err != nil {
 		return err
 	}

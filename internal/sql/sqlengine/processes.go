@@ -53,8 +53,8 @@ func (a *activity) setStartTime(startTime time.Time) {
 // pass the same connection context.
 func (s *Session) StartStatement(connection context.Context, startTime time.Time) context.Context {
 	s.hasFailedCommit = false
+	s.dropUnusedGrants()
 	a := &s.activity
-	a.dropUnusedGrants()
 	a.statementCount++
 	a.runningNumber.Store(a.statementCount)
 	if a.setStartTime(startTime); a.ctx == nil || a.ctx.Err() != nil {

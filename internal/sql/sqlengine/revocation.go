@@ -166,11 +166,13 @@ func (s *Session) getGrants() *accounts.Grants {
 	}
 }
 
-// dropUnusedGrants starts a statement. It keeps the latest grants, whose answers callers may have cached.
-func (a *activity) dropUnusedGrants() {
-	if count := len(a.usedGrants); count > 1 && !a.hasWrites.Load() {
+// dropUnusedGrants starts a statement. Unless a transaction has writes, it keeps only the current
+// grants, whose answers callers may have cached.
+func (s *Session) dropUnusedGrants() {
+	a, version := &s.activity, s.engine.watcher.Get().Catalog.PrivilegesVersion
+	if len(a.usedGrants) > 0 && a.usedGrants[0].version < version && !a.hasWrites.Load() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.usedGrants = slices.Delete(a.usedGrants, 0, count-1)
+		a.usedGrants = slices.DeleteFunc(a.usedGrants, func(used usedGrants) bool { return used.version < version })
 	}
 }

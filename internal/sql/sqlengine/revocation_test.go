@@ -13,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // delayedEngine gets an accounts version only when the test delivers it.
@@ -114,6 +115,63 @@ func TestLateRouterKeepsSessionThatNoLongerUsesRevokedGrants(t *testing.T) {
 	clerk.mustRun("COMMIT")
 }
 
+func TestLateRouterKeepsFirstTransactionAfterRevocation(t *testing.T) {
+	f, root := createClerk(t)
+	engine := f.startDelayedEngine(t)
+	clerk := f.connectToEngine(t, engine.Engine, "clerk")
+	isClosed := clerk.recordDisconnection()
+	clerk.mustRun("SELECT * FROM shop.notes")
+	clerk.EndStatement()
+	root.mustRun("REVOKE DELETE ON *.* FROM clerk")
+	engine.deliverAccounts()
+	for _, statement := range []string{"BEGIN", "INSERT INTO shop.notes VALUES (1)"} {
+		clerk.mustRun(statement)
+		clerk.EndStatement()
+	}
+	root.mustRun("DROP USER IF EXISTS other")
+	engine.deliverAccounts()
+	require.False(t, isClosed.Load())
+	clerk.mustRun("COMMIT")
+}
+
+// The fast path caches the answers of CheckTablePrivilege across statements.
+func TestLateRouterInterruptsStatementWithCachedGrants(t *testing.T) {
+	f, root := createClerk(t)
+	engine := f.startDelayedEngine(t)
+	clerk := f.connectToEngine(t, engine.Engine, "clerk")
+	clerk.mustRun("SELECT * FROM shop.notes")
+	clerk.EndStatement()
+	root.mustRun("REVOKE SELECT ON *.* FROM clerk")
+	ctx := clerk.StartStatement(t.Context(), time.Now())
+	defer context.AfterFunc(ctx, clerk.EndStatement)()
+	engine.deliverAccounts()
+	require.ErrorIs(t, ctx.Err(), context.Canceled)
+}
+
+func TestLateRouterShowsAutoIncrementCounter(t *testing.T) {
+	f, root := createClerk(t)
+	root.mustRun("ALTER TABLE items AUTO_INCREMENT = 5000")
+	engine := f.startDelayedEngine(t)
+	root.mustRun("DROP USER clerk")
+	engine.released <- struct{}{} // The version is installed, but not enforced.
+	require.Contains(t, f.connectToEngine(t, engine.Engine, "root").mustRun("SHOW CREATE TABLE shop.items"), "AUTO_INCREMENT=5000")
+}
+
+func TestShowCreateTableReportsUnavailableCounter(t *testing.T) {
+	f, root := createClerk(t)
+	f.processes.Controllers[0].Kill()
+	root.mustRun("SHOW CREATE TABLE items")
+	require.Contains(t, root.mustRun("SHOW WARNINGS"), "omits the AUTO_INCREMENT counter")
+
+	// The controller fails after it has confirmed the catalog.
+	ctx, cancel := context.WithTimeout(t.Context(), 2*optionalRefreshTimeout)
+	defer cancel()
+	x, finish := root.startExecution(ctx, "", new(error))
+	defer finish()
+	_, err := x.peekAutoIncrement(x.snapshot.GetTable("shop", "items").Table)
+	require.Error(t, err)
+}
+
 func TestRevokedAccessChangesNothingAtTheController(t *testing.T) {
 	f, root := createClerk(t)
 	engine := f.startDelayedEngine(t)
@@ -143,6 +201,7 @@ func TestLockedAccountNeitherKillsNorReadsMetadata(t *testing.T) {
 	for _, statement := range []string{
 		fmt.Sprint("KILL ", target.options.ConnectionID), "SHOW STORES", "SHOW PROCESSLIST", "SHOW GRANTS FOR root@localhost",
 		"SELECT * FROM information_schema.tables", "SELECT * FROM mysql.user",
+		"EXPLAIN SELECT * FROM shop.notes", "ANALYZE TABLE shop.notes", "LOCK TABLES shop.notes READ", "FLUSH TABLES",
 	} {
 		clients[statement] = f.connectToEngine(t, engine, "clerk")
 	}
@@ -164,4 +223,27 @@ func TestLocalKillNeedsNoController(t *testing.T) {
 	f.processes.Controllers[0].Kill()
 	root.mustRun(fmt.Sprint("KILL ", target.options.ConnectionID))
 	require.True(t, isClosed.Load())
+}
+
+func TestIsolatedRouterRefusesLockedAccount(t *testing.T) {
+	f, root := createClerk(t)
+	initial, disconnect := context.WithCancel(t.Context())
+	network := &disconnectableNetwork{initial: initial}
+	engine := f.startEngineWith(t, network, 0)
+	network.isDown.Store(true)
+	disconnect()
+	root.mustRun("ALTER USER clerk ACCOUNT LOCK")
+	target, clerk := f.connectToEngine(t, engine, "root"), f.connectToEngine(t, engine, "clerk")
+	knownissue.Expect(t, "isolated_router_uses_old_accounts", func() error {
+		var allowed []string
+		for _, statement := range []string{"SELECT * FROM mysql.user", "SHOW TABLES FROM shop", fmt.Sprint("KILL ", target.options.ConnectionID)} {
+			if _, err := clerk.run(statement); err == nil {
+				allowed = append(allowed, statement)
+			}
+		}
+		if len(allowed) > 0 {
+			return knownissue.NewViolation("a login after ACCOUNT LOCK ran %q", allowed)
+		}
+		return nil
+	})
 }

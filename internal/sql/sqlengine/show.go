@@ -56,7 +56,11 @@ func (x *execution) buildShowResult(node *syntax.Show, database string) (*scalar
 			return nil, err
 		}
 		if table := schema.Table; kind == "create table" {
-			text := ddl.FormatCreateTable(schema, x.snapshot.GetGroupByID(table.GroupId), x.engine.peekAutoIncrement(x.ctx, table), x.settings.location)
+			nextValue, err := x.peekAutoIncrement(table)
+			if err != nil {
+				return nil, err
+			}
+			text := ddl.FormatCreateTable(schema, x.snapshot.GetGroupByID(table.GroupId), nextValue, x.settings.location)
 			return scalar.NewTable([]string{"Table", "Create Table"}, [][]any{{table.Name, text}}), nil
 		}
 	}
