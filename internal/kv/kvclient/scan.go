@@ -144,6 +144,7 @@ func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan 
 		if s.err = transaction.prepareScan(ctx, scan); s.err == nil {
 			s.err = s.copyWrites(&base)
 		}
+		transaction.statement.hasFoundRow = transaction.statement.hasFoundRow || len(s.written) > 0
 	}
 	reads := findReadSet(ctx)
 	// A list validates its rows by key, which a transaction's own writes would fail.

@@ -38,6 +38,7 @@ type Transaction struct {
 	cachedBytes int
 	rangeChecks []*protocol.RangeCheck
 	outdated    outdatedChecks
+	statement   statementReads
 	// hasUnconfirmedRead is set by a lock whose row was not read linearizably.
 	hasUnconfirmedRead bool
 	// isScanningUnvalidated is set while an unvalidatedSource reads. A list would record its rows by key.
@@ -163,7 +164,9 @@ func (t *Transaction) findLocal(
 	columns rowcodec.ColumnSet,
 ) (value []byte, found bool) {
 	if index := t.writes.Find(key); index >= 0 {
-		return t.observeColumns(&t.writes.Writes[index], columns), true
+		value = t.observeColumns(&t.writes.Writes[index], columns)
+		t.statement.addKeyRead(nil, value)
+		return value, true
 	}
 	read := t.reads[string(key)]
 	if read.isCached && read.check.TableVersion != schema.Table.Version {
@@ -171,6 +174,9 @@ func (t *Transaction) findLocal(
 	}
 	if read.isCached && columns&^getCheckedColumns(read.check) != 0 {
 		t.setCheckedColumns(read.check, schema, read.value, columns|getCheckedColumns(read.check))
+	}
+	if read.isCached {
+		t.statement.addKeyRead(read.check, read.value)
 	}
 	return read.value, read.isCached
 }
@@ -281,6 +287,7 @@ func (t *Transaction) recordRead(schema *rowcodec.Schema, row Row, columns rowco
 			earlier.value = row.Value
 		}
 		t.reads[string(row.Key)] = earlier
+		t.statement.addKeyRead(earlier.check, row.Value)
 		return nil
 	}
 	if t.size.addKey(len(row.Key)); t.size.byteCount-t.size.rangeByteCount > MaxTransactionBytes {
@@ -289,6 +296,7 @@ func (t *Transaction) recordRead(schema *rowcodec.Schema, row Row, columns rowco
 	}
 	read := rowRead{check: newRowCheck(schema, row.Key), isLocked: isLocked}
 	t.setCheckedColumns(read.check, schema, row.Value, columns)
+	t.statement.addKeyRead(read.check, row.Value)
 	if t.cachedBytes += len(row.Value); t.cachedBytes <= maxCachedBytes {
 		read.value, read.isCached = row.Value, true
 	}

@@ -196,6 +196,9 @@ type outdatedChecks struct {
 	rowChecks []*protocol.RowCheck
 	// duplicates has, for scans that found no row, the duplicates that they would find now, by key.
 	duplicates map[*protocol.RangeCheck]map[string][]byte
+	// requiredRows and requiredRanges found no row, but their statement did. They stay checked; see EndStatement.
+	requiredRows   map[*protocol.RowCheck]bool
+	requiredRanges map[*protocol.RangeCheck]bool
 }
 
 func (o *outdatedChecks) addDuplicate(check *protocol.RangeCheck, row Row) {
@@ -230,8 +233,12 @@ func (t *Transaction) markEmptyScansOutdated(schema *rowcodec.Schema, row Row) {
 // An empty scan stays checked for any row other than the duplicates.
 func (t *Transaction) dropOutdatedChecks() {
 	if t.options.IsReadCommitted || len(t.writes.Writes) == 0 {
+		t.outdated.rowChecks = slices.DeleteFunc(t.outdated.rowChecks, func(check *protocol.RowCheck) bool { return t.outdated.requiredRows[check] })
 		t.rowChecks = deleteElements(t.rowChecks, t.outdated.rowChecks)
 		for check, rows := range t.outdated.duplicates {
+			if t.outdated.requiredRanges[check] {
+				continue
+			}
 			check.Digest = &protocol.Digest{HashKey: check.Digest.HashKey}
 			for key, value := range rows {
 				check.Digest.AddRow([]byte(key), value)

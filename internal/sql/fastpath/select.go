@@ -132,6 +132,8 @@ func (s *selectOperation) scanRows(ctx context.Context, e *execution, bound *que
 	runQuery := e.kv.RunQuery
 	if isValidatedByCommit {
 		transaction := e.session.GetTransaction()
+		transaction.BeginStatement()
+		defer func() { transaction.EndStatement(err != nil || e.scannedRowCount > 0) }()
 		if s.ReadOptions.Lock != kvclient.NoLock || !transaction.IsBeforeReadOnlyInstant() {
 			return s.scanRanges(ctx, e, reader, bound, offset, nil)
 		}

@@ -104,6 +104,9 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 	x.hasUsedTable = true
 	transaction, isValidatedByCommit := x.GetReadTransaction(statement.IsLocking)
 	statement.Transaction, statement.SkipsValidation = transaction, !isValidatedByCommit
+	if isValidatedByCommit {
+		consume = consumeAsStatement(transaction, consume)
+	}
 	switch reads := x.getRetainedReads(); {
 	case reads != nil:
 		statement.Context = reads.Attach(x.ctx)
@@ -127,6 +130,23 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 	return consume(statement, &scalar.Relation{Fields: relation.Fields, Run: func(emit func([]rowcodec.Value) error) error {
 		return x.emitValidatedRows(node, statement, relation, emit)
 	}})
+}
+
+// consumeAsStatement returns a consumer that makes the reads of consume one statement of transaction.
+func consumeAsStatement(transaction *kvclient.Transaction, consume queryConsumer) queryConsumer {
+	return func(statement *query.Statement, result *scalar.Relation) error {
+		hasRow, observed := false, *result
+		observed.Run = func(emit func([]rowcodec.Value) error) error {
+			return result.Run(func(row []rowcodec.Value) error {
+				hasRow = true
+				return emit(row)
+			})
+		}
+		transaction.BeginStatement()
+		err := consume(statement, &observed)
+		transaction.EndStatement(err != nil || hasRow || statement.FoundRowCount > 0)
+		return err
+	}
 }
 
 // emitValidatedRows holds the rows of a query back until its reads are validated.

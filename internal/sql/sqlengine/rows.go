@@ -166,6 +166,12 @@ func (x *execution) writeAtomically(isRepeatable bool, write func(*query.Stateme
 		x.discardAttempt()
 		statement = x.acquireStatement()
 		statement.Transaction, statement.IsAutocommit = transaction, x.transaction == nil
+		if !statement.IsAutocommit {
+			transaction.BeginStatement()
+			defer func() {
+				transaction.EndStatement((err != nil || result.AffectedRows > 0 || result.FoundRows > 0) && !sqlerror.HasCode(err, sqlerror.DuplicateKey))
+			}()
+		}
 		result, err = write(statement)
 		return err
 	}

@@ -1,0 +1,59 @@
+package kvclient
+
+import "github.com/hotsplit/hotsplit/internal/base/protocol"
+
+// statementReads describes the reads between BeginStatement and EndStatement.
+type statementReads struct {
+	isOpen          bool
+	firstRangeIndex int // In Transaction.rangeChecks.
+	// hasFoundRow covers the rows that were read by key and the transaction's own writes, which no range check has.
+	hasFoundRow bool
+	absentRows  map[*protocol.RowCheck]bool
+}
+
+// addKeyRead records a read by key. value is nil if the row is absent, and check is nil if the read has none.
+func (s *statementReads) addKeyRead(check *protocol.RowCheck, value []byte) {
+	if s.hasFoundRow = s.hasFoundRow || value != nil; s.isOpen && value == nil && check != nil {
+		s.absentRows = addToSet(s.absentRows, check)
+	}
+}
+
+// BeginStatement starts a statement that may read several keys or ranges. Outside one, each read counts as a statement.
+func (t *Transaction) BeginStatement() {
+	t.statement = statementReads{isOpen: true, firstRangeIndex: len(t.rangeChecks)}
+}
+
+// EndStatement ends that statement. If it has read a row and hasResult says that its outcome can show one,
+// error 1062 outdates none of its reads. Otherwise the commit could accept a result with only some of the rows of one state.
+func (t *Transaction) EndStatement(hasResult bool) {
+	statement := t.statement
+	if t.statement = (statementReads{}); !hasResult {
+		return
+	}
+	var emptyRanges []*protocol.RangeCheck
+	for _, check := range t.rangeChecks[min(statement.firstRangeIndex, len(t.rangeChecks)):] {
+		if check.Digest.Equals(nil) {
+			emptyRanges = append(emptyRanges, check)
+		} else {
+			statement.hasFoundRow = true
+		}
+	}
+	if !statement.hasFoundRow {
+		return
+	}
+	for _, check := range emptyRanges {
+		t.outdated.requiredRanges = addToSet(t.outdated.requiredRanges, check)
+	}
+	for check := range statement.absentRows {
+		t.outdated.requiredRows = addToSet(t.outdated.requiredRows, check)
+	}
+}
+
+// addToSet allocates set if it is nil, and returns it.
+func addToSet[Element comparable](set map[Element]bool, element Element) map[Element]bool {
+	if set == nil {
+		set = map[Element]bool{}
+	}
+	set[element] = true
+	return set
+}
