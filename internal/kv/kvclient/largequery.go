@@ -93,9 +93,12 @@ func (s *ReadSet) addScannedPrefix(prefix []byte) {
 	}
 }
 
-// runOnSnapshot calls body, whose first attempt abandoned first, until it has read one snapshot.
+// runOnSnapshot calls body, whose last attempt abandoned first or had a conflict, until it has read one snapshot.
 func (c *Client) runOnSnapshot(ctx context.Context, first *ReadSet, body func(context.Context, *ReadSet) error) error {
 	spans := first.scannedSpans
+	if !first.IsAbandoned() {
+		spans = first.listExpectedSpans()
+	}
 	for _, extent := range first.listExtents() {
 		if extent.Ranges != nil {
 			spans = extent.appendSpans(spans)

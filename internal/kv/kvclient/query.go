@@ -26,8 +26,8 @@ const (
 // RunQuery calls body, which reads through the Client under the context that it
 // is given, until those reads are serializable. body must hold its result back
 // until reads.MayStream. After that it is called again only if the stores have lost its
-// snapshot; see RecordStreamedRow. A query that is too large to validate runs again on
-// pinned partitions. Before cluster version 3 it is streamed instead, and is not a snapshot.
+// snapshot; see RecordStreamedRow. A query that is too large to validate, or still conflicts at its timeout, runs again on
+// pinned partitions. Before cluster version 3 the former is streamed instead, and is not a snapshot, and the latter fails.
 //
 // A descending scan of a table that stops before its last row, and is the last read, may leave
 // out whole transactions that commit meanwhile. Otherwise the newest rows of a busy range could
@@ -116,7 +116,7 @@ func (c *Client) runUntilSerializable(ctx context.Context, body func(context.Con
 			added, err = c.lockRanges(&op, reads)
 			locks = append(locks, added...)
 		}
-		if hasLists && sqlerror.HasCode(err, sqlerror.Retryable) { // A list does not fail because rows change.
+		if set.requiresSnapshot && sqlerror.HasCode(err, sqlerror.Retryable) { // A query does not fail because rows change.
 			releaseLocks()
 			return true, c.runOnSnapshot(ctx, set, body)
 		}

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 )
 
@@ -138,5 +140,41 @@ func TestListTakesLocksOnlyIfItReturnsTheSameRows(t *testing.T) {
 		require.Equal(t, conflictCount+1, attemptCount)
 		require.Equal(t, !isMoving, store.writeCount.Load() > expectedWriteCount, "whether the query wrote, with isMoving %v", isMoving)
 		require.Equal(t, must(plainTable.collectOrders(client.Scan(t.Context(), newest))), orders)
+	}
+}
+
+// Each attempt outlasts its read locks, and a row that it has read changes.
+func TestSlowQueryOfBusyRowsRunsOnSnapshot(t *testing.T) {
+	t.Parallel()
+	for _, hasScan := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasScan=", hasScan), func(t *testing.T) {
+			t.Parallel()
+			f := newJoinFixture(t)
+			writer := f.client
+			f.client = f.store.newClient(Config{Timeout: 3 * time.Second})
+			f.client.version.Raise(clusterversion.Latest)
+			var amounts [2]int64
+			isSnapshot, err := f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+				if hasScan {
+					if _, err := f.client.Count(ctx, listedTable.newScan(listedTable.Primary, 0)); err != nil {
+						return err
+					}
+				}
+				for index, key := range []order{{0, 0}, {1, 1}} {
+					rows, err := f.client.GetMany(ctx, listedTable.Schema, [][]byte{listedTable.getKey(key)})
+					if err != nil {
+						return err
+					}
+					if amounts[index] = listedTable.decodeOrder(rows[0])[columnAmount]; index == 0 {
+						must(writer.Mutate(t.Context(), listedTable.newMutation(Update, order{0, 0, 0, 0, 1}), newProductUpdate(1)))
+					}
+				}
+				return nil
+			})
+			require.NoError(t, err)
+			require.True(t, isSnapshot)
+			require.Equal(t, amounts[0], amounts[1], "amounts that each write changes together")
+			require.Equal(t, 1, f.store.countSnapshots())
+		})
 	}
 }
