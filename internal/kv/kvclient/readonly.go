@@ -111,7 +111,7 @@ func (t *Transaction) forgetReads(mark readMark) {
 // isSerializedAtList reports whether a read-only transaction needs no commit.
 func (t *Transaction) isSerializedAtList(ctx context.Context) bool {
 	if t.readOnlyReads == nil || t.readOnlyReads.IsAbandoned() || len(t.writes.Writes) > 0 || t.startedCommit != nil ||
-		t.locks != nil || t.hasReadNewerTable() {
+		t.locks != nil || t.hasMixedVersions || t.hasReadNewerTable() {
 		return false
 	}
 	if count := t.readOnlyReads.consistentCount; count > 0 && count == len(t.readOnlyReads.reads) {

@@ -327,7 +327,9 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return err
 	}
 	isNeeded, err := t.planCommit()
-	isNeeded = isNeeded && !t.isSerializedAtList(ctx)
+	if (isNeeded || err != nil) && t.isSerializedAtList(ctx) {
+		isNeeded, err = false, nil // The size limits bound only the work of a commit.
+	}
 	if err != nil {
 		t.ReleaseRangeLocks()
 	}

@@ -1,0 +1,45 @@
+package kvclient
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+)
+
+// The first query runs on a snapshot and passes MaxScannedKeys. The limit applies only if the commit must repeat it.
+func TestReadOnlyTransactionCommitsQueryAboveScanLimit(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		laterReadIDs []int64
+		isCommitted  bool
+	}{
+		"no later read":       {isCommitted: true},
+		"unchanged later row": {laterReadIDs: []int64{2}, isCommitted: true},
+		"changed later row":   {laterReadIDs: []int64{1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newJoinFixture(t)
+			transaction := f.client.Begin()
+			transaction.SetReadOnly()
+			must(transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, reads *ReadSet) error {
+				must(transaction.Count(ctx, listedTable.newScan(listedTable.Primary, 0)))
+				transaction.size.scannedKeyCount += MaxScannedKeys
+				reads.Abandon()
+				return nil
+			}))
+			f.commitMutations(listedTable.newMutation(Update, order{0, 1, 0, 0, 1}))
+			for _, id := range test.laterReadIDs {
+				must(transaction.Get(t.Context(), listedTable.Schema, listedTable.getKey(order{0, id})))
+			}
+			if err := transaction.Commit(t.Context()); test.isCommitted {
+				require.NoError(t, err)
+			} else {
+				expectCode(t, err, sqlerror.TransactionTooLarge)
+			}
+		})
+	}
+}
