@@ -73,6 +73,12 @@ func (f Field) GetBytes() []byte {
 	return []byte(f.Text)
 }
 
+// HasFieldCount reports whether record has fieldCount fields, apart from further ones without text.
+func HasFieldCount(record []Field, fieldCount int) bool {
+	hasText := func(field Field) bool { return strings.TrimSpace(field.Text) != "" }
+	return len(record) >= fieldCount && !slices.ContainsFunc(record[fieldCount:], hasText)
+}
+
 // Latin1 is the collation of the fields of a file with CHARACTER SET latin1.
 var Latin1, _ = rowcodec.LookupCollation("latin1_swedish_ci")
 
@@ -95,8 +101,10 @@ type Reader struct {
 	newlineCount     int
 	lineNumber       int
 	ignoredLineCount int
-	advice           string
-	err              error
+	// ambiguousLineCount is the last line of a quoted field that SkipLine did not consume because it may contain records.
+	ambiguousLineCount int
+	advice             string
+	err                error
 }
 
 // NewReader validates format and returns a Reader of input.
@@ -137,6 +145,9 @@ func (r *Reader) IsLatin1() bool { return r.isLatin1 }
 // GetIgnoredLineCount returns the number of lines that SkipLine has consumed.
 func (r *Reader) GetIgnoredLineCount() int { return r.ignoredLineCount }
 
+// HasAmbiguousHeader reports whether the lines after the ignored ones can be both records and the rest of a quoted heading.
+func (r *Reader) HasAmbiguousHeader() bool { return r.ambiguousLineCount > r.ignoredLineCount }
+
 // GetLineNumber returns the line, from 1, on which the latest record starts.
 func (r *Reader) GetLineNumber() int { return r.lineNumber }
 
@@ -162,9 +173,9 @@ func (r *Reader) readFields(fields []Field) []Field {
 	return fields
 }
 
-// SkipLine consumes a line for IGNORE n LINES, and the following lines of a well-formed quoted field
-// that starts in it. It appends the fields that they have as a header, and returns io.EOF at the end.
-func (r *Reader) SkipLine(fields []Field) ([]Field, error) {
+// SkipLine consumes a line for IGNORE n LINES, and the following lines of a well-formed quoted field that starts in it,
+// unless they can be records of fieldCount fields. It appends the fields of the header, and returns io.EOF at the end.
+func (r *Reader) SkipLine(fields []Field, fieldCount int) ([]Field, error) {
 	if r.lineNumber = r.newlineCount + 1; r.isAtEnd() && r.err == nil {
 		return nil, io.EOF
 	}
@@ -184,7 +195,7 @@ func (r *Reader) SkipLine(fields []Field) ([]Field, error) {
 	header := r.newHeaderReader(bytes.NewReader(line))
 	headings := header.readFields(nil)
 	if header.err != nil && isTerminated && r.err == nil {
-		if wrapped := r.skipWrappedHeader(line); wrapped != nil {
+		if wrapped := r.skipWrappedHeader(line, fieldCount); wrapped != nil {
 			return append(fields, wrapped...), r.err
 		}
 	}
@@ -210,8 +221,9 @@ func (r *Reader) newHeaderReader(input io.Reader) *Reader {
 }
 
 // skipWrappedHeader consumes the rest of the record whose firstLine ends within a quoted field, and
-// returns its fields. It consumes nothing and returns nil if the quotes of that record do not pair up.
-func (r *Reader) skipWrappedHeader(firstLine []byte) []Field {
+// returns its fields. It consumes nothing and returns nil if the quotes of that record do not pair up,
+// or if the closing quote can belong to data.
+func (r *Reader) skipWrappedHeader(firstLine []byte, fieldCount int) []Field {
 	terminator, following := []byte(r.lineTerminators[len(r.lineTerminators)-1]), r.peek(bufferBytes)
 	rest := bytes.NewReader(following)
 	header := r.newHeaderReader(io.MultiReader(bytes.NewReader(firstLine), bytes.NewReader(terminator), rest))
@@ -221,11 +233,30 @@ func (r *Reader) skipWrappedHeader(firstLine []byte) []Field {
 	if header.err != nil || byteCount <= 0 || byteCount == bufferBytes {
 		return nil
 	}
-	r.ignoredLineCount += 1 + bytes.Count(bytes.TrimSuffix(following[:byteCount], terminator), terminator)
+	lines := bytes.Split(bytes.TrimSuffix(following[:byteCount], terminator), terminator)
+	if r.mayContainRecord(fields, lines, fieldCount) {
+		r.ambiguousLineCount = max(r.ambiguousLineCount, r.ignoredLineCount+len(lines))
+		return nil
+	}
+	r.ignoredLineCount += len(lines)
 	for range byteCount {
 		r.readByte()
 	}
 	return fields
+}
+
+// mayContainRecord reports whether one of the continuation lines of a wrapped header can be a record of fieldCount fields.
+func (r *Reader) mayContainRecord(headings []Field, lines [][]byte, fieldCount int) bool {
+	spansFields := func(heading Field) bool {
+		return strings.Contains(heading.Text, r.lineTerminators[len(r.lineTerminators)-1]) &&
+			strings.Contains(heading.Text, r.format.FieldTerminator)
+	}
+	if HasFieldCount(headings, fieldCount) && !slices.ContainsFunc(headings, spansFields) && (fieldCount > 1 || len(lines) == 1) {
+		return false // The field count of a line is then only that of the headings that follow the line break.
+	}
+	return slices.ContainsFunc(lines, func(line []byte) bool {
+		return HasFieldCount(r.newHeaderReader(bytes.NewReader(line)).readFields(nil), fieldCount)
+	})
 }
 
 func (r *Reader) readField() (field Field, isLast bool) {

@@ -86,7 +86,7 @@ func FuzzSkipLine(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := reader.SkipLine(nil); err != nil && strings.Contains(line, "\r") {
+		if _, err := reader.SkipLine(nil, 1); err != nil && strings.Contains(line, "\r") {
 			return
 		}
 		if fields, err := reader.ReadRecord(nil); err != nil || len(fields) != 1 || fields[0].Text != "a" {
@@ -104,11 +104,30 @@ func FuzzSkipWrappedHeading(f *testing.F) {
 		if err != nil || len(heading) > bufferBytes/2 {
 			t.Skip()
 		}
-		if _, err := reader.SkipLine(nil); err != nil || reader.GetIgnoredLineCount() != 1+strings.Count(heading, "\n") {
+		// No line has as many fields as a record.
+		if _, err := reader.SkipLine(nil, bufferBytes); err != nil || reader.GetIgnoredLineCount() != 1+strings.Count(heading, "\n") {
 			t.Fatalf("%d ignored lines, error %v", reader.GetIgnoredLineCount(), err)
 		}
 		if fields, err := reader.ReadRecord(nil); err != nil || len(fields) != 1 || fields[0].Text != "a" {
 			t.Errorf("record %v, error %v; expected the field a", fields, err)
+		}
+	})
+}
+
+// FuzzSkipUnclosedHeading checks that a quote in a record does not make it part of the header.
+func FuzzSkipUnclosedHeading(f *testing.F) {
+	f.Add(`id,"label`, `5"`)
+	f.Fuzz(func(t *testing.T, header, label string) {
+		if strings.ContainsAny(header+label, "\r\n") || strings.Contains(label, ",") {
+			t.Skip()
+		}
+		record := "1,a" + label + "\n"
+		reader, err := NewReader(strings.NewReader(header+"\n"+record), csvFormat)
+		if err == nil {
+			_, err = reader.SkipLine(nil, 2)
+		}
+		if err != nil || reader.GetIgnoredLineCount() != 1 {
+			t.Errorf("%d ignored lines, error %v; expected 1", reader.GetIgnoredLineCount(), err)
 		}
 	})
 }

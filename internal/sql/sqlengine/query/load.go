@@ -140,10 +140,11 @@ func (l *Load) Run(file io.Reader, batchRowCount int) (WriteResult, error) {
 		}
 	}
 	var fields []loaddata.Field
+	skipLine := func(fields []loaddata.Field) ([]loaddata.Field, error) { return reader.SkipLine(fields, len(l.names)) }
 	for {
 		read, process := reader.ReadRecord, l.addRecord
 		if reader.GetIgnoredLineCount() < l.ignoredLineCount {
-			read, process = reader.SkipLine, l.checkHeaderOrder
+			read, process = skipLine, l.checkHeaderOrder
 		}
 		if fields, err = read(fields[:0]); errors.Is(err, io.EOF) {
 			break
@@ -153,6 +154,9 @@ func (l *Load) Run(file io.Reader, batchRowCount int) (WriteResult, error) {
 		}
 		if reader.GetIgnoredLineCount() > l.ignoredLineCount && l.warnings[skippedWrappedHeading].count == 0 {
 			l.recordWarning(skippedWrappedHeading)
+		}
+		if reader.GetIgnoredLineCount() >= l.ignoredLineCount && reader.HasAmbiguousHeader() && l.warnings[storedWrappedHeading].count == 0 {
+			l.recordWarning(storedWrappedHeading)
 		}
 		if err != nil {
 			return WriteResult{}, l.explainError(fmt.Errorf("line %d: %w", l.lineNumber, err))
@@ -213,7 +217,6 @@ func holdsEmptyString(column *rowcodec.Column) bool {
 }
 
 func (l *Load) addRecord(fields []loaddata.Field) (err error) {
-	hasText := func(field loaddata.Field) bool { return strings.TrimSpace(field.Text) != "" }
 	hasLineFeed := slices.ContainsFunc(fields, func(field loaddata.Field) bool { return field.HasLineFeed })
 	switch {
 	case len(l.names) > 1 && len(fields) == 1 && fields[0].IsBlank():
@@ -221,7 +224,7 @@ func (l *Load) addRecord(fields []loaddata.Field) (err error) {
 	case len(l.names) > 1 && l.isEmptyRow(fields):
 		l.recordWarning(skippedEmptyRecord)
 		return nil
-	case len(fields) < len(l.names) || slices.ContainsFunc(fields[len(l.names):], hasText):
+	case !loaddata.HasFieldCount(fields, len(l.names)):
 		return l.newFieldCountError(fields)
 	case l.rowCount == 0 && l.isHeader(fields):
 		return sqlerror.New(sqlerror.IncorrectValue, "the record holds the column names; skip it with IGNORE n LINES")
