@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // TestPlaceholdersMatchMySQL binds doubles and strings beside exact numbers that a double cannot hold.
@@ -129,7 +127,8 @@ func TestBoundStringIsRoundedToInteger(t *testing.T) {
 		INSERT INTO t VALUES (1, '2024-01-01', 'abcdefghijklmnopqrstuvwxyz', NULL)`)
 	const expressions = `due + INTERVAL ? DAY; due - INTERVAL ? MONTH; due + INTERVAL -? HOUR; ADDDATE(due, ?); TIMESTAMPADD(MICROSECOND, ?, due);
 		LEFT(alphabet, ?); SUBSTRING(alphabet, ?, ?); REPEAT('a', COALESCE(?, ?)); ? | 0; 1 << ?; (? - (? + ?)) & 255; HEX(CHAR(?));
-		CAST(? AS SIGNED); CAST(? AS UNSIGNED); CAST(? - (? + ?) AS SIGNED)`
+		CAST(? AS SIGNED); CAST(? AS UNSIGNED); CAST(? - (? + ?) AS SIGNED);
+		CAST(IF(id, ?, ?) AS SIGNED); CAST(IF(id, ?, ?) AS UNSIGNED); CAST(CASE WHEN id THEN ? END AS UNSIGNED); CAST(COALESCE(?, ?) AS SIGNED)`
 	for expression := range strings.SplitSeq(expressions, ";") {
 		for _, parameter := range []any{"19.99", "2.5", "-1.6", "1e1", "3", nil} {
 			c.compareWithParameter("SELECT "+expression+" FROM t", parameter)
@@ -139,18 +138,25 @@ func TestBoundStringIsRoundedToInteger(t *testing.T) {
 }
 
 func TestQuotientOfPlaceholdersBesideBigint(t *testing.T) {
-	c := startFixture(t).startComparison(t, "quotient", "CREATE DATABASE ~; USE ~")
-	knownissue.Expect(t, "placeholder_quotient_rounds_bigint", func() error {
-		var outcomes [3]string
-		for index, current := range c.connections {
-			rows, err := current.session.QueryContext(t.Context(), "SELECT CAST(9007199254740993 + ? / ? AS SIGNED)", "4", "2")
-			if outcomes[index] = current.formatRows(rows, err); current.lastError != nil {
-				return current.lastError
-			}
+	c := startFixture(t).startComparison(t, "quotient", "CREATE DATABASE ~; USE ~; CREATE TABLE t (id INT PRIMARY KEY, big BIGINT)")
+	const expressions = `big + ? / ?; big * (? / ?); big - -(? / ?); big + (? + ?) / ?; IF(id = 2, ? / ?, big); COALESCE(big, ? / ?)`
+	for expression := range strings.SplitSeq(expressions, ";") {
+		for _, parameter := range []any{"4", "-6", "2.25", 4, nil} {
+			c.run("REPLACE INTO t VALUES (1, 9007199254740993)", false)
+			c.compareWithParameter("UPDATE t SET big = "+expression+" WHERE id = 1", parameter)
 		}
-		if difference := c.describeDifference(outcomes); difference != "" {
-			return knownissue.NewViolation("%s", difference)
+	}
+}
+
+func TestTruncatedQuotientOfBoundStringsIsNotStored(t *testing.T) {
+	c := startFixture(t).startComparison(t, "truncated", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (id INT PRIMARY KEY, big BIGINT); INSERT INTO t VALUES (1, 9007199254740993)`)
+	for index, current := range c.connections {
+		rows, err := current.session.QueryContext(t.Context(), "SELECT big + ? / ? FROM t", "5", "3")
+		require.Equal(t, "9007199254740994", current.formatRows(rows, err))
+		if index > 0 {
+			_, err = current.session.ExecContext(t.Context(), "UPDATE t SET big = big + ? / ? WHERE id = 1", "5", "3")
+			require.ErrorContains(t, err, "Error 1292")
 		}
-		return nil
-	})
+	}
 }

@@ -24,7 +24,7 @@ func (c Compiler) compileCast(node *ast.Cast) *Expression {
 			return rowcodec.NewInt(value.Int()), nil
 		})
 	case "unsigned":
-		return c.newUnsignedCast(dropBranchValue(operand))
+		return c.newUnsignedCast(dropBranchValue(c.convertIntegerPlaceholder(operand, rowcodec.KindUint)))
 	case "double", "real":
 		return c.newFloatingCast(operand, doubleType)
 	case "float":
@@ -80,7 +80,7 @@ func dropBranchValue(operand *Expression) *Expression {
 
 // newUnsignedCast differs from toBits in that a decimal can exceed math.MaxInt64.
 func (c Compiler) newUnsignedCast(operand *Expression) *Expression {
-	if operand = c.convertIntegerPlaceholder(operand, rowcodec.KindUint); operand.Kind == rowcodec.KindDecimal {
+	if operand.Kind == rowcodec.KindDecimal {
 		operand = newConversion(textType, operand, func(value Value) (Value, error) {
 			return textType.Cast(value.Rescale(0))
 		})
