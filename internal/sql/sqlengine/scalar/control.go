@@ -118,7 +118,7 @@ func (c Compiler) newTypedBranch(conditions, branches []*Expression, findBranch 
 // newTextBranch returns a date or time as text from which, as from IF, any number is read without parsing.
 func (c Compiler) newTextBranch(operand *Expression) *Expression {
 	text := c.toText(operand)
-	text.uncast = newOperation(text.Type, []*Expression{operand}, operand.Evaluate)
+	text.uncast, text.isTextBranch = newOperation(text.Type, []*Expression{operand}, operand.Evaluate), true
 	return text
 }
 

@@ -80,6 +80,10 @@ type Expression struct {
 	// isParameter marks a placeholder, whose value is Parameters[parameterIndex].
 	isParameter    bool
 	parameterIndex int
+	// isUserVariable marks a reference to a user variable.
+	isUserVariable bool
+	// isTextBranch is set by newTextBranch.
+	isTextBranch bool
 	// rebuild is set by newInheritingOperation. It returns nil if siblingKind converts no placeholder.
 	rebuild func(siblingKind rowcodec.Kind) *Expression
 	// derivedKind is set during preparation for an integer whose Type comes from placeholders without values.

@@ -76,7 +76,7 @@ func newUnixTimestamp(c Compiler, arguments []*Expression) *Expression {
 		}
 	}
 	resultType := argumentType.getNumericType()
-	seconds := newUnaryFunction(resultType, arguments[0], func(value Value) (Value, error) {
+	seconds := newUnaryFunction(resultType, arguments[0].getDateSource(), func(value Value) (Value, error) {
 		local, err := c.readDateTime(value)
 		instant, _ := local.ToInstant(c.Location)
 		if local.IsNull() || instant.Unix() < 1 || instant.Unix() > maxUnixSeconds {

@@ -40,13 +40,21 @@ func (e *Environment) readTime(value Value) (Value, error) {
 	return converted, nil
 }
 
+// getDateSource returns the expression from which MySQL reads e as a date. It parses the text of NULLIF.
+func (e *Expression) getDateSource() *Expression {
+	if e.isTextBranch {
+		return e
+	}
+	return e.getBranchValue()
+}
+
 // toDateTime keeps the kind, date or datetime, and the scale of each value, whatever the result's type says.
 func (c Compiler) toDateTime(operand *Expression) *Expression {
 	if operand.Kind.HasDate() {
 		return operand
 	}
 	resultType := Type{Kind: rowcodec.KindDateTime, Scale: c.inferScale(operand, Value.ReadDateTime)}
-	return newUnaryFunction(resultType, operand.getBranchValue(), c.readDateTime)
+	return newUnaryFunction(resultType, operand.getDateSource(), c.readDateTime)
 }
 
 // toTime keeps the scale of each value.
@@ -80,8 +88,8 @@ func (c Compiler) refuseIncompleteDate(operand *Expression) *Expression {
 	if operand.isTemporal() {
 		return operand
 	}
-	return newUnaryFunction(operand.Type, operand, func(value Value) (Value, error) {
-		if _, status := value.ReadDateTime(c.Location); status == temporal.Incomplete {
+	return newUnaryFunction(operand.Type, operand.getDateSource(), func(value Value) (Value, error) {
+		if _, status := value.ReadDateTime(c.Location); status == temporal.Incomplete && value.Kind() != rowcodec.KindTime {
 			return Value{}, newIncompleteDateError(value)
 		}
 		return value, nil
