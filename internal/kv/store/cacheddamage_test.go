@@ -50,7 +50,35 @@ func verifyDamagedCachedBlock(t *testing.T, storeCount int) *testCluster {
 	c.expectEqualReplicas(key) // Loads the file's blocks into the cache.
 	require.Empty(t, verifyEachTableFile(t, s))
 
-	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(key, makeKey(1)))
+	path := damageStoredValue(t, c, value)
+	require.Contains(t, verifyEachTableFile(t, s), path)
+	return c
+}
+
+// Pebble puts the older version of a key, which a snapshot retains, into a value block.
+func TestCheckFindsDamageOfValueBlocks(t *testing.T) {
+	c := startTestCluster(t, 1, 1, func(config *Config) { config.MemoryBytes = 256 << 20 })
+	s, key, value := c.stores[0], makeKey(0), make([]byte, tableBlockBytes)
+	_, _ = rand.Read(value) // Never fails.
+	c.put(key, string(value))
+	c.expectEqualReplicas(key)
+	snapshot := s.db.NewSnapshot()
+	defer func() { require.NoError(t, snapshot.Close()) }()
+	c.put(key, "newer")
+	c.expectEqualReplicas(key)
+	require.NoError(t, s.flush(t.Context()))
+	require.NoError(t, s.db.Compact(t.Context(), key, makeKey(1), false))
+	require.NotZero(t, s.db.Metrics().Total().Additional.ValueBlocksSize)
+	require.Less(t, s.db.FormatMajorVersion(), pebble.FormatValueSeparation, "verifyTableFiles reads no blob files")
+	require.Empty(t, verifyEachTableFile(t, s))
+
+	path := damageStoredValue(t, c, value)
+	require.Contains(t, verifyEachTableFile(t, s), path)
+}
+
+// damageStoredValue flips a bit of value in the first store's table file for makeKey(0), and returns its path.
+func damageStoredValue(t *testing.T, c *testCluster, value []byte) string {
+	levels, err := c.stores[0].db.SSTables(pebble.WithKeyRangeFilter(makeKey(0), makeKey(1)))
 	require.NoError(t, err)
 	tables := slices.Concat(levels...)
 	require.Len(t, tables, 1)
@@ -61,7 +89,5 @@ func verifyDamagedCachedBlock(t *testing.T, storeCount int) *testCluster {
 	require.GreaterOrEqual(t, offset, 0)
 	data[offset] ^= 1
 	require.NoError(t, os.WriteFile(path, data, 0o600))
-
-	require.Contains(t, verifyEachTableFile(t, s), path)
-	return c
+	return path
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -81,7 +83,28 @@ func (e *engine) verifyTableFile(ctx context.Context, path string, options sstab
 		return err
 	}
 	defer func() { _ = reader.Close() }()
-	return reader.ValidateBlockChecksums()
+	if err := reader.ValidateBlockChecksums(); err != nil {
+		return err
+	}
+	return verifyValueBlocks(ctx, reader)
+}
+
+// verifyValueBlocks covers what ValidateBlockChecksums skips: the older versions of keys, which snapshots read.
+// There are no blob files, which need a FormatMajorVersion of at least pebble.FormatValueSeparation.
+func verifyValueBlocks(ctx context.Context, reader *sstable.Reader) error {
+	layout, err := reader.Layout()
+	if err != nil {
+		return err
+	}
+	skipMetadata := func(*block.Metadata, []byte) error { return nil }
+	for _, handle := range layout.ValueBlock {
+		buffer, err := reader.BlockReader().Read(ctx, block.NoReadEnv, nil, handle, blockkind.SSTableValue, skipMetadata)
+		if err != nil {
+			return err
+		}
+		buffer.Release()
+	}
+	return nil
 }
 
 // pacedReader yields between its reads, and fails them once ctx ends.
