@@ -20,6 +20,7 @@ The reader takes the newer valid one. It reads the file `catalog` of older relea
 **Cost.** A new file format. A save writes the catalog twice, with two syncs as before, and up to five for the first save of a process.
 
 **Limits.** On a full disk the catalog can grow only into the padding, which is at least 16 KiB. A copy-on-write file system needs space even to overwrite. The statement then gets 1180 as before.
+The preallocated log [usually runs out first](bug-changes_wait_without_leader.md).
 
 **Tests.** `TestTruncateWorksWhenTwoControllersCannotExtendFiles` in `controller`. `TestCatalogCopySurvivesRepeatedPowerLoss`, `TestDamagedCatalogFileNeverYieldsAnOlderCopy`,
 `TestCatalogCopyOnFullDisk`, which includes the upgrade, and `FuzzReadCatalogCopy` in `store`.

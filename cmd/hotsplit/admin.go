@@ -32,7 +32,8 @@ type adminSession struct {
 }
 
 // newAdminCommand completes command with the connection and output flags. run
-// gets the command's context; it bounds its calls with session.limitTime.
+// gets the command's context. --timeout bounds each call to the controller, and
+// session.limitTime bounds several together.
 func newAdminCommand(command *cobra.Command, run func(ctx context.Context, session *adminSession, arguments []string) error) *cobra.Command {
 	var connection connectionFlags
 	session := &adminSession{}
@@ -47,6 +48,7 @@ func newAdminCommand(command *cobra.Command, run func(ctx context.Context, sessi
 			return err
 		}
 		defer session.pool.Close()
+		session.controller.SetLeaderTimeout(session.timeout)
 		session.output = command.OutOrStdout()
 		if err := session.checkHandshake(command.Context()); err != nil {
 			return err

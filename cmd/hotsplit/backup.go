@@ -49,6 +49,7 @@ func newBackupAdminCommand(command *cobra.Command, config *backup.Config, verb s
 		config.OnProgress = func(progress backup.Progress) {
 			fmt.Fprintf(command.ErrOrStderr(), "%s: %d of %d files, %d rows\n", progress.Phase, progress.DoneFiles, progress.FileCount, progress.RowCount)
 		}
+		config.OnWait = func(message string) { fmt.Fprintln(command.ErrOrStderr(), escapeText(message)) }
 		summary, err := run(ctx)
 		if err != nil {
 			return err

@@ -3,12 +3,14 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 )
 
 type eventView struct {
@@ -63,7 +65,9 @@ func newEventsCommand() *cobra.Command {
 			if !isFollowing {
 				return nil
 			}
-			if events, err = session.controller.ListEvents(ctx, request); err != nil {
+			if events, err = session.controller.ListEvents(ctx, request); errors.Is(err, controlclient.ErrLeaderTimeout) {
+				fmt.Fprintf(command.ErrOrStderr(), "still waiting: %s\n", escapeText(err.Error()))
+			} else if err != nil {
 				return ignoreCancellation(ctx, err)
 			}
 		}

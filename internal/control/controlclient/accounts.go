@@ -31,7 +31,8 @@ func (w *Watcher) ExtendPrivileges(ctx context.Context, expectedVersion uint64, 
 func (w *Watcher) swapPrivileges(ctx context.Context, request *protocol.SetPrivilegesRequest) (swapped bool, err error) {
 	request.RequestId = newRequestID()
 	for deadline := time.Now().Add(fenceTimeout); ; {
-		response, err := callLeader[protocol.SetPrivilegesResponse](ctx, w.client, protocol.MethodSetPrivileges, requestTimeout, request)
+		response, err := callLeaderWithin[protocol.SetPrivilegesResponse](
+			ctx, w.client, protocol.MethodSetPrivileges, requestTimeout, w.client.getChangeTimeout(), request)
 		if err != nil {
 			return false, err
 		}

@@ -47,7 +47,7 @@ func (c *Client) GetCatalog(ctx context.Context) (*protocol.Catalog, error) {
 // request.RequestId. Routers call Watcher.ChangeSchema instead.
 func (c *Client) ChangeSchema(ctx context.Context, request *protocol.ChangeSchemaRequest) error {
 	request.RequestId = newRequestID()
-	return c.waitForJob(ctx, protocol.MethodChangeSchema, request)
+	return c.waitForJob(ctx, protocol.MethodChangeSchema, c.getChangeTimeout(), request)
 }
 
 // AllocateAutoIncrement reserves the values [first, first+count) of a table,
@@ -71,7 +71,7 @@ func (c *Client) RaiseAutoIncrement(ctx context.Context, tableID uint32, minimum
 // completion. It assigns request.RequestId.
 func (c *Client) ChangePartitions(ctx context.Context, request *protocol.ChangePartitionsRequest) error {
 	request.RequestId = newRequestID()
-	return c.waitForJob(ctx, protocol.MethodChangePartitions, request)
+	return c.waitForJob(ctx, protocol.MethodChangePartitions, c.getChangeTimeout(), request)
 }
 
 // ChangeStore drains, undrains, removes or forgets the store with the given
@@ -143,12 +143,12 @@ func (c *Client) ListEvents(ctx context.Context, request *protocol.ListEventsReq
 
 // JoinController makes the controller with identity a voter of the group.
 func (c *Client) JoinController(ctx context.Context, identity *protocol.StoreIdentity) error {
-	return c.waitForJob(ctx, protocol.MethodJoinController, &protocol.JoinControllerRequest{Identity: identity})
+	return c.waitForJob(ctx, protocol.MethodJoinController, c.leaderTimeout, &protocol.JoinControllerRequest{Identity: identity})
 }
 
 // RemoveController removes the controller at address from the group.
 func (c *Client) RemoveController(ctx context.Context, address string) error {
-	return c.waitForJob(ctx, protocol.MethodRemoveController, &protocol.RemoveControllerRequest{Address: address})
+	return c.waitForJob(ctx, protocol.MethodRemoveController, c.leaderTimeout, &protocol.RemoveControllerRequest{Address: address})
 }
 
 // ProbeController asks the controller at address, once, about itself. It needs

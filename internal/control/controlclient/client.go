@@ -7,10 +7,13 @@
 // Every call finds the leader and retries until its context ends; all requests
 // are safe to repeat. A refusal is returned as a sqlerror value. A call whose
 // context ends first returns an error that wraps ErrUnavailable and the
-// context's error, and a change that it requested may still take effect.
+// context's error, and a change that it requested may still take effect. So does
+// a change of the schema, the partitions or the privileges after changeLeaderTimeout
+// without an answer, and any call after the timeout of SetLeaderTimeout.
 package controlclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +34,13 @@ import (
 // ErrUnavailable means that no controller answered before the context ended.
 var ErrUnavailable = errors.New("controller is unavailable")
 
+// ErrLeaderTimeout accompanies ErrUnavailable if the Client's timeout has ended the call, and not the caller's context.
+var ErrLeaderTimeout = errors.New("no controller has answered as the leader")
+
 const (
+	// changeLeaderTimeout exceeds a failover and the 20 s for which a leader waits for catalog copies.
+	changeLeaderTimeout = 30 * time.Second
+
 	// Attempt timeouts bound the time lost on a controller that is paused or
 	// cut off. They exceed the time for which a healthy one holds the request.
 	heartbeatTimeout = 750 * time.Millisecond
@@ -50,6 +59,8 @@ type Client struct {
 	seeds []string
 	// listMembers is nil unless another part of the process knows the group's members.
 	listMembers func() []string
+	// leaderTimeout is zero unless SetLeaderTimeout was called.
+	leaderTimeout time.Duration
 
 	version              clusterversion.Tracker
 	hasForeignController atomic.Bool
@@ -79,6 +90,15 @@ func NewFollower(pool *transport.Pool, listMembers func() []string) *Client {
 	client := New(pool, listMembers())
 	client.listMembers = listMembers
 	return client
+}
+
+// SetLeaderTimeout limits how long each call waits for an answer. A job can take longer while
+// the leader reports that it is running. It must precede the Client's first call.
+func (c *Client) SetLeaderTimeout(timeout time.Duration) { c.leaderTimeout = timeout }
+
+// getChangeTimeout returns the leader timeout of a change, whose context usually has no deadline.
+func (c *Client) getChangeTimeout() time.Duration {
+	return cmp.Or(c.leaderTimeout, changeLeaderTimeout)
 }
 
 // GetAddresses returns the known members of the controller group and the seeds.
@@ -156,6 +176,27 @@ type responsePointer[Response any] interface {
 
 // callLeader sends request until a controller answers or refuses it.
 func callLeader[Response any, P responsePointer[Response]](ctx context.Context, c *Client, method protocol.Method, attemptTimeout time.Duration, request transport.Message) (*Response, error) {
+	return callLeaderWithin[Response, P](ctx, c, method, attemptTimeout, c.leaderTimeout, request)
+}
+
+// callLeaderWithin is callLeader with another leaderTimeout. Zero means none, and one attempt always gets its full time.
+func callLeaderWithin[Response any, P responsePointer[Response]](
+	ctx context.Context, c *Client, method protocol.Method, attemptTimeout, leaderTimeout time.Duration, request transport.Message,
+) (*Response, error) {
+	if leaderTimeout == 0 {
+		return retryUntilAnswered[Response, P](ctx, c, method, attemptTimeout, request)
+	}
+	leaderTimeout = max(leaderTimeout, attemptTimeout)
+	callContext, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	response, err := retryUntilAnswered[Response, P](callContext, c, method, attemptTimeout, request)
+	if errors.Is(err, ErrUnavailable) && callContext.Err() != nil && ctx.Err() == nil {
+		err = fmt.Errorf("%w for %v: %w", ErrLeaderTimeout, leaderTimeout, err)
+	}
+	return response, err
+}
+
+func retryUntilAnswered[Response any, P responsePointer[Response]](ctx context.Context, c *Client, method protocol.Method, attemptTimeout time.Duration, request transport.Message) (*Response, error) {
 	backoff := minBackoff
 	lastReason := "no controller address"
 	if len(c.seeds) == 0 {
@@ -224,9 +265,9 @@ func sleepWithJitter(ctx context.Context, duration time.Duration) {
 
 // waitForJob repeats request until the controller reports that it is done. The
 // controller holds each attempt for a while, so the loop does not spin.
-func (c *Client) waitForJob(ctx context.Context, method protocol.Method, request transport.Message) error {
+func (c *Client) waitForJob(ctx context.Context, method protocol.Method, leaderTimeout time.Duration, request transport.Message) error {
 	for {
-		response, err := callLeader[protocol.JobResponse](ctx, c, method, longPollTimeout, request)
+		response, err := callLeaderWithin[protocol.JobResponse](ctx, c, method, longPollTimeout, leaderTimeout, request)
 		if err != nil || response.Done {
 			return err
 		}

@@ -2,6 +2,7 @@ package controlclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -130,6 +131,9 @@ func (w *Watcher) Refresh(ctx context.Context) (*catalog.Snapshot, error) {
 // complete and visible through Get.
 func (w *Watcher) ChangeSchema(ctx context.Context, request *protocol.ChangeSchemaRequest) error {
 	changeErr := w.client.ChangeSchema(ctx, request)
+	if errors.Is(changeErr, ErrLeaderTimeout) {
+		return changeErr
+	}
 	// A refusal can stem from a stale catalog, so refresh after it too.
 	_, err := w.Refresh(ctx)
 	if changeErr != nil {

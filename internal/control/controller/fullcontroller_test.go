@@ -1,11 +1,15 @@
 package controller_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
 )
 
@@ -41,5 +45,35 @@ func TestTruncateWorksWhenTwoControllersCannotExtendFiles(t *testing.T) {
 		}
 		require.NoError(c.t, c.changeSchema(newCreateDatabase("later")))
 		c.assertKeyCount(0)
+	})
+}
+
+func TestSchemaChangeEndsWhenTwoControllersCannotExtendTheirLogs(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.waitForVoters(c.controllers...)
+		time.Sleep(10 * time.Second) // The nodes save the cluster version.
+		leader := c.findLeader()
+		for _, node := range c.controllers {
+			node.disk.SetFaults(simdisk.Faults{IsFull: node != leader})
+		}
+		drop := &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_DropDatabase{DropDatabase: "scratch"}}
+		requests := []*protocol.ChangeSchemaRequest{newCreateDatabase("scratch"), drop} // The catalog does not grow.
+		knownissue.Expect(c.t, "full_controllers_lose_leader", func() error {
+			for index := range 2000 {
+				startTime := time.Now()
+				err := c.changeSchema(requests[index%2])
+				require.Less(c.t, time.Since(startTime), 35*time.Second)
+				if errors.Is(err, controlclient.ErrUnavailable) {
+					return knownissue.NewViolation("schema change %d failed: %v", index, err)
+				} else if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		for _, node := range c.controllers {
+			node.disk.SetFaults(simdisk.Faults{})
+		}
+		require.NoError(c.t, c.changeSchema(newCreateDatabase("later")))
 	})
 }

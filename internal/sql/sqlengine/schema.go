@@ -44,8 +44,8 @@ func (x *execution) findSchemaChange(statement any) func() error {
 }
 
 // runSchemaChange commits the open transaction and runs change on the current
-// catalog. The refresh fails early if there is no controller, for which change
-// would wait without a timeout.
+// catalog. The refresh fails early if there is no controller, so that the error
+// is "not applied" and not "outcome unknown".
 func (x *execution) runSchemaChange(change func() error) error {
 	if err := x.commitImplicitly(); err != nil {
 		return err

@@ -34,6 +34,7 @@ const (
 const (
 	controllerTimeout       = 15 * time.Second
 	progressInterval        = time.Second
+	waitReportInterval      = 5 * time.Second
 	maxParallelCounterReads = 32
 )
 
@@ -48,6 +49,8 @@ type Config struct {
 	Parallelism int
 	// OnProgress, if set, is called at the start and the end of each phase, and about once a second.
 	OnProgress func(Progress)
+	// OnWait, if set, is called every few seconds while a restore waits for a schema change.
+	OnWait func(message string)
 }
 
 // Progress describes the current phase.

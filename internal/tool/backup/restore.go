@@ -80,6 +80,34 @@ func (s *session) restoreInto(ctx context.Context, manifest *protocol.BackupMani
 	return s.restorePrivileges(ctx, manifest.Catalog)
 }
 
+// changeSchema runs a request that creates subject, and reports its wait: the controller's job waits for the stores without a timeout.
+func (s *session) changeSchema(ctx context.Context, subject string, request *protocol.ChangeSchemaRequest) error {
+	defer repeatUntilStopped(ctx, waitReportInterval, func(ctx context.Context) {
+		if s.OnWait == nil {
+			return
+		}
+		statusContext, cancel := context.WithTimeout(ctx, waitReportInterval)
+		defer cancel()
+		status, err := s.Controller.GetStatus(statusContext)
+		var downIDs []uint64
+		for _, store := range status.GetStores() {
+			if store.State == protocol.StoreState_STORE_DOWN || store.State == protocol.StoreState_STORE_DEAD {
+				downIDs = append(downIDs, store.StoreId)
+			}
+		}
+		message := "waiting for the cluster to create " + subject
+		if err != nil {
+			message += ": " + err.Error()
+		} else if len(downIDs) > 0 {
+			message += "; stores that are down: " + protocol.FormatIDs(downIDs)
+		}
+		if ctx.Err() == nil {
+			s.OnWait(message)
+		}
+	})()
+	return s.Controller.ChangeSchema(ctx, request)
+}
+
 // createNamespaces creates the databases and the named table groups, replacing empty ones.
 func (s *session) createNamespaces(ctx context.Context, source, existing *protocol.Catalog) error {
 	current, err := catalog.NewSnapshot(existing, nil)
@@ -106,7 +134,7 @@ func (s *session) createNamespaces(ctx context.Context, source, existing *protoc
 		requests = append(requests, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateTableGroup{CreateTableGroup: group}})
 	}
 	for _, request := range requests {
-		if err := s.Controller.ChangeSchema(ctx, request); err != nil {
+		if err := s.changeSchema(ctx, "databases and table groups", request); err != nil {
 			return fmt.Errorf("create databases and table groups: %w", err)
 		}
 	}
@@ -137,7 +165,8 @@ func (s *session) createTables(ctx context.Context, manifest *protocol.BackupMan
 		if halfFullCount >= max(minPresplitCount, 4*uint64(len(status.Stores))) {
 			request.PartitionCount = uint32(min(halfFullCount, maxPresplitCountPerStore*uint64(len(status.Stores)), 1<<16))
 		}
-		if err := s.Controller.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateTable{CreateTable: request}}); err != nil {
+		change := &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateTable{CreateTable: request}}
+		if err := s.changeSchema(ctx, "table "+table.FormatName(), change); err != nil {
 			return nil, fmt.Errorf("create table %s: %w", table.FormatName(), err)
 		}
 	}

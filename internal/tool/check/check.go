@@ -56,6 +56,7 @@ type Report struct {
 
 type checker struct {
 	Config
+	abort  context.CancelCauseFunc
 	mu     sync.Mutex
 	report Report // Guarded by mu.
 }
@@ -65,7 +66,9 @@ func CheckCluster(ctx context.Context, config Config) (*Report, error) {
 	if config.SettleTimeout == 0 {
 		config.SettleTimeout = DefaultSettleTimeout
 	}
-	c := &checker{Config: config, report: Report{Problems: []string{}}}
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	c := &checker{Config: config, abort: abort, report: Report{Problems: []string{}}}
 	catalog, err := c.Controller.GetCatalog(ctx)
 	if err != nil {
 		return nil, err
@@ -113,6 +116,9 @@ func CheckCluster(ctx context.Context, config Config) (*Report, error) {
 		}
 	}
 	err = errors.Join(tasks.Wait(), c.checkGlobalIndexes(ctx, catalog))
+	if ctx.Err() != nil {
+		err = fmt.Errorf("the check is incomplete: %w", context.Cause(ctx))
+	}
 	slices.Sort(c.report.Problems)
 	return &c.report, err
 }
@@ -123,8 +129,11 @@ func (c *checker) isStoreRemoved(ctx context.Context, storeID uint64) bool {
 	return err == nil && !slices.ContainsFunc(status.Stores, func(store *protocol.StoreStatus) bool { return store.StoreId == storeID })
 }
 
+// addProblem aborts the check if the controllers have no leader, for which each further partition would wait again.
 func (c *checker) addProblem(subject string, err error) {
-	if err != nil {
+	if errors.Is(err, controlclient.ErrLeaderTimeout) {
+		c.abort(err)
+	} else if err != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.report.Problems = append(c.report.Problems, subject+": "+err.Error())
@@ -137,7 +146,7 @@ func (c *checker) retryUntilSettled(ctx context.Context, attempt func() error) e
 	err := attempt()
 	deadline := time.Now().Add(c.SettleTimeout)
 	for retryCount := 0; err != nil && (retryCount < minRetryCount || time.Now().Before(deadline)); retryCount++ {
-		if wait.Sleep(ctx, retryInterval) != nil {
+		if errors.Is(err, controlclient.ErrLeaderTimeout) || wait.Sleep(ctx, retryInterval) != nil {
 			break
 		}
 		err = attempt()
@@ -149,10 +158,13 @@ func (c *checker) retryUntilSettled(ctx context.Context, attempt func() error) e
 func (c *checker) retryUnlessDropped(ctx context.Context, groupID uint32, attempt func() error) error {
 	return c.retryUntilSettled(ctx, func() error {
 		err := attempt()
-		if err == nil {
-			return nil
+		if err == nil || errors.Is(err, controlclient.ErrLeaderTimeout) {
+			return err
 		}
 		catalog, catalogErr := c.Controller.GetCatalog(ctx)
+		if errors.Is(catalogErr, controlclient.ErrLeaderTimeout) {
+			return catalogErr
+		}
 		if catalogErr == nil && !slices.ContainsFunc(catalog.Groups, func(group *protocol.TableGroup) bool { return group.Id == groupID }) {
 			return nil
 		}
