@@ -11,7 +11,9 @@ insert of it got 1062, the query returned two rows, and `COMMIT` succeeded. A li
 with another error than 1062, its empty ranges and absent keys stay checked. That includes keys from the transaction's cache.
 
 **Rejected.** Either condition alone breaks a "find or create": a join reads the parent row and returns nothing, and `COUNT(*)` returns a row and reads none.
-So a query that read rows and rejected them all, as with `HAVING`, still counts as one that found no row.
+The first version went by the result alone once a row was read, and so still excused an empty result of `HAVING COUNT(*) > 1` or of a condition with a subquery.
+The duplicate makes those return other rows than itself, so they now count as having a result. With several table references they
+also count as having read a row: the stores evaluate `n < (SELECT COUNT(*) ...)` as the filter `n < 0`, and return none.
 
 **Cost.** One set entry for each empty range or absent key of such a statement. Not timed.
 

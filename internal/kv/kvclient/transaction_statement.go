@@ -23,6 +23,9 @@ func (t *Transaction) BeginStatement() {
 	t.statement = statementReads{isOpen: true, firstRangeIndex: len(t.rangeChecks)}
 }
 
+// AssumeRowFound makes EndStatement treat the statement as one that has read a row.
+func (t *Transaction) AssumeRowFound() { t.statement.hasFoundRow = true }
+
 // EndStatement ends that statement. If it has read a row and hasResult says that its outcome can show one,
 // error 1062 outdates none of its reads. Otherwise the commit could accept a result with only some of the rows of one state.
 func (t *Transaction) EndStatement(hasResult bool) {

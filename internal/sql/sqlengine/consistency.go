@@ -105,7 +105,7 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 	transaction, isValidatedByCommit := x.GetReadTransaction(statement.IsLocking)
 	statement.Transaction, statement.SkipsValidation = transaction, !isValidatedByCommit
 	if isValidatedByCommit {
-		consume = consumeAsStatement(transaction, consume)
+		consume = consumeAsStatement(consume)
 	}
 	switch reads := x.getRetainedReads(); {
 	case reads != nil:
@@ -132,8 +132,8 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 	}})
 }
 
-// consumeAsStatement returns a consumer that makes the reads of consume one statement of transaction.
-func consumeAsStatement(transaction *kvclient.Transaction, consume queryConsumer) queryConsumer {
+// consumeAsStatement returns a consumer that makes the reads of consume one statement of the query's transaction.
+func consumeAsStatement(consume queryConsumer) queryConsumer {
 	return func(statement *query.Statement, result *scalar.Relation) error {
 		hasRow, observed := false, *result
 		observed.Run = func(emit func([]rowcodec.Value) error) error {
@@ -142,9 +142,9 @@ func consumeAsStatement(transaction *kvclient.Transaction, consume queryConsumer
 				return emit(row)
 			})
 		}
-		transaction.BeginStatement()
+		statement.Transaction.BeginStatement()
 		err := consume(statement, &observed)
-		transaction.EndStatement(err != nil || hasRow || statement.FoundRowCount > 0)
+		statement.EndTransactionStatement(err != nil || hasRow || statement.FoundRowCount > 0)
 		return err
 	}
 }

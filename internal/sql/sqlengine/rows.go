@@ -169,7 +169,11 @@ func (x *execution) writeAtomically(isRepeatable bool, write func(*query.Stateme
 		if !statement.IsAutocommit {
 			transaction.BeginStatement()
 			defer func() {
-				transaction.EndStatement((err != nil || result.AffectedRows > 0 || result.FoundRows > 0) && !sqlerror.HasCode(err, sqlerror.DuplicateKey))
+				if sqlerror.HasCode(err, sqlerror.DuplicateKey) {
+					transaction.EndStatement(false)
+				} else {
+					statement.EndTransactionStatement(err != nil || result.AffectedRows > 0 || result.FoundRows > 0)
+				}
 			}()
 		}
 		result, err = write(statement)

@@ -39,6 +39,7 @@ func newPlaceholderRelation() *scalar.Relation {
 }
 
 func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
+	s.hasIntermediateResult = s.hasIntermediateResult || node.Having != nil || node != s.firstSelect
 	previousVolatileCount := s.VolatileNodeCount
 	s.declareCommonTables(node.With)
 	s.from = s.compileFrom(node.From, accounts.PrivilegeSelect)

@@ -101,6 +101,8 @@ type compilation struct {
 
 	// IsLocking is set for FOR UPDATE or FOR SHARE, and IsForUpdate for the former.
 	IsLocking, IsForUpdate bool
+	// hasIntermediateResult is set for HAVING, or a SELECT other than a query's first. An empty result can then depend on rows that were found.
+	hasIntermediateResult bool
 
 	// compiledQuery and compiledWrite are the results of CompileSelect and CompileWrite.
 	compiledQuery       *scalar.Relation
@@ -188,6 +190,14 @@ func (s *Statement) CompileWrite(node ast.Write) (Write, error) {
 		s.compiledWrite = s.newScope().compileDelete(node)
 	}
 	return s.compiledWrite, s.Err()
+}
+
+// EndTransactionStatement calls Transaction.EndStatement. hasResult says that s has returned, skipped or changed a row, or failed.
+func (s *Statement) EndTransactionStatement(hasResult bool) {
+	if s.hasIntermediateResult && len(s.storedTables) > 1 {
+		s.Transaction.AssumeRowFound() // The value of a subquery can become the filter or key with which another table finds no row.
+	}
+	s.Transaction.EndStatement(hasResult || s.hasIntermediateResult)
 }
 
 // Evaluate computes an expression that is outside any query.
