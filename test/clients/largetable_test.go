@@ -167,3 +167,24 @@ func TestSizeEstimatesOfSmallTablesAreExact(t *testing.T) {
 	status := strings.Split(queryText(t, f.db, "SHOW TABLE STATUS WHERE `Rows` = 3"), "|")
 	requireEqual(t, status[0]+" "+status[4], "order_items 3")
 }
+
+// The primary key gives the order, but has more than kvclient.MaxScannedKeys keys before the first match.
+func TestOrderedQueryAboveTransactionLimits(t *testing.T) {
+	f := startShop(t, cluster.Options{})
+	db := f.db
+	db.SetMaxOpenConns(1)
+	f.Execute(db, "CREATE TABLE numbers (n INT)",
+		`CREATE TABLE tasks (seller INT, id INT, status INT NOT NULL, PRIMARY KEY (seller, id), KEY (seller, status))
+			PARTITION BY KEY (seller, id)`,
+		`INSERT INTO numbers WITH RECURSIVE s (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM s WHERE n < 511)
+			SELECT n FROM s`,
+		"SET hotsplit_insert_batch_rows = 10000",
+		"INSERT INTO tasks SELECT 1, 512 * a.n + b.n, 1 FROM numbers a, numbers b",
+		"INSERT INTO tasks VALUES (1, 300000, 3), (1, 300001, 2), (1, 300002, 2)")
+	for index, lock := range []string{"FOR UPDATE", "FOR UPDATE", ""} { // The second has a cached plan.
+		f.Execute(db, "BEGIN")
+		id := queryText(t, db, "SELECT id FROM tasks WHERE seller = 1 AND status IN (2, 3) ORDER BY id LIMIT 1 "+lock)
+		requireEqual(t, id, fmt.Sprint(300000+index))
+		f.Execute(db, "UPDATE tasks SET status = 9 WHERE seller = 1 AND id = "+id, "COMMIT")
+	}
+}

@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"math"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -43,7 +44,7 @@ func (t *Transaction) addScannedKeys(ctx context.Context, scanned *orderedRange,
 	}
 	for index := len(t.orderedRanges) - 1; index >= 0 && t.size.scannedKeyCount > MaxScannedKeys; index-- {
 		if r := t.orderedRanges[index]; !r.isExact {
-			cost, err := t.client.readValidationCost(ctx, r.schema, r.check.Selection)
+			cost, err := t.client.readValidationCost(ctx, r.schema, r.check.Selection, math.MaxUint64)
 			if err != nil {
 				t.size.scannedKeyCount, t.size.hasFailedCount = 0, true
 				return err
@@ -54,17 +55,19 @@ func (t *Transaction) addScannedKeys(ctx context.Context, scanned *orderedRange,
 	return nil
 }
 
+// readValidationCost may return any cost above maxCost once it has exceeded that.
 func (c *Client) readValidationCost(
 	ctx context.Context,
 	schema *rowcodec.Schema,
 	selection *protocol.Selection,
+	maxCost uint64,
 ) (uint64, error) {
 	source := &storageOrderSource{scanContext: scanContext{ctx: detachReadSet(ctx), client: c, schema: schema}}
 	source.countsOnly, source.countsCost = true, true
 	source.selection = selection.WithRange(&protocol.ListRange{Lower: selection.Lower, Upper: selection.Upper})
 	defer source.close()
 	for {
-		if _, isLast, err := source.fetchRows(0); isLast || err != nil {
+		if _, isLast, err := source.fetchRows(0); isLast || err != nil || source.validationCost > maxCost {
 			return source.validationCost, err
 		}
 	}

@@ -1,11 +1,18 @@
 package kvclient
 
+import (
+	"bytes"
+	"context"
+
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
 // RunSearch runs search, whose scans may visit any number of keys. If they pass a limit of the transaction, the
 // commit validates none of those scans and isValidated is false. The caller must then read the rows that
 // it uses again by key.
 func (t *Transaction) RunSearch(search func() error) (isValidated bool, err error) {
 	mark := t.markScans()
-	if err = search(); t.size.scannedKeyCount <= MaxScannedKeys && !t.size.hasUnrecordedRanges {
+	if err = search(); !t.size.exceedsScanLimit() {
 		return true, err
 	}
 	t.forgetScans(mark) // Error 1197 would otherwise replace err, which one row has caused.
@@ -26,3 +33,49 @@ func (t *Transaction) TryScans(maxKeyCount int, scan func() error) (isKept bool,
 
 // IsReadCommitted returns TransactionOptions.IsReadCommitted.
 func (t *Transaction) IsReadCommitted() bool { return t.options.IsReadCommitted }
+
+// ScanAttempt is the scans of one read, which its caller can discard and repeat through another index.
+type ScanAttempt struct {
+	transaction *Transaction
+	mark        scanMark
+}
+
+// StartScanAttempt precedes the scans. ok is false if a ReadSet records them too, because that would retain them.
+func (t *Transaction) StartScanAttempt(ctx context.Context) (attempt ScanAttempt, ok bool) {
+	return ScanAttempt{t, t.markScans()}, t.readOnlyReads == nil && findReadSet(ctx) == nil
+}
+
+// HasExceededLimit reports whether the scans of a are the reason that Commit would return error 1197.
+func (a ScanAttempt) HasExceededLimit() bool {
+	return a.transaction.size.exceedsScanLimit() && !a.mark.size.exceedsScanLimit()
+}
+
+// CanScanInstead reports whether the keys of ranges, of index, would be within MaxScannedKeys after Discard.
+// The commit does not validate this count, so only a plan may depend on it.
+func (a ScanAttempt) CanScanInstead(
+	ctx context.Context, schema *rowcodec.Schema, index *rowcodec.Index, ranges []rowcodec.Range,
+) (bool, error) {
+	if index.Global != nil {
+		schema = index.Global.Entries
+	}
+	remainingCount := MaxScannedKeys - min(a.mark.size.scannedKeyCount, MaxScannedKeys)
+	for _, keys := range ranges {
+		if bytes.Compare(keys.Lower, keys.Upper) >= 0 {
+			continue
+		}
+		selection := newSelection(Scan{Schema: schema, Range: keys})
+		cost, err := a.transaction.client.readValidationCost(ctx, schema, selection, remainingCount)
+		if err != nil || cost > remainingCount {
+			return false, err
+		}
+		remainingCount -= cost
+	}
+	return true, nil
+}
+
+// Discard removes the scans of a from validation. The caller must have closed them, and no result may depend on their rows.
+func (a ScanAttempt) Discard() { a.transaction.forgetScans(a.mark) }
+
+func (s scanSize) exceedsScanLimit() bool {
+	return s.scannedKeyCount > MaxScannedKeys || s.hasUnrecordedRanges
+}

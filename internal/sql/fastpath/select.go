@@ -135,7 +135,13 @@ func (s *selectOperation) scanRows(ctx context.Context, e *execution, bound *que
 		transaction.BeginStatement()
 		defer func() { transaction.EndStatement(err != nil || e.scannedRowCount > 0) }()
 		if s.ReadOptions.Lock != kvclient.NoLock || !transaction.IsBeforeReadOnlyInstant() {
-			return s.scanRanges(ctx, e, reader, bound, offset, nil)
+			attempt, canDiscard := transaction.StartScanAttempt(ctx)
+			err = s.scanRanges(ctx, e, reader, bound, offset, nil)
+			if err == nil && canDiscard && bound.MayFallBack && attempt.HasExceededLimit() && e.writer.Discard() {
+				attempt.Discard() // The client has seen no row.
+				return ErrUnsupported
+			}
+			return err
 		}
 		runQuery = transaction.RunReadOnlyQuery
 	}

@@ -50,6 +50,8 @@ type accessPath struct {
 	limit                   int
 	aggregation             *storeAggregation
 	conditions              []*scalar.Expression
+	// otherPaths are those that were not chosen, if this one is ordered and has a limit; see scanWithFallback.
+	otherPaths []*accessPath
 }
 
 // planAccess chooses the cheapest index for the current values of conditions.
@@ -106,6 +108,9 @@ func (t *table) choosePath(conditions []*scalar.Expression, usesHints bool) (*ac
 		if getCost(path) < getCost(best) {
 			best = path
 		}
+	}
+	if best.isOrdered && t.limit > 0 {
+		best.otherPaths = slices.DeleteFunc(paths, func(path *accessPath) bool { return path == best })
 	}
 	return best, nil
 }

@@ -30,6 +30,7 @@ func (c *change) findMatches() (rows [][]rowcodec.Value, err error) {
 	if c.matches.limit == noLimit || len(c.storedTables) != 1 {
 		return c.collectRows(c.matches, reservation)
 	}
+	c.targets[0].maySearchUnvalidated = c.IsAutocommit || c.Transaction.IsReadCommitted()
 	var watch *kvclient.RowWatch
 	defer func() {
 		if watch != nil {
@@ -46,7 +47,7 @@ func (c *change) findMatches() (rows [][]rowcodec.Value, err error) {
 		}
 		isSerializable, isUnchanged := c.isAnyChoiceCorrect(rows), false
 		switch {
-		case !isSerializable && !c.IsAutocommit && !c.Transaction.IsReadCommitted():
+		case !isSerializable && !c.targets[0].maySearchUnvalidated:
 			err = errUnvalidatedSearch
 		case !isSerializable && canWatch && watch == nil:
 			watch, err = c.startWatch() // It must precede the search, and most statements need none.

@@ -104,7 +104,13 @@ func (t *table) readStoredRows(path *accessPath, emit func() error) error {
 	consume := t.newConsumer(residual, emit)
 	if scan.Aggregation = t.planAggregation(path, scan, residual); scan.Aggregation != nil {
 		path.aggregation.attachToScan(&scan, consume)
+	} else if t.mayFallBack(path) {
+		return t.scanWithFallback(path, scan, consume, emit)
 	}
+	return t.scanRanges(path, scan, consume)
+}
+
+func (t *table) scanRanges(path *accessPath, scan kvclient.Scan, consume func([]byte) error) error {
 	for _, current := range path.ranges {
 		scan.Range = current.Range
 		if err := t.scanRange(scan, consume); err != nil {

@@ -66,6 +66,8 @@ type tableState struct {
 	// isExplained makes the planner assume some key for each value of another table.
 	isExplained   bool
 	isUnvalidated bool // The table is read outside the statement's transaction.
+	// maySearchUnvalidated says that the statement succeeds however many keys it scans; see findMatches.
+	maySearchUnvalidated bool
 
 	runCount int
 	// nextCachingRun is the run at which a transaction tries the optional cache again, or zero.

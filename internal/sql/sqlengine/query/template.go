@@ -98,6 +98,8 @@ type BoundScan struct {
 	// Ranges are in the order of the result.
 	Ranges    []rowcodec.Range
 	Condition *KeyCondition
+	// MayFallBack says that the engine tries other indexes if this scan exceeds the limit of a transaction.
+	MayFallBack bool
 }
 
 // PlanScan chooses the access path that EXPLAIN shows for these values. limit includes the offset,
@@ -116,6 +118,7 @@ func (s *SelectTemplate) PlanScan(values []rowcodec.Value, limit int) (bound Bou
 		slices.Reverse(bound.Ranges)
 	}
 	bound.Scan, bound.Condition = t.newUnfilteredScan(path, false), s.conditions[path.index]
+	bound.MayFallBack = len(path.otherPaths) > 0
 	return bound, true
 }
 

@@ -1,0 +1,99 @@
+package query
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+)
+
+var errScanReplaced = errors.New("scan is replaced by one of another index")
+
+// mayFallBack reports whether path was chosen in the expectation that its limit ends
+// the scan early, and whether the transaction gets error 1197 if the scan is long instead.
+func (t *table) mayFallBack(path *accessPath) bool {
+	return len(path.otherPaths) > 0 && t.isValidated() && !t.maySearchUnvalidated
+}
+
+// scanWithFallback is scanRanges, unless the scan exceeds the transaction's limit before it delivers a row and
+// another index does not. It then reads that index. An ordered scan fetches up to its limit before it delivers any row.
+//
+// Invariant: the scan is discarded only before the first call of consume. Otherwise a row could be
+// emitted twice, or a result could depend on a row that the commit does not validate.
+func (t *table) scanWithFallback(path *accessPath, scan kvclient.Scan, consume func([]byte) error, emit func() error) error {
+	attempt, canDiscard := t.Transaction.StartScanAttempt(t.Context)
+	var fallback *accessPath
+	var err error
+	if canDiscard && !path.isOrdered {
+		if fallback, err = t.findFallbackForUnordered(path, attempt); err != nil {
+			return err
+		}
+		canDiscard = false
+	}
+	checkLimit := func() (err error) {
+		if canDiscard && attempt.HasExceededLimit() {
+			if fallback, err = t.findFallback(path, attempt); fallback != nil {
+				return errScanReplaced
+			}
+		}
+		canDiscard = false
+		return err
+	}
+	if fallback == nil {
+		err = t.scanRanges(path, scan, func(encoded []byte) error {
+			if err := checkLimit(); err != nil {
+				return err
+			}
+			return consume(encoded)
+		})
+	}
+	if err == nil {
+		err = checkLimit()
+	}
+	if fallback == nil {
+		return err
+	}
+	attempt.Discard()
+	t.isOrdered = fallback.isOrdered
+	return t.readStoredRows(fallback, emit)
+}
+
+// findFallback returns the narrowest of path.otherPaths that the transaction can validate instead of attempt, or nil.
+func (t *table) findFallback(path *accessPath, attempt kvclient.ScanAttempt) (*accessPath, error) {
+	slices.SortStableFunc(path.otherPaths, func(left, right *accessPath) int {
+		return cmp.Compare(left.estimatedRowCount, right.estimatedRowCount)
+	})
+	for _, other := range path.otherPaths {
+		if !other.index.Public || other.estimatedRowCount == assumedRowCount {
+			continue
+		}
+		if canScan, err := t.canScanWhole(other, attempt); err != nil {
+			return nil, err
+		} else if canScan {
+			return other, nil
+		}
+	}
+	return nil, nil
+}
+
+// findFallbackForUnordered is findFallback for a path that has lost its order to a filter at the router, or nil if path fits.
+// Such a scan reads its whole ranges and delivers rows at once, so they are counted before it starts.
+func (t *table) findFallbackForUnordered(path *accessPath, attempt kvclient.ScanAttempt) (*accessPath, error) {
+	if !slices.ContainsFunc(path.otherPaths, func(other *accessPath) bool { return other.estimatedRowCount < path.estimatedRowCount }) {
+		return nil, nil
+	}
+	if canScan, err := t.canScanWhole(path, attempt); canScan || err != nil {
+		return nil, err
+	}
+	return t.findFallback(path, attempt)
+}
+
+func (t *table) canScanWhole(path *accessPath, attempt kvclient.ScanAttempt) (bool, error) {
+	ranges := make([]rowcodec.Range, len(path.ranges))
+	for index, current := range path.ranges {
+		ranges[index] = current.Range
+	}
+	return attempt.CanScanInstead(t.Context, t.schema, path.index, ranges)
+}
