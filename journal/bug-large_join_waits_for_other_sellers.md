@@ -18,5 +18,6 @@ and a read outside the pins starts a new snapshot.
 and the longest took 12.0 s and 10.9 s.
 
 **What remains.** A seller that comes only from a derived table or a subquery is not predicted. Nor is any in a transaction, whose commit would then validate a range instead of keys, and conflict more often.
+A join on the first column of a global index, such as `UNIQUE (seller_id, sku)`, may use that index, so it pins all sellers too. Another model found that: 6 of 12 such joins got 1213 beside bulk inserts.
 
 **Tests.** In `sqlengine`: `TestExtentOfFirstJoinedTableHasOnlyItsSeller`, `TestJoinCacheOfPredictedSellersHasEveryMatch`, and `TestLargeJoinDoesNotWaitForOtherSellers`, which ends with the known issue.

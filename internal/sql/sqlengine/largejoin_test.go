@@ -65,12 +65,17 @@ func TestLargeJoinDoesNotWaitForOtherSellers(t *testing.T) {
 	require.Nil(t, c.listExtents(join + "WHERE o.seller_id = 1 AND o.code IS NULL AND EXISTS (SELECT 1 FROM items j WHERE j.seller_id = o.seller_id AND j.code = o.id)")[2].Ranges,
 		"a lookup through a global index reads other sellers")
 
-	knownissue.Expect(t, "large_join_waits_for_other_sellers", func() error {
-		if pinsOtherSeller("SELECT i.id FROM (SELECT * FROM orders WHERE seller_id = 1) o LEFT JOIN items i USING (seller_id, id)", rowCount) {
-			return knownissue.NewViolation("a join of seller 1 waits for the commits of seller %d", otherSeller)
-		}
-		return nil
-	})
+	expectWait := func(text string) {
+		knownissue.Expect(t, "large_join_waits_for_other_sellers", func() error {
+			if pinsOtherSeller(text, rowCount) {
+				return knownissue.NewViolation("a join of seller 1 waits for the commits of seller %d", otherSeller)
+			}
+			return nil
+		})
+	}
+	expectWait("SELECT i.id FROM (SELECT * FROM orders WHERE seller_id = 1) o LEFT JOIN items i USING (seller_id, id)")
+	c.mustRun("CREATE UNIQUE INDEX by_seller_code ON items (seller_id, code)")
+	expectWait(join + "WHERE o.seller_id = 1")
 }
 
 // Each seller has more rows than a join looks up before it caches the table.
@@ -90,6 +95,8 @@ func TestJoinCacheOfPredictedSellersHasEveryMatch(t *testing.T) {
 		{"INT", "VARCHAR(9)", []string{"1"}, []string{"'1'", "'01'"}, "o.s = 1", 2},
 		{"VARCHAR(9)", "INT", []string{"'1'", "'01'", "'2'"}, []string{"1", "2"}, "o.s = 1 OR o.s = '2'", 3},
 		{"VARCHAR(9)", "VARCHAR(9)", []string{"'A'", "'b'"}, []string{"'a'", "'b'"}, "o.s = 'á'", 1},
+		// A double equals several BIGINT values, so the lookups leave the predicted sellers.
+		{"DOUBLE", "BIGINT", []string{"1", "9007199254740992"}, []string{"1", "9007199254740992"}, "o.s IN (1, 9007199254740992)", 2},
 		// The condition has 'a', and the matching rows have 'A'.
 		{"VARCHAR(9)", "VARCHAR(9) COLLATE utf8mb4_bin", []string{"'A'"}, []string{"'A'", "'a'"}, "o.s = 'a'", 1},
 		{"VARCHAR(9)", "VARBINARY(9)", []string{"'A'"}, []string{"'A'", "'a'"}, "o.s = 'a'", 1},
