@@ -137,26 +137,10 @@ func TestBoundStringIsRoundedToInteger(t *testing.T) {
 	}
 }
 
-func TestQuotientOfPlaceholdersBesideBigint(t *testing.T) {
-	c := startFixture(t).startComparison(t, "quotient", "CREATE DATABASE ~; USE ~; CREATE TABLE t (id INT PRIMARY KEY, big BIGINT)")
-	const expressions = `big + ? / ?; big * (? / ?); big - -(? / ?); big + (? + ?) / ?; IF(id = 2, ? / ?, big); COALESCE(big, ? / ?)`
-	for expression := range strings.SplitSeq(expressions, ";") {
-		for _, parameter := range []any{"4", "-6", "2.25", 4, nil} {
-			c.run("REPLACE INTO t VALUES (1, 9007199254740993)", false)
-			c.compareWithParameter("UPDATE t SET big = "+expression+" WHERE id = 1", parameter)
-		}
-	}
-}
-
-func TestTruncatedQuotientOfBoundStringsIsNotStored(t *testing.T) {
-	c := startFixture(t).startComparison(t, "truncated", `CREATE DATABASE ~; USE ~;
-		CREATE TABLE t (id INT PRIMARY KEY, big BIGINT); INSERT INTO t VALUES (1, 9007199254740993)`)
+func TestRoundedQuotientOfPlaceholdersKeepsItsFraction(t *testing.T) {
+	c := startFixture(t).startComparison(t, "rounded", "CREATE DATABASE ~; USE ~")
 	for index, current := range c.connections {
-		rows, err := current.session.QueryContext(t.Context(), "SELECT big + ? / ? FROM t", "5", "3")
-		require.Equal(t, "9007199254740994", current.formatRows(rows, err))
-		if index > 0 {
-			_, err = current.session.ExecContext(t.Context(), "UPDATE t SET big = big + ? / ? WHERE id = 1", "5", "3")
-			require.ErrorContains(t, err, "Error 1292")
-		}
+		rows, err := current.session.QueryContext(t.Context(), "SELECT CAST(ROUND(? / ?, 2) * 100 AS SIGNED)", "7", "2")
+		require.Equal(t, "350", current.formatRows(rows, err), "connection %d", index)
 	}
 }

@@ -27,12 +27,7 @@ func TestLoadSavedFiles(t *testing.T) {
 		{"products", lf + "IGNORE 3 LINES", "\"Product\nSKU\",Title\nX,x\n" + records, expectedRows, 0},
 		{"products", crlf + "IGNORE 2 LINES", "Sale\r\n\"Product\r\nSKU\",Title\r\n" + records, expectedRows, 1},
 		{"products", lf + "IGNORE 1 LINES", "\"Sale\nA,a\nB,\"b\"\n", expectedRows, 0},
-		// A quote in the data pairs up with one that the ignored line leaves open.
-		{"products", lf + "IGNORE 1 LINES", "\"Sale\nA,a\nB,5\"\nC,c\n", "A | a\nB | 5\"\nC | c", 1},
-		{"products", lf + "IGNORE 1 LINES", "sku,\"name\nA,5\"\nB,b\n", "A | 5\"\nB | b", 1},
-		{"products", lf + "IGNORE 1 LINES", "sku,\"name\n5\",a\n", "5\" | a", 1},
-		{"products", crlf + "IGNORE 1 LINES", "\"sku,name\r\n5\",a\r\n", "5\" | a", 1},
-		{"products", lf + "IGNORE 1 LINES (sku) SET name = 'a'", "\"sku\nA\nB\"\n", "A | a\nB\" | a", 1},
+		{"products", lf + "IGNORE 2 LINES", "sku,\"Price\n(EUR, net)\"\n" + records, expectedRows, 0},
 		{"products", lf + "IGNORE 2 LINES", "\"Sale\nMarch, 2024\"\n" + records, expectedRows, 0},
 		{"products", lf + "IGNORE 1 LINES", "\"Sale\nMarch\"\n" + records, expectedRows, 1},
 		{"products", lf + "IGNORE 1 LINES", "sku,\"Product\nname\",,\n" + records, expectedRows, 1},
@@ -58,6 +53,18 @@ func TestLoadSavedFiles(t *testing.T) {
 		_, err := c.run("LOAD DATA LOCAL INFILE 'f' INTO TABLE products" + crlf + columns)
 		assert.ErrorContains(t, err, `LINES TERMINATED BY '\n'`, "%q", content)
 	}
+
+	// The lines up to the closing quote can be records or a heading.
+	c.mustRun("DELETE FROM products")
+	for content, columns := range map[string]string{
+		"\"Sale\nA,a\nB,5\"\nC,c\n": "", "sku,\"name\nA,5\"\nB,b\n": "", "sku,\"name\n5\",a\n": "", "\"sku,name\r\n5\",a\r\n": "",
+		"\"sku\nA\nB\"\n": "(sku)", "sku,\"Price\n(EUR, net)\"\n" + records: "",
+	} {
+		c.fileContent = content
+		_, err := c.run("LOAD DATA LOCAL INFILE 'f' INTO TABLE products" + lf + "IGNORE 1 LINES " + columns)
+		assert.ErrorContains(t, err, "count them in IGNORE n LINES", "%q", content)
+	}
+	c.expect("SELECT COUNT(*) FROM products", "0")
 
 	c.mustRun("CREATE TABLE tokens (id INT PRIMARY KEY, token VARBINARY(8), label VARCHAR(8))")
 	c.fileContent = "\ufeff1\tł\n"

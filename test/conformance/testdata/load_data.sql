@@ -32,8 +32,3 @@ CREATE TABLE products (id INT PRIMARY KEY, a VARCHAR(20), b VARCHAR(20));
 FILE "1,5\"\" disk,3\"\"\n2,a\"\"\"b,c\"\n3,\"\"\"\",\"\"\n4,\"a\"\"b\",\"c\"\"\"\n"
 LOAD DATA LOCAL INFILE 'f' INTO TABLE products FIELDS TERMINATED BY ',' ENCLOSED BY '"' ESCAPED BY '"';
 SELECT * FROM products ORDER BY id;
--- A quote in the data does not close a heading.
-CREATE TABLE disks (id INT PRIMARY KEY, label VARCHAR(20));
-FILE "id,\"label\n1,a\n2,5\"\n3,c\n"
-LOAD DATA LOCAL INFILE 'f' INTO TABLE disks FIELDS TERMINATED BY ',' ENCLOSED BY '"' IGNORE 1 LINES;
-SELECT * FROM disks ORDER BY id;

@@ -48,7 +48,6 @@ func (a *alteration) alterColumns() error {
 		case *syntax.RenameColumn:
 			column.Name = clause.To
 		case *syntax.SetDefault:
-			column.HasNoDefault = clause.Value == nil && column.Nullable && a.version >= clusterversion.V3
 			err = setDefault(column, clause.Value, a.evaluate)
 		}
 		if err != nil {

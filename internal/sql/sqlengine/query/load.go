@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -155,8 +156,8 @@ func (l *Load) Run(file io.Reader, batchRowCount int) (WriteResult, error) {
 		if reader.GetIgnoredLineCount() > l.ignoredLineCount && l.warnings[skippedWrappedHeading].count == 0 {
 			l.recordWarning(skippedWrappedHeading)
 		}
-		if reader.GetIgnoredLineCount() >= l.ignoredLineCount && reader.HasAmbiguousHeader() && l.warnings[storedWrappedHeading].count == 0 {
-			l.recordWarning(storedWrappedHeading)
+		if reader.GetIgnoredLineCount() >= l.ignoredLineCount && reader.HasAmbiguousHeader() {
+			err = cmp.Or(err, error(errAmbiguousHeader))
 		}
 		if err != nil {
 			return WriteResult{}, l.explainError(fmt.Errorf("line %d: %w", l.lineNumber, err))

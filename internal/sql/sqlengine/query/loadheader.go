@@ -11,6 +11,9 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/loaddata"
 )
 
+var errAmbiguousHeader = sqlerror.New(sqlerror.IncorrectValue, "an ignored line ends within a quoted field, and the next lines "+
+	"can be records; if they belong to the header, count them in IGNORE n LINES, and otherwise close the quote")
+
 // unitPattern matches the end of a heading such as "Total (EUR)".
 var unitPattern = regexp.MustCompile(`\s[(\[].*[)\]]\W*$`)
 

@@ -10,7 +10,6 @@ const (
 	storedEmptyRecord
 	storedLineFeed
 	skippedWrappedHeading
-	storedWrappedHeading
 )
 
 var loadWarningMessages = [...]string{
@@ -18,7 +17,6 @@ var loadWarningMessages = [...]string{
 	storedEmptyRecord:     "A record has only quoted empty fields; it was loaded",
 	storedLineFeed:        `An unquoted field has an LF; it was loaded as text. If LF ends lines too, use LINES TERMINATED BY '\n'`,
 	skippedWrappedHeading: "The last ignored line ends within a quoted field; the rest of that record was ignored too",
-	storedWrappedHeading:  "An ignored line ends within a quoted field, but the next lines can be records; they were loaded. If they are a heading, raise IGNORE n LINES",
 }
 
 func (l *Load) recordWarning(kind loadWarning) {

@@ -86,7 +86,7 @@ func (s *Statement) compileDefault(column *rowcodec.Column) *scalar.Expression {
 			return scalar.NewFailure(err)
 		}
 		return s.newScope().compile(node).GetUnrounded()
-	case column.Nullable && (!column.Definition.HasNoDefault || column.Kind == protocol.TypeKind_TYPE_ENUM), column.Definition.AutoIncrement:
+	case column.Nullable || column.Definition.AutoIncrement:
 		return scalar.NewNull()
 	case column.Kind == protocol.TypeKind_TYPE_ENUM:
 		return scalar.NewConstant(rowcodec.NewString(column.EnumValues[0]))

@@ -83,33 +83,12 @@ func getArithmeticType(operatorText string, left, right Type) Type {
 }
 
 func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *Expression {
-	if operatorText == "div" || left.hasOwnKind() || right.hasOwnKind() {
+	// MySQL rounds a quotient that inherits an integer type, so a division keeps the types of its operands.
+	if operatorText == "div" || operatorText == "/" || left.hasOwnKind() || right.hasOwnKind() {
 		return c.newTypedArithmetic(operatorText, left, right)
 	}
 	return c.newInheritingOperation([]*Expression{left, right}, func(c Compiler, operands []*Expression) *Expression {
-		result := c.newTypedArithmetic(operatorText, operands[0], operands[1])
-		isConverted := !left.Kind.IsExact() || !right.Kind.IsExact()
-		if operatorText == "/" && isConverted && operands[0].Kind.IsInteger() && operands[1].Kind.IsInteger() {
-			return c.newIntegerQuotient(result, rowcodec.GetArithmeticKind(operands[0].Kind, operands[1].Kind))
-		}
-		return result
-	})
-}
-
-// newIntegerQuotient truncates the quotient of bound strings that have inherited an integer type, as MySQL does.
-// A lost fraction is a warning, so that no write stores the result.
-func (c Compiler) newIntegerQuotient(quotient *Expression, kind rowcodec.Kind) *Expression {
-	one := rowcodec.NewInt(1)
-	if kind == rowcodec.KindUint {
-		one = rowcodec.NewUint(1)
-	}
-	return newUnaryFunction(Type{Kind: kind}, quotient.GetUnrounded(), func(value Value) (Value, error) {
-		integer, err := rowcodec.IntegerDivide(value, one)
-		if order, _ := rowcodec.Compare(value, integer, nil); err == nil && order != 0 {
-			err = c.warn(sqlerror.IncorrectTemporalValue,
-				"Truncated incorrect INTEGER value: '%.60s'; to keep the fraction of ? / ?, CAST an operand to DECIMAL", value)
-		}
-		return integer, err
+		return c.newTypedArithmetic(operatorText, operands[0], operands[1])
 	})
 }
 

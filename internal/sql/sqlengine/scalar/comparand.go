@@ -26,8 +26,6 @@ func (c Compiler) convertComparands(operands []*Expression) *rowcodec.Collation 
 		c.checkCollations([]*Expression{*other})
 	}
 	switch kind, otherKind := (*dominant).Kind, (*other).Kind; {
-	case kind == rowcodec.KindTime && c.isUntyped(*other) && roundsToColumn(*dominant, *other):
-		c.Fail(ErrNoTemplate) // Package expression compares all digits of a string.
 	case otherKind == rowcodec.KindNull || kind == rowcodec.KindTime && otherKind == kind:
 	case (*dominant).IsJSON && (*other).isTemporal():
 		c.Fail(errTemporalJSONComparison)
@@ -212,12 +210,6 @@ func (c Compiler) toStoredTimestamp(operand *Expression) *Expression {
 	return stored
 }
 
-// roundsToColumn reports whether convertTemporalConstant can round constant to the fractional digits of column.
-func roundsToColumn(column, constant *Expression) bool {
-	return column.isColumn() && column.Scale < temporal.MaxScale && constant.IsConstant() &&
-		!constant.isParameter && !constant.isUserVariable
-}
-
 // convertTemporalConstant converts a number that is compared with a date or time column, or a
 // string that is compared with a time column. An invalid one is an error.
 func (c Compiler) convertTemporalConstant(column, constant *Expression) (_, _ *Expression) {
@@ -235,9 +227,6 @@ func (c Compiler) convertTemporalConstant(column, constant *Expression) (_, _ *E
 	case value.Kind().HasDate() || column.Kind == rowcodec.KindDate && status == temporal.Valid:
 		return column, c.newTemporalCast(NewConstant(converted), Type{Kind: column.Kind, Scale: column.Scale})
 	case status == temporal.Valid && (isPlain || column.Kind == rowcodec.KindDateTime || value.Kind().IsInteger()):
-		if roundsToColumn(column, constant) && converted.Scale() > column.Scale {
-			return column, c.newTemporalCast(NewConstant(converted), Type{Kind: column.Kind, Scale: column.Scale})
-		}
 		return column, NewConstant(converted)
 	case constant.Kind.IsNumber() && !value.IsTrue():
 		return c.toDouble(column), constant

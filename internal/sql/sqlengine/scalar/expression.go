@@ -80,8 +80,6 @@ type Expression struct {
 	// isParameter marks a placeholder, whose value is Parameters[parameterIndex].
 	isParameter    bool
 	parameterIndex int
-	// isUserVariable marks a reference to a user variable.
-	isUserVariable bool
 	// isTextBranch is set by newTextBranch.
 	isTextBranch bool
 	// rebuild is set by newInheritingOperation. It returns nil if siblingKind converts no placeholder.

@@ -56,6 +56,6 @@ func (c Compiler) compileVariable(node *ast.Variable) *Expression {
 	getType := func() Type { return c.Session.GetUserVariable(node.Name).getType(c.Environment) }
 	compiledType := getType()
 	c.AddGuard(func() bool { return getType() == compiledType })
-	variable.Type, variable.isUserVariable = compiledType, true
+	variable.Type = compiledType
 	return variable
 }
