@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -166,7 +167,15 @@ func (j *schemaJob) checkRows() (refusal *sqlerror.Error, err error) {
 	if !record.ChecksRows {
 		return nil, nil
 	}
-	err = j.runTableStep(record.TableId, func(ctx context.Context, table *protocol.Table) error {
+	checkPartitions := func() *sqlerror.Error {
+		if table, err := j.state.findTable(record.TableId); err == nil {
+			if partition := j.state.findLostPartitionOfGroup(table.GroupId); partition != nil {
+				return sqlerror.New(sqlerror.Unknown, "Can't check the rows of table '%s' because partition %d is lost", table.Name, partition.PartitionId)
+			}
+		}
+		return nil
+	}
+	loss, err := j.runRefusableStep(record.TableId, checkPartitions, func(ctx context.Context, table *protocol.Table) error {
 		schema, err := rowcodec.NewSchema(table)
 		if err != nil {
 			return err
@@ -185,7 +194,7 @@ func (j *schemaJob) checkRows() (refusal *sqlerror.Error, err error) {
 		}
 		return nil
 	})
-	if err != nil || refusal != nil {
+	if refusal = cmp.Or(loss, refusal); err != nil || refusal != nil {
 		return refusal, err
 	}
 	return nil, j.state.updateJob(j.job, func(_ *update, record *protocol.JobRecord) { record.ChecksRows = false })

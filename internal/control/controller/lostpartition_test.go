@@ -56,6 +56,28 @@ func TestIndexWithALostPartitionIsRemoved(t *testing.T) {
 	}
 }
 
+func TestRowCheckWithALostPartitionIsRefused(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		request := newCreateTable("orders", "", 1)
+		request.GetCreateTable().Table.Columns[2].Nullable = true
+		require.NoError(c.t, c.changeSchema(newCreateDatabase("shop")))
+		require.NoError(c.t, c.changeSchema(request))
+		table := c.getTable("orders").Table.CloneVT()
+		table.Columns[2].Nullable, table.Columns[2].KeepsNullMarker = false, true
+		c.stores[0].kill()
+		c.stores[1].kill()
+		alter := &protocol.ChangeSchemaRequest_AlterTable{AlterTable: &protocol.AlterTable{Table: table}}
+		result := c.startChange(&protocol.ChangeSchemaRequest{Operation: alter})
+		time.Sleep(outageDuration)
+		c.forgetStore(c.stores[0])
+		c.forgetStore(c.stores[1])
+		c.waitUntil("the statement returns", func() bool { return len(result) > 0 })
+		require.ErrorContains(c.t, <-result, "is lost")
+		require.True(c.t, c.getTable("orders").Table.Columns[2].Nullable)
+		require.NoError(c.t, c.changeSchema(newRenameTable(table.Id, "renamed")))
+	})
+}
+
 func TestRowWhoseCommitRecordIsLost(t *testing.T) {
 	runCluster(t, 5, func(c *testCluster) {
 		orders, archive := c.createTable("orders", "", 1), c.createArchive()

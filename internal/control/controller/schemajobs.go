@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -222,23 +223,16 @@ func (j *schemaJob) fillIndex(indexID uint32) (violation *sqlerror.Error, err er
 	if err := j.pushSchema(tableID); err != nil {
 		return nil, err
 	}
-	isNeeded := func() bool {
-		return j.state.catalog.GetTableByID(tableID) != nil && j.checkIndexPartitions(tableID, indexID) == nil
-	}
-	err = j.runStep(isNeeded, j.bindTable(tableID, func(ctx context.Context, table *protocol.Table) error {
+	checkPartitions := func() *sqlerror.Error { return j.checkIndexPartitions(tableID, indexID) }
+	loss, err := j.runRefusableStep(tableID, checkPartitions, func(ctx context.Context, table *protocol.Table) error {
 		err := j.backfillIndex(ctx, table, indexID)
 		if refusal, ok := errors.AsType[*sqlerror.Error](err); ok && refusal.Code != sqlerror.Retryable && refusal.Code != sqlerror.OutcomeUnknown && ctx.Err() == nil {
 			violation = refusal
 			return nil
 		}
 		return err
-	}))
-	j.state.mu.Lock()
-	defer j.state.mu.Unlock()
-	if refusal := j.checkIndexPartitions(tableID, indexID); refusal != nil {
-		return refusal, j.state.ctx.Err()
-	}
-	return violation, err
+	})
+	return cmp.Or(loss, violation), err
 }
 
 // buildIndex fills an index and makes it public. If the rows violate it, the index is removed instead.
@@ -304,6 +298,19 @@ func (j *schemaJob) newProgressSaver() kvclient.Progress {
 // runTableStep runs step with the table's current definition for as long as the table exists.
 func (j *schemaJob) runTableStep(tableID uint32, step func(context.Context, *protocol.Table) error) error {
 	return j.runStep(func() bool { return j.state.catalog.GetTableByID(tableID) != nil }, j.bindTable(tableID, step))
+}
+
+// runRefusableStep is runTableStep, but ends with the refusal of check, which runs under mu, once there is one.
+func (j *schemaJob) runRefusableStep(
+	tableID uint32, check func() *sqlerror.Error, step func(context.Context, *protocol.Table) error,
+) (*sqlerror.Error, error) {
+	err := j.runStep(func() bool { return j.state.catalog.GetTableByID(tableID) != nil && check() == nil }, j.bindTable(tableID, step))
+	j.state.mu.Lock()
+	defer j.state.mu.Unlock()
+	if refusal := check(); refusal != nil {
+		return refusal, j.state.ctx.Err()
+	}
+	return nil, err
 }
 
 // bindTable returns a function that calls step with the table's current definition.
