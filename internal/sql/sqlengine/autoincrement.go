@@ -182,18 +182,19 @@ func convertSequenceError(err error, table *protocol.Table) error {
 }
 
 // peekAutoIncrement follows refreshCatalog, and returns a value above all generated ones. It returns
-// zero if the table has no such column or, with a warning, if no controller answered that refresh.
+// zero if the table has no such column or, with a warning, if no controller answers that refresh or this request.
 func (x *execution) peekAutoIncrement(table *protocol.Table) (uint64, error) {
 	maxValue := getMaxAutoIncrement(table)
 	if maxValue == 0 {
-		return 0, nil
-	} else if x.isCatalogUnconfirmed {
-		x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.Retryable, "the controller is unavailable; the definition omits the AUTO_INCREMENT counter"))
 		return 0, nil
 	}
 	ctx, cancel := context.WithTimeout(x.ctx, controllerTimeout)
 	defer cancel()
 	next, err := x.engine.controller.AllocateAutoIncrement(ctx, table.Id, 0, 0)
+	if err != nil && x.isCatalogUnconfirmed && x.ctx.Err() == nil {
+		x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.Retryable, "the controller is unavailable; the definition omits the AUTO_INCREMENT counter"))
+		return 0, nil
+	}
 	return min(next, maxValue), err
 }
 

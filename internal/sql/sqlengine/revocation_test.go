@@ -172,6 +172,18 @@ func TestShowCreateTableReportsUnavailableCounter(t *testing.T) {
 	require.Error(t, err)
 }
 
+// A failover can outlast the statement's refresh of the catalog.
+func TestShowCreateTableReadsCounterAfterFailedRefresh(t *testing.T) {
+	_, root := createClerk(t)
+	root.mustRun("INSERT INTO items VALUES (500)")
+	x, finish := root.startExecution(t.Context(), "", new(error))
+	defer finish()
+	x.isCatalogUnconfirmed = true
+	next, err := x.peekAutoIncrement(x.snapshot.GetTable("shop", "items").Table)
+	require.NoError(t, err)
+	require.Greater(t, next, uint64(500))
+}
+
 func TestRevokedAccessChangesNothingAtTheController(t *testing.T) {
 	f, root := createClerk(t)
 	engine := f.startDelayedEngine(t)
