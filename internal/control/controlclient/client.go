@@ -37,8 +37,12 @@ var ErrUnavailable = errors.New("controller is unavailable")
 // ErrLeaderTimeout accompanies ErrUnavailable if the Client's timeout has ended the call, and not the caller's context.
 var ErrLeaderTimeout = errors.New("no controller has answered as the leader")
 
+// ErrCatalogNotCopied is the retry reason of a leader that is waiting for catalog copies. Its text is part of the protocol.
+var ErrCatalogNotCopied = errors.New(
+	"the change is committed, but has reached neither all controllers nor half of the stores")
+
 const (
-	// changeLeaderTimeout exceeds a failover and the 20 s for which a leader waits for catalog copies.
+	// changeLeaderTimeout exceeds a failover.
 	changeLeaderTimeout = 30 * time.Second
 
 	// Attempt timeouts bound the time lost on a controller that is paused or
@@ -180,7 +184,22 @@ func callLeader[Response any, P responsePointer[Response]](ctx context.Context, 
 }
 
 // callLeaderWithin is callLeader with another leaderTimeout. Zero means none, and one attempt always gets its full time.
+// ErrCatalogNotCopied restarts leaderTimeout: only a leader gives that answer, and it limits the wait itself.
 func callLeaderWithin[Response any, P responsePointer[Response]](
+	ctx context.Context, c *Client, method protocol.Method, attemptTimeout, leaderTimeout time.Duration, request transport.Message,
+) (*Response, error) {
+	for {
+		response, err := retryUntilLeaderTimeout[Response, P](ctx, c, method, attemptTimeout, leaderTimeout, request)
+		if !errors.Is(err, ErrCatalogNotCopied) {
+			return response, err
+		}
+		if sleepWithJitter(ctx, maxBackoff/2); ctx.Err() != nil {
+			return nil, fmt.Errorf("%w (%s): %w", ErrUnavailable, err.Error(), ctx.Err())
+		}
+	}
+}
+
+func retryUntilLeaderTimeout[Response any, P responsePointer[Response]](
 	ctx context.Context, c *Client, method protocol.Method, attemptTimeout, leaderTimeout time.Duration, request transport.Message,
 ) (*Response, error) {
 	if leaderTimeout == 0 {
@@ -226,6 +245,8 @@ func retryUntilAnswered[Response any, P responsePointer[Response]](ctx context.C
 			if !errors.Is(ctx.Err(), context.Canceled) {
 				c.advanceLeader(address, "")
 			}
+		case reply.RetryReason == ErrCatalogNotCopied.Error():
+			return nil, fmt.Errorf("%s: %w", address, ErrCatalogNotCopied)
 		case reply.RetryReason != "":
 			lastReason = address + ": " + reply.RetryReason
 			c.addAddresses(reply.ControllerAddresses)

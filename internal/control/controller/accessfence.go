@@ -52,7 +52,7 @@ func (s *service) setPrivileges(
 			return nil, err
 		}
 	}
-	if err := s.copier.copyCatalog(ctx); err != nil || !needsFence {
+	if err := s.copier.copyCatalogForRequest(ctx); err != nil || !needsFence {
 		return response, err
 	}
 	response.UnconfirmedStoreIds, err = s.copier.fenceAccess(ctx)

@@ -2,9 +2,9 @@ package controller
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,13 +13,15 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 )
 
 // catalogCopyInterval is how often the copies follow changes that no statement waits for.
 const catalogCopyInterval = time.Second
 
-var errCatalogNotCopied = errors.New(
-	"the change is committed, but has reached neither all controllers nor half of the stores")
+// catalogCopyHoldTimeout is how long one attempt of a request waits for a copy. The answer must
+// precede the client's attempt timeout, which looks like a missing leader.
+const catalogCopyHoldTimeout = 2 * time.Second
 
 // catalogCopyTimeout is how long copies may fail before statements stop waiting for them.
 const catalogCopyTimeout = 20 * time.Second
@@ -27,7 +29,7 @@ const catalogCopyTimeout = 20 * time.Second
 var errCatalogCopyTimeout = sqlerror.New(sqlerror.OutcomeUnknown,
 	`%v, so a router may start without it; start the nodes that "hotsplit status" shows as down, or remove those that will not return; `+
 		`if all are up, check for full disks, first on the controllers`,
-	errCatalogNotCopied)
+	controlclient.ErrCatalogNotCopied)
 
 // catalogCopier writes the catalog copies from which a standby answers.
 //
@@ -37,11 +39,13 @@ var errCatalogCopyTimeout = sqlerror.New(sqlerror.OutcomeUnknown,
 type catalogCopier struct {
 	state *clusterState
 
-	lock        semaphore // Guards the next four fields.
+	lock        semaphore // Guards the next three fields.
 	last        *protocol.CatalogCopy
 	isCopied    bool // last has reached a write quorum.
 	cancelCalls context.CancelFunc
-	failureTime time.Time // Of the first of the copies that have failed in a row.
+
+	// failureTime is that of the first of the copies that have failed in a row, or nil. It is written under lock.
+	failureTime atomic.Pointer[time.Time]
 
 	// sharedStoreID is the highest store id in a copy that every controller has saved. A reader's
 	// list of stores may end there, or at any later store. It is guarded by the state's mu.
@@ -119,7 +123,7 @@ func withCatalogCopy[Request, Response any](
 	return func(s *service, ctx context.Context, request Request) (Response, error) {
 		response, err := handler(s, ctx, request)
 		if err == nil {
-			err = s.copier.copyCatalog(ctx)
+			err = s.copier.copyCatalogForRequest(ctx)
 		}
 		return response, err
 	}
@@ -131,10 +135,21 @@ func (c *catalogCopier) runCatalogCopies() {
 	}
 }
 
+// copyCatalogForRequest is copyCatalog within catalogCopyHoldTimeout. runCatalogCopies completes a slower copy.
+func (c *catalogCopier) copyCatalogForRequest(ctx context.Context) error {
+	holdContext, cancel := context.WithTimeout(ctx, catalogCopyHoldTimeout)
+	defer cancel()
+	err := c.copyCatalog(holdContext)
+	if err != nil && ctx.Err() != nil {
+		return ctx.Err() // The term may have ended.
+	}
+	return err
+}
+
 // copyCatalog returns once the current catalog is on a write quorum.
 func (c *catalogCopier) copyCatalog(ctx context.Context) error {
 	if !c.lock.acquire(ctx) {
-		return ctx.Err()
+		return c.getCopyError()
 	}
 	defer c.lock.release()
 	next := c.buildCatalogCopy(c.last.GetVersion().GetSequence())
@@ -159,16 +174,21 @@ func (c *catalogCopier) copyCatalog(ctx context.Context) error {
 	case c.isCopied = <-outcomes:
 	case <-ctx.Done():
 	}
-	switch {
-	case c.isCopied:
-		c.failureTime = time.Time{}
+	if c.isCopied {
+		c.failureTime.Store(nil)
 		return nil
-	case c.failureTime.IsZero():
-		c.failureTime = time.Now()
-	case time.Since(c.failureTime) > catalogCopyTimeout:
+	}
+	now := time.Now()
+	c.failureTime.CompareAndSwap(nil, &now)
+	return c.getCopyError()
+}
+
+// getCopyError returns the error of a change that is not known to be on a write quorum.
+func (c *catalogCopier) getCopyError() error {
+	if failureTime := c.failureTime.Load(); failureTime != nil && time.Since(*failureTime) > catalogCopyTimeout {
 		return errCatalogCopyTimeout
 	}
-	return errCatalogNotCopied
+	return controlclient.ErrCatalogNotCopied
 }
 
 // sendCatalogCopy tells outcomes whether written has reached a write quorum as soon as that is

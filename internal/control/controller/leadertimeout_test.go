@@ -2,6 +2,8 @@ package controller_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -128,5 +130,52 @@ func TestRestoreNamesTheStoresThatItWaitsFor(t *testing.T) {
 			c.startStore(node)
 		}
 		require.NoError(c.t, <-result)
+	})
+}
+
+// startUncopiedChanges starts concurrent changes whose catalog copies cannot reach a write quorum until the stores are resumed.
+func (c *testCluster) startUncopiedChanges(changeCount int) (results <-chan error, resumeStores func()) {
+	c.waitForVoters(c.controllers...)
+	require.NoError(c.t, c.changeSchema(newCreateDatabase("first")))
+	time.Sleep(10 * time.Second) // The nodes save the cluster version.
+	c.controllers[(slices.Index(c.controllers, c.findLeader())+1)%3].kill()
+	c.network.SetInterceptor(func(frame simnet.Frame) bool {
+		return frame.Method == protocol.MethodSurvey && strings.HasPrefix(frame.To, "store")
+	})
+	client := controlclient.New(c.pool, c.addresses)
+	client.SetLeaderTimeout(commandLeaderTimeout)
+	errs := make(chan error, changeCount)
+	go func() {
+		_, err := c.watcher.ExtendPrivileges(c.ctx, 0, []byte("accounts"))
+		errs <- err
+	}()
+	for index := range changeCount - 1 {
+		go func() { errs <- client.ChangeSchema(c.ctx, newCreateDatabase(fmt.Sprint("shop", index))) }()
+	}
+	return errs, func() { c.network.SetInterceptor(nil) }
+}
+
+func TestChangesOutlastTheLeaderTimeoutWhileCatalogCopiesWait(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		const changeCount = 10
+		results, resumeStores := c.startUncopiedChanges(changeCount)
+		time.Sleep(commandLeaderTimeout + 2*time.Second)
+		require.Empty(c.t, results)
+		resumeStores()
+		for range changeCount {
+			require.NoError(c.t, <-results)
+		}
+	})
+}
+
+func TestConcurrentChangesReportCatalogCopiesThatTimeOut(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		const changeCount = 10
+		results, _ := c.startUncopiedChanges(changeCount)
+		startTime := time.Now()
+		for range changeCount {
+			require.ErrorContains(c.t, <-results, "remove those that will not return")
+		}
+		require.Less(c.t, time.Since(startTime), 25*time.Second)
 	})
 }
