@@ -27,5 +27,6 @@ Beyond it, the statement still pays for the whole ordered scan, twice after the 
 
 **Open** as `ordered_scan_without_fallback`. A scan that has delivered rows cannot be discarded, and holding them back would scan and lock more
 for a caller that stops before the limit. A `READ ONLY` transaction also records the scan in its read set, and may have taken its instant or snapshot from it.
+One `WITH CONSISTENT SNAPSHOT` records it in a read set too.
 
 **Test.** `TestValidation/OrderedScanFallback` in `internal/sql/sqlengine`, and `TestOrderedQueryAboveTransactionLimits` in `test/clients`.

@@ -174,17 +174,30 @@ func TestOrderedQueryAboveTransactionLimits(t *testing.T) {
 	db := f.db
 	db.SetMaxOpenConns(1)
 	f.Execute(db, "CREATE TABLE numbers (n INT)",
-		`CREATE TABLE tasks (seller INT, id INT, status INT NOT NULL, PRIMARY KEY (seller, id), KEY (seller, status))
+		`CREATE TABLE tasks (seller INT, id INT, status INT NOT NULL, body TEXT, PRIMARY KEY (seller, id), KEY (seller, status))
 			PARTITION BY KEY (seller, id)`,
 		`INSERT INTO numbers WITH RECURSIVE s (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM s WHERE n < 511)
 			SELECT n FROM s`,
 		"SET hotsplit_insert_batch_rows = 10000",
-		"INSERT INTO tasks SELECT 1, 512 * a.n + b.n, 1 FROM numbers a, numbers b",
-		"INSERT INTO tasks VALUES (1, 300000, 3), (1, 300001, 2), (1, 300002, 2)")
+		"INSERT INTO tasks (seller, id, status) SELECT 1, 512 * a.n + b.n, 1 FROM numbers a, numbers b",
+		"INSERT INTO tasks (seller, id, status) VALUES (1, 300000, 3), (1, 300001, 2), (1, 300002, 2)")
 	for index, lock := range []string{"FOR UPDATE", "FOR UPDATE", ""} { // The second has a cached plan.
 		f.Execute(db, "BEGIN")
 		id := queryText(t, db, "SELECT id FROM tasks WHERE seller = 1 AND status IN (2, 3) ORDER BY id LIMIT 1 "+lock)
 		requireEqual(t, id, fmt.Sprint(300000+index))
 		f.Execute(db, "UPDATE tasks SET status = 9 WHERE seller = 1 AND id = "+id, "COMMIT")
+	}
+
+	// The result exceeds the router's output buffer, so it cannot be discarded after its last row.
+	f.Execute(db, "INSERT INTO tasks SELECT 1, 400000 + n, 2, REPEAT('x', 1000) FROM numbers")
+	for index := range 3 {
+		f.Execute(db, "BEGIN")
+		rows := queryText(t, db, "SELECT id, body FROM tasks WHERE seller = 1 AND status IN (2, 3) ORDER BY id LIMIT 200 FOR UPDATE")
+		expected := make([]string, 200)
+		for rowIndex := range expected {
+			expected[rowIndex] = fmt.Sprintf("%d|%s", 400000+index+rowIndex, strings.Repeat("x", 1000))
+		}
+		requireEqual(t, rows, strings.Join(expected, "\n"))
+		f.Execute(db, fmt.Sprint("UPDATE tasks SET status = 9 WHERE seller = 1 AND id = ", 400000+index), "COMMIT")
 	}
 }

@@ -135,20 +135,14 @@ func (s *selectOperation) scanRows(ctx context.Context, e *execution, bound *que
 		transaction.BeginStatement()
 		defer func() { transaction.EndStatement(err != nil || e.scannedRowCount > 0) }()
 		if s.ReadOptions.Lock != kvclient.NoLock || !transaction.IsBeforeReadOnlyInstant() {
-			attempt, canDiscard := transaction.StartScanAttempt(ctx)
-			err = s.scanRanges(ctx, e, reader, bound, offset, nil)
-			if err == nil && canDiscard && bound.MayFallBack && attempt.HasExceededLimit() && e.writer.Discard() {
-				attempt.Discard() // The client has seen no row.
-				return ErrUnsupported
-			}
-			return err
+			return s.scanWithFallback(ctx, e, reader, bound, offset)
 		}
 		runQuery = transaction.RunReadOnlyQuery
 	}
 	e.isSnapshot, err = runQuery(ctx, func(ctx context.Context, reads *kvclient.ReadSet) error {
 		e.dropHeldRows()
 		reads.ListExtents = func() []kvclient.Extent { return []kvclient.Extent{{Scan: bound.Scan, Ranges: bound.Ranges}} }
-		return s.scanRanges(ctx, e, reader, bound, offset, reads)
+		return s.scanRanges(ctx, e, reader, bound, offset, reads, nil)
 	})
 	if err == nil {
 		err = s.writeHeldRows(e, nil)
@@ -157,10 +151,37 @@ func (s *selectOperation) scanRows(ctx context.Context, e *execution, bound *que
 	return err
 }
 
+// scanWithFallback is scanRanges in a transaction. It returns ErrUnsupported, so that the engine tries other indexes,
+// if the scan exceeds the transaction's limit before the client has received a row.
+func (s *selectOperation) scanWithFallback(
+	ctx context.Context, e *execution, reader kvclient.Executor, bound *query.BoundScan, offset int,
+) error {
+	attempt, canDiscard := e.session.GetTransaction().StartScanAttempt(ctx)
+	if !canDiscard || !bound.MayFallBack {
+		return s.scanRanges(ctx, e, reader, bound, offset, nil, nil)
+	}
+	isDiscarded := false
+	checkLimit := func() error {
+		if isDiscarded = attempt.HasExceededLimit() && e.writer.Discard(); isDiscarded {
+			return ErrUnsupported
+		}
+		return nil
+	}
+	err := s.scanRanges(ctx, e, reader, bound, offset, nil, checkLimit)
+	if err == nil {
+		err = checkLimit()
+	}
+	if isDiscarded {
+		attempt.Discard()
+	}
+	return err
+}
+
 // scanRanges reads one range after another, until the limit of the scan is reached.
+// beforeRow, which may be nil, is called before each row, and its error ends the scan.
 func (s *selectOperation) scanRanges(
 	ctx context.Context, e *execution, reader kvclient.Executor, bound *query.BoundScan, offset int,
-	reads *kvclient.ReadSet,
+	reads *kvclient.ReadSet, beforeRow func() error,
 ) error {
 	e.scannedRowCount, e.skippedRowCount = 0, 0
 	for _, keyRange := range bound.Ranges {
@@ -170,7 +191,7 @@ func (s *selectOperation) scanRanges(
 				break
 			}
 		}
-		if err := s.drainScanner(e, reader.Scan(ctx, scan), offset, reads); err != nil {
+		if err := s.drainScanner(e, reader.Scan(ctx, scan), offset, reads, beforeRow); err != nil {
 			return err
 		}
 	}
@@ -179,10 +200,17 @@ func (s *selectOperation) scanRanges(
 
 // drainScanner writes the rows after the first offset. It holds them back while
 // reads, which may be nil, can still be validated.
-func (s *selectOperation) drainScanner(e *execution, scanner *kvclient.Scanner, offset int, reads *kvclient.ReadSet) error {
+func (s *selectOperation) drainScanner(
+	e *execution, scanner *kvclient.Scanner, offset int, reads *kvclient.ReadSet, beforeRow func() error,
+) error {
 	defer scanner.Close()
 	for row, hasRow := scanner.Next(); hasRow; row, hasRow = scanner.Next() {
 		e.scannedRowCount++
+		if beforeRow != nil {
+			if err := beforeRow(); err != nil {
+				return err
+			}
+		}
 		if e.skippedRowCount < offset {
 			e.skippedRowCount++
 			continue

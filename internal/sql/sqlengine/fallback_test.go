@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,11 +75,17 @@ func testOrderedScanFallback(t *testing.T, f *fixture, c *client) {
 		for begin, query := range map[string]string{
 			"BEGIN":                       openOrders + "AND (id < 10 OR id > 20) ORDER BY id LIMIT 2 FOR UPDATE",
 			"START TRANSACTION READ ONLY": openOrders + "ORDER BY id LIMIT 2",
+			"START TRANSACTION WITH CONSISTENT SNAPSHOT": openOrders + "ORDER BY id LIMIT 2",
 		} {
 			c.mustRun(begin)
 			c.mustRun("SELECT id FROM numbers WHERE id = 100")
 			c.mustRun(query)
-			if _, err := c.run("COMMIT"); sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {
+			lastStatement := "COMMIT"
+			if strings.HasSuffix(begin, "SNAPSHOT") {
+				lastStatement = "DELETE FROM numbers WHERE id = 101" // A write enforces the limit at once.
+			}
+			_, err := c.run(lastStatement)
+			if c.mustRun("ROLLBACK"); sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {
 				refusalCount++
 			} else if err != nil {
 				return err
