@@ -12,6 +12,7 @@ so attempts timed out in the queue for the copier's lock.
 The client restarts its leader timeout on that reason, and stays with that controller. The text is that of older controllers, so the protocol is unchanged.
 The condition for acknowledging a change is unchanged too. A reply that names its sender as the leader would not do as the signal, because a controller that never finishes starting sends it.
 
-**Cost.** Concurrent statements used to outlast a longer pause by accident, and now get the documented 1180 after about 20 s. A copy that needs over 2 s is completed by the background copier. Neither was measured.
+**Cost.** Concurrent statements used to outlast a longer pause by accident, and now get 1180 with the remedy: ten of them after 23 s, in one run with real processes.
+The 20 s start at the first failed copy. A copy that needs over 2 s is completed by the background copier, which was not measured.
 
 **Tests.** `TestChangesOutlastTheLeaderTimeoutWhileCatalogCopiesWait` and `TestConcurrentChangesReportCatalogCopiesThatTimeOut` in `controller`.
