@@ -103,6 +103,7 @@ func (t *Transaction) lockInsertedKeys(ctx context.Context, table, schema *rowco
 	}
 	rows, err := t.acquireRows(ctx, schema, request, Wait, keys...)
 	if err == nil && slices.ContainsFunc(rows, func(row Row) bool { return row.Value != nil }) {
+		t.statement.isDuplicateFirstRow = t.statement.isDuplicateFirstRow || !t.statement.hasFoundRow
 		err = t.confirmDuplicates(ctx, table, schema, rows)
 	}
 	for index := 0; index < len(rows) && err == nil; index++ {

@@ -8,7 +8,9 @@ type statementReads struct {
 	firstRangeIndex int // In Transaction.rangeChecks.
 	// hasFoundRow covers the rows that were read by key and the transaction's own writes, which no range check has.
 	hasFoundRow bool
-	absentRows  map[*protocol.RowCheck]bool
+	// isDuplicateFirstRow says that hasFoundRow was false when an insert found its duplicate.
+	isDuplicateFirstRow bool
+	absentRows          map[*protocol.RowCheck]bool
 }
 
 // addKeyRead records a read by key. value is nil if the row is absent, and check is nil if the read has none.
@@ -25,6 +27,11 @@ func (t *Transaction) BeginStatement() {
 
 // AssumeRowFound makes EndStatement treat the statement as one that has read a row.
 func (t *Transaction) AssumeRowFound() { t.statement.hasFoundRow = true }
+
+// ExcludeDuplicateFromStatement follows error 1062. EndStatement then does not count the duplicate as a row that the statement has read.
+func (t *Transaction) ExcludeDuplicateFromStatement() {
+	t.statement.hasFoundRow = t.statement.hasFoundRow && !t.statement.isDuplicateFirstRow
+}
 
 // EndStatement ends that statement. If it has read a row and hasResult says that its outcome can show one,
 // error 1062 outdates none of its reads. Otherwise the commit could accept a result with only some of the rows of one state.

@@ -170,10 +170,13 @@ func (x *execution) writeAtomically(isRepeatable bool, write func(*query.Stateme
 			transaction.BeginStatement()
 			defer func() {
 				if sqlerror.HasCode(err, sqlerror.DuplicateKey) {
-					transaction.EndStatement(false)
-				} else {
-					statement.EndTransactionStatement(err != nil || result.AffectedRows > 0 || result.FoundRows > 0)
+					if !statement.ReadsStoredTables() {
+						transaction.EndStatement(false)
+						return
+					}
+					transaction.ExcludeDuplicateFromStatement()
 				}
+				statement.EndTransactionStatement(err != nil || result.AffectedRows > 0 || result.FoundRows > 0)
 			}()
 		}
 		result, err = write(statement)

@@ -235,6 +235,11 @@ func (s *scope) compileAsSubquery(node ast.Query) *scalar.Relation {
 	s.isUnordered = true
 	relation := s.compileQuery(node)
 	relation.IsVolatile = s.VolatileNodeCount > previousCount
+	run := relation.Run
+	relation.Run = func(emit rowCallback) error {
+		s.hasUsedNestedResult = true
+		return run(emit)
+	}
 	return relation
 }
 

@@ -90,6 +90,8 @@ type Statement struct {
 	FoundRowCount int64
 	// GeneratedKeys belong to the rows that an insert wrote or tried to write last.
 	GeneratedKeys []GeneratedKey
+	// hasUsedNestedResult is set once a subquery has run, or a derived table has produced a row.
+	hasUsedNestedResult bool
 
 	compilation
 }
@@ -194,7 +196,7 @@ func (s *Statement) CompileWrite(node ast.Write) (Write, error) {
 
 // EndTransactionStatement calls Transaction.EndStatement. hasResult says that s has returned, skipped or changed a row, or failed.
 func (s *Statement) EndTransactionStatement(hasResult bool) {
-	if s.hasIntermediateResult && len(s.storedTables) > 1 {
+	if s.hasUsedNestedResult && len(s.storedTables) > 1 {
 		s.Transaction.AssumeRowFound() // The value of a subquery can become the filter or key with which another table finds no row.
 	}
 	s.Transaction.EndStatement(hasResult || s.hasIntermediateResult)

@@ -281,7 +281,7 @@ func (t *table) readRows(conditions []*scalar.Expression, usesHints bool, emit f
 	}
 	emit = filterRows(conditions, emit)
 	return t.relation.Run(func(row []rowcodec.Value) error {
-		t.source.Row = row
+		t.source.Row, t.hasUsedNestedResult = row, true
 		return emit()
 	})
 }
