@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
@@ -44,11 +45,14 @@ func (t *Transaction) isReadOnlySnapshot() bool {
 // RunReadOnlyQuery is Client.RunQuery for a body that reads through t and locks nothing. If it makes the only
 // reads of t, Commit has nothing left to validate. After other reads, Commit validates those of body too, unless
 // they need the range of a list or leave its partitions: that range keeps changing, so body then runs again to find an instant at once.
+// After ErrStaleSchema, the caller must discard the rows of body, or abort t.
 func (t *Transaction) RunReadOnlyQuery(ctx context.Context, body func(context.Context, *ReadSet) error) (isSnapshot bool, err error) {
 	set, mark := t.readOnlyReads, t.markReads()
 	earlierReads := slices.Clip(set.reads)
 	isFirstQuery := len(earlierReads) == 0 && t.size.byteCount == 0
-	if !isFirstQuery {
+	if isFirstQuery {
+		t.readOnlyCatalog = t.client.catalog.Load() // No read of t precedes this catalog.
+	} else {
 		err := body(ctx, set)
 		set.ListExtents = nil
 		if set.IsAbandoned() || !set.needsListedRange() && !set.hasReadOutsideAnchor() || err != nil && !mayDependOnRows(err) {
@@ -67,6 +71,9 @@ func (t *Transaction) RunReadOnlyQuery(ctx context.Context, body func(context.Co
 	switch set.largeQuery = (largeQuery{}); {
 	case err == nil && pinned != nil:
 		t.readOnlyReads = t.client.newAnchoredSet(earlierReads, pinned.listCursors())
+	case isFirstQuery && errors.Is(err, ErrStaleSchema): // The caller repeats the query, which is then still the first.
+		t.forgetReads(mark)
+		t.readOnlyReads = &ReadSet{client: t.client}
 	case isFirstQuery:
 		if err == nil {
 			set.consistentCount = len(set.reads)
@@ -124,7 +131,7 @@ func (t *Transaction) isSerializedAtList(ctx context.Context) bool {
 	return isCurrent
 }
 
-// hasReadNewerTable reports whether t has read a table that was created or changed after SetReadOnly. At the
+// hasReadNewerTable reports whether t has read a table that was created or changed after readOnlyCatalog. At the
 // list's instant its name may have denoted another table, of which the partitions' logs of changes say nothing.
 func (t *Transaction) hasReadNewerTable() bool {
 	if t.readOnlyCatalog == nil || t.readOnlyCatalog == t.client.catalog.Load() {

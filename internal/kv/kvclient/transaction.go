@@ -50,7 +50,7 @@ type Transaction struct {
 
 	orderedRanges   []*orderedRange
 	readOnlyReads   *ReadSet          // Nil unless SetReadOnly was called.
-	readOnlyCatalog *catalog.Snapshot // The Client's catalog at that call.
+	readOnlyCatalog *catalog.Snapshot // The Client's catalog at that call, or at the start of the first query.
 	firstRead       firstRead
 
 	// The context of the Mutate call in progress, for transactionStorage.

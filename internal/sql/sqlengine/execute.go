@@ -211,7 +211,7 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 	case nil, *syntax.ActivateAllRoles:
 		return nil
 	case ast.Query:
-		return x.retryWithNewerCatalog(func() error { return x.runSelect(node) })
+		return x.runSelectWithTimeout(node)
 	case ast.Write:
 		return x.retryWithNewerCatalog(func() error { return x.runWrite(node) })
 	case *syntax.Explain:
@@ -280,6 +280,10 @@ func (x *execution) refreshCatalog() {
 // retryWithNewerCatalog repeats attempt while it fails because of an old catalog.
 func (x *execution) retryWithNewerCatalog(attempt func() error) error {
 	var fenceDeadline time.Time
+	var initialLock tableLock
+	if x.tableLock != nil {
+		initialLock = *x.tableLock
+	}
 	for attemptCount := 1; ; {
 		x.snapshot = x.engine.watcher.Get()
 		err := attempt()
@@ -311,6 +315,9 @@ func (x *execution) retryWithNewerCatalog(attempt func() error) error {
 			}
 		}
 		x.discardAttempt()
+		if x.tableLock != nil {
+			*x.tableLock = initialLock // admitUnderLock must count the statement once.
+		}
 	}
 }
 

@@ -31,6 +31,8 @@ type activity struct {
 	// runningNumber is statementCount during a statement, and otherwise zero.
 	runningNumber  atomic.Uint64
 	statementCount uint64
+	// startTime is the argument of the latest StartStatement. Only the session itself reads it.
+	startTime time.Time
 	// hasWrites says that the latest statement left a transaction with writes open.
 	hasWrites atomic.Bool
 
@@ -55,6 +57,7 @@ func (s *Session) StartStatement(connection context.Context, startTime time.Time
 	s.hasFailedCommit = false
 	s.dropUnusedGrants()
 	a := &s.activity
+	a.startTime = startTime
 	a.statementCount++
 	a.runningNumber.Store(a.statementCount)
 	if a.setStartTime(startTime); a.ctx == nil || a.ctx.Err() != nil {

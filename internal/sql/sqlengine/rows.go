@@ -13,12 +13,12 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-func (x *execution) runSelect(node ast.Query) (err error) {
-	x.applySelectLimit(node)
+// runSelectWithTimeout applies one deadline to all attempts of a query, including an earlier one of the plan cache.
+func (x *execution) runSelectWithTimeout(node ast.Query) (err error) {
 	if timeout := cmp.Or(x.parsed.Timeout, x.GetQueryTimeout()); timeout > 0 {
 		unlimited := x.ctx
 		var cancel context.CancelFunc
-		x.ctx, cancel = context.WithTimeout(unlimited, timeout)
+		x.ctx, cancel = context.WithDeadline(unlimited, cmp.Or(x.activity.startTime, x.startTime).Add(timeout))
 		defer func() {
 			if err != nil && x.ctx.Err() != nil {
 				err = x.ctx.Err()
@@ -27,6 +27,11 @@ func (x *execution) runSelect(node ast.Query) (err error) {
 			x.ctx = unlimited
 		}()
 	}
+	return x.retryWithNewerCatalog(func() error { return x.runSelect(node) })
+}
+
+func (x *execution) runSelect(node ast.Query) error {
+	x.applySelectLimit(node)
 	statement := x.acquireStatement()
 	relation, err := statement.CompileSelect(node)
 	if err != nil {
@@ -106,17 +111,25 @@ func (x *execution) selectInto(relation *scalar.Relation, variables []string) er
 		return sqlerror.New(sqlerror.SelectColumnCount, "The used SELECT statements have a different number of columns")
 	}
 	x.result.AffectedRows = 0
-	return relation.Run(func(row []rowcodec.Value) error {
+	var values []scalar.Variable
+	err := relation.Run(func(row []rowcodec.Value) error {
 		if x.result.AffectedRows++; x.result.AffectedRows > 1 {
 			return sqlerror.New(sqlerror.TooManyRows, "Result consisted of more than one row")
 		}
-		for index, name := range variables {
-			if err := x.setUserVariable(name, scalar.NewVariable(row[index], relation.Fields[index].Type)); err != nil {
-				return err
-			}
+		for index, field := range relation.Fields {
+			values = append(values, scalar.NewVariable(row[index], field.Type))
 		}
 		return nil
 	})
+	if err != nil && mayBeStale(err) {
+		return err // The next attempt may read the variables.
+	}
+	for index, value := range values {
+		if err := x.setUserVariable(variables[index], value); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 func (x *execution) runWrite(node ast.Write) error {
