@@ -32,9 +32,10 @@ type commitThrottle struct {
 	mu       sync.Mutex    // Guards the fields below.
 	interval time.Duration // The mean time between two starts.
 	// changeTime is the last change of interval, or a first timeout. Commits that started before it say nothing about the new value.
-	changeTime time.Time
-	lastStart  time.Time
-	jitter     float64 // The factor of the next interval, less one. Routers must not start in step.
+	changeTime  time.Time
+	timeoutTime time.Time // When the last commit timed out on congested stores.
+	lastStart   time.Time
+	jitter      float64 // The factor of the next interval, less one. Routers must not start in step.
 }
 
 // waitForTurn precedes the prepares of a wide commit. An error means that nothing was sent.
@@ -85,6 +86,13 @@ func isCongestionTimeout(start time.Time, load float64, err error, timeout time.
 	return err != nil && time.Since(start) > timeout/2 && load > 1
 }
 
+// getMaxInterval returns the bound of t.interval, which halves for each maxIntervalTimeouts * timeout since t.timeoutTime.
+// Latencies can exceed their target on idle stores too, so only timeouts may keep the interval long. The caller holds t.mu.
+func (t *commitThrottle) getMaxInterval(timeout time.Duration) time.Duration {
+	initial := maxIntervalTimeouts * timeout
+	return initial >> uint64(time.Since(t.timeoutTime)/initial)
+}
+
 // recordPrepares adapts the interval to the prepares that a commit has sent since start, and of which err is the first error.
 func (t *commitThrottle) recordPrepares(start time.Time, latencies []time.Duration, err error, timeout time.Duration) {
 	load := getPrepareLoad(latencies, timeout)
@@ -94,6 +102,7 @@ func (t *commitThrottle) recordPrepares(start time.Time, latencies []time.Durati
 	case load == 0 || start.Before(t.changeTime):
 		return
 	case isCongestionTimeout(start, load, err, timeout):
+		t.timeoutTime = time.Now()
 		// The end of an outage looks the same, but not to a commit that starts after it.
 		if t.interval > 0 || start.Sub(t.changeTime) < timeout {
 			t.interval = maxIntervalFactor * max(t.interval, timeout)
@@ -104,7 +113,7 @@ func (t *commitThrottle) recordPrepares(start time.Time, latencies []time.Durati
 	default:
 		return
 	}
-	if t.interval, t.changeTime = min(t.interval, maxIntervalTimeouts*timeout), time.Now(); t.interval < minThrottleInterval {
+	if t.interval, t.changeTime = min(t.interval, t.getMaxInterval(timeout)), time.Now(); t.interval < minThrottleInterval {
 		t.interval = 0
 	}
 }

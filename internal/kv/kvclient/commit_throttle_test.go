@@ -102,6 +102,30 @@ func TestSecondTimeoutStartsTheThrottle(t *testing.T) {
 	}
 }
 
+// Every prepare takes over the target latency, however few commits run.
+func TestThrottleEndsWithoutTimeouts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var throttle commitThrottle
+		record := func(err error) {
+			start := time.Now()
+			time.Sleep(DefaultTimeout)
+			throttle.recordPrepares(start, []time.Duration{DefaultTimeout / 2}, err, DefaultTimeout)
+		}
+		for range 100 {
+			record(errors.New("no answer"))
+		}
+		require.Equal(t, maxIntervalTimeouts*DefaultTimeout, throttle.interval)
+		for range maxIntervalTimeouts {
+			record(nil)
+		}
+		require.Equal(t, maxIntervalTimeouts*DefaultTimeout/2, throttle.interval)
+		for range 13 * maxIntervalTimeouts {
+			record(nil)
+		}
+		require.Zero(t, throttle.interval)
+	})
+}
+
 // delayedPartitions is a Client whose delayedPartitionCount partitions accept every write.
 type delayedPartitions struct {
 	client *Client
@@ -188,7 +212,7 @@ func TestThrottleScalesLatencyByCommitSize(t *testing.T) {
 	}{{Insert, 0, 0, true}, {Insert, 10_000, 0, false}, {Upsert, 0, 0, true}, {Upsert, 0, 16 << 20, false}} {
 		runDelayedPartitions(t, func(t *testing.T, p *delayedPartitions) {
 			p.delayPrepares(func([]byte) time.Duration { return 800 * time.Millisecond })
-			p.readBytes, p.client.wideCommits.interval = test.readBytes, time.Second
+			p.readBytes, p.client.wideCommits.interval, p.client.wideCommits.timeoutTime = test.readBytes, time.Second, time.Now()
 			require.NoError(t, p.writeRows(test.kind, 1000, test.paddingBytes))
 			require.Equal(t, test.isCongested, p.client.wideCommits.interval > time.Second, test)
 			require.NotEqual(t, time.Second, p.client.wideCommits.interval, test)

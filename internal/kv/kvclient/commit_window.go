@@ -15,6 +15,7 @@ type commitWindow struct {
 	runningCount int
 	limit        int
 	expiry       time.Time // Of limit: one timeout after the last commit that timed out or had to wait.
+	timeoutTime  time.Time // When the last commit timed out on congested stores.
 }
 
 // tryEnter counts a commit if the window has room and tryStart then admits it too.
@@ -22,7 +23,9 @@ func (w *commitWindow) tryEnter(now time.Time, timeout time.Duration, tryStart f
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	isLimited := now.Before(w.expiry)
-	if (!isLimited || w.runningCount < w.limit) && tryStart(now) {
+	// Latencies can exceed their target on idle stores too, so only timeouts may keep the window small.
+	minLimit := 1 + int(now.Sub(w.timeoutTime)/timeout)
+	if (!isLimited || w.runningCount < max(w.limit, minLimit)) && tryStart(now) {
 		w.runningCount++
 		return true
 	}
@@ -47,7 +50,7 @@ func (w *commitWindow) recordPrepares(partCount int, start time.Time, latencies 
 	defer w.mu.Unlock()
 	switch {
 	case isCongestionTimeout(start, load, err, timeout):
-		w.limit, w.expiry = 1, time.Now().Add(timeout)
+		w.limit, w.timeoutTime, w.expiry = 1, time.Now(), time.Now().Add(timeout)
 	case load > 1:
 		w.limit = max(w.limit-1, 1)
 	case load > 0:

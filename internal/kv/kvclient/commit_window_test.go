@@ -25,7 +25,7 @@ func TestFirstTimeoutLimitsWideUpserts(t *testing.T) {
 			return time.Second
 		})
 		expectCode(t, p.writeRows(Upsert, 1000, 0), sqlerror.Retryable)
-		for range 2 {
+		for round := range 2 { // Each takes just over DefaultTimeout.
 			var clients sync.WaitGroup
 			var commitCount atomic.Int64
 			for range 3 {
@@ -36,7 +36,7 @@ func TestFirstTimeoutLimitsWideUpserts(t *testing.T) {
 				})
 			}
 			clients.Wait()
-			require.EqualValues(t, 1, commitCount.Load())
+			require.EqualValues(t, 1+round, commitCount.Load())
 		}
 	})
 }
@@ -69,18 +69,49 @@ func TestCommitWindowAdaptsAndExpires(t *testing.T) {
 		record(100, target/2, errTimeout)
 		require.Equal(t, 3, countAdmitted())
 		record(100, 2*target, nil)
-		for range 5 {
+		for _, expected := range []int{2, 2, 2, 3, 3} {
 			time.Sleep(DefaultTimeout / 2)
-			require.Equal(t, 2, countAdmitted())
+			require.Equal(t, expected, countAdmitted())
 		}
 		time.Sleep(DefaultTimeout)
 		require.Equal(t, 10, countAdmitted())
 	})
 }
 
+// Every prepare takes over the target latency, however few commits run, and one gets no answer.
+func TestCommitWindowReopensUnderSteadyLoad(t *testing.T) {
+	runDelayedPartitions(t, func(t *testing.T, p *delayedPartitions) {
+		var delayCount, earlyErrorCount, lateErrorCount atomic.Int64
+		p.delayPrepares(func([]byte) time.Duration {
+			if delayCount.Add(1) == 1 {
+				return time.Minute
+			}
+			return DefaultTimeout / 3
+		})
+		expectCode(t, p.writeRows(Insert, 1000, 0), sqlerror.Retryable)
+		const clientCount = 6
+		var clients sync.WaitGroup
+		start := time.Now()
+		for range clientCount {
+			clients.Go(func() {
+				for time.Since(start) < 2*clientCount*DefaultTimeout {
+					if err := p.writeRows(Insert, 1000, 0); err != nil && time.Since(start) < clientCount*DefaultTimeout {
+						earlyErrorCount.Add(1)
+					} else if err != nil {
+						lateErrorCount.Add(1)
+					}
+				}
+			})
+		}
+		clients.Wait()
+		require.NotZero(t, earlyErrorCount.Load())
+		require.Zero(t, lateErrorCount.Load())
+	})
+}
+
 func TestCommitWindowHoldsOnlyBulkCommits(t *testing.T) {
 	runDelayedPartitions(t, func(t *testing.T, p *delayedPartitions) {
-		p.client.wideCommits.bulkCommits.expiry = time.Now().Add(time.Hour)
+		p.client.wideCommits.bulkCommits = commitWindow{runningCount: 1, limit: 1, timeoutTime: time.Now(), expiry: time.Now().Add(time.Hour)}
 		require.NoError(t, p.writeRows(Upsert, maxPooledWriteCount, 0))
 		err := p.writeRows(Upsert, maxPooledWriteCount+1, 0)
 		expectCode(t, err, sqlerror.Retryable)
