@@ -8,13 +8,13 @@
 
 - A new router marks no update as a commuting increment below version 3. The prepare then holds the finished row, whose resolution cannot fail.
 - A new controller refuses the write guard of a type change with 1235, whichever router asks for it.
-- A new leader removes that mark from an old router's request before it proposes it, if the table's column types allow a row above 512 KiB (`State.ScreenProposal`).
+- A new leader removes that mark from an old router's request before it proposes it, unless [the row is known to stay below 512 KiB](bug-store_upgrade_fails_carts_of_json_table.md) (`State.ScreenProposal`).
   The entry is then what a new router would have sent, so old and new replicas apply it alike. A smaller row cannot reach 1 MiB: the defaults of a table total at most 256 KiB.
-- A new leader proposes no schema change of such a table, and no guard of a type change, while an increment of the old kind is prepared for it. It answers `LOCKED`, and the sender resolves the holder.
+- A new leader proposes no schema change while an increment of the old kind is prepared for a larger row of the table, and no guard of a type change while any is. It answers `LOCKED`, and the sender resolves the holder.
 
 With a router of 55885d9 and new stores, `ADD COLUMN` and two increments each lost an increment in 2 of 2 runs before the leader's checks, and in 0 of 2 after.
 
-**Rejected.** Marking only the increments of small rows: the row can grow after a lost lock, and by added columns. The column types bound both.
+**Rejected.** Letting the router mark only the increments of small rows: the row can grow after a lost lock.
 
 **Cost.** Until the version rises, carts with two hot rows are prepared one at a time. With 200 clients on 4 CPUs, `bench checkout --form cart --other-items 1` made 149 orders/s
 through a new router, 218 through both and 2,257 through an old one, without a failure (one run of 4 s each). One hot row is not affected.

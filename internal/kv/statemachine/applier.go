@@ -55,6 +55,8 @@ type evaluation struct {
 	cost         protocol.WriteCost  // Counted only against a budget.
 	probedBytes  uint64              // Of the index entries that the current mutation has read.
 
+	failedRowCheck *protocol.RowCheck
+
 	transactionID []byte            // Its own locks do not block the request.
 	writer        protocol.WriterID // Set with the first change that is logged.
 	isPreparing   bool

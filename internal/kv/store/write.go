@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -21,6 +22,7 @@ type write struct {
 	request    protocol.WriteRequest
 	proposal   multiraft.Proposal
 	locks      rowlock.Write
+	sizeChecks []*protocol.RowCheck // See statemachine.Screening.
 	call       transport.Call
 	local      chan *protocol.WriteResponse // Replaces call for a caller in this process.
 
@@ -103,10 +105,13 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 // screen makes the proposal follow a change of the request, because the followers apply its payload.
 func (w *write) screen() {
 	w.replica.mu.RLock()
-	isChanged, response := w.replica.machine.ScreenProposal(&w.request)
+	screening := w.replica.machine.ScreenProposal(w.store.db, &w.request)
 	w.replica.mu.RUnlock()
-	if isChanged {
+	response := screening.Response
+	if screening.HasLargeRows {
 		w.replica.exclusiveBatchEnd.Store(int64(time.Since(w.store.start) + rowlock.Lease))
+	}
+	if w.sizeChecks = screening.SizeChecks; screening.HasUnmarked || len(w.sizeChecks) > 0 {
 		var err error
 		if w.proposal.Write, err = w.request.MarshalVT(); err != nil {
 			response = &protocol.WriteResponse{Failure: newInvalidFailure(err)}
@@ -116,6 +121,16 @@ func (w *write) screen() {
 		w.finish(response)
 	} else {
 		w.dispatch()
+	}
+}
+
+// translateSizeConflict makes the router retry the write, under a new request id, if screen added failedCheck.
+func (w *write) translateSizeConflict(response *protocol.WriteResponse, failedCheck *protocol.RowCheck) *protocol.WriteResponse {
+	if !slices.Contains(w.sizeChecks, failedCheck) {
+		return response
+	}
+	return &protocol.WriteResponse{
+		Failure: protocol.NewFailure(protocol.FailureCode_LOCKED, "row %x changed after its size was measured; not applied", failedCheck.Key),
 	}
 }
 

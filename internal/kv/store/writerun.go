@@ -110,7 +110,8 @@ func (run *writeRun) evaluateEntry(entry *multiraft.Entry, requests []*protocol.
 			return err
 		}
 		if entry.Proposals != nil {
-			run.responses = append(run.responses, response)
+			w := entry.Proposals[index].Owner.(*write)
+			run.responses = append(run.responses, w.translateSizeConflict(response, applier.GetFailedRowCheck()))
 		}
 	}
 	if applier.HasFailedCheck {
