@@ -16,4 +16,6 @@ A request for another table version is still unmarked, but no longer makes batch
 **Cost.** One point read and one check for each such increment, until the routers are upgraded. An increment of a large row, or one that also assigns a large column, is still prepared alone,
 and makes the batch locks of its partition exclusive. With 2% of such carts, new stores made 124 to 202 carts/s without a failure. Claims that were queued before that are still granted together, so they can time out.
 
+**Still open.** With hot rows of 600 KB, of which the old cluster served 185 to 232 carts/s, 402 carts failed in one run, and no data was lost (`store_upgrade_fails_carts_of_large_rows`).
+
 **Tests.** `legacyincrements_test.go` in `statemachine`, and `TestSizeCheckOfLegacyIncrementIsLoggedAndRetried` in `store`.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // screenRequest does what a leader does before it proposes request.
@@ -142,4 +143,22 @@ func TestSchemaChangeWaitsForEndangeredLegacyIncrement(t *testing.T) {
 		f.resolveCommitted(1)
 		require.Nil(t, f.screenRequest(request))
 	}
+}
+
+func TestLegacyIncrementsOfLargeRowArePreparedTogether(t *testing.T) {
+	f := newFixture(t, smallMemTable)
+	f.allowLargeNotes()
+	f.insertLargeOrder(1, 600_000)
+	prepareIncrement := func(id byte) protocol.FailureCode {
+		request := newRequest(f.newAddition(1, map[int]int64{amountColumn: -1}))
+		require.Nil(t, f.screenRequest(request))
+		return f.sendStep(protocol.TransactionStep_PREPARE, id, request)
+	}
+	require.Zero(t, prepareIncrement(1))
+	knownissue.Expect(t, "store_upgrade_fails_carts_of_large_rows", func() error {
+		if code := prepareIncrement(2); code != 0 {
+			return knownissue.NewViolation("the second prepare got %v, expected success", code)
+		}
+		return nil
+	})
 }
