@@ -31,3 +31,11 @@ No run had a wrong answer or a failed request.
 | Range read and list p99, ms | 56, 57, 40 | 37, 47, 39 |
 
 Its lists use a local index. Those with a join or a global index [are slower](bug-global_list_shows_half_an_update.md).
+
+It was repeated again at ef363d9. No run had a wrong answer or a failed request, and only the first run of 55885d9 missed a gate.
+
+| Figure | 55885d9 | ef363d9 |
+|---|---|---|
+| Server CPU for a request, µs | 549, 563, 549 | 558, 562, 558 |
+| Write p99, ms | 51.2, 7.7, 6.7 | 6.8, 7.1, 7.1 |
+| Range read and list p99, ms | 16.1, 15.5, 13.4 | 13.7, 14.7, 14.3 |
