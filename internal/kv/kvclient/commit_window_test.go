@@ -65,6 +65,8 @@ func TestCommitWindowAdaptsAndExpires(t *testing.T) {
 
 		record(400, target/2, errTimeout) // That latency is too long for 13 rounds.
 		require.Equal(t, 1, countAdmitted())
+		record(100, 2*target, nil)
+		require.Equal(t, 1, countAdmitted())
 		record(100, target/2, nil)
 		record(100, target/2, errTimeout)
 		require.Equal(t, 3, countAdmitted())
