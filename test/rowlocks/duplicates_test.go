@@ -45,3 +45,32 @@ func TestDuplicateKeepsCheckOfEmptyJoin(t *testing.T) {
 		})
 	}
 }
+
+// Django sends these statements for update_or_create on a queryset with a subquery.
+func TestUpdateOrCreateWithSubquery(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{ControllerCount: 1})
+	testmysql.Execute(t, testmysql.Open(t, c.FormatDSN(0, "")), "CREATE DATABASE shop")
+	s := newScript(t, func(byte) string { return c.FormatDSN(0, "shop") })
+	s.runLines(fmt.Sprintf(`
+		a> CREATE TABLE sellers (id INT PRIMARY KEY, active INT)
+		a> CREATE TABLE carts (id INT PRIMARY KEY, seller INT, buyer INT, total INT, UNIQUE (seller, buyer), KEY (seller))
+		a> INSERT INTO sellers VALUES (1, 1)
+		a> SET TRANSACTION ISOLATION LEVEL READ COMMITTED
+		a> BEGIN
+		a> %[1]s => none
+		b> INSERT INTO carts VALUES (1, 1, 7, 1)
+		a> INSERT INTO carts VALUES (2, 1, 7, 2) => error 1062`,
+		"SELECT total FROM carts WHERE seller IN (SELECT id FROM sellers WHERE active = 1) AND seller = 1 AND buyer = 7 LIMIT 21 FOR UPDATE"))
+	knownissue.Expect(t, "update_or_create_with_subquery_gets_1213", func() error {
+		for _, statement := range []string{"UPDATE carts SET total = 2 WHERE seller = 1 AND buyer = 7", "COMMIT"} {
+			result := runStatement(t.Context(), s.getSession('a').connection, statement)
+			if strings.HasPrefix(result, "error 1213") {
+				return knownissue.NewViolation("%s returned %s", statement, result)
+			} else if strings.HasPrefix(result, "error") {
+				return fmt.Errorf("%s returned %s", statement, result)
+			}
+		}
+		return nil
+	})
+}
