@@ -1,4 +1,4 @@
-# Error 1062 removed the checks of a failed INSERT ... SELECT, and still removes those of an empty join
+# Error 1062 removed the checks of a failed INSERT ... SELECT and of an empty join
 
 **Found by** a model that did not write the code, by reading the earlier fix and running each statement twice in one transaction.
 
@@ -10,10 +10,8 @@ an `INSERT ... SELECT COUNT(*) + 1` that failed and then succeeded, and a join t
 **Fix.** Such a write now keeps its checks if it has read a row. Its own duplicate does not count,
 so `INSERT ... SELECT ... WHERE NOT EXISTS` can still lose a race and commit.
 
-**Open:** `duplicate_drops_check_of_empty_join`. A "find or create" through a join makes the same reads: an empty range, with or without a parent row,
-and then the duplicate with older rows of the other table. That includes self-joins, for a table that refers to itself.
-Keeping these checks gives such calls 1213. No narrower rule was tried.
+The join has [its own fix](bug-duplicate_drops_check_of_empty_join.md).
 
 **Cost.** None beyond the set entries of the earlier fix. Not timed.
 
-**Tests.** `duplicates_partial_result.txt` and `duplicates_find_or_create.txt` in `test/rowlocks/testdata/hotsplit`; `TestDuplicateKeepsCheckOfEmptyJoin` (expected to fail).
+**Tests.** `duplicates_partial_result.txt` and `duplicates_find_or_create.txt` in `test/rowlocks/testdata/hotsplit`.

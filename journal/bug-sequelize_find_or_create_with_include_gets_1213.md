@@ -13,6 +13,6 @@ An empty derived table, or a correlated subquery without an outer row, passes no
 **Rejected.** Removing the assumption excuses `n < (SELECT COUNT(*) ...)` again, where the stores filter out all rows.
 
 **Cost.** One more call for each run of a subquery. Not timed. A "find or create" whose query runs an uncorrelated subquery
-beside another table reference still gets 1213 when it loses the race, even if the subquery is empty.
+beside another table reference still got 1213 when it lost the race, until [a later fix](bug-update_or_create_with_subquery_gets_1213.md).
 
 **Test.** `test/rowlocks/testdata/hotsplit/duplicates_find_or_create.txt`.

@@ -312,6 +312,7 @@ func (t *Transaction) recordRange(schema *rowcodec.Schema, check *protocol.Range
 	if t.size.addRange(check.SizeVT()); t.size.hasUnrecordedRanges {
 		return
 	}
+	t.statement.addRangeRead(check)
 	t.rangeChecks, t.schemas = append(t.rangeChecks, check), t.schemas.add(schema)
 }
 

@@ -11,13 +11,34 @@ type statementReads struct {
 	// isDuplicateFirstRow says that hasFoundRow was false when an insert found its duplicate.
 	isDuplicateFirstRow bool
 	absentRows          map[*protocol.RowCheck]bool
+	// requiredRows and requiredRanges were read while areReadsRequired was set.
+	areReadsRequired bool
+	requiredRows     map[*protocol.RowCheck]bool
+	requiredRanges   map[*protocol.RangeCheck]bool
 }
 
 // addKeyRead records a read by key. value is nil if the row is absent, and check is nil if the read has none.
 func (s *statementReads) addKeyRead(check *protocol.RowCheck, value []byte) {
 	if s.hasFoundRow = s.hasFoundRow || value != nil; s.isOpen && value == nil && check != nil {
 		s.absentRows = addToSet(s.absentRows, check)
+		if s.areReadsRequired {
+			s.requiredRows = addToSet(s.requiredRows, check)
+		}
 	}
+}
+
+// addRangeRead records a check that was added to Transaction.rangeChecks.
+func (s *statementReads) addRangeRead(check *protocol.RangeCheck) {
+	if s.isOpen && s.areReadsRequired {
+		s.requiredRanges = addToSet(s.requiredRanges, check)
+	}
+}
+
+// SetReadsRequired sets whether the statement's following reads stay checked after error 1062,
+// whatever its outcome. It returns the previous setting.
+func (t *Transaction) SetReadsRequired(areRequired bool) (wereRequired bool) {
+	wereRequired, t.statement.areReadsRequired = t.statement.areReadsRequired, areRequired
+	return wereRequired
 }
 
 // BeginStatement starts a statement that may read several keys or ranges. Outside one, each read counts as a statement.
@@ -37,7 +58,7 @@ func (t *Transaction) ExcludeDuplicateFromStatement() {
 // error 1062 outdates none of its reads. Otherwise the commit could accept a result with only some of the rows of one state.
 func (t *Transaction) EndStatement(hasResult bool) {
 	statement := t.statement
-	if t.statement = (statementReads{}); !hasResult {
+	if t.statement = (statementReads{}); !hasResult && statement.requiredRows == nil && statement.requiredRanges == nil {
 		return
 	}
 	var emptyRanges []*protocol.RangeCheck
@@ -48,14 +69,16 @@ func (t *Transaction) EndStatement(hasResult bool) {
 			statement.hasFoundRow = true
 		}
 	}
-	if !statement.hasFoundRow {
-		return
-	}
+	areAllRequired := hasResult && statement.hasFoundRow
 	for _, check := range emptyRanges {
-		t.outdated.requiredRanges = addToSet(t.outdated.requiredRanges, check)
+		if areAllRequired || statement.requiredRanges[check] {
+			t.outdated.requiredRanges = addToSet(t.outdated.requiredRanges, check)
+		}
 	}
 	for check := range statement.absentRows {
-		t.outdated.requiredRows = addToSet(t.outdated.requiredRows, check)
+		if areAllRequired || statement.requiredRows[check] {
+			t.outdated.requiredRows = addToSet(t.outdated.requiredRows, check)
+		}
 	}
 }
 

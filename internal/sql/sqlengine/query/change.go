@@ -96,6 +96,7 @@ func (c *change) compileMatches(node *ast.Matches, privilege accounts.Privilege)
 	for _, item := range node.Clauses.OrderBy {
 		c.FindPosition(item.Expr, 0, "order clause") // A write has no select list.
 	}
+	c.markUnchangedTables()
 	c.matches = c.compileOutput(&node.Clauses)
 	c.from.group.plan(false)
 	c.from.group.markSorted(c.matches)

@@ -94,8 +94,9 @@ func (s *scope) compileTableExpression(node ast.TableExpr, privilege accounts.Pr
 // Invariant: the block reads the same rows from a volatile table each time. Where the block can run
 // repeatedly, the table therefore keeps its rows, and does not make the enclosing subqueries volatile.
 func (s *scope) compileDerivedTable(alias string, compile func() *scalar.Relation) fromClause {
-	previousCount := s.VolatileNodeCount
+	previousCount, previousTableCount := s.VolatileNodeCount, len(s.storedTables)
 	derived := s.newDerivedTable(alias, compile())
+	derived.baseTables = s.storedTables[previousTableCount:]
 	derived.isVolatile = s.VolatileNodeCount > previousCount
 	if derived.isVolatile && len(derived.relation.OuterSources) == 0 && s.mayRunRepeatedly() {
 		derived.isMaterialized, s.VolatileNodeCount = true, previousCount
@@ -128,7 +129,7 @@ func (s *scope) compileTableName(reference *ast.Table, privilege accounts.Privil
 		return fromClause{}
 	}
 	stored := s.newStoredTable(alias, schema)
-	stored.hasAlias = reference.HasAlias
+	stored.hasAlias, stored.baseTables = reference.HasAlias, []*table{stored}
 	s.storedTables = append(s.storedTables, stored)
 	return newSingleTableClause(stored)
 }

@@ -117,6 +117,7 @@ func (t *table) prefetchRows(
 			})
 		}
 	}
+	defer t.endReads(t.beginReads())
 	rows, err := t.getExecutor().GetMany(ctx, t.schema, keys)
 	if err != nil {
 		return nil, err

@@ -219,6 +219,7 @@ func (t *table) getRows(path *accessPath, consume func([]byte) error) error {
 // countAtStores counts the table's matching rows without transferring them.
 // ok is false if the stores cannot evaluate all conditions.
 func (t *table) countAtStores() (rowCount uint64, ok bool, err error) {
+	defer t.endReads(t.beginReads())
 	path, err := t.planAccess(slices.Concat(t.localConditions, t.joinConditions), false)
 	if err != nil || path.isLookup {
 		return 0, false, err

@@ -231,15 +231,11 @@ func (s *scope) CompileExistsSubquery(node ast.Query) *scalar.Relation {
 }
 
 func (s *scope) compileAsSubquery(node ast.Query) *scalar.Relation {
-	previousCount := s.VolatileNodeCount
+	previousCount, previousTableCount := s.VolatileNodeCount, len(s.storedTables)
 	s.isUnordered = true
 	relation := s.compileQuery(node)
 	relation.IsVolatile = s.VolatileNodeCount > previousCount
-	run := relation.Run
-	relation.Run = func(emit rowCallback) error {
-		s.hasUsedNestedResult = true
-		return run(emit)
-	}
+	markAuxiliary(s.storedTables[previousTableCount:])
 	return relation
 }
 

@@ -39,8 +39,7 @@ func newPlaceholderRelation() *scalar.Relation {
 }
 
 func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
-	s.hasIntermediateResult = s.hasIntermediateResult || node.Having != nil || node != s.firstSelect
-	previousVolatileCount := s.VolatileNodeCount
+	previousVolatileCount, previousTableCount := s.VolatileNodeCount, len(s.storedTables)
 	s.declareCommonTables(node.With)
 	s.from = s.compileFrom(node.From, accounts.PrivilegeSelect)
 	for _, lock := range node.Locks {
@@ -96,7 +95,9 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	} else if len(s.windows.functions) == 0 {
 		result.pushHints(&s.from.group, len(having) == 0)
 	}
-	runFiltered := func(emit func() error) error { return runRows(filterRows(having, emit)) }
+	s.from.markUnselectedTables(s.selectList)
+	blockTables := s.storedTables[previousTableCount:]
+	runFiltered := func(emit func() error) error { return runRows(s.observeMatches(blockTables, filterRows(having, emit))) }
 	result.runInput = runFiltered
 	if len(s.windows.functions) > 0 {
 		result.runInput = func(emit func() error) error { return s.windows.run(runFiltered, emit) }

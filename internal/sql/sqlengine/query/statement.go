@@ -90,8 +90,10 @@ type Statement struct {
 	FoundRowCount int64
 	// GeneratedKeys belong to the rows that an insert wrote or tried to write last.
 	GeneratedKeys []GeneratedKey
-	// hasUsedNestedResult is set once a subquery has run, or a derived table has produced a row.
-	hasUsedNestedResult bool
+	// hasMatchedRow is set once a query block with a result table has a row or group, before HAVING and LIMIT.
+	hasMatchedRow bool
+	// hasReadDerivedRow is set once a derived table has produced a row.
+	hasReadDerivedRow bool
 
 	compilation
 }
@@ -103,8 +105,8 @@ type compilation struct {
 
 	// IsLocking is set for FOR UPDATE or FOR SHARE, and IsForUpdate for the former.
 	IsLocking, IsForUpdate bool
-	// hasIntermediateResult is set for HAVING, or a SELECT other than a query's first. An empty result can then depend on rows that were found.
-	hasIntermediateResult bool
+	// hasRecursion is set for a common table that refers to itself.
+	hasRecursion bool
 
 	// compiledQuery and compiledWrite are the results of CompileSelect and CompileWrite.
 	compiledQuery       *scalar.Relation
@@ -192,14 +194,6 @@ func (s *Statement) CompileWrite(node ast.Write) (Write, error) {
 		s.compiledWrite = s.newScope().compileDelete(node)
 	}
 	return s.compiledWrite, s.Err()
-}
-
-// EndTransactionStatement calls Transaction.EndStatement. hasResult says that s has returned, skipped or changed a row, or failed.
-func (s *Statement) EndTransactionStatement(hasResult bool) {
-	if s.hasUsedNestedResult && len(s.storedTables) > 1 {
-		s.Transaction.AssumeRowFound() // The value of a subquery can become the filter or key with which another table finds no row.
-	}
-	s.Transaction.EndStatement(hasResult || s.hasIntermediateResult)
 }
 
 // Evaluate computes an expression that is outside any query.

@@ -32,6 +32,10 @@ type table struct {
 	// Exactly one of schema and relation is set.
 	schema   *rowcodec.Schema
 	relation *scalar.Relation
+	// baseTables holds a stored table of FROM itself, or the stored tables in the definition of a derived one.
+	baseTables []*table
+	// isAuxiliary says that a stored table decides which rows of other tables the statement returns or changes.
+	isAuxiliary bool
 	// hasAlias says that FROM gives a stored table an alias.
 	hasAlias bool
 	// isVolatile says that each run of relation can give other rows. isMaterialized caches those of the first.
@@ -270,6 +274,7 @@ func (c *rowCache) encodeKey(environment *scalar.Environment, isOwnSide bool) (k
 
 func (t *table) readRows(conditions []*scalar.Expression, usesHints bool, emit func() error) error {
 	if t.schema != nil {
+		defer t.endReads(t.beginReads())
 		path, err := t.planAccess(conditions, usesHints)
 		if err != nil {
 			return err
@@ -281,7 +286,7 @@ func (t *table) readRows(conditions []*scalar.Expression, usesHints bool, emit f
 	}
 	emit = filterRows(conditions, emit)
 	return t.relation.Run(func(row []rowcodec.Value) error {
-		t.source.Row, t.hasUsedNestedResult = row, true
+		t.source.Row, t.hasReadDerivedRow = row, true
 		return emit()
 	})
 }
