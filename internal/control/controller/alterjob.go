@@ -52,7 +52,7 @@ func (u *update) beginAlter(record *protocol.JobRecord, request *protocol.AlterT
 	}
 	record.GroupId, record.TableId, record.Description = current.GroupId, current.Id, describeAlter(current, final)
 	record.PendingAlter, record.ChecksRows = request, catalog.ListRowChecks(current, final) != nil
-	if !record.ChecksRows && record.UnbuiltIndexIds == nil && !isRenamed(current, final) && listRetiredIndexes(current, final) == nil {
+	if !record.ChecksRows && record.UnbuiltIndexIds == nil && !reassignsName(current, final) && listRetiredIndexes(current, final) == nil {
 		u.commitAlter(record)
 	} else {
 		u.replaceTable(record, catalog.NewTransitionalTable(current, final))
@@ -62,6 +62,18 @@ func (u *update) beginAlter(record *protocol.JobRecord, request *protocol.AlterT
 
 func isRenamed(current, final *protocol.Table) bool {
 	return !strings.EqualFold(current.Database, final.Database) || !strings.EqualFold(current.Name, final.Name)
+}
+
+// reassignsName reports whether final frees the name of the table, or gives the name of a column to another column.
+func reassignsName(current, final *protocol.Table) bool {
+	for _, column := range final.Columns {
+		if slices.ContainsFunc(current.Columns, func(previous *protocol.Column) bool {
+			return previous.Id != column.Id && strings.EqualFold(previous.Name, column.Name)
+		}) {
+			return true
+		}
+	}
+	return isRenamed(current, final)
 }
 
 // listMissingIndexes returns the indexes of table that other lacks.
@@ -232,11 +244,11 @@ func (j *schemaJob) retireIndexes() (*sqlerror.Error, error) {
 	return nil, err
 }
 
-// fenceOldName reserves the new name of a renamed table, and fences the table as RENAME TABLE does.
+// fenceOldName fences the table as RENAME TABLE does if the change reassigns a name, and reserves the table's final name.
 func (j *schemaJob) fenceOldName() (refusal *sqlerror.Error, err error) {
 	err = j.editAlteredTable(func(u *update, record *protocol.JobRecord, table *protocol.Table) error {
 		final := record.PendingAlter.Table
-		if !isRenamed(table, final) {
+		if !reassignsName(table, final) {
 			return nil
 		}
 		final.Version = table.Version + 1
@@ -245,7 +257,10 @@ func (j *schemaJob) fenceOldName() (refusal *sqlerror.Error, err error) {
 				return errBusy
 			}
 		}
-		if refusal = sqlerror.From(j.state.claimTableName(final)); refusal == nil {
+		if isRenamed(table, final) {
+			refusal = sqlerror.From(j.state.claimTableName(final))
+		}
+		if refusal == nil {
 			record.RenamedTables = append([]*protocol.Table{final}, listEntryTables(final)...)
 		}
 		return nil

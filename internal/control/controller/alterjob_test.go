@@ -36,6 +36,10 @@ func newCompoundAlter(current *protocol.Table, isUnique bool) *protocol.ChangeSc
 		{Name: "by_region", ColumnIds: []uint32{4}},
 		{Name: "by_amount", ColumnIds: []uint32{4, 3}, Unique: isUnique, Global: &protocol.GlobalIndex{}},
 	}
+	return newAlterTable(table)
+}
+
+func newAlterTable(table *protocol.Table) *protocol.ChangeSchemaRequest {
 	return &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_AlterTable{AlterTable: &protocol.AlterTable{Table: table}}}
 }
 
@@ -153,5 +157,50 @@ func TestTypeChangeIsRefusedDuringAnUpgrade(t *testing.T) {
 		err := c.changeSchema(newUpdateTable(original, func(table *protocol.Table) { table.Columns[2].RejectsNewValues = true }))
 		require.ErrorContains(c.t, err, "finish the upgrade")
 		c.requireDefinition(original)
+	})
+}
+
+// holdPreparedOrder prepares a transaction that inserts into orders, and has its commit record in archive.
+func (c *testCluster) holdPreparedOrder(orders, archive *rowcodec.Schema) (finishCommit func() error) {
+	transaction := c.rows.Begin()
+	for _, schema := range []*rowcodec.Schema{archive, orders} {
+		_, err := transaction.Mutate(c.ctx, c.newMutation(kvclient.Insert, schema, 1, 7))
+		require.NoError(c.t, err)
+	}
+	return c.holdPreparedCommit(transaction)
+}
+
+func TestColumnChangeDecidesPreparedTransactionsBeforeItReturns(t *testing.T) {
+	runAtEachVersion(t, "rename column", func(c *testCluster, version clusterversion.Version) {
+		orders, archive := c.createTable("orders", "", 2), c.createArchive()
+		finishCommit := c.holdPreparedOrder(orders, archive)
+		final := orders.Table.CloneVT()
+		final.Columns[2].Name = "previous_amount"
+		request := &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_UpdateTable{UpdateTable: final}}
+		if version >= clusterversion.V3 {
+			request = newAlterTable(final)
+		}
+		require.NoError(c.t, c.changeSchema(request))
+		require.Error(c.t, finishCommit(), "the transaction has committed under the previous definition")
+		require.Zero(c.t, c.countRows(archive, archive.Primary))
+	})
+}
+
+func TestColumnNameIsReusedOnlyAfterPreparedTransactionsAreDecided(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		orders, archive := c.createTable("orders", "", 2), c.createArchive()
+		finishCommit := c.holdPreparedOrder(orders, archive)
+		final := orders.Table.CloneVT()
+		final.NextColumnId, final.Columns[2] = 5, &protocol.Column{
+			Id: 4, Name: "AMOUNT", Type: final.Columns[2].Type, MissingValue: rowcodec.EncodeMissingValue(rowcodec.NewInt(0)),
+		}
+		_, releaseSteps := c.holdWrites(func(request *protocol.WriteRequest) bool { return request.GetStep() != nil })
+		result := c.startChange(newAlterTable(final))
+		require.Nil(c.t, c.getTable("orders").Table.FindColumnByID(4), "the catalog has the new column beside an undecided transaction")
+		releaseSteps()
+		require.NoError(c.t, <-result)
+		require.Error(c.t, finishCommit(), "the transaction has committed its amount to the dropped column")
+		require.Zero(c.t, c.countRows(archive, archive.Primary))
+		require.NoError(c.t, c.insertRows(c.getTable("orders"), 1, 0, 1))
 	})
 }

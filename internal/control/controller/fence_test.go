@@ -262,6 +262,20 @@ func TestNameIsNotReusedWhileAPartitionAcceptsTheOldTable(t *testing.T) {
 	}
 }
 
+// holdPreparedCommit returns once transaction is prepared, and keeps it from its commit point until finishCommit.
+func (c *testCluster) holdPreparedCommit(transaction *kvclient.Transaction) (finishCommit func() error) {
+	isHolding, release := c.holdWrites(func(request *protocol.WriteRequest) bool {
+		return request.GetStep().GetAction() == protocol.TransactionStep_COMMIT
+	})
+	commit := make(chan error, 1)
+	go func() { commit <- transaction.Commit(c.ctx) }()
+	c.waitUntil("the transaction is prepared", isHolding)
+	return func() error {
+		release()
+		return <-commit
+	}
+}
+
 func TestFenceDecidesPreparedTransactions(t *testing.T) {
 	accesses := map[string]func(*testCluster, *kvclient.Transaction, *rowcodec.Schema) error{
 		"write": func(c *testCluster, transaction *kvclient.Transaction, schema *rowcodec.Schema) error {
@@ -285,15 +299,9 @@ func TestFenceDecidesPreparedTransactions(t *testing.T) {
 				_, err := transaction.Mutate(c.ctx, c.newMutation(kvclient.Insert, archive, 1, 7))
 				require.NoError(c.t, err)
 				require.NoError(c.t, access(c, transaction, orders))
-				isHolding, release := c.holdWrites(func(request *protocol.WriteRequest) bool {
-					return request.GetStep().GetAction() == protocol.TransactionStep_COMMIT
-				})
-				commit := make(chan error, 1)
-				go func() { commit <- transaction.Commit(c.ctx) }()
-				c.waitUntil("the transaction is prepared", isHolding)
+				finishCommit := c.holdPreparedCommit(transaction)
 				require.NoError(c.t, c.changeSchema(newChange(orders.Table.Id)))
-				release()
-				require.Error(c.t, <-commit, "the transaction has committed after its table lost its name")
+				require.Error(c.t, finishCommit(), "the transaction has committed after its table lost its name")
 				require.Zero(c.t, c.countRows(archive, archive.Primary))
 			})
 		}

@@ -83,7 +83,8 @@ func (j *schemaJob) runSteps() error {
 			return err
 		}
 	}
-	if err := j.pushSchema(record.TableId); err != nil {
+	// After the change returns, no transaction may commit under the previous definition.
+	if err := j.sendDefinitions(record.TableId, j.state.rows.FenceTable); err != nil {
 		return err
 	}
 	return j.checkTruncatedTable(record)
@@ -206,11 +207,16 @@ func (j *schemaJob) createMajority(ctx context.Context, route *protocol.Route, c
 }
 
 func (j *schemaJob) pushSchema(tableID uint32) error {
+	return j.sendDefinitions(tableID, j.state.rows.PushSchema)
+}
+
+// sendDefinitions repeats send until it has succeeded for a table and for each of its entry tables.
+func (j *schemaJob) sendDefinitions(tableID uint32, send func(context.Context, *protocol.Table) error) error {
 	return j.runTableStep(tableID, func(ctx context.Context, table *protocol.Table) error {
-		err := j.state.rows.PushSchema(ctx, table)
+		err := send(ctx, table)
 		for _, entries := range listEntryTables(table) {
 			if err == nil {
-				err = j.state.rows.PushSchema(ctx, entries)
+				err = send(ctx, entries)
 			}
 		}
 		return err
