@@ -66,6 +66,8 @@ func (s *ReadSet) MayStream(heldRowCount, heldBytes int) (bool, error) {
 		s.Abandon()
 	}
 	switch {
+	case s.snapshot != nil && s.hasUpgradedLock:
+		return false, errNewSnapshot
 	case s.isStreaming || !s.IsAbandoned():
 	case !s.requiresSnapshot || isFull && s.isComplete:
 		s.isStreaming = true
@@ -78,7 +80,7 @@ func (s *ReadSet) MayStream(heldRowCount, heldBytes int) (bool, error) {
 
 // checkMayRead ends an attempt whose reads have become too many to validate.
 func checkMayRead(ctx context.Context) error {
-	if s, _ := ctx.Value(readSetKey{}).(*ReadSet); s != nil && s.requiresSnapshot && s.IsAbandoned() {
+	if s, _ := ctx.Value(readSetKey{}).(*ReadSet); s != nil && s.requiresSnapshot && s.snapshot == nil && s.IsAbandoned() {
 		return errNewSnapshot
 	}
 	return nil
@@ -168,8 +170,11 @@ func (c *Client) runOnSpans(
 		set.requiresSnapshot, set.snapshot, set.isComplete = true, taken, taken.hasSpans(possibleSpans...)
 		set.sent, set.isStreaming = sent, sent.sentCount > 0
 		set.Abandon()
-		err = body(context.WithValue(ctx, snapshotKey{}, taken), set)
+		err = body(context.WithValue(set.Attach(ctx), snapshotKey{}, taken), set)
 		taken.release()
+		if set.hasUpgradedLock && (err == nil || mayDependOnRows(err)) {
+			err = errNewSnapshot
+		}
 		if sent.sentCount > 0 && (err == nil && sent.producedCount < sent.sentCount || errors.Is(err, ErrStaleSchema)) {
 			return errSentRowsChanged
 		}
@@ -186,6 +191,7 @@ func (c *Client) runOnSpans(
 			spans = append(spans, newGroupSpan(hashvector.GetGroupID(missedKey)))
 		case errors.Is(err, errSnapshotLost) && lossCount < maxLostSnapshots:
 			lossCount++
+		case errors.Is(err, errNewSnapshot) && set.hasUpgradedLock:
 		case !set.needsExtents:
 			return err
 		}

@@ -68,6 +68,10 @@ func (c *Client) runUntilSerializable(ctx context.Context, body func(context.Con
 			releaseLocks()
 			return true, c.runOnSnapshot(ctx, set, body)
 		}
+		if err == nil && set.hasUpgradedLock && !set.IsAbandoned() {
+			attemptCount-- // It was not validated.
+			continue
+		}
 		if err != nil || set.IsAbandoned() || set.hasSingleVersion() {
 			return !set.IsAbandoned(), err
 		}

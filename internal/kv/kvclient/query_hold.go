@@ -34,7 +34,7 @@ func (c *Client) runUnderHold(ctx context.Context, spans []keySpan, minOpenListR
 		if sqlerror.HasCode(err, sqlerror.Retryable) && !errors.Is(err, errConflict) && !errors.Is(err, ErrStaleSchema) {
 			continue // A read may have timed out behind a prepared write whose commit the hold delayed.
 		}
-		if err != nil || len(changed) == 0 {
+		if err != nil || len(changed) == 0 && !set.hasUpgradedLock {
 			return err
 		}
 		minOpenListRows = set.getNextOpenListRows()

@@ -44,6 +44,9 @@ type ReadSet struct {
 	minOpenListRows int
 	// consistentCount is the leading reads that RunReadOnlyQuery has validated.
 	consistentCount int
+	// hasUpgradedLock marks an attempt that took a row from a lock response, which can be newer than its other reads.
+	// The next attempt finds that row locked.
+	hasUpgradedLock bool
 	largeQuery
 
 	mu        sync.Mutex

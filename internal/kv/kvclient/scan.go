@@ -48,6 +48,8 @@ type Scan struct {
 	// before cluster version 2, or if the transaction has written some.
 	Aggregation *protocol.Aggregation
 	OnGroup     func(*protocol.RowGroup) error
+
+	isUnvalidated bool // See ReadOptions.
 }
 
 // Row is a primary key and its encoded row.

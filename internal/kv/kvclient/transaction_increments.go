@@ -161,7 +161,22 @@ func (t *Transaction) upgradeIncrement(
 	}
 	t.setCheckedColumns(replayed.check, schema, current, rowcodec.AllColumns)
 	t.reads[string(key)] = rowRead{check: replayed.check, value: current, isCached: true, isLocked: true}
-	return true, nil
+	err = t.invalidateQueryAttempt(ctx)
+	return err == nil, err
+}
+
+// invalidateQueryAttempt follows an upgrade, and makes the RunQuery of ctx, if any, repeat its attempt.
+// On a snapshot it upgrades all other increments too, so that a large query is repeated only once.
+func (t *Transaction) invalidateQueryAttempt(ctx context.Context) (err error) {
+	reads, _ := ctx.Value(readSetKey{}).(*ReadSet)
+	if reads == nil || reads.hasUpgradedLock {
+		return nil
+	}
+	reads.hasUpgradedLock = true
+	for index := 0; reads.snapshot != nil && index < len(t.writes.Writes) && err == nil; index++ {
+		_, err = t.upgradeIncrement(ctx, t.writes.Writes[index].Key, rowcodec.AllColumns, Wait)
+	}
+	return err
 }
 
 // recordUndoneIncrement precedes the rollback of write. The client has learned that it changed the row,
@@ -190,7 +205,8 @@ func (t *Transaction) upgradeUndoneIncrements(ctx context.Context) error {
 }
 
 // excludeIncrement reports whether the row at key is outside scan whatever is added to it. The
-// commit then checks the columns that decide so, and the lock can stay shared.
+// commit then checks the columns that decide so, and the lock can stay shared. An unvalidated
+// scan must be right without that check.
 func (t *Transaction) excludeIncrement(key []byte, scan Scan) bool {
 	position := t.writes.Find(key)
 	if position < 0 || t.writes.Writes[position].Annotation.replay == nil {
@@ -214,10 +230,24 @@ func (t *Transaction) excludeIncrement(key []byte, scan Scan) bool {
 			return false
 		}
 	}
+	if scan.isUnvalidated && mayChangeUnderIncrementLock(schema, columns) {
+		return false
+	}
 	if columns != 0 {
 		t.observeColumns(write, columns)
 	}
 	return true
+}
+
+// mayChangeUnderIncrementLock reports whether an update that shares a row's lock can assign one of columns.
+func mayChangeUnderIncrementLock(schema *rowcodec.Schema, columns rowcodec.ColumnSet) bool {
+	for index := range schema.Columns {
+		column := rowcodec.ColumnSet(0).With(index)
+		if columns&column != 0 && !slices.Contains(schema.Primary.Columns, index) && !changesIndexEntries(schema, column) {
+			return true
+		}
+	}
+	return false
 }
 
 // findBlockedIncrement returns the only mutation of an autocommit write, if that could share the lock of other increments.

@@ -59,12 +59,14 @@ func (r *unvalidatedReader) readsStoredRow(key []byte) bool {
 
 // Scan implements Executor.
 func (r *unvalidatedReader) Scan(ctx context.Context, scan Scan) *Scanner {
+	scan.isUnvalidated = true
 	return &Scanner{order: scan.Order, source: &unvalidatedSource{transaction: r.Transaction, scanner: r.Transaction.Scan(ctx, scan)}}
 }
 
 // Count implements Executor.
 func (r *unvalidatedReader) Count(ctx context.Context, scan Scan) (uint64, error) {
 	defer r.forgetScans(r.markScans())
+	scan.isUnvalidated = true
 	return r.Transaction.Count(ctx, scan)
 }
 
