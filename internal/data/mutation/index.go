@@ -64,6 +64,22 @@ func (e *Evaluator) convertIndexError(index *rowcodec.Index, err error) error {
 	if !e.DefersUnfinishedIndexes || index.Public || !sqlerror.HasCode(err, sqlerror.DuplicateKey) {
 		return err
 	}
+	return newUnfinishedIndexError(err)
+}
+
+// ConvertStoreError applies DefersUnfinishedIndexes to a store's error for a write to the tables of schemas.
+func ConvertStoreError(schemas []*rowcodec.Schema, err error) error {
+	for _, schema := range schemas {
+		for _, index := range schema.Indexes {
+			if !index.Public && schema.IsDuplicateError(index, err) {
+				return newUnfinishedIndexError(err)
+			}
+		}
+	}
+	return err
+}
+
+func newUnfinishedIndexError(err error) error {
 	return sqlerror.New(sqlerror.Retryable, "%s, which is being built or dropped; not applied, retry", sqlerror.From(err).Message)
 }
 

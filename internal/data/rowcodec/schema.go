@@ -188,3 +188,10 @@ func (s *Schema) NewDuplicateError(index *Index, row []Value) error {
 	}
 	return sqlerror.New(sqlerror.DuplicateKey, "Duplicate entry '%s' for key '%s'", strings.Join(texts, "-"), name)
 }
+
+// IsDuplicateError reports whether err is a NewDuplicateError for the local index. A store's
+// response identifies the index only in the message.
+func (s *Schema) IsDuplicateError(index *Index, err error) bool {
+	return sqlerror.HasCode(err, sqlerror.DuplicateKey) &&
+		strings.HasSuffix(sqlerror.From(err).Message, " for key '"+s.Table.Name+"."+index.Name+"'")
+}

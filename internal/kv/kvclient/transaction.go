@@ -335,6 +335,12 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		t.ReleaseRangeLocks()
 	}
 	buffers := t.commitBuffers
+	var unfinishedSchemas []*rowcodec.Schema // A copy, because the commit releases buffers.
+	for _, schema := range buffers.schemas {
+		if mutation.HasUnfinishedUniqueIndex(schema) {
+			unfinishedSchemas = append(unfinishedSchemas, schema)
+		}
+	}
 	switch t.commitBuffers = nil; {
 	case t.rangeLocks != nil:
 		err = t.rangeLocks.commit(t.client.newOperation(ctx), buffers)
@@ -349,7 +355,8 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	if t.options.ChecksInserts && sqlerror.HasCode(err, sqlerror.DuplicateKey) {
 		return errConflict // The key's lock was lost after the insert had succeeded.
 	}
-	return err
+	// buildWorkload reinserts rows, so a store also adds the unchanged entries that Mutate did not check.
+	return mutation.ConvertStoreError(unfinishedSchemas, err)
 }
 
 // planCommit builds t.work, once, and reports whether it must be sent to the stores.
