@@ -825,8 +825,11 @@ type TransactionStep struct {
 	// For PREPARE: locks the ranges without reading them, also over prepared writes, which a steady supply
 	// would otherwise never let it do. The digests are zero. Requires cluster version 2.
 	OnlyLocksRanges bool `protobuf:"varint,5,opt,name=only_locks_ranges,json=onlyLocksRanges,proto3" json:"only_locks_ranges,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For PREPARE: the leader may refuse it with KEY_RESERVED. The sender then releases the transaction's other prepares.
+	// It has no effect on evaluation, and requires cluster version 3.
+	ChecksReservations bool `protobuf:"varint,6,opt,name=checks_reservations,json=checksReservations,proto3" json:"checks_reservations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TransactionStep) Reset() {
@@ -890,6 +893,13 @@ func (x *TransactionStep) GetMoreIds() [][]byte {
 func (x *TransactionStep) GetOnlyLocksRanges() bool {
 	if x != nil {
 		return x.OnlyLocksRanges
+	}
+	return false
+}
+
+func (x *TransactionStep) GetChecksReservations() bool {
+	if x != nil {
+		return x.ChecksReservations
 	}
 	return false
 }
@@ -1064,12 +1074,15 @@ type WriteRequest struct {
 	LockOwner uint64 `protobuf:"fixed64,20,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
 	// The owner has locked all that the request depends on, so the next holders need not wait for its outcome.
 	PassesLocksOn bool `protobuf:"varint,21,opt,name=passes_locks_on,json=passesLocksOn,proto3" json:"passes_locks_on,omitempty"`
-	// An earlier attempt may have been applied, so this one must not be refused with ROW_LOCKED.
+	// An earlier attempt may have been applied, so this one must not be refused with ROW_LOCKED or KEY_RESERVED.
 	IgnoresLocks bool `protobuf:"varint,22,opt,name=ignores_locks,json=ignoresLocks,proto3" json:"ignores_locks,omitempty"`
 	// The owner has a lock that was passed on, so the commit of the previous holder must be proposed first.
 	HasPredecessor bool `protobuf:"varint,23,opt,name=has_predecessor,json=hasPredecessor,proto3" json:"has_predecessor,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// UnixNano at which a lock first blocked the commit, or zero. It identifies and orders the commit's key reservation at the
+	// leader, which a resolution with this field ends. It has no effect on evaluation, and requires cluster version 3.
+	BlockedSince  int64 `protobuf:"fixed64,24,opt,name=blocked_since,json=blockedSince,proto3" json:"blocked_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -1266,6 +1279,13 @@ func (x *WriteRequest) GetHasPredecessor() bool {
 		return x.HasPredecessor
 	}
 	return false
+}
+
+func (x *WriteRequest) GetBlockedSince() int64 {
+	if x != nil {
+		return x.BlockedSince
+	}
+	return 0
 }
 
 type isWriteRequest_Command interface {
@@ -2983,13 +3003,14 @@ const file_command_proto_rawDesc = "" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x03 \x01(\x10R\tstartedAt\"\x97\x03\n" +
+	"started_at\x18\x03 \x01(\x10R\tstartedAt\"\xc8\x03\n" +
 	"\x0fTransactionStep\x128\n" +
 	"\x06action\x18\x01 \x01(\x0e2 .hotsplit.TransactionStep.ActionR\x06action\x12:\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x128\n" +
 	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\x12\x19\n" +
 	"\bmore_ids\x18\x04 \x03(\fR\amoreIds\x12*\n" +
-	"\x11only_locks_ranges\x18\x05 \x01(\bR\x0fonlyLocksRanges\"\x8c\x01\n" +
+	"\x11only_locks_ranges\x18\x05 \x01(\bR\x0fonlyLocksRanges\x12/\n" +
+	"\x13checks_reservations\x18\x06 \x01(\bR\x12checksReservations\"\x8c\x01\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPREPARE\x10\x01\x12\n" +
@@ -3010,7 +3031,7 @@ const file_command_proto_rawDesc = "" +
 	"\vindex_bytes\x18\x02 \x01(\x04R\n" +
 	"indexBytes\x12\x1d\n" +
 	"\n" +
-	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\xdd\x06\n" +
+	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\x82\a\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\rrequired_term\x18\x02 \x01(\x04R\frequiredTerm\x12\x18\n" +
@@ -3036,7 +3057,8 @@ const file_command_proto_rawDesc = "" +
 	"lock_owner\x18\x14 \x01(\x06R\tlockOwner\x12&\n" +
 	"\x0fpasses_locks_on\x18\x15 \x01(\bR\rpassesLocksOn\x12#\n" +
 	"\rignores_locks\x18\x16 \x01(\bR\fignoresLocks\x12'\n" +
-	"\x0fhas_predecessor\x18\x17 \x01(\bR\x0ehasPredecessorB\t\n" +
+	"\x0fhas_predecessor\x18\x17 \x01(\bR\x0ehasPredecessor\x12#\n" +
+	"\rblocked_since\x18\x18 \x01(\x10R\fblockedSinceB\t\n" +
 	"\acommand\"{\n" +
 	"\n" +
 	"LockHolder\x12:\n" +

@@ -236,6 +236,7 @@ func (m *TransactionStep) CloneVT() *TransactionStep {
 	r.Action = m.Action
 	r.Transaction = m.Transaction.CloneVT()
 	r.OnlyLocksRanges = m.OnlyLocksRanges
+	r.ChecksReservations = m.ChecksReservations
 	if rhs := m.PreparedSpans; rhs != nil {
 		tmpContainer := make([]*KeySpan, len(rhs))
 		for k, v := range rhs {
@@ -317,6 +318,7 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 	r.PassesLocksOn = m.PassesLocksOn
 	r.IgnoresLocks = m.IgnoresLocks
 	r.HasPredecessor = m.HasPredecessor
+	r.BlockedSince = m.BlockedSince
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1231,6 +1233,9 @@ func (this *TransactionStep) EqualVT(that *TransactionStep) bool {
 	if this.OnlyLocksRanges != that.OnlyLocksRanges {
 		return false
 	}
+	if this.ChecksReservations != that.ChecksReservations {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1391,6 +1396,9 @@ func (this *WriteRequest) EqualVT(that *WriteRequest) bool {
 		return false
 	}
 	if this.HasPredecessor != that.HasPredecessor {
+		return false
+	}
+	if this.BlockedSince != that.BlockedSince {
 		return false
 	}
 	if !this.Budget.EqualVT(that.Budget) {
@@ -2843,6 +2851,16 @@ func (m *TransactionStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChecksReservations {
+		i--
+		if m.ChecksReservations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.OnlyLocksRanges {
 		i--
 		if m.OnlyLocksRanges {
@@ -3038,6 +3056,14 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.BlockedSince != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BlockedSince))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.HasPredecessor {
 		i--
@@ -5093,6 +5119,9 @@ func (m *TransactionStep) SizeVT() (n int) {
 	if m.OnlyLocksRanges {
 		n += 2
 	}
+	if m.ChecksReservations {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5195,6 +5224,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 	}
 	if m.HasPredecessor {
 		n += 3
+	}
+	if m.BlockedSince != 0 {
+		n += 10
 	}
 	if m.Budget != nil {
 		l = m.Budget.SizeVT()
@@ -7256,6 +7288,26 @@ func (m *TransactionStep) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyLocksRanges = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksReservations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksReservations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8071,6 +8123,16 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasPredecessor = bool(v != 0)
+		case 24:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockedSince", wireType)
+			}
+			m.BlockedSince = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BlockedSince = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Budget", wireType)
@@ -13343,6 +13405,26 @@ func (m *TransactionStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnlyLocksRanges = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksReservations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksReservations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14155,6 +14237,16 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasPredecessor = bool(v != 0)
+		case 24:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockedSince", wireType)
+			}
+			m.BlockedSince = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BlockedSince = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Budget", wireType)

@@ -97,6 +97,8 @@ const (
 	FailureCode_STALE_GENERATION FailureCode = 8
 	// Not applied: another transaction has a row lock. From cluster version 2.
 	FailureCode_ROW_LOCKED FailureCode = 12
+	// Not applied: the prepare reads a key that a blocked commit has reserved. From cluster version 3.
+	FailureCode_KEY_RESERVED FailureCode = 13
 	// A mutation or a filter failed with a MySQL error.
 	FailureCode_SQL_ERROR FailureCode = 16
 	// The partition has a newer version of the table, or the table is dropped.
@@ -129,6 +131,7 @@ var (
 		7:  "INVALID_REQUEST",
 		8:  "STALE_GENERATION",
 		12: "ROW_LOCKED",
+		13: "KEY_RESERVED",
 		16: "SQL_ERROR",
 		17: "SCHEMA_STALE",
 		18: "SCHEMA_MISSING",
@@ -149,6 +152,7 @@ var (
 		"INVALID_REQUEST":     7,
 		"STALE_GENERATION":    8,
 		"ROW_LOCKED":          12,
+		"KEY_RESERVED":        13,
 		"SQL_ERROR":           16,
 		"SCHEMA_STALE":        17,
 		"SCHEMA_MISSING":      18,
@@ -662,7 +666,7 @@ const file_partition_proto_rawDesc = "" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
 	"\fROLE_LEARNER\x10\x01\x12\x11\n" +
 	"\rROLE_INCOMING\x10\x02\x12\x11\n" +
-	"\rROLE_DEMOTING\x10\x04\"\x04\b\x03\x10\x03*\xc4\x02\n" +
+	"\rROLE_DEMOTING\x10\x04\"\x04\b\x03\x10\x03*\xd6\x02\n" +
 	"\vFailureCode\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0e\n" +
@@ -676,7 +680,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x0fINVALID_REQUEST\x10\a\x12\x14\n" +
 	"\x10STALE_GENERATION\x10\b\x12\x0e\n" +
 	"\n" +
-	"ROW_LOCKED\x10\f\x12\r\n" +
+	"ROW_LOCKED\x10\f\x12\x10\n" +
+	"\fKEY_RESERVED\x10\r\x12\r\n" +
 	"\tSQL_ERROR\x10\x10\x12\x10\n" +
 	"\fSCHEMA_STALE\x10\x11\x12\x12\n" +
 	"\x0eSCHEMA_MISSING\x10\x12\x12\x14\n" +

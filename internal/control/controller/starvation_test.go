@@ -9,17 +9,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
-// Each reader's commit holds its shared locks for a round trip, and the readers start at even intervals.
 func TestOverlappingReadersBesideAWriter(t *testing.T) {
+	t.Run("ReadersWriteNothing", func(t *testing.T) { runWriterBesideReaders(t, false) })
+	t.Run("ReadersWriteOtherRows", func(t *testing.T) { runWriterBesideReaders(t, true) })
+}
+
+// Each reader's commit holds its shared locks for a round trip, and the readers start at even intervals.
+func runWriterBesideReaders(t *testing.T, writesOtherRows bool) {
 	const readerCount, latency = 12, 20 * time.Millisecond
 	runCluster(t, 3, func(c *testCluster) {
 		orders, archive := c.createTable("orders", "", 1), c.createArchive()
+		c.rows.UpdateClusterVersion(c.watcher.Get())
 		rows := []kvclient.Mutation{c.newMutation(kvclient.Replace, orders, 1, 1), c.newMutation(kvclient.Replace, archive, 1, 1)}
 		c.network.SetInterceptor(func(frame simnet.Frame) bool {
 			if frame.Method != protocol.MethodWrite {
@@ -35,7 +40,7 @@ func TestOverlappingReadersBesideAWriter(t *testing.T) {
 		var readers sync.WaitGroup
 		defer readers.Wait()
 		defer isStopped.Store(true)
-		for range readerCount {
+		for index := range readerCount {
 			readers.Go(func() {
 				for !isStopped.Load() {
 					transaction := c.rows.Begin()
@@ -43,18 +48,59 @@ func TestOverlappingReadersBesideAWriter(t *testing.T) {
 					for _, row := range rows {
 						_, _ = transaction.Get(c.ctx, row.Schema, row.Key)
 					}
+					if writesOtherRows {
+						_, _ = transaction.Mutate(c.ctx, c.newMutation(kvclient.Replace, orders, int64(2+index), 1),
+							c.newMutation(kvclient.Replace, archive, int64(2+index), 1))
+					}
 					_ = transaction.Commit(c.ctx)
 					time.Sleep(time.Millisecond)
 				}
 			})
 			time.Sleep(latency / 2)
 		}
-		knownissue.Expect(c.t, "read_transactions_starve_writers", func() error {
-			_, err := c.rows.Mutate(c.ctx, c.newMutation(kvclient.Replace, orders, 1, 2), c.newMutation(kvclient.Replace, archive, 1, 2))
-			if sqlerror.HasCode(err, sqlerror.Retryable) {
-				return knownissue.NewViolation("transactions that only read kept a write from committing: %v", err)
+		_, err = c.rows.Mutate(c.ctx, c.newMutation(kvclient.Replace, orders, 1, 2), c.newMutation(kvclient.Replace, archive, 1, 2))
+		require.NoError(c.t, err, "the write of both partitions")
+		for _, row := range rows {
+			time.Sleep(time.Second) // The readers overlap again.
+			_, err = c.rows.Mutate(c.ctx, row)
+			require.NoError(c.t, err, "the write of table %s", row.Schema.Table.Name)
+		}
+	})
+}
+
+// KEY_RESERVED is not a recorded outcome, so it says nothing about an earlier copy of the prepare.
+func TestReservationAdmitsRetryOfAppliedPrepare(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		orders, archive := c.createTable("orders", "", 1), c.createArchive()
+		c.rows.UpdateClusterVersion(c.watcher.Get())
+		rows := []kvclient.Mutation{c.newMutation(kvclient.Replace, orders, 1, 1), c.newMutation(kvclient.Replace, archive, 1, 1)}
+		_, err := c.rows.Mutate(c.ctx, rows...)
+		require.NoError(c.t, err)
+		reader := c.rows.Begin()
+		for _, row := range rows {
+			_, err = reader.Get(c.ctx, row.Schema, row.Key)
+			require.NoError(c.t, err)
+		}
+		var routerHost atomic.Value
+		c.network.SetInterceptor(func(frame simnet.Frame) bool {
+			if frame.Method == protocol.MethodWrite && frame.Kind != transport.KindRequest {
+				response := &protocol.WriteResponse{}
+				isPrepared := response.UnmarshalVT(frame.Payload) == nil && response.Cost != nil
+				return isPrepared && routerHost.CompareAndSwap(nil, frame.To)
 			}
-			return err
+			return false
 		})
+		readerErr, writerErr := make(chan error, 1), make(chan error, 1)
+		go func() { readerErr <- reader.Commit(c.ctx) }()
+		time.Sleep(20 * time.Millisecond)
+		update := c.newMutation(kvclient.Replace, archive, 1, 2)
+		go func() {
+			_, err := c.rows.Mutate(c.ctx, update)
+			writerErr <- err
+		}()
+		time.Sleep(300 * time.Millisecond) // The writer reserves the row.
+		c.network.ResetConnections(routerHost.Load().(string))
+		require.NoError(c.t, <-readerErr)
+		require.NoError(c.t, <-writerErr)
 	})
 }

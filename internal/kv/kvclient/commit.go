@@ -8,10 +8,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
 )
+
+// reservationDelay is how long locks block a commit before it reserves its keys against new shared locks.
+// Shorter waits are ordinary contention, which polling resolves.
+const reservationDelay = 50 * time.Millisecond
 
 // commit verifies and applies buffers.work atomically, and releases buffers.
 //
@@ -28,7 +33,10 @@ func (c *Client) commit(op operation, buffers *commitBuffers) (Result, error) {
 	for {
 		attempt := commitAttempt{
 			client: c, buffers: buffers, locks: buffers.locks, schemas: buffers.schemas, work: buffers.work,
-			blockedKey: blockedKey, confirmsError: confirmsError,
+			blockedKey: blockedKey, confirmsError: confirmsError, checksReservations: c.GetClusterVersion() >= clusterversion.V3,
+		}
+		if attempt.checksReservations && !op.lockedSince.IsZero() && time.Since(op.lockedSince) >= reservationDelay {
+			attempt.blockedSince = op.lockedSince.UnixNano()
 		}
 		err := attempt.run(&op)
 		attempt.finish(err)
@@ -38,7 +46,7 @@ func (c *Client) commit(op operation, buffers *commitBuffers) (Result, error) {
 		refused, ok := errors.AsType[*refusedPart](err)
 		switch {
 		case !ok:
-		case refused.response.Failure.Code == protocol.FailureCode_LOCKED:
+		case refused.isBlocked():
 			// The attempt is releasing what it has prepared, so waiting cannot deadlock.
 			if buffers.locks.findLock(buffers.work.getFirstKey()).contention == 0 { // A hot row is never prepared.
 				blockedKey = refused.key
@@ -74,6 +82,11 @@ type refusedPart struct {
 
 func (r *refusedPart) Error() string { return r.response.Failure.Message }
 
+func (r *refusedPart) isBlocked() bool {
+	code := r.response.Failure.Code
+	return code == protocol.FailureCode_LOCKED || code == protocol.FailureCode_KEY_RESERVED
+}
+
 // commitAttempt is one try at a commit, under one transaction id.
 type commitAttempt struct {
 	client          *Client
@@ -86,6 +99,9 @@ type commitAttempt struct {
 	// A part whose mutation fails returns no digests. hasUncomparedRanges then says that the error may come
 	// from a stale scan, and the next attempt has confirmsError.
 	hasUncomparedRanges, confirmsError bool
+
+	checksReservations bool  // See protocol.TransactionStep.
+	blockedSince       int64 // See protocol.WriteRequest.
 
 	blockedKey        []byte                   // The first key of the part that a lock blocked in the previous attempt, or nil.
 	transaction       *protocol.TransactionRef // Nil until a part is prepared.
@@ -146,6 +162,7 @@ func (a *commitAttempt) buildPrimaryRequest(op *operation, work *workload) (*wor
 		step = &protocol.TransactionStep{Action: protocol.TransactionStep_COMMIT, Transaction: a.transaction, PreparedSpans: a.preparedSpans}
 	}
 	a.locks.markRequest(work.fillRequest(&a.buffers.request, step)).Budget = a.getPrimaryBudget()
+	a.buffers.request.BlockedSince = a.blockedSince
 	return work, nil
 }
 
@@ -261,9 +278,10 @@ func (a *commitAttempt) prepareParts(op *operation, parts []*workload) (result e
 	if err != nil {
 		return err
 	}
-	client, schemas, locks, shared := a.client, a.schemas, a.locks, *op
+	client, schemas, locks, blockedSince, shared := a.client, a.schemas, a.locks, a.blockedSince, *op
 	step := &protocol.TransactionStep{
 		Action: protocol.TransactionStep_PREPARE, Transaction: a.transaction, OnlyLocksRanges: a.onlyLocksRanges,
+		ChecksReservations: a.checksReservations,
 	}
 	responses, errs := make([]*protocol.WriteResponse, len(parts)), make([]error, len(parts))
 	start, latencies := time.Now(), make([]time.Duration, len(parts))
@@ -273,7 +291,7 @@ func (a *commitAttempt) prepareParts(op *operation, parts []*workload) (result e
 			own.extendDeadline(client.config.Timeout)
 		}
 		request := locks.markRequest(parts[index].fillRequest(&protocol.WriteRequest{}, step))
-		request.Budget = shares[index]
+		request.Budget, request.BlockedSince = shares[index], blockedSince
 		responses[index], errs[index] = client.writeOnce(&own, request, &protocol.WriteResponse{}, schemas)
 		if errs[index] == nil {
 			latencies[index] = time.Since(sendTime)
@@ -363,9 +381,9 @@ func isMutationError(err error) bool {
 	return ok && refused.response.Failure.Code == protocol.FailureCode_SQL_ERROR
 }
 
-// findLockDetail returns nil unless err says that prepared transactions have blocked a part.
+// findLockDetail returns nil unless err says that prepared transactions or a reservation have blocked a part.
 func findLockDetail(err error) *protocol.FailureDetail {
-	if refused, ok := errors.AsType[*refusedPart](err); ok && refused.response.Failure.Code == protocol.FailureCode_LOCKED {
+	if refused, ok := errors.AsType[*refusedPart](err); ok && refused.isBlocked() {
 		return refused.response.Detail
 	}
 	return nil
@@ -420,9 +438,13 @@ func (a *commitAttempt) finish(err error) {
 	case a.hasPendingPrepare:
 		resolution = protocol.TransactionStep_RESOLVE_AND_FENCE
 	}
+	blockedSince := a.blockedSince
+	if findLockDetail(err) != nil {
+		blockedSince = 0 // The next attempt needs the reservations.
+	}
 	if !client.startTask(func() {
 		defer budget.release()
-		client.finishTransaction(record, resolution, locks)
+		client.finishTransaction(record, resolution, locks, blockedSince)
 	}) {
 		budget.release()
 		locks.finish()

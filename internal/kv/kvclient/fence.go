@@ -110,7 +110,7 @@ func (c *Client) dropTableInPartition(ctx context.Context, tableID uint32, key [
 			if index >= len(records) {
 				return c.resolveLock(new(c.newOperation(ctx)), holders[index-len(records)])
 			}
-			if err := c.resolveSpans(records[index], protocol.TransactionStep_RESOLVE_COMMITTED, nil, c.config.Timeout); err != nil {
+			if err := c.resolveSpans(records[index], protocol.TransactionStep_RESOLVE_COMMITTED, nil, 0, c.config.Timeout); err != nil {
 				return err
 			}
 			return c.deleteRecords([]*protocol.TransactionRef{records[index].Transaction})

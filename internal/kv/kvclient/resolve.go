@@ -70,11 +70,12 @@ func newStepRequest(
 // finishTransaction sends resolution to all prepared spans of record, after
 // deciding the transaction if resolution is unspecified. If it fails, the
 // requests that meet the locks finish the work. In both cases it releases locks, which may be nil.
+// A nonzero blockedSince ends that commit's key reservations.
 //
 // Invariant: a commit record is deleted only after every prepared span is
 // resolved. Otherwise a reader would find no record and discard committed writes.
 func (c *Client) finishTransaction(
-	record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action, locks *lockSet,
+	record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action, locks *lockSet, blockedSince int64,
 ) {
 	var err error
 	if resolution == protocol.TransactionStep_UNSPECIFIED {
@@ -86,7 +87,7 @@ func (c *Client) finishTransaction(
 			// The stores may be congested. After a timeout the later spans would stay locked, and block the commit's retry.
 			timeout += maxExtension
 		}
-		err = c.resolveSpans(record, resolution, locks, timeout)
+		err = c.resolveSpans(record, resolution, locks, blockedSince, timeout)
 	}
 	if locks.finish(); err == nil && resolution == protocol.TransactionStep_RESOLVE_COMMITTED {
 		err = c.forgetTransaction(record.Transaction)
@@ -98,7 +99,7 @@ func (c *Client) finishTransaction(
 
 // resolveSpans gives each request timeout, and sends no more after an error.
 func (c *Client) resolveSpans(
-	record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action, locks *lockSet, timeout time.Duration,
+	record *protocol.TransactionRecord, resolution protocol.TransactionStep_Action, locks *lockSet, blockedSince int64, timeout time.Duration,
 ) error {
 	// A resolution also releases the row locks of its partition, unless a predecessor
 	// could delay it, or there are too many spans to compare with each lock.
@@ -110,7 +111,7 @@ func (c *Client) resolveSpans(
 		span := record.PreparedSpans[index]
 		for key := span.Start; bytes.Compare(key, span.End) < 0; {
 			request := newStepRequest(resolution, record.Transaction, key)
-			request.LockOwner = lockOwner
+			request.LockOwner, request.BlockedSince = lockOwner, blockedSince
 			response, err := c.writeIdempotent(&operation{ctx: c.background, deadline: time.Now().Add(timeout)}, request, nil)
 			if errors.Is(err, ErrStaleSchema) {
 				return nil // The table group is dropped, and its locks with it.
@@ -138,7 +139,7 @@ func getResumeKey(key, resumeKey []byte) ([]byte, error) {
 // resolveAbandoned cleans up, in the background, after the dead routers that response reports.
 func (c *Client) resolveAbandoned(response *protocol.WriteResponse) {
 	for _, record := range response.AbandonedRecords {
-		c.startTask(func() { c.finishTransaction(record, protocol.TransactionStep_RESOLVE_COMMITTED, nil) })
+		c.startTask(func() { c.finishTransaction(record, protocol.TransactionStep_RESOLVE_COMMITTED, nil, 0) })
 	}
 	for _, holder := range response.AbandonedLocks {
 		// After a failure the partition reports the lock again.

@@ -87,7 +87,7 @@ func (a *commitAttempt) discardPrepared() error {
 		return errConflict
 	}
 	record := &protocol.TransactionRecord{Transaction: a.transaction, PreparedSpans: a.preparedSpans}
-	return a.client.resolveSpans(record, protocol.TransactionStep_RESOLVE_ABORTED, nil, a.client.config.Timeout)
+	return a.client.resolveSpans(record, protocol.TransactionStep_RESOLVE_ABORTED, nil, 0, a.client.config.Timeout)
 }
 
 // prepareAll prepares all of a.work. It waits for other transactions' read locks, because a new attempt is expensive.

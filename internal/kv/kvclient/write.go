@@ -36,7 +36,7 @@ func (c *Client) writeOnce(op *operation, request *protocol.WriteRequest, respon
 		response.Reset()
 		e := exchange{client: c, slot: s, method: protocol.MethodWrite, key: request.Key, request: request, response: response}
 		err := e.run(op)
-		if e.isAmbiguous && response.Failure.GetCode() == protocol.FailureCode_ROW_LOCKED {
+		if code := response.Failure.GetCode(); e.isAmbiguous && (code == protocol.FailureCode_ROW_LOCKED || code == protocol.FailureCode_KEY_RESERVED) {
 			response.Reset()
 			e = exchange{client: c, slot: s, method: e.method, key: e.key, request: request, response: response, ambiguity: e.ambiguity}
 			e.isAmbiguous, request.IgnoresLocks = true, true

@@ -107,6 +107,28 @@ func (f *lockFilter) readsKey(fragment *protocol.PreparedFragment, key []byte) b
 	return found || f.ranges[fragment].isAffectedBy(key)
 }
 
+// ReadsAnyKey reports whether the checks of request, once prepared, lock one of keys that request does not write.
+func ReadsAnyKey(request *protocol.WriteRequest, keys [][]byte) bool {
+	isRead := map[string]bool{}
+	for _, check := range request.RowChecks {
+		isRead[string(check.Key)] = true
+	}
+	for _, encoded := range request.Mutations {
+		isRead[string(encoded.Key)] = false
+	}
+	var selections []*protocol.Selection
+	for _, check := range request.RangeChecks {
+		if check.Selection != nil {
+			selections = append(selections, check.Selection)
+		}
+	}
+	ranges := newRangeIndex(selections)
+	return slices.ContainsFunc(keys, func(key []byte) bool {
+		isKeyRead, isInRequest := isRead[string(key)]
+		return isKeyRead || !isInRequest && ranges.isAffectedBy(key)
+	})
+}
+
 // affectsSelection reports whether a write of key may change the rows of
 // selection. For a secondary index that is also any row of the table under the
 // same hash vectors, because a row can change while its entry does not.

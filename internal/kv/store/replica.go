@@ -83,6 +83,7 @@ type replica struct {
 	tracker      atomic.Pointer[hotspot.Tracker] // Nil until the leader has a request.
 	queues       queues
 	holds        writeHolds
+	reservations keyReservations
 	snapshotHold snapshotHold
 	listRate     listRate
 	locks        lockTransfer

@@ -65,6 +65,11 @@ func (w *write) dispatch() {
 	switch {
 	case statemachine.IsCleanup(&w.request):
 		w.propose()
+	case w.replica.reservations.blocksPrepare(&w.request):
+		w.finish(&protocol.WriteResponse{
+			Failure: protocol.NewFailure(protocol.FailureCode_KEY_RESERVED, "a blocked commit has reserved a key that the transaction read"),
+			Detail:  &protocol.FailureDetail{},
+		})
 	case w.replica.holds.delayWrite(w):
 	case w.request.HasPredecessor:
 		w.submitInOrder()
@@ -168,6 +173,9 @@ func (w *write) Refuse(wasProposed bool) {
 
 func (w *write) finish(response *protocol.WriteResponse) {
 	response = w.finishLocks(response)
+	if w.replica != nil {
+		w.replica.reservations.recordOutcome(&w.request, response)
+	}
 	w.release()
 	w.store.exports.pause.finishWrite(w)
 	if response.Failure != nil {
