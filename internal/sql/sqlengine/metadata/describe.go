@@ -68,11 +68,12 @@ func (v *View) describeColumns(schema *rowcodec.Schema) []Row {
 	rows := make([]Row, schema.Table.CountVisibleColumns())
 	for index, column := range schema.GetVisibleColumns() {
 		row := Row{
-			"COLUMN_NAME": column.Name, "ORDINAL_POSITION": index + 1, "COLUMN_DEFAULT": describeDefault(ddl.LocalizeDefault(column.Definition, v.Location)),
+			"COLUMN_NAME": column.Name, "ORDINAL_POSITION": index + 1,
 			"IS_NULLABLE": chooseText(column.Nullable, "YES", "NO"), "DATA_TYPE": ddl.FormatTypeName(column.Type),
 			"COLUMN_TYPE": ddl.FormatType(column.Type), "COLUMN_KEY": describeColumnKey(schema, index), "EXTRA": describeExtra(column.Definition),
 			"PRIVILEGES": "select,insert,update,references", "COLUMN_COMMENT": column.Definition.Comment, "GENERATION_EXPRESSION": "",
 		}
+		v.describeDefault(row, column.Definition)
 		describeSize(row, column)
 		rows[index] = row
 	}
@@ -106,8 +107,30 @@ func describeSize(row Row, column *rowcodec.Column) {
 	}
 }
 
-// describeDefault returns a default as MySQL 8 does: a string without its quotes.
-func describeDefault(text string) any {
+// describeDefault sets COLUMN_DEFAULT for information_schema and QUOTED_DEFAULT for SHOW COLUMNS. They differ for
+// a TEXT literal, which MySQL lacks: Rails expects MariaDB's quotes, and unescapes only the quote character.
+func (v *View) describeDefault(row Row, column *protocol.Column) {
+	value := unquoteDefault(ddl.LocalizeDefault(column, v.Location))
+	isString := strings.HasPrefix(column.DefaultSql, "'")
+	if hasExpressionDefault(column) && (isString || value == "") {
+		value = column.DefaultSql
+	}
+	row["COLUMN_DEFAULT"], row["QUOTED_DEFAULT"] = value, value
+	if text, _ := value.(string); isString && column.Type.Kind == protocol.TypeKind_TYPE_TEXT {
+		row["QUOTED_DEFAULT"] = "'" + strings.ReplaceAll(text, "'", `\'`) + "'"
+	}
+}
+
+// hasExpressionDefault reports whether the default of column is shown as an expression. In MySQL, that of a BLOB or JSON column always is one.
+func hasExpressionDefault(column *protocol.Column) bool {
+	if kind := column.Type.Kind; kind == protocol.TypeKind_TYPE_BLOB || kind == protocol.TypeKind_TYPE_JSON {
+		return column.DefaultSql != ""
+	}
+	return strings.HasPrefix(column.DefaultSql, "(") || strings.HasPrefix(column.DefaultSql, "CURRENT_TIMESTAMP")
+}
+
+// unquoteDefault returns a default as MySQL 8 does: a string without its quotes.
+func unquoteDefault(text string) any {
 	switch {
 	case text == "":
 		return nil
@@ -130,7 +153,7 @@ func describeExtra(column *protocol.Column) string {
 	if column.AutoIncrement {
 		parts = append(parts, "auto_increment")
 	}
-	if strings.HasPrefix(column.DefaultSql, "(") || strings.HasPrefix(column.DefaultSql, "CURRENT_TIMESTAMP") {
+	if hasExpressionDefault(column) {
 		parts = append(parts, "DEFAULT_GENERATED")
 	}
 	if column.OnUpdateSql != "" {
