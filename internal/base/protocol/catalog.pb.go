@@ -657,8 +657,10 @@ type Table struct {
 	HoldsIndexEntries bool `protobuf:"varint,15,opt,name=holds_index_entries,json=holdsIndexEntries,proto3" json:"holds_index_entries,omitempty"`
 	// The primary key was declared as a unique key of NOT NULL columns.
 	HasPromotedKey bool `protobuf:"varint,16,opt,name=has_promoted_key,json=hasPromotedKey,proto3" json:"has_promoted_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The name of that unique key. If empty, the key is named PRIMARY.
+	PromotedKeyName string `protobuf:"bytes,17,opt,name=promoted_key_name,json=promotedKeyName,proto3" json:"promoted_key_name,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -801,6 +803,13 @@ func (x *Table) GetHasPromotedKey() bool {
 		return x.HasPromotedKey
 	}
 	return false
+}
+
+func (x *Table) GetPromotedKeyName() string {
+	if x != nil {
+		return x.PromotedKeyName
+	}
+	return ""
 }
 
 type TableGroup struct {
@@ -1097,7 +1106,7 @@ const file_catalog_proto_rawDesc = "" +
 	"isRetiring\"X\n" +
 	"\vGlobalIndex\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12.\n" +
-	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xd1\x04\n" +
+	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xfd\x04\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1115,7 +1124,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\acomment\x18\r \x01(\tR\acomment\x120\n" +
 	"\x14auto_increment_floor\x18\x0e \x01(\x04R\x12autoIncrementFloor\x12.\n" +
 	"\x13holds_index_entries\x18\x0f \x01(\bR\x11holdsIndexEntries\x12(\n" +
-	"\x10has_promoted_key\x18\x10 \x01(\bR\x0ehasPromotedKey\"\xfe\x01\n" +
+	"\x10has_promoted_key\x18\x10 \x01(\bR\x0ehasPromotedKey\x12*\n" +
+	"\x11promoted_key_name\x18\x11 \x01(\tR\x0fpromotedKeyName\"\xfe\x01\n" +
 	"\n" +
 	"TableGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +

@@ -171,6 +171,7 @@ func (m *Table) CloneVT() *Table {
 	r.AutoIncrementFloor = m.AutoIncrementFloor
 	r.HoldsIndexEntries = m.HoldsIndexEntries
 	r.HasPromotedKey = m.HasPromotedKey
+	r.PromotedKeyName = m.PromotedKeyName
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([]*Column, len(rhs))
 		for k, v := range rhs {
@@ -598,6 +599,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		return false
 	}
 	if this.HasPromotedKey != that.HasPromotedKey {
+		return false
+	}
+	if this.PromotedKeyName != that.PromotedKeyName {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1239,6 +1243,15 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PromotedKeyName) > 0 {
+		i -= len(m.PromotedKeyName)
+		copy(dAtA[i:], m.PromotedKeyName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PromotedKeyName)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	}
 	if m.HasPromotedKey {
 		i--
 		if m.HasPromotedKey {
@@ -1863,6 +1876,10 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.HasPromotedKey {
 		n += 3
+	}
+	l = len(m.PromotedKeyName)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3667,6 +3684,38 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasPromotedKey = bool(v != 0)
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromotedKeyName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PromotedKeyName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6028,6 +6077,42 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasPromotedKey = bool(v != 0)
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromotedKeyName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.PromotedKeyName = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

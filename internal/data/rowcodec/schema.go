@@ -113,7 +113,8 @@ func (s *Schema) compileKeys() error {
 	if err != nil {
 		return err
 	}
-	s.Primary = &Index{ID: s.Table.GetId(), Name: "PRIMARY", Columns: primaryColumns, KeyColumns: primaryColumns, Unique: true, Public: true}
+	primaryName := cmp.Or(s.Table.GetPromotedKeyName(), "PRIMARY")
+	s.Primary = &Index{ID: s.Table.GetId(), Name: primaryName, Columns: primaryColumns, KeyColumns: primaryColumns, Unique: true, Public: true}
 	if s.PartitionColumns, err = s.resolveColumnIDs(s.Table.GetPartitionColumnIds()); err != nil {
 		return err
 	}

@@ -86,8 +86,8 @@ func (a *alteration) dropConstraints() error {
 		isIndex := namesIndex && position >= 0 && (clause.Kind == syntax.AnyIndex || a.final.Indexes[position].Unique)
 		isCheck := owner != nil && (clause.Kind == syntax.CheckConstraint || clause.Kind == syntax.AnyConstraint)
 		switch {
-		case namesIndex && strings.EqualFold(clause.Name, "primary") && !a.final.HasRowID():
-			return syntax.NewUnsupportedError("dropping the primary key")
+		case namesIndex && isPrimaryKeyName(a.final, clause.Name):
+			return syntax.NewUnsupportedError("dropping the primary key, or the unique key that serves as one")
 		case isIndex && isCheck:
 			return sqlerror.New(sqlerror.AmbiguousConstraint,
 				"Table has multiple constraints with the name '%s'. Use constraint specific 'DROP' clause.", clause.Name)
@@ -116,7 +116,9 @@ func (a *alteration) alterIndexes() error {
 	for _, clause := range ListClauses[*syntax.RenameIndex](a.clauses) {
 		position := findIndex(unrenamed, clause.From)
 		if strings.EqualFold(clause.From, "primary") || strings.EqualFold(clause.To, "primary") {
-			return sqlerror.New(sqlerror.WrongIndexName, "Incorrect index name 'PRIMARY'")
+			return newReservedIndexNameError()
+		} else if isPrimaryKeyName(a.final, clause.From) {
+			return syntax.NewUnsupportedError("renaming the unique key '%s', which serves as the primary key", clause.From)
 		} else if position < 0 {
 			return newUnknownIndexError(a.current, clause.From)
 		}
@@ -124,7 +126,7 @@ func (a *alteration) alterIndexes() error {
 		unrenamed.Indexes = slices.Delete(unrenamed.Indexes, position, position+1)
 	}
 	for _, clause := range ListClauses[*syntax.AlterIndex](a.clauses) {
-		if findIndex(a.current, clause.Name) < 0 && !strings.EqualFold(clause.Name, "primary") {
+		if !hasIndex(a.current, clause.Name) && !strings.EqualFold(clause.Name, "primary") {
 			return newUnknownIndexError(a.current, clause.Name)
 		}
 	}
@@ -137,7 +139,7 @@ func (a *alteration) alterIndexes() error {
 		if column := getColumnDefinition(clause); column != nil && column.IsUnique {
 			definition = column.GetIndex()
 		}
-		if definition == nil || definition.IfNotExists && findIndex(a.final, definition.Name) >= 0 {
+		if definition == nil || definition.IfNotExists && hasIndex(a.final, definition.Name) {
 			continue
 		}
 		if err := addIndexDefinition(a.final, definition); err != nil {
@@ -148,6 +150,10 @@ func (a *alteration) alterIndexes() error {
 		}
 	}
 	return nil
+}
+
+func newReservedIndexNameError() error {
+	return sqlerror.New(sqlerror.WrongIndexName, "Incorrect index name 'PRIMARY'")
 }
 
 func newUnknownIndexError(table *protocol.Table, name string) error {

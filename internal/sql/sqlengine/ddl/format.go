@@ -74,7 +74,9 @@ func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, next
 	for _, column := range schema.GetVisibleColumns() {
 		lines = append(lines, formatColumn(column, collation, location))
 	}
-	if !table.HasRowID() {
+	if table.PromotedKeyName != "" {
+		lines = append(lines, "UNIQUE KEY "+ast.QuoteName(table.PromotedKeyName)+" "+formatColumnList(schema, schema.Primary.Columns))
+	} else if !table.HasRowID() {
 		lines = append(lines, "PRIMARY KEY "+formatColumnList(schema, schema.Primary.Columns))
 	}
 	for position, index := range schema.AllIndexes {

@@ -54,7 +54,9 @@ func NewTable(
 	if err := defineKeys(table, statement, version >= clusterversion.V2); err != nil {
 		return nil, err
 	}
-	table.HasPromotedKey = table.HasPromotedKey && version >= clusterversion.V3 // Older stores refuse the field.
+	if version < clusterversion.V3 { // Older stores refuse these fields.
+		table.HasPromotedKey, table.PromotedKeyName = false, ""
+	}
 	return request, catalog.ValidateTable(table)
 }
 
@@ -137,6 +139,15 @@ func findIndex(table *protocol.Table, name string) int {
 	return slices.IndexFunc(table.Indexes, func(index *protocol.Index) bool { return strings.EqualFold(index.Name, name) })
 }
 
+// isPrimaryKeyName reports whether name is that of the declared or promoted primary key of table.
+func isPrimaryKeyName(table *protocol.Table, name string) bool {
+	return !table.HasRowID() && strings.EqualFold(name, cmp.Or(table.PromotedKeyName, "primary"))
+}
+
+func hasIndex(table *protocol.Table, name string) bool {
+	return findIndex(table, name) >= 0 || isPrimaryKeyName(table, name)
+}
+
 func addIndexDefinition(table *protocol.Table, node *syntax.IndexDefinition) error {
 	index := &protocol.Index{Name: node.Name, Unique: node.IsUnique || node.IsPrimary, Public: true}
 	for _, field := range node.Parts {
@@ -164,6 +175,8 @@ func addIndexDefinition(table *protocol.Table, node *syntax.IndexDefinition) err
 	}
 	if index.Name == "" {
 		index.Name = chooseIndexName(table, findColumn(table, node.Parts[0].Column).Name)
+	} else if strings.EqualFold(index.Name, "primary") {
+		return newReservedIndexNameError()
 	}
 	table.Indexes = append(table.Indexes, index)
 	return nil
@@ -177,7 +190,7 @@ func hasPrefixes(definition *protocol.ColumnType) bool {
 // chooseIndexName returns baseName, with a numeric suffix if table has an index of that name.
 func chooseIndexName(table *protocol.Table, baseName string) string {
 	name := baseName
-	for suffix := 2; findIndex(table, name) >= 0 || strings.EqualFold(name, "primary"); suffix++ {
+	for suffix := 2; hasIndex(table, name) || strings.EqualFold(name, "primary"); suffix++ {
 		name = fmt.Sprintf("%s_%d", baseName, suffix)
 	}
 	return name
@@ -217,6 +230,7 @@ func promoteUniqueIndex(table *protocol.Table) {
 	})
 	if table.PrimaryKeyColumnIds == nil && position >= 0 {
 		table.PrimaryKeyColumnIds, table.HasPromotedKey = table.Indexes[position].ColumnIds, true
+		table.PromotedKeyName = table.Indexes[position].Name
 		table.Indexes = slices.Delete(table.Indexes, position, position+1)
 	}
 }

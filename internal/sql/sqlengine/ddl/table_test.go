@@ -18,6 +18,7 @@ func TestNewTableUsesOnlyTheFieldsOfItsClusterVersion(t *testing.T) {
 		request, err := NewTable(parsed.Node.(*syntax.CreateTable), &protocol.Database{Name: "d"}, nil, version)
 		require.NoError(t, err)
 		require.Equal(t, hasFields, request.Table.HasPromotedKey)
+		require.Equal(t, hasFields, request.Table.PromotedKeyName != "")
 		require.Equal(t, hasFields, request.Table.Columns[0].Checks != nil)
 	}
 }

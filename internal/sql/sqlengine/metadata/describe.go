@@ -187,7 +187,7 @@ func describeIndexColumns(schema *rowcodec.Schema) []Row {
 				"INDEX_NAME": index.Name, "CONSTRAINT_NAME": index.Name, "NON_UNIQUE": !index.Unique, "COLUMN_NAME": column.Name,
 				"SEQ_IN_INDEX": position + 1, "ORDINAL_POSITION": position + 1, "COLLATION": "A", "INDEX_TYPE": "BTREE",
 				"NULLABLE": chooseText(column.Nullable, "YES", ""), "COMMENT": "", "INDEX_COMMENT": "", "IS_VISIBLE": "YES",
-				"CONSTRAINT_TYPE": chooseText(index == schema.Primary, "PRIMARY KEY", "UNIQUE"), "ENFORCED": "YES",
+				"CONSTRAINT_TYPE": chooseText(index.Name == "PRIMARY", "PRIMARY KEY", "UNIQUE"), "ENFORCED": "YES",
 			})
 		}
 	}

@@ -60,7 +60,7 @@ func (t *table) explainAccess() ([]any, error) {
 	if err != nil {
 		return nil, err
 	}
-	accessType, indexName := "range", getIndexName(t.schema, path.index)
+	accessType, indexName := "range", path.index.Name
 	switch {
 	case t.isLookup:
 		return []any{"lookup", indexName, nil, nil, strings.Join(notes, "; ")}, nil
@@ -104,13 +104,6 @@ func (t *table) listNotes(path *accessPath) (_ []string, err error) {
 	notes["Sort at router"] = t.isSorted && !path.isOrdered
 	maps.DeleteFunc(notes, func(_ string, applies bool) bool { return !applies })
 	return slices.Sorted(maps.Keys(notes)), nil
-}
-
-func getIndexName(schema *rowcodec.Schema, index *rowcodec.Index) string {
-	if index == schema.Primary {
-		return "PRIMARY"
-	}
-	return index.Name
 }
 
 func (t *table) listPartitionIDs(path *accessPath) ([]uint64, error) {
