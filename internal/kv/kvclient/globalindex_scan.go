@@ -106,10 +106,25 @@ func (s *globalIndexSource) readRows(keys [][]byte) ([][]byte, error) {
 			rows[position], err = t.Get(s.ctx, schema, key)
 			continue
 		}
-		read := s.client.newKeyRead(schema, Row{key, rows[position]}, partitionVersion{}, nil)
-		t.recordRange(schema, &protocol.RangeCheck{Selection: read.selection, Digest: read.digest})
+		t.recordRowAsRange(schema, Row{key, rows[position]})
 	}
 	return rows, err
+}
+
+// recordRowAsRange adds a range check of row, unless t.rangeChecks has an equal one.
+// An absent row always gets a check, because EndStatement needs those of each statement.
+func (t *Transaction) recordRowAsRange(schema *rowcodec.Schema, row Row) {
+	read := t.client.newKeyRead(schema, row, partitionVersion{}, nil)
+	check := &protocol.RangeCheck{Selection: read.selection, Digest: read.digest}
+	index, wasRecorded := t.rowRangeIndexes[string(row.Key)]
+	if wasRecorded && row.Value != nil && index < len(t.rangeChecks) && t.rangeChecks[index].EqualVT(check) {
+		return
+	}
+	if t.rowRangeIndexes == nil || len(t.rowRangeIndexes) > 2*len(t.rangeChecks) { // forgetScans leaves stale entries.
+		t.rowRangeIndexes = map[string]int{}
+	}
+	t.rowRangeIndexes[string(row.Key)] = len(t.rangeChecks)
+	t.recordRange(schema, check)
 }
 
 func (s *globalIndexSource) close() { s.entries.Close() }

@@ -41,6 +41,8 @@ type scanSize struct {
 	hasUnrecordedRanges bool
 	// hasFailedCount says that the stores could not make an upper bound exact. scannedKeyCount is then zero.
 	hasFailedCount bool
+	// hasGroupedChecks says that scannedKeyCount has counted a checkGroup once, so the commit must merge its checks.
+	hasGroupedChecks bool
 }
 
 func (s *transactionSize) addRange(byteCount int) {

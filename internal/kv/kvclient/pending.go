@@ -110,7 +110,7 @@ func (p *PendingCall) FinishMutate(ctx context.Context) (Result, error) {
 
 // StartCommit starts the commit of transaction, whose Commit method finishes it.
 func (p *PendingCall) StartCommit(transaction *Transaction) bool {
-	if len(transaction.undoneIncrements) > 0 { // They wait for locks.
+	if len(transaction.undoneIncrements) > 0 || transaction.size.hasGroupedChecks { // Commit first waits for locks, or reads.
 		return false
 	}
 	if isNeeded, err := transaction.planCommit(); !isNeeded || err != nil || !p.startCommit(transaction.commitBuffers) {

@@ -52,6 +52,9 @@ func (t *Transaction) addScannedKeys(ctx context.Context, scanned *orderedRange,
 			t.size.scannedKeyCount, r.keyCount, r.isExact = t.size.scannedKeyCount-r.keyCount+cost, cost, true
 		}
 	}
+	if t.size.scannedKeyCount > MaxScannedKeys && !t.size.hasUnrecordedRanges {
+		return t.countGroupedKeys(ctx, t.groupRangeChecks())
+	}
 	return nil
 }
 

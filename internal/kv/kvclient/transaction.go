@@ -49,6 +49,8 @@ type Transaction struct {
 	undoneIncrements map[string]writeAnnotation
 
 	orderedRanges   []*orderedRange
+	rowRangeIndexes map[string]int    // Into rangeChecks, by row key; see recordRowAsRange.
+	groupCosts      map[string]uint64 // From the latest countGroupedKeys, by encoded selection.
 	readOnlyReads   *ReadSet          // Nil unless SetReadOnly was called.
 	readOnlyCatalog *catalog.Snapshot // The Client's catalog at that call, or at the start of the first query.
 	firstRead       firstRead
@@ -330,6 +332,10 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	isNeeded, err := t.planCommit()
 	if (isNeeded || err != nil) && t.isSerializedAtList(ctx) {
 		isNeeded, err = false, nil // The size limits bound only the work of a commit.
+	}
+	if isNeeded && t.size.hasGroupedChecks {
+		err = t.mergeRangeChecks(ctx)
+		isNeeded = err == nil
 	}
 	if err != nil {
 		t.ReleaseRangeLocks()

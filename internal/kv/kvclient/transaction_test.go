@@ -357,11 +357,21 @@ func TestSizeLimits(t *testing.T) {
 		expectCode(t, err, sqlerror.TransactionTooLarge)
 	}
 	plainTable.insertOrders(t, client, 10000, func(index int64) order { return order{index % 4, index} })
-	transaction := client.Begin()
-	for range MaxScannedKeys/10000 + 1 {
-		if count := must(transaction.Count(t.Context(), plainTable.newScan(plainTable.Primary))); count != 10000 {
-			t.Fatalf("Count returned %d, expected 10000", count)
+	scanTable := func(earlierKeyCount uint64, scanCount int) *Transaction {
+		transaction := client.Begin()
+		transaction.size.scannedKeyCount = earlierKeyCount
+		for range scanCount {
+			if count := must(transaction.Count(t.Context(), plainTable.newScan(plainTable.Primary))); count != 10000 {
+				t.Fatalf("Count returned %d, expected 10000", count)
+			}
 		}
+		return transaction
+	}
+	expectCode(t, scanTable(MaxScannedKeys-9999, 1).Commit(t.Context()), sqlerror.TransactionTooLarge)
+	must(0, scanTable(0, MaxScannedKeys/10000+1).Commit(t.Context())) // A repeated range counts once.
+	transaction := scanTable(0, MaxScannedKeys/10000+1)
+	for selection := range transaction.groupCosts {
+		transaction.groupCosts[selection] = MaxScannedKeys + 1
 	}
 	expectCode(t, transaction.Commit(t.Context()), sqlerror.TransactionTooLarge)
 }

@@ -1,0 +1,147 @@
+package kvclient
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// checkGroup is range checks that overlap. A transaction that would otherwise exceed MaxScannedKeys
+// counts and validates each group as one range. That range has no filter, so any change in it is a conflict.
+type checkGroup struct {
+	schema    *rowcodec.Schema
+	selection *protocol.Selection // Contains the keys of all checks.
+	checks    []*protocol.RangeCheck
+}
+
+func compareSpanStarts(left, right *protocol.Selection) int {
+	return cmp.Or(
+		cmp.Compare(left.TableId, right.TableId), cmp.Compare(left.TableVersion, right.TableVersion), bytes.Compare(left.Start, right.Start),
+	)
+}
+
+// groupRangeChecks puts each element of t.rangeChecks into exactly one group.
+func (t *Transaction) groupRangeChecks() (groups []*checkGroup) {
+	var group *checkGroup
+	for _, check := range slices.SortedFunc(slices.Values(t.rangeChecks), func(left, right *protocol.RangeCheck) int {
+		return cmp.Or(compareSpanStarts(left.Selection, right.Selection), bytes.Compare(left.Selection.Lower, right.Selection.Lower))
+	}) {
+		next := check.Selection
+		if group == nil || compareSpanStarts(group.selection, next) != 0 || bytes.Compare(next.Lower, group.selection.Upper) >= 0 {
+			index := slices.IndexFunc(t.schemas, func(schema *rowcodec.Schema) bool { return schema.Table.Id == next.TableId })
+			group = &checkGroup{schema: t.schemas[index], selection: next.WithRange(&protocol.ListRange{Lower: next.Lower, Upper: next.Upper})}
+			groups = append(groups, group)
+		}
+		if bytes.Compare(next.Upper, group.selection.Upper) > 0 {
+			group.selection.Upper = next.Upper
+		}
+		if bytes.Compare(next.End, group.selection.End) > 0 {
+			group.selection.End = next.End
+		}
+		group.checks = append(group.checks, check)
+	}
+	return groups
+}
+
+// countGroupedKeys replaces t.size.scannedKeyCount by the validation cost of groups, unless no checks overlap.
+func (t *Transaction) countGroupedKeys(ctx context.Context, groups []*checkGroup) error {
+	if len(groups) == len(t.rangeChecks) {
+		return nil
+	}
+	costs, keyCount := map[string]uint64{}, uint64(0)
+	for _, group := range groups {
+		encoded, err := group.selection.MarshalVT()
+		cost, isCached := t.groupCosts[string(encoded)]
+		if err == nil && !isCached {
+			cost, err = t.client.readValidationCost(ctx, group.schema, group.selection, MaxScannedKeys)
+		}
+		if err != nil {
+			t.size.scannedKeyCount, t.size.hasFailedCount = 0, true
+			return err
+		}
+		costs[string(encoded)] = cost
+		if keyCount += cost; keyCount > MaxScannedKeys {
+			break
+		}
+	}
+	t.groupCosts, t.size.scannedKeyCount, t.size.hasGroupedChecks = costs, keyCount, true
+	return nil
+}
+
+// mergeRangeChecks follows planCommit. It leaves one range check for each group in t.work.
+func (t *Transaction) mergeRangeChecks(ctx context.Context) error {
+	groups := t.groupRangeChecks()
+	err := t.countGroupedKeys(ctx, groups) // A later scan may have joined two groups.
+	if err == nil {
+		err = t.size.check()
+	}
+	t.work.rangeChecks = make([]*protocol.RangeCheck, len(groups))
+	for index := 0; index < len(groups) && err == nil; index++ {
+		t.work.rangeChecks[index], err = t.client.mergeChecks(ctx, groups[index])
+	}
+	return err
+}
+
+// mergeChecks reads the rows of group.selection and returns their check, or errConflict if they fail one of group.checks.
+//
+// Invariant: the result holds only for exactly those rows, so it implies every element of group.checks.
+func (c *Client) mergeChecks(ctx context.Context, group *checkGroup) (*protocol.RangeCheck, error) {
+	if len(group.checks) == 1 {
+		return group.checks[0], nil
+	} else if group.schema.Table.Version != group.selection.TableVersion {
+		return nil, ErrStaleSchema
+	}
+	merged := &protocol.RangeCheck{Selection: group.selection, Digest: &protocol.Digest{HashKey: c.getHashKey()}}
+	digests := make([]protocol.Digest, len(group.checks))
+	for index, check := range group.checks {
+		digests[index].HashKey = check.Digest.GetHashKey()
+	}
+	source := &storageOrderSource{scanContext: scanContext{
+		ctx: detachReadSet(ctx), client: c, schema: group.schema, order: Unordered, selection: group.selection.CloneVT(),
+	}}
+	defer source.close()
+	var evaluator expression.Evaluator
+	for hasMoreRows := true; hasMoreRows; {
+		rows, isLast, err := source.fetchRows(0)
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range rows {
+			if ctx.Err() != nil {
+				return nil, sqlerror.ErrInterrupted
+			}
+			merged.Digest.AddRow(row.Key, row.Value)
+			if err := group.addToDigests(digests, &evaluator, row); err != nil {
+				return nil, err
+			}
+		}
+		hasMoreRows = !isLast
+	}
+	for index, check := range group.checks {
+		if !check.Digest.Equals(&digests[index]) {
+			return nil, errConflict
+		}
+	}
+	return merged, nil
+}
+
+// addToDigests adds row, from an unordered scan, to the digest of each element of g.checks that selects it.
+func (g *checkGroup) addToDigests(digests []protocol.Digest, evaluator *expression.Evaluator, row scannedRow) error {
+	for index, check := range g.checks {
+		if !check.Selection.ContainsKey(row.sortKey) {
+			continue
+		}
+		if isMatch, err := evaluator.Match(g.schema, check.Selection.Filter, row.Value); err != nil {
+			return errConflict // The scan evaluated the filter without an error, so row has changed.
+		} else if isMatch {
+			digests[index].AddRow(row.Key, row.Value)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,17 @@
+# A join of small tables by a key prefix got 1197
+
+**Found by** a model that did not write the code, by comparing statements with the previous release and MySQL 8.4.
+
+**Symptom.** An `UPDATE` that joins 3,000 rows on `seller_id` and an unindexed column got 1197, with 100 rows for each seller.
+
+**Cause.** Each outer row scanned its seller's range, and the commit would have repeated every scan. The join's cache hid most such cases
+until [an earlier fix](bug-small_statement_gets_1197.md) restricted it.
+
+**Fix.** At the limit, a transaction counts overlapping ranges with the same hash prefix once. Before the commit, the router reads each such range, checks every
+scan's digest against those rows, and sends one check without a filter. A row that is read repeatedly through a global index has one check.
+A cache of ranges in the join was not built: it would need its own locking, and would not cover separate statements.
+
+**Cost.** Only above the limit: one count and one more read of each range, and 1213 if any row in it changes between that read and the commit.
+The router compares each row with each scan of its range. Each scan still runs, and its bounds count toward the 16 MiB.
+
+**Test.** `TestValidation/RepeatedScans` in `internal/sql/sqlengine`. `TestSizeLimits` reached the limit by repeating one scan, and now presets the count instead.
