@@ -77,7 +77,7 @@ func (s *clusterState) checkControllersUpgraded() error {
 // isNamePending reports whether request creates a table or database name that a pending change may free.
 // The caller holds mu.
 func (s *clusterState) isNamePending(request *protocol.ChangeSchemaRequest) bool {
-	created := request.GetCreateTable().GetTable()
+	created := cmp.Or(request.GetCreateTable().GetTable(), request.GetAlterTable().GetTable())
 	if rename := cmp.Or(request.GetRenameTable(), request.GetCheckFreeName()); rename != nil {
 		created = &protocol.Table{Database: rename.Database, Name: rename.Name}
 	} else if database := request.GetCreateDatabase(); database != nil {

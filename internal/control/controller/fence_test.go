@@ -458,7 +458,9 @@ func TestChangesOntoANameWaitForItsDrop(t *testing.T) {
 			CheckFreeName: &protocol.RenameTable{Database: "shop", Name: "orders"},
 		}}
 		require.True(c.t, sqlerror.HasCode(c.changeSchema(nameCheck), sqlerror.TableExists))
-		for _, change := range []*protocol.ChangeSchemaRequest{newRenameTable(archive.Table.Id, "orders"), nameCheck} {
+		altered := c.createTable("drafts", "", 1).Table.CloneVT()
+		altered.Name = "orders"
+		for _, change := range []*protocol.ChangeSchemaRequest{newRenameTable(archive.Table.Id, "orders"), newAlterTable(altered), nameCheck} {
 			orders := c.getTable("orders")
 			c.loseWrites(func(request *protocol.WriteRequest) bool { return len(request.Mutations) == 0 })
 			drop, result := c.startChange(newDropTable(orders.Table.Id)), c.startChange(change)
