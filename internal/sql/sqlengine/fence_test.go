@@ -54,6 +54,12 @@ func testChangeFollowsTheName(t *testing.T, f *fixture, c *client) {
 		c.expect("SELECT * FROM b", "1")
 		c.mustRun("RENAME TABLE b TO a")
 	}
+	c.mustRun("CREATE TABLE first LIKE a")
+	err := runAfter("DROP TABLE first, a", "RENAME TABLE a TO b")
+	require.True(t, sqlerror.HasCode(err, sqlerror.OutcomeUnknown), "a partly applied DROP TABLE: %v", err)
+	require.ErrorContains(t, err, "naming.first")
+	c.expect("SHOW TABLES", "b")
+	c.mustRun("RENAME TABLE b TO a")
 	require.NoError(t, runAfter("TRUNCATE a", "TRUNCATE a", "INSERT INTO a VALUES (2)"))
 	c.expect("SELECT * FROM a", "no rows")
 	require.NoError(t, runAfter("ALTER TABLE a ADD COLUMN n INT", "TRUNCATE a"))

@@ -217,7 +217,7 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 	return ddl.CopyTable(original.Table, x.snapshot.GetGroupByID(original.Table.GroupId), database.Name, name), nil
 }
 
-// dropTables drops nothing if one of the tables cannot be dropped.
+// dropTables checks all names, and then drops the tables one by one. An error after the first drop does not say "not applied".
 func (x *execution) dropTables(node *syntax.DropTables) error {
 	tolerateMissing := func(name ast.TableName, err error) error {
 		if !sqlerror.HasCode(err, sqlerror.UnknownTable) {
@@ -237,11 +237,18 @@ func (x *execution) dropTables(node *syntax.DropTables) error {
 			return err
 		}
 	}
+	lastDropped := ""
 	for _, name := range names {
 		err := x.changeNamedTable(name, accounts.PrivilegeDrop, func(tableID uint32) *protocol.ChangeSchemaRequest {
 			return &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_DropTableId{DropTableId: tableID}}
 		})
-		if err := tolerateMissing(name, err); err != nil {
+		if err == nil {
+			database, table := x.qualifyName(name)
+			lastDropped = database + "." + table
+		} else if err = tolerateMissing(name, err); err != nil && lastDropped != "" {
+			return sqlerror.New(sqlerror.OutcomeUnknown, "DROP TABLE is partly applied: the tables up to '%s' are dropped, and the next one failed: %s",
+				lastDropped, sqlerror.From(convertChangeError(err)).Message)
+		} else if err != nil {
 			return err
 		}
 	}
