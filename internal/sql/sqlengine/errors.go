@@ -11,6 +11,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 )
 
 // maxWarningCount limits the rows of SHOW WARNINGS.
@@ -93,6 +94,9 @@ func isDefinitionError(err error) bool {
 
 // mayBeStale reports whether a newer catalog could make the failed statement succeed.
 func mayBeStale(err error) bool {
+	if errors.As(err, new(query.PartialWriteError)) {
+		return false
+	}
 	return isDefinitionError(err) || errors.Is(err, kvclient.ErrStaleSchema) ||
 		sqlerror.HasCode(err, sqlerror.TableAccessDenied) || sqlerror.HasCode(err, sqlerror.DatabaseAccessDenied)
 }

@@ -120,6 +120,12 @@ func (w *batchWriter) findCompatibleSchema(err error) *rowcodec.Schema {
 	return latest
 }
 
+// PartialWriteError is the error of a statement that has committed some batches, and must not run again.
+type PartialWriteError struct{ error }
+
+// Unwrap returns the error for the client.
+func (e PartialWriteError) Unwrap() error { return e.error }
+
 // newPartialWriteError appends progress to the error of a statement that has committed some batches.
 // Neither the router nor a client takes the result for a reason to repeat the statement.
 func newPartialWriteError(err error, progress string) error {
@@ -129,5 +135,5 @@ func newPartialWriteError(err error, progress string) error {
 	} else if code == sqlerror.Retryable || code == sqlerror.LockWaitTimeout {
 		code = sqlerror.OutcomeUnknown
 	}
-	return &sqlerror.Error{Code: code, Message: err.Error() + "; " + progress}
+	return PartialWriteError{&sqlerror.Error{Code: code, Message: err.Error() + "; " + progress}}
 }
