@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -70,4 +71,34 @@ func TestLoadSavedFiles(t *testing.T) {
 	c.fileContent = "\ufeff1\tł\n"
 	c.mustRun("LOAD DATA LOCAL INFILE 'f' INTO TABLE tokens CHARACTER SET latin1 (id, @text) SET token = @text, label = @text")
 	c.expect("SELECT HEX(token), label FROM tokens", "C582 | ł")
+}
+
+// SELECT ... INTO OUTFILE does not escape a CR, so one before an LF can be the last byte of a value.
+func TestLoadCarriageReturnBeforeLineFeed(t *testing.T) {
+	c := startFixture(t).connectToNewDatabase(t, "TestLoadCarriageReturn")
+	c.mustRun("CREATE TABLE tokens (id INT PRIMARY KEY, token MEDIUMBLOB, label VARCHAR(8))")
+	const exported = "1\tA\r\n2\tB\n3\t\r\n4\tC\n5\tD\n"
+	for _, test := range []struct {
+		clauses, content, expectedSuffixes string
+		warningCount                       int
+	}{
+		{"(id, token)", exported, "410D,42,0D,43,44", 0},
+		{"CHARACTER SET binary (id, label)", exported, "410D,42,0D,43,44", 0},
+		{"CHARACTER SET binary (id, @token) SET token = @token", exported, "410D,42,0D,43,44", 0},
+		{"(id, label)", exported, "41,42,,43,44", 2},
+		{"(id, token)", "1\tA\n2\t" + strings.Repeat("B", 70_000) + "\r\n", "41,420D", 0},
+		{"(id, token)", "1\t\xff\r\n", "FF", 1},
+		// These files have CRLF line ends.
+		{"CHARACTER SET binary (id, token)", "1\tA\r\n2\tB\r\n", "41,42", 0},
+		{"(id, token)", "1\tA\r\n\n\n2\tB\n", "41,42", 0},
+		{`FIELDS ENCLOSED BY '"' (id, token)`, "1\tA\r\n2\t\"\n\n\nB\"\r\n", "41,0A42", 0},
+		{`FIELDS ENCLOSED BY '"' (id, token)`, "1\tA\n2\tB\n3\t\"C\"\r\n4\t\\N\r\n", "41,42,43", 0},
+	} {
+		c.mustRun("DELETE FROM tokens")
+		c.fileContent = test.content
+		c.mustRun("LOAD DATA LOCAL INFILE 'f' INTO TABLE tokens " + test.clauses)
+		assert.Equal(t, strconv.Itoa(test.warningCount), c.mustRun("SHOW COUNT(*) WARNINGS"), "%s: %.40q", test.clauses, test.content)
+		assert.Equal(t, test.expectedSuffixes, c.mustRun("SELECT GROUP_CONCAT(HEX(RIGHT(COALESCE(token, label), 2)) ORDER BY id) FROM tokens"),
+			"%s: %.40q", test.clauses, test.content)
+	}
 }

@@ -58,6 +58,8 @@ type Field struct {
 	IsNull bool
 	// HasLineFeed says that the field has an LF that is neither quoted nor escaped, although lines end with CRLF.
 	HasLineFeed bool
+	// PrecedesCRLF says that a CRLF ended the unquoted field although the declared terminator is LF, so the CR may be its last byte.
+	PrecedesCRLF bool
 	// isLiteral says that the field has quotes or an escape, and isLatin1 that Text is decoded from latin1.
 	isLiteral, isLatin1 bool
 }
@@ -103,6 +105,7 @@ type Reader struct {
 	ignoredLineCount int
 	// ambiguousLineCount is the last line of a quoted field that SkipLine did not consume because it may contain records.
 	ambiguousLineCount int
+	lineEnds           lineEnds
 	advice             string
 	err                error
 }
@@ -160,7 +163,12 @@ func (r *Reader) ReadRecord(fields []Field) ([]Field, error) {
 	if r.isAtEnd() && r.err == nil {
 		return nil, io.EOF
 	}
+	firstIndex := len(fields)
 	fields = r.readFields(fields)
+	r.countLineEnd(fields[firstIndex:])
+	if r.err == nil && fields[len(fields)-1].PrecedesCRLF && !r.lineEnds.isDecided {
+		r.decideLineEnds()
+	}
 	return fields, r.err
 }
 
@@ -260,7 +268,7 @@ func (r *Reader) mayContainRecord(headings []Field, lines [][]byte, fieldCount i
 }
 
 func (r *Reader) readField() (field Field, isLast bool) {
-	r.text = r.text[:0]
+	r.text, r.lineEnds.latest = r.text[:0], ""
 	isEnclosed, hasNullEscape := r.accept(r.format.Enclosure), false
 	for isOpen := isEnclosed; ; {
 		if r.recordBytes++; r.recordBytes > MaxRecordBytes {
@@ -303,6 +311,7 @@ func (r *Reader) readField() (field Field, isLast bool) {
 		field.Text = Latin1.DecodeText(rowcodec.NewBytes(r.text))
 	}
 	field.IsNull = hasNullEscape && field.Text == "N" || !isEnclosed && r.format.Enclosure != "" && field.Text == "NULL"
+	field.PrecedesCRLF = r.format.LineTerminator == "\n" && r.lineEnds.latest == "\r\n" && !isEnclosed && !field.IsNull
 	return field, isLast
 }
 
@@ -392,6 +401,11 @@ func (r *Reader) acceptLineTerminator() bool {
 		}
 		r.refusesCRLF, r.lineTerminators = false, r.lineTerminators[:1]
 	}
-	return r.accept(r.lineTerminators[0]) || r.accept(r.lineTerminators[len(r.lineTerminators)-1]) ||
-		r.isAtFinalLineFeed() && r.accept("\n")
+	for _, terminator := range r.lineTerminators {
+		if r.accept(terminator) {
+			r.lineEnds.latest = terminator
+			return true
+		}
+	}
+	return r.isAtFinalLineFeed() && r.accept("\n")
 }

@@ -142,8 +142,9 @@ func (l *Load) Run(file io.Reader, batchRowCount int) (WriteResult, error) {
 	}
 	var fields []loaddata.Field
 	skipLine := func(fields []loaddata.Field) ([]loaddata.Field, error) { return reader.SkipLine(fields, len(l.names)) }
+	addRecord := func(fields []loaddata.Field) error { return l.addRecord(fields, reader.HasLFLineEnds()) }
 	for {
-		read, process := reader.ReadRecord, l.addRecord
+		read, process := reader.ReadRecord, addRecord
 		if reader.GetIgnoredLineCount() < l.ignoredLineCount {
 			read, process = skipLine, l.checkHeaderOrder
 		}
@@ -217,7 +218,7 @@ func holdsEmptyString(column *rowcodec.Column) bool {
 	return column.ValueKind == rowcodec.KindBytes || column.ValueKind == rowcodec.KindString && column.Kind != protocol.TypeKind_TYPE_JSON
 }
 
-func (l *Load) addRecord(fields []loaddata.Field) (err error) {
+func (l *Load) addRecord(fields []loaddata.Field, hasLFLineEnds bool) (err error) {
 	hasLineFeed := slices.ContainsFunc(fields, func(field loaddata.Field) bool { return field.HasLineFeed })
 	switch {
 	case len(l.names) > 1 && len(fields) == 1 && fields[0].IsBlank():
@@ -238,6 +239,9 @@ func (l *Load) addRecord(fields []loaddata.Field) (err error) {
 	case len(l.names) > 1 && areEmpty(fields):
 		l.recordWarning(storedEmptyRecord)
 	}
+	if last := len(l.names) - 1; fields[last].PrecedesCRLF {
+		l.restoreCarriageReturn(&fields[last], l.columnIndexes[last], hasLFLineEnds)
+	}
 	row := l.current.source.Row
 	clear(row)
 	clear(l.isSet)
@@ -256,6 +260,24 @@ func (l *Load) addRecord(fields []loaddata.Field) (err error) {
 		l.isSet[current.columnIndex] = true
 	}
 	return l.addRow(row, l.isSet)
+}
+
+// restoreCarriageReturn appends the CR of a CRLF to a binary field of a file with LF line ends.
+// It records a warning if a CR that it leaves out may be data.
+func (l *Load) restoreCarriageReturn(field *loaddata.Field, columnIndex int, hasLFLineEnds bool) {
+	isBinary := strings.EqualFold(l.format.CharacterSet, "binary")
+	if columnIndex >= 0 {
+		column := l.schema.Columns[columnIndex]
+		if !holdsEmptyString(column) {
+			return
+		}
+		isBinary = isBinary || column.ValueKind == rowcodec.KindBytes
+	}
+	if isBinary && hasLFLineEnds {
+		field.Text += "\r"
+	} else if hasLFLineEnds || !utf8.ValidString(field.Text) {
+		l.recordWarning(droppedCarriageReturn)
+	}
 }
 
 // convertField reads an empty field as NULL unless its column is a string.

@@ -10,6 +10,7 @@ const (
 	storedEmptyRecord
 	storedLineFeed
 	skippedWrappedHeading
+	droppedCarriageReturn
 )
 
 var loadWarningMessages = [...]string{
@@ -17,6 +18,7 @@ var loadWarningMessages = [...]string{
 	storedEmptyRecord:     "A record has only quoted empty fields; it was loaded",
 	storedLineFeed:        `An unquoted field has an LF; it was loaded as text. If LF ends lines too, use LINES TERMINATED BY '\n'`,
 	skippedWrappedHeading: "The last ignored line ends within a quoted field; the rest of that record was ignored too",
+	droppedCarriageReturn: `A CR before an LF was read as part of the line end. If it is data, escape it as \r`,
 }
 
 func (l *Load) recordWarning(kind loadWarning) {
