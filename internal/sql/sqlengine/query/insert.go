@@ -43,6 +43,7 @@ func (s *scope) compileInsert(node *ast.Insert) Write {
 	if kind == kvclient.Upsert {
 		onDuplicate = s.compileUpsert(node, schema)
 	}
+	builder.markSourceTables()
 	// As in MySQL, a subquery of VALUES sees the earlier rows of the statement.
 	readsEarlierRows := hasValues && len(node.Rows) > 1 && slices.ContainsFunc(s.storedTables, builder.isTarget)
 	if hasValues {

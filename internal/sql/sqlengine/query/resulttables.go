@@ -3,6 +3,7 @@ package query
 import (
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -48,10 +49,19 @@ func (c *change) markUnchangedTables() {
 	}
 }
 
+// markSourceTables marks each table that an insert reads, other than its target.
+func (b *rowBuilder) markSourceTables() {
+	for _, stored := range b.storedTables {
+		if !b.isTarget(stored) {
+			stored.isAuxiliary, b.insertsFromOtherTable = true, true
+		}
+	}
+}
+
 // isResultTable reports whether error 1062 may outdate the reads of t.
-// A statement's only stored table leads to other rows only through recursion.
+// A statement's only stored table leads to other rows only through recursion, or as the source of an insert.
 func (t *table) isResultTable() bool {
-	return !t.isAuxiliary || len(t.storedTables) == 1 && !t.hasRecursion
+	return !t.isAuxiliary || len(t.storedTables) == 1 && !t.hasRecursion && !t.insertsFromOtherTable
 }
 
 // beginReads attributes the transaction's reads to t, until its result is passed to endReads. The calls can nest.
@@ -65,14 +75,30 @@ func (t *table) endReads(wereRequired bool) {
 	}
 }
 
+// tracksMatches reports whether a row that is computed from storedTables must set hasMatchedRow.
+func (s *Statement) tracksMatches(storedTables []*table) bool {
+	return s.Transaction != nil && !s.hasMatchedRow && slices.ContainsFunc(storedTables, (*table).isResultTable)
+}
+
 // observeMatches returns a callback that sets hasMatchedRow and calls emit. storedTables are those of a query block.
 func (s *Statement) observeMatches(storedTables []*table, emit func() error) func() error {
-	if s.Transaction == nil || s.hasMatchedRow || !slices.ContainsFunc(storedTables, (*table).isResultTable) {
+	if !s.tracksMatches(storedTables) {
 		return emit
 	}
 	return func() error {
 		s.hasMatchedRow = true
 		return emit()
+	}
+}
+
+// observeSetRows is observeMatches for a set operation, whose rows can come from an operand without a result table.
+func (s *Statement) observeSetRows(storedTables []*table, emit rowCallback) rowCallback {
+	if !s.tracksMatches(storedTables) {
+		return emit
+	}
+	return func(row []rowcodec.Value) error {
+		s.hasMatchedRow = true
+		return emit(row)
 	}
 }
 

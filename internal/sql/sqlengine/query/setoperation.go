@@ -16,6 +16,8 @@ type setNode struct {
 	// right is nil if operation only adds clauses to left.
 	left, right *setNode
 	relation    *scalar.Relation
+	// baseTables are the stored tables in the operands of operation.
+	baseTables []*table
 }
 
 // setOperands collects the operands of a tree of set operations. As in MySQL, all of them
@@ -62,6 +64,7 @@ func (o *setOperands) compileTree(block *scope, node ast.Query) *setNode {
 		return &setNode{block: block, relation: relation}
 	}
 	result := &setNode{block: block, operation: node.(*ast.SetOperation)}
+	previousTableCount := len(block.storedTables)
 	block.declareCommonTables(result.operation.With)
 	compileOperand := func(operand ast.Query) *setNode {
 		compiled := o.compileTree(block.newOperandScope(result.operation), operand)
@@ -71,6 +74,7 @@ func (o *setOperands) compileTree(block *scope, node ast.Query) *setNode {
 	if result.left = compileOperand(result.operation.Left); result.operation.Right != nil {
 		result.right = compileOperand(result.operation.Right)
 	}
+	result.baseTables = block.storedTables[previousTableCount:]
 	return result
 }
 
@@ -127,6 +131,7 @@ func (n *setNode) buildRelation(types []scalar.Type) *scalar.Relation {
 	right := n.right.buildRelation(types)
 	s.importSources(s.parent, right.OuterSources)
 	combined := &scalar.Relation{Fields: left.Fields, OuterSources: s.outerSources, Run: func(emit rowCallback) error {
+		emit = s.observeSetRows(n.baseTables, emit)
 		if !node.IsAll {
 			seen := s.newRowCounter(types)
 			defer seen.reservation.Release()

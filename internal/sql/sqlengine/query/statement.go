@@ -90,7 +90,7 @@ type Statement struct {
 	FoundRowCount int64
 	// GeneratedKeys belong to the rows that an insert wrote or tried to write last.
 	GeneratedKeys []GeneratedKey
-	// hasMatchedRow is set once a query block with a result table has a row or group, before HAVING and LIMIT.
+	// hasMatchedRow is set once a query block or set operation with a result table has a row or group, before HAVING and LIMIT.
 	hasMatchedRow bool
 	// hasReadDerivedRow is set once a derived table has produced a row.
 	hasReadDerivedRow bool
@@ -107,6 +107,8 @@ type compilation struct {
 	IsLocking, IsForUpdate bool
 	// hasRecursion is set for a common table that refers to itself.
 	hasRecursion bool
+	// insertsFromOtherTable is set for an insert that reads a table other than its target.
+	insertsFromOtherTable bool
 
 	// compiledQuery and compiledWrite are the results of CompileSelect and CompileWrite.
 	compiledQuery       *scalar.Relation
