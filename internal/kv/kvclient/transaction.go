@@ -39,6 +39,8 @@ type Transaction struct {
 	rangeChecks []*protocol.RangeCheck
 	outdated    outdatedChecks
 	statement   statementReads
+	// retainedCheckCount is the leading rowChecks that RetainCachedReads has visited.
+	retainedCheckCount int
 	// hasUnconfirmedRead is set by a lock whose row was not read linearizably.
 	hasUnconfirmedRead bool
 	// isScanningUnvalidated is set while an unvalidatedSource reads. A list would record its rows by key.
@@ -65,6 +67,8 @@ type rowRead struct {
 	value    []byte
 	isCached bool
 	isLocked bool
+	// isRetained says that a set from NewReadSet has this read.
+	isRetained bool
 }
 
 // Savepoint is a position in a transaction's writes.
@@ -253,6 +257,9 @@ func (t *Transaction) getManyColumns(
 		if err := t.recordRead(schema, Row{remoteKeys[index], value}, columns, false); err != nil {
 			return nil, err
 		}
+	}
+	if set := findReadSet(ctx); set != nil && set.isRetained {
+		t.markRetained(remoteKeys...)
 	}
 	return rows, nil
 }

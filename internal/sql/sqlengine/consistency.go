@@ -113,6 +113,9 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 		if err := consume(statement, relation); err != nil {
 			return err
 		}
+		if transaction != nil {
+			transaction.RetainCachedReads(reads)
+		}
 		isUnchanged, err := reads.IsUnchanged(x.ctx)
 		if err == nil && !isUnchanged {
 			return errSnapshotChanged
