@@ -6,7 +6,10 @@
 
 **Cause.** The query read one row from the store, waited for the exclusive lock of the other, and took that row from the lock response. Its read set had one read, so nothing was validated. A snapshot had the same fault.
 
-**Fix.** An attempt that upgrades a lock is repeated. On a snapshot it first upgrades all increments of the transaction, so that a large query is repeated only once.
+**Fix.** An attempt that upgrades a lock is repeated. Before a query on a snapshot sends its first row, it upgrades the increments within its extents.
+
+**Failed attempt.** The first upgrade on a snapshot upgraded all of the transaction's increments. Another model showed that the query then waited for
+tables that it did not read (`large_query_locks_unread_increments`), and got 1213 if it had already sent rows (`streamed_query_after_increment_gets_1213`).
 
 **Cost.** Such a query runs twice.
 

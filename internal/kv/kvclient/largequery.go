@@ -55,6 +55,8 @@ type largeQuery struct {
 	isComplete, needsExtents bool
 	isStreaming              bool
 	sent                     *sentRows // Shared by the attempts on snapshots.
+	// upgradeLocks, if set, precedes the first sent row, after which the query cannot take a new snapshot for an upgrade.
+	upgradeLocks func() error
 }
 
 // MayStream reports whether RunQuery's body must send the rows that it has held back, of which
@@ -65,8 +67,13 @@ func (s *ReadSet) MayStream(heldRowCount, heldBytes int) (bool, error) {
 	if isFull {
 		s.Abandon()
 	}
+	if isFull && s.isComplete && !s.isStreaming && s.upgradeLocks != nil {
+		if err := s.upgradeLocks(); err != nil {
+			return false, err
+		}
+	}
 	switch {
-	case s.snapshot != nil && s.hasUpgradedLock:
+	case s.hasUpgradedLock && s.isComplete && (isFull || s.isStreaming):
 		return false, errNewSnapshot
 	case s.isStreaming || !s.IsAbandoned():
 	case !s.requiresSnapshot || isFull && s.isComplete:

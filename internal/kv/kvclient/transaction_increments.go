@@ -161,22 +161,10 @@ func (t *Transaction) upgradeIncrement(
 	}
 	t.setCheckedColumns(replayed.check, schema, current, rowcodec.AllColumns)
 	t.reads[string(key)] = rowRead{check: replayed.check, value: current, isCached: true, isLocked: true}
-	err = t.invalidateQueryAttempt(ctx)
-	return err == nil, err
-}
-
-// invalidateQueryAttempt follows an upgrade, and makes the RunQuery of ctx, if any, repeat its attempt.
-// On a snapshot it upgrades all other increments too, so that a large query is repeated only once.
-func (t *Transaction) invalidateQueryAttempt(ctx context.Context) (err error) {
-	reads, _ := ctx.Value(readSetKey{}).(*ReadSet)
-	if reads == nil || reads.hasUpgradedLock {
-		return nil
+	if reads, ok := ctx.Value(readSetKey{}).(*ReadSet); ok {
+		reads.hasUpgradedLock = true
 	}
-	reads.hasUpgradedLock = true
-	for index := 0; reads.snapshot != nil && index < len(t.writes.Writes) && err == nil; index++ {
-		_, err = t.upgradeIncrement(ctx, t.writes.Writes[index].Key, rowcodec.AllColumns, Wait)
-	}
-	return err
+	return true, nil
 }
 
 // recordUndoneIncrement precedes the rollback of write. The client has learned that it changed the row,

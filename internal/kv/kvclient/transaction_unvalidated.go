@@ -3,6 +3,7 @@ package kvclient
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
@@ -28,6 +29,7 @@ func (r *unvalidatedReader) Get(ctx context.Context, schema *rowcodec.Schema, ke
 
 // GetMany implements Executor.
 func (r *unvalidatedReader) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]byte) ([][]byte, error) {
+	r.registerLockUpgrades(ctx)
 	var storedKeys [][]byte
 	for _, key := range keys {
 		if r.readsStoredRow(key) {
@@ -46,6 +48,37 @@ func (r *unvalidatedReader) GetMany(ctx context.Context, schema *rowcodec.Schema
 	return rows, err
 }
 
+// registerLockUpgrades makes a query on a snapshot upgrade the increments that it may read before it sends rows.
+func (t *Transaction) registerLockUpgrades(ctx context.Context) {
+	reads, ok := ctx.Value(readSetKey{}).(*ReadSet)
+	if !ok || reads.snapshot == nil || reads.upgradeLocks != nil {
+		return
+	}
+	reads.upgradeLocks = func() error {
+		for _, extent := range reads.listExtents() {
+			if err := t.upgradeIncrementsIn(ctx, extent); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func (t *Transaction) upgradeIncrementsIn(ctx context.Context, extent Extent) error {
+	spans := uniteSpans(extent.appendSpans(nil))
+	for _, write := range t.writes.Writes {
+		if write.Annotation.replay == nil || write.Annotation.schema.Table.Id != extent.Scan.Schema.Table.Id {
+			continue
+		}
+		if slices.ContainsFunc(spans, func(span keySpan) bool { return span.containsKey(write.Key) }) {
+			if _, err := t.upgradeIncrement(ctx, write.Key, rowcodec.AllColumns, Wait); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // readsStoredRow reports whether the transaction has assigned none of the columns that the caller uses.
 // Under a shared increment lock, other transactions can have changed them since its write.
 func (r *unvalidatedReader) readsStoredRow(key []byte) bool {
@@ -59,6 +92,7 @@ func (r *unvalidatedReader) readsStoredRow(key []byte) bool {
 
 // Scan implements Executor.
 func (r *unvalidatedReader) Scan(ctx context.Context, scan Scan) *Scanner {
+	r.registerLockUpgrades(ctx)
 	scan.isUnvalidated = true
 	return &Scanner{order: scan.Order, source: &unvalidatedSource{transaction: r.Transaction, scanner: r.Transaction.Scan(ctx, scan)}}
 }
@@ -66,6 +100,7 @@ func (r *unvalidatedReader) Scan(ctx context.Context, scan Scan) *Scanner {
 // Count implements Executor.
 func (r *unvalidatedReader) Count(ctx context.Context, scan Scan) (uint64, error) {
 	defer r.forgetScans(r.markScans())
+	r.registerLockUpgrades(ctx)
 	scan.isUnvalidated = true
 	return r.Transaction.Count(ctx, scan)
 }
