@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -15,12 +16,21 @@ import (
 )
 
 func TestOverlappingReadersBesideAWriter(t *testing.T) {
-	t.Run("ReadersWriteNothing", func(t *testing.T) { runWriterBesideReaders(t, false) })
-	t.Run("ReadersWriteOtherRows", func(t *testing.T) { runWriterBesideReaders(t, true) })
+	t.Run("ReadersWriteNothing", func(t *testing.T) { runWriterBesideReaders(t, writesNothing) })
+	t.Run("ReadersWriteOtherRows", func(t *testing.T) { runWriterBesideReaders(t, writesOtherRows) })
+	t.Run("ReadersAreNoOpWrites", func(t *testing.T) { runWriterBesideReaders(t, insertsDuplicates) })
 }
 
+type readerKind int
+
+const (
+	writesNothing readerKind = iota
+	writesOtherRows
+	insertsDuplicates
+)
+
 // Each reader's commit holds its shared locks for a round trip, and the readers start at even intervals.
-func runWriterBesideReaders(t *testing.T, writesOtherRows bool) {
+func runWriterBesideReaders(t *testing.T, kind readerKind) {
 	const readerCount, latency = 12, 20 * time.Millisecond
 	runCluster(t, 3, func(c *testCluster) {
 		orders, archive := c.createTable("orders", "", 1), c.createArchive()
@@ -43,12 +53,18 @@ func runWriterBesideReaders(t *testing.T, writesOtherRows bool) {
 		for index := range readerCount {
 			readers.Go(func() {
 				for !isStopped.Load() {
+					if kind == insertsDuplicates {
+						_, err := c.rows.Mutate(c.ctx, c.newMutation(kvclient.InsertIgnore, orders, 1, 1), c.newMutation(kvclient.InsertIgnore, archive, 1, 1))
+						assert.NoError(c.t, err, "the no-op write")
+						time.Sleep(time.Millisecond)
+						continue
+					}
 					transaction := c.rows.Begin()
 					// The writer may abort a reader, which then starts again.
 					for _, row := range rows {
 						_, _ = transaction.Get(c.ctx, row.Schema, row.Key)
 					}
-					if writesOtherRows {
+					if kind == writesOtherRows {
 						_, _ = transaction.Mutate(c.ctx, c.newMutation(kvclient.Replace, orders, int64(2+index), 1),
 							c.newMutation(kvclient.Replace, archive, int64(2+index), 1))
 					}

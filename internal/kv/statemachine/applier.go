@@ -56,6 +56,7 @@ type evaluation struct {
 	probedBytes  uint64              // Of the index entries that the current mutation has read.
 
 	failedRowCheck *protocol.RowCheck
+	sharedKeys     [][]byte // The readKeys that a successful prepare does not write.
 
 	transactionID []byte            // Its own locks do not block the request.
 	writer        protocol.WriterID // Set with the first change that is logged.

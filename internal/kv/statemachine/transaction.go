@@ -183,9 +183,13 @@ func (a *Applier) prepareWrites(request *protocol.WriteRequest) error {
 	for _, check := range request.RangeChecks {
 		fragment.ReadRanges = append(fragment.ReadRanges, check.Selection)
 	}
+	a.current.sharedKeys = fragment.ReadKeys
 	a.writeSet.Truncate(a.current.firstWrite)
 	return a.addFragment(a.current.state, fragment.CloneVT())
 }
+
+// GetSharedKeys returns the keys on which the last call of Apply took read locks. They are valid until the next call.
+func (a *Applier) GetSharedKeys() [][]byte { return a.current.sharedKeys }
 
 // resolveFragment writes or discards what a transaction prepared, if anything.
 func (a *Applier) resolveFragment(transactionID []byte, isCommitted bool) (err error) {

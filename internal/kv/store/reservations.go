@@ -32,26 +32,84 @@ type keyReservations struct {
 type reservation struct {
 	blockedSince int64 // See protocol.WriteRequest.
 	keys         [][]byte
+	noOpKeys     [][]byte // The keys on which a later commit's mutations have since taken shared locks.
 	expiry       time.Time
+}
+
+func (r *reservation) precedesRequest(request *protocol.WriteRequest) bool {
+	return request.BlockedSince == 0 || r.blockedSince < request.BlockedSince
+}
+
+// mayBeNoOp reports whether encoded can succeed without a write. Its prepare then takes shared locks.
+func mayBeNoOp(encoded *protocol.Mutation) bool {
+	return !encoded.MustChange && encoded.Kind != protocol.MutationKind_MUTATION_INSERT
+}
+
+// mayShareAnyKey reports whether a mutation of request can take a shared lock on one of keys.
+func mayShareAnyKey(request *protocol.WriteRequest, keys [][]byte) bool {
+	isListed := newKeySet(keys)
+	return slices.ContainsFunc(request.Mutations, func(encoded *protocol.Mutation) bool {
+		// Through a unique index, these kinds can find a duplicate at any key.
+		readsDuplicate := encoded.Kind == protocol.MutationKind_MUTATION_INSERT_IGNORE || encoded.Kind == protocol.MutationKind_MUTATION_UPSERT
+		return mayBeNoOp(encoded) && (readsDuplicate || isListed[string(encoded.Key)])
+	})
+}
+
+func newKeySet(keys [][]byte) map[string]bool {
+	set := make(map[string]bool, len(keys))
+	for _, key := range keys {
+		set[string(key)] = true
+	}
+	return set
+}
+
+func isRefusablePrepare(request *protocol.WriteRequest) bool {
+	return request.GetStep().GetChecksReservations() && !request.IgnoresLocks && !request.PassesLocksOn
 }
 
 // blocksPrepare reports whether request reads a key of a commit that was blocked before its own.
 // No reservation blocks the oldest commit, so reservations cannot deadlock.
 func (r *keyReservations) blocksPrepare(request *protocol.WriteRequest) bool {
-	if !request.GetStep().GetChecksReservations() || request.IgnoresLocks || request.PassesLocksOn ||
-		len(request.RowChecks)+len(request.RangeChecks) == 0 {
+	if !isRefusablePrepare(request) {
 		return false
 	}
-	var keys [][]byte
+	var keys, noOpKeys [][]byte
 	r.mu.Lock()
 	r.deleteExpired()
 	for _, entry := range r.entries {
-		if request.BlockedSince == 0 || entry.blockedSince < request.BlockedSince {
-			keys = append(keys, entry.keys...)
+		if entry.precedesRequest(request) {
+			keys, noOpKeys = append(keys, entry.keys...), append(noOpKeys, entry.noOpKeys...)
 		}
 	}
 	r.mu.Unlock()
-	return len(keys) > 0 && statemachine.ReadsAnyKey(request, keys)
+	return len(noOpKeys) > 0 && mayShareAnyKey(request, noOpKeys) ||
+		len(keys) > 0 && len(request.RowChecks)+len(request.RangeChecks) > 0 && statemachine.ReadsAnyKey(request, keys)
+}
+
+// recordSharedLocks extends noOpKeys by the sharedKeys of an applied request. Only evaluation shows whether
+// a mutation writes, so a reservation admits all mutations until one has taken a shared lock on its keys.
+func (r *keyReservations) recordSharedLocks(request *protocol.WriteRequest, sharedKeys [][]byte) {
+	if len(sharedKeys) == 0 || !isRefusablePrepare(request) || !slices.ContainsFunc(request.Mutations, mayBeNoOp) {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for index := range r.entries {
+		entry := &r.entries[index]
+		if !entry.precedesRequest(request) {
+			continue
+		}
+		isUnrecorded := newKeySet(entry.keys)
+		for _, key := range entry.noOpKeys {
+			delete(isUnrecorded, string(key))
+		}
+		for _, key := range sharedKeys {
+			if isUnrecorded[string(key)] {
+				delete(isUnrecorded, string(key))
+				entry.noOpKeys = append(entry.noOpKeys, bytes.Clone(key))
+			}
+		}
+	}
 }
 
 // recordOutcome starts, renews or ends the reservation of the commit that sent request.

@@ -42,6 +42,21 @@ func TestKeyReservations(t *testing.T) {
 		scan.IgnoresLocks = true
 		require.False(t, reservations.blocksPrepare(scan), "a request that may have been applied")
 
+		update, sharedKeys := newStep(protocol.TransactionStep_PREPARE, 0), [][]byte{[]byte("row")}
+		encoded := &protocol.Mutation{Kind: protocol.MutationKind_MUTATION_UPDATE, Key: []byte("row")}
+		update.Mutations = []*protocol.Mutation{encoded}
+		reservations.recordSharedLocks(update, [][]byte{[]byte("other")})
+		reservations.recordSharedLocks(writer, sharedKeys)
+		require.False(t, reservations.blocksPrepare(update), "before another commit's no-op on a reserved key")
+		reservations.recordSharedLocks(update, sharedKeys)
+		require.True(t, reservations.blocksPrepare(update))
+		encoded.MustChange = true
+		require.False(t, reservations.blocksPrepare(update), "an update with MustChange")
+		encoded.MustChange, encoded.Key = false, []byte("other")
+		require.False(t, reservations.blocksPrepare(update), "an update of another row")
+		encoded.Kind = protocol.MutationKind_MUTATION_INSERT_IGNORE
+		require.True(t, reservations.blocksPrepare(update), "a possible duplicate in a unique index")
+
 		reservations.recordOutcome(writer, &protocol.WriteResponse{})
 		reservations.recordOutcome(newStep(protocol.TransactionStep_RESOLVE_ABORTED, 0), &protocol.WriteResponse{})
 		require.True(t, reservations.blocksPrepare(reader), "between two attempts")

@@ -111,6 +111,7 @@ func (run *writeRun) evaluateEntry(entry *multiraft.Entry, requests []*protocol.
 		}
 		if entry.Proposals != nil {
 			w := entry.Proposals[index].Owner.(*write)
+			r.reservations.recordSharedLocks(&w.request, applier.GetSharedKeys())
 			run.responses = append(run.responses, w.translateSizeConflict(response, applier.GetFailedRowCheck()))
 		}
 	}
