@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
@@ -114,9 +116,57 @@ func TestReservationAdmitsRetryOfAppliedPrepare(t *testing.T) {
 			_, err := c.rows.Mutate(c.ctx, update)
 			writerErr <- err
 		}()
-		time.Sleep(300 * time.Millisecond) // The writer reserves the row.
+		time.Sleep(750 * time.Millisecond) // The writer reserves the row.
 		c.network.ResetConnections(routerHost.Load().(string))
 		require.NoError(c.t, <-readerErr)
 		require.NoError(c.t, <-writerErr)
+	})
+}
+
+func TestFailedCommitEndsItsReservation(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		orders, archive := c.createTable("orders", "", 1), c.createArchive()
+		c.rows.UpdateClusterVersion(c.watcher.Get())
+		rows := []kvclient.Mutation{c.newMutation(kvclient.Replace, orders, 1, 1), c.newMutation(kvclient.Replace, archive, 1, 1)}
+		_, err := c.rows.Mutate(c.ctx, rows...)
+		require.NoError(c.t, err)
+		readRows := func() error {
+			reader := c.rows.Begin()
+			for _, row := range rows {
+				if _, err := reader.Get(c.ctx, row.Schema, row.Key); err != nil {
+					return err
+				}
+			}
+			return reader.Commit(c.ctx)
+		}
+		isHolding, release := c.holdWrites(func(request *protocol.WriteRequest) bool {
+			return request.GetStep().GetAction() == protocol.TransactionStep_COMMIT
+		})
+		readerErr := make(chan error, 1)
+		go func() { readerErr <- readRows() }()
+		require.Eventually(c.t, isHolding, time.Second, time.Millisecond)
+		ctx, cancel := context.WithTimeout(c.ctx, 750*time.Millisecond) // The writer reserves the row first.
+		defer cancel()
+		_, err = c.rows.Mutate(ctx, c.newMutation(kvclient.Replace, archive, 1, 2))
+		require.Error(c.t, err)
+		release()
+		require.NoError(c.t, <-readerErr)
+
+		var isRefused atomic.Bool
+		c.network.SetInterceptor(func(frame simnet.Frame) bool {
+			response := &protocol.WriteResponse{}
+			if frame.Method == protocol.MethodWrite && frame.Kind != transport.KindRequest &&
+				response.UnmarshalVT(frame.Payload) == nil && response.Failure.GetCode() == protocol.FailureCode_KEY_RESERVED {
+				isRefused.Store(true)
+			}
+			return false
+		})
+		require.NoError(c.t, readRows())
+		knownissue.Expect(c.t, "failed_commit_keeps_reservation", func() error {
+			if isRefused.Load() {
+				return knownissue.NewViolation("a prepare got KEY_RESERVED after the writer had failed")
+			}
+			return nil
+		})
 	})
 }

@@ -15,8 +15,8 @@ import (
 )
 
 // reservationDelay is how long locks block a commit before it reserves its keys against new shared locks.
-// Shorter waits are ordinary contention, which polling resolves.
-const reservationDelay = 50 * time.Millisecond
+// Shorter waits are ordinary contention, which polling resolves with a higher throughput.
+const reservationDelay = 500 * time.Millisecond
 
 // commit verifies and applies buffers.work atomically, and releases buffers.
 //
