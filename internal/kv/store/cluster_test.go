@@ -8,6 +8,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,6 +33,14 @@ type testCluster struct {
 	servers []*transport.Server
 }
 
+var loopbackAddressCount atomic.Uint32
+
+// allocateLoopbackAddress returns an IP address for one store, so that no parallel test gets its port while it is stopped.
+func allocateLoopbackAddress() string {
+	number := loopbackAddressCount.Add(1)
+	return fmt.Sprintf("127.1.%d.%d:0", byte(number>>8), byte(number))
+}
+
 // startTestCluster starts storeCount stores, and partition 1 on the first replicaCount.
 func startTestCluster(t *testing.T, storeCount, replicaCount int, configure func(*Config)) *testCluster {
 	t.Parallel()
@@ -40,7 +49,7 @@ func startTestCluster(t *testing.T, storeCount, replicaCount int, configure func
 		addresses: make([]string, storeCount), stores: make([]*Store, storeCount), servers: make([]*transport.Server, storeCount),
 	}
 	for index := range storeCount {
-		c.addresses[index] = "127.0.0.1:0"
+		c.addresses[index] = allocateLoopbackAddress()
 		c.start(index)
 		t.Cleanup(func() { c.stop(index) })
 	}
