@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
@@ -56,6 +57,37 @@ func TestCheckReportsNothingBesideARemoval(t *testing.T) {
 			time.Sleep(time.Second)
 			assert.NoError(c.t, c.changeStore(removed, protocol.StoreAction_STORE_ACTION_REMOVE))
 		})
+		require.Empty(c.t, c.checkCluster().Problems)
+	})
+}
+
+func TestCheckComparesALaggingFollower(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.fillTable(c.createTable("orders", "", 1))
+		c.waitUntilSettled()
+		baseline := c.checkCluster()
+		require.Empty(c.t, baseline.Problems)
+		c.network.SetInterceptor(func(frame simnet.Frame) bool {
+			if frame.To != "store2" || frame.Method != protocol.MethodRaft {
+				return false
+			}
+			frame.DeliverAfter(25 * time.Second)
+			return true
+		})
+		time.Sleep(time.Minute) // The other stores become the leaders.
+		knownissue.Expect(c.t, "check_fails_on_lagging_follower", func() error {
+			report := c.checkCluster()
+			for _, problem := range report.Problems {
+				require.Contains(c.t, problem, "computed no checksum")
+			}
+			if len(report.Problems) > 0 {
+				return knownissue.NewViolation("check reported %q for a sound cluster", report.Problems)
+			}
+			require.Equal(c.t, baseline.ReplicaCount, report.ReplicaCount)
+			return nil
+		})
+		c.network.SetInterceptor(nil)
+		time.Sleep(time.Minute) // The follower catches up.
 		require.Empty(c.t, c.checkCluster().Problems)
 	})
 }
