@@ -144,3 +144,14 @@ func TestRoundedQuotientOfPlaceholdersKeepsItsFraction(t *testing.T) {
 		require.Equal(t, "350", current.formatRows(rows, err), "connection %d", index)
 	}
 }
+
+func TestQuotientOfBoundIntegersOrNullsBesideBigint(t *testing.T) {
+	c := startFixture(t).startComparison(t, "quotient", "CREATE DATABASE ~; USE ~; CREATE TABLE t (id INT PRIMARY KEY, big BIGINT)")
+	const expressions = `big + ? / ?; big * (? / ?); big - -(? / ?); big + (? + ?) / ?; IF(id = 2, ? / ?, big); COALESCE(big, ? / ?)`
+	for expression := range strings.SplitSeq(expressions, ";") {
+		for _, parameter := range []any{4, nil} {
+			c.run("REPLACE INTO t VALUES (1, 9007199254740993)", false)
+			c.compareWithParameter("UPDATE t SET big = "+expression+" WHERE id = 1", parameter)
+		}
+	}
+}

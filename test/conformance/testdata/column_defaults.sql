@@ -13,3 +13,14 @@ UPDATE rates SET exact = DEFAULT, inexact = DEFAULT, label = DEFAULT WHERE id = 
 SELECT * FROM rates ORDER BY id;
 CREATE TABLE tokens (id INT PRIMARY KEY, a VARBINARY(4) DEFAULT '', b VARBINARY(4) DEFAULT 'ab', c BINARY(0) DEFAULT '');
 SELECT column_default FROM information_schema.columns WHERE table_schema = '~' AND table_name = 'tokens' ORDER BY ordinal_position;
+-- After DROP DEFAULT, a nullable ENUM needs no value. MODIFY and SET DEFAULT give a column a default again.
+CREATE TABLE counters (id INT PRIMARY KEY, n INT DEFAULT 1, state ENUM('a') DEFAULT 'a');
+INSERT INTO counters (id) VALUES (1);
+ALTER TABLE counters ALTER n DROP DEFAULT, ALTER state DROP DEFAULT;
+INSERT INTO counters (id, n) VALUES (2, NULL);
+CREATE TABLE copied_counters LIKE counters;
+ALTER TABLE copied_counters MODIFY n BIGINT;
+INSERT INTO copied_counters (id) VALUES (1);
+ALTER TABLE counters ALTER n SET DEFAULT NULL;
+INSERT INTO counters (id) VALUES (3);
+SELECT * FROM counters ORDER BY id;
