@@ -88,10 +88,12 @@ func TestLoadCarriageReturnBeforeLineFeed(t *testing.T) {
 		{"(id, label)", exported, "41,42,,43,44", 2},
 		{"(id, token)", "1\tA\n2\t" + strings.Repeat("B", 70_000) + "\r\n", "41,420D", 0},
 		{"(id, token)", "1\t\xff\r\n", "FF", 1},
-		// These files have CRLF line ends.
-		{"CHARACTER SET binary (id, token)", "1\tA\r\n2\tB\r\n", "41,42", 0},
-		{"(id, token)", "1\tA\r\n\n\n2\tB\n", "41,42", 0},
-		{`FIELDS ENCLOSED BY '"' (id, token)`, "1\tA\r\n2\t\"\n\n\nB\"\r\n", "41,0A42", 0},
+		{`FIELDS ENCLOSED BY '"' (id, token)`, "1\tA\n2\tNULL\r\n", "41,4C0D", 0},
+		// These files have CRLF line ends, or are too short to tell.
+		{"(id, label)", "1\tA\r\n2\tB\r\n", "41,42", 0},
+		{"CHARACTER SET binary (id, token)", "1\tA\r\n2\tB\r\n", "41,42", 2},
+		{"(id, token)", "1\tA\r\n\n\n2\tB\n", "41,42", 1},
+		{`FIELDS ENCLOSED BY '"' (id, token)`, "1\tA\r\n2\t\"\n\n\nB\"\r\n", "41,0A42", 1},
 		{`FIELDS ENCLOSED BY '"' (id, token)`, "1\tA\n2\tB\n3\t\"C\"\r\n4\t\\N\r\n", "41,42,43", 0},
 	} {
 		c.mustRun("DELETE FROM tokens")

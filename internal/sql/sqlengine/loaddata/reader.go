@@ -311,7 +311,7 @@ func (r *Reader) readField() (field Field, isLast bool) {
 		field.Text = Latin1.DecodeText(rowcodec.NewBytes(r.text))
 	}
 	field.IsNull = hasNullEscape && field.Text == "N" || !isEnclosed && r.format.Enclosure != "" && field.Text == "NULL"
-	field.PrecedesCRLF = r.format.LineTerminator == "\n" && r.lineEnds.latest == "\r\n" && !isEnclosed && !field.IsNull
+	field.PrecedesCRLF = r.format.LineTerminator == "\n" && r.lineEnds.latest == "\r\n" && !isEnclosed && (!field.IsNull || !hasNullEscape)
 	return field, isLast
 }
 

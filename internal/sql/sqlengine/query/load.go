@@ -274,8 +274,8 @@ func (l *Load) restoreCarriageReturn(field *loaddata.Field, columnIndex int, has
 		isBinary = isBinary || column.ValueKind == rowcodec.KindBytes
 	}
 	if isBinary && hasLFLineEnds {
-		field.Text += "\r"
-	} else if hasLFLineEnds || !utf8.ValidString(field.Text) {
+		field.Text, field.IsNull = field.Text+"\r", false
+	} else if isBinary || hasLFLineEnds || !utf8.ValidString(field.Text) {
 		l.recordWarning(droppedCarriageReturn)
 	}
 }
