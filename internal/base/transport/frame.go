@@ -117,7 +117,7 @@ func appendFrame(buffer []byte, header Header, message Message, size int) ([]byt
 	binary.LittleEndian.PutUint32(frame[4:], uint32(size))
 	binary.LittleEndian.PutUint64(frame[8:], header.CallID)
 	frame[kindOffset], frame[kindOffset+1] = byte(header.Kind), byte(header.Method)
-	binary.LittleEndian.PutUint32(frame, computeChecksum(frame))
+	SetChecksum(frame)
 	return buffer[:start+len(frame)], nil
 }
 
@@ -125,10 +125,13 @@ func appendFrame(buffer []byte, header Header, message Message, size int) ([]byt
 func cancelFrame(buffer []byte) {
 	frame := buffer[:HeaderBytes+int(DecodeHeader(buffer).PayloadBytes)]
 	frame[kindOffset] = byte(KindPing)
-	binary.LittleEndian.PutUint32(frame, computeChecksum(frame))
+	SetChecksum(frame)
 }
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// SetChecksum writes the checksum of an encoded frame into its header.
+func SetChecksum(frame []byte) { binary.LittleEndian.PutUint32(frame, computeChecksum(frame)) }
 
 func computeChecksum(frame []byte) uint32 { return crc32.Checksum(frame[4:], castagnoliTable) }
 

@@ -52,6 +52,9 @@ type Frame struct {
 // and does nothing once the frame's connection is closed.
 func (f Frame) Deliver() { f.DeliverAfter(0) }
 
+// UpdateChecksum makes the frame valid again after a change of the bytes of Payload.
+func (f Frame) UpdateChecksum() { transport.SetChecksum(f.encoded) }
+
 // DeliverAfter is Deliver for a frame that arrives after delay.
 func (f Frame) DeliverAfter(delay time.Duration) {
 	f.pipe.network.mu.Lock()
