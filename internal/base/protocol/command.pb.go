@@ -911,9 +911,12 @@ type IndexStep struct {
 	TableId      uint32                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	TableVersion uint64                 `protobuf:"varint,2,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
 	// The index to fill; for a purge, the index or table whose keys are deleted.
-	IndexId       uint32 `protobuf:"varint,3,opt,name=index_id,json=indexId,proto3" json:"index_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IndexId uint32 `protobuf:"varint,3,opt,name=index_id,json=indexId,proto3" json:"index_id,omitempty"`
+	// A backfill's page ends before the first stored row that has a prepared write, unless that is the
+	// request's key, and passes the prepared inserts that maintain the index. It requires cluster version 3.
+	EndsBeforeLock bool `protobuf:"varint,4,opt,name=ends_before_lock,json=endsBeforeLock,proto3" json:"ends_before_lock,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IndexStep) Reset() {
@@ -965,6 +968,13 @@ func (x *IndexStep) GetIndexId() uint32 {
 		return x.IndexId
 	}
 	return 0
+}
+
+func (x *IndexStep) GetEndsBeforeLock() bool {
+	if x != nil {
+		return x.EndsBeforeLock
+	}
+	return false
 }
 
 // WriteCost is the work of evaluating a request. Each written key counts KeyOverheadBytes more than its size.
@@ -3021,11 +3031,12 @@ const file_command_proto_rawDesc = "" +
 	"\x0fRESOLVE_ABORTED\x10\x05\x12\n" +
 	"\n" +
 	"\x06FORGET\x10\x06\x12\x15\n" +
-	"\x11RESOLVE_AND_FENCE\x10\a\"f\n" +
+	"\x11RESOLVE_AND_FENCE\x10\a\"\x90\x01\n" +
 	"\tIndexStep\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12#\n" +
 	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12\x19\n" +
-	"\bindex_id\x18\x03 \x01(\rR\aindexId\"h\n" +
+	"\bindex_id\x18\x03 \x01(\rR\aindexId\x12(\n" +
+	"\x10ends_before_lock\x18\x04 \x01(\bR\x0eendsBeforeLock\"h\n" +
 	"\tWriteCost\x12\x1b\n" +
 	"\trow_bytes\x18\x01 \x01(\x04R\browBytes\x12\x1f\n" +
 	"\vindex_bytes\x18\x02 \x01(\x04R\n" +

@@ -272,6 +272,7 @@ func (m *IndexStep) CloneVT() *IndexStep {
 	r.TableId = m.TableId
 	r.TableVersion = m.TableVersion
 	r.IndexId = m.IndexId
+	r.EndsBeforeLock = m.EndsBeforeLock
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1259,6 +1260,9 @@ func (this *IndexStep) EqualVT(that *IndexStep) bool {
 		return false
 	}
 	if this.IndexId != that.IndexId {
+		return false
+	}
+	if this.EndsBeforeLock != that.EndsBeforeLock {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2939,6 +2943,16 @@ func (m *IndexStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndsBeforeLock {
+		i--
+		if m.EndsBeforeLock {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IndexId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexId))
@@ -5140,6 +5154,9 @@ func (m *IndexStep) SizeVT() (n int) {
 	}
 	if m.IndexId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexId))
+	}
+	if m.EndsBeforeLock {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7416,6 +7433,26 @@ func (m *IndexStep) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsBeforeLock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsBeforeLock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13533,6 +13570,26 @@ func (m *IndexStep) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsBeforeLock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsBeforeLock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

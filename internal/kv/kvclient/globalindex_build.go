@@ -41,16 +41,20 @@ func (c *Client) BackfillGlobalIndex(
 
 // backfillBatch commits the entries of rows if their indexed columns are unchanged. It halves the
 // batch after a conflict, and locks only a single row, so it cannot be part of a deadlock with many.
+// A prepared write counts as a conflict, because under load a large batch always has one.
 func (c *Client) backfillBatch(ctx context.Context, schema *rowcodec.Schema, index *rowcodec.Index, rows []Row) error {
 	t := c.Begin()
 	violation, err := t.fillEntries(ctx, schema, index, rows)
 	if err == nil {
-		err = t.Commit(ctx)
+		err = t.Commit(context.WithValue(ctx, lockIsConflictKey{}, true))
 	}
 	if !errors.Is(err, errConflict) && !sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {
 		return cmp.Or(err, violation)
 	}
 	if half := len(rows) / 2; half > 0 {
+		if rows, err = c.refreshRows(ctx, schema, rows); err != nil {
+			return err
+		}
 		if err := c.backfillBatch(ctx, schema, index, rows[:half]); err != nil {
 			return err
 		}
@@ -64,6 +68,23 @@ func (c *Client) backfillBatch(ctx context.Context, schema *rowcodec.Schema, ind
 		return err
 	})
 	return cmp.Or(err, violation)
+}
+
+// refreshRows returns a copy of rows with their current values, which are nil for deleted rows.
+func (c *Client) refreshRows(ctx context.Context, schema *rowcodec.Schema, rows []Row) ([]Row, error) {
+	keys := make([][]byte, len(rows))
+	for position, row := range rows {
+		keys[position] = row.Key
+	}
+	values, err := c.GetMany(ctx, schema, keys)
+	if err != nil {
+		return nil, err
+	}
+	refreshed := make([]Row, len(rows))
+	for position, row := range rows {
+		refreshed[position] = Row{row.Key, values[position]}
+	}
+	return refreshed, nil
 }
 
 // fillEntries records rows as read and writes their entries. A violation is real only if the commit succeeds.

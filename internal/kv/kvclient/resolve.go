@@ -14,9 +14,14 @@ import (
 // that it blocks, unless it has committed. Clocks decide only when that happens.
 const lockTimeout = time.Second
 
+// lockIsConflictKey marks the context of a commit that returns errConflict once locks
+// have refused it twice. Its caller can then retry with fewer keys.
+type lockIsConflictKey struct{}
+
 // waitForLocks returns once it is worth retrying a request that holders blocked.
 func (c *Client) waitForLocks(op *operation, holders []*protocol.LockHolder) error {
-	if op.lockedSince.IsZero() {
+	isFirstRefusal := op.lockedSince.IsZero()
+	if isFirstRefusal {
 		op.lockedSince = time.Now()
 	}
 	hasWaited := time.Since(op.lockedSince) >= lockTimeout
@@ -27,6 +32,9 @@ func (c *Client) waitForLocks(op *operation, holders []*protocol.LockHolder) err
 		}
 	}
 	if len(expired) == 0 {
+		if !isFirstRefusal && op.ctx.Value(lockIsConflictKey{}) != nil {
+			return errConflict
+		}
 		return op.waitToRetry("rows are locked by other transactions")
 	}
 	shared := *op

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -20,7 +21,8 @@ const (
 //
 // Invariant: the backfill passes a row only while no prepared transaction
 // writes it. One that was prepared before the index existed has no entry for
-// the index, and would commit a row that the index misses.
+// the index, and would commit a row that the index misses. The only exception
+// is a row that is not stored yet: see checkUnindexedWrites.
 func (a *Applier) backfillPage(start []byte, step *protocol.IndexStep) (resumeKey []byte, err error) {
 	schema, err := a.current.state.getSchema(step.TableId, step.TableVersion)
 	if err != nil {
@@ -30,7 +32,7 @@ func (a *Applier) backfillPage(start []byte, step *protocol.IndexStep) (resumeKe
 	if index == nil || index == schema.Primary {
 		return nil, newInvalidRequest("table %d has no secondary index %d", step.TableId, step.IndexId)
 	}
-	return a.visitPage(start, step.TableId, schema.Table.Layout, func(key, row []byte) error {
+	return a.visitPage(start, step.TableId, schema.Table.Layout, step, func(key, row []byte) error {
 		return a.evaluator.FillIndex(&a.current, schema, index, key, row)
 	})
 }
@@ -50,14 +52,16 @@ func (a *Applier) purgePage(start []byte, step *protocol.IndexStep) (resumeKey [
 	if current.definition == nil || step.IndexId == 0 || a.current.partition.Layout == nil {
 		return nil, newInvalidRequest("purge of table %d, index %d needs a known table and a key layout", step.TableId, step.IndexId)
 	}
-	return a.visitPage(start, step.IndexId, a.current.partition.Layout, func(key, value []byte) error {
+	return a.visitPage(start, step.IndexId, a.current.partition.Layout, nil, func(key, value []byte) error {
 		return a.current.Set(nil, key, value, nil)
 	})
 }
 
 // visitPage calls visit for one page of the keys of a table or index from
-// start. visit may retain the key, but not the value.
-func (a *Applier) visitPage(start []byte, id uint32, layout *protocol.KeyLayout, visit func(key, value []byte) error) (resumeKey []byte, err error) {
+// start. visit may retain the key, but not the value. backfill is nil for a purge.
+func (a *Applier) visitPage(
+	start []byte, id uint32, layout *protocol.KeyLayout, backfill *protocol.IndexStep, visit func(key, value []byte) error,
+) (resumeKey []byte, err error) {
 	lower := binary.BigEndian.AppendUint32(nil, id)
 	selection := &protocol.Selection{
 		TableId: id, Start: start, End: a.current.partition.End,
@@ -73,6 +77,15 @@ func (a *Applier) visitPage(start []byte, id uint32, layout *protocol.KeyLayout,
 	}
 	isAtMatch := c.moveToFirst()
 	for byteCount, isFull := 0, false; isAtMatch && !isFull && err == nil; isAtMatch = c.moveToNext() {
+		if backfill.GetEndsBeforeLock() {
+			key := bytes.Clone(c.iterator.Key())
+			if lockErr := a.current.checkLocks(key, writesKey); lockErr != nil {
+				if bytes.Equal(key, start) {
+					err = lockErr
+				}
+				break
+			}
+		}
 		var value []byte
 		if value, err = getValue(c.iterator); err == nil {
 			err = visit(bytes.Clone(c.iterator.Key()), value)
@@ -88,8 +101,35 @@ func (a *Applier) visitPage(start []byte, id uint32, layout *protocol.KeyLayout,
 		return nil, err
 	}
 	// A prepared write, which may be committed already, can remove the row that visit has refused.
-	if err = cmp.Or(a.current.checkSelectionLocks(selection), err); err != nil {
+	if backfill.GetEndsBeforeLock() {
+		err = cmp.Or(a.current.state.checkUnindexedWrites(selection, backfill.IndexId), err)
+	} else {
+		err = cmp.Or(a.current.checkSelectionLocks(selection), err)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return selection.End, nil
+}
+
+// checkUnindexedWrites refuses a page of rows that has a prepared write which may not maintain the index indexID.
+// A fragment's writes under one hash vector come from one request, and thus from one version of the table.
+// So if one of them is an entry of the index, each inserted row among them has its entry.
+func (s *State) checkUnindexedWrites(page *protocol.Selection, indexID uint32) error {
+	vectorLength := int(page.VectorLength)
+	for _, fragment := range s.prepared {
+		for bounds := (keyBounds{page.Start, page.End, page.Lower, page.Upper}); bounds.start != nil; {
+			key := bounds.findWrite(fragment.Writes, vectorLength)
+			if key == nil {
+				break
+			}
+			entryPrefix := binary.BigEndian.AppendUint32(bytes.Clone(key[:vectorLength]), indexID)
+			position, _ := slices.BinarySearchFunc(fragment.Writes, entryPrefix, compareWriteKey)
+			if position == len(fragment.Writes) || !bytes.HasPrefix(fragment.Writes[position].Key, entryPrefix) {
+				return newLocked(newLockHolder(fragment, key))
+			}
+			bounds.start = hashvector.GetPrefixEnd(key[:vectorLength])
+		}
+	}
+	return nil
 }
