@@ -8,47 +8,10 @@ UPDATE a LEFT JOIN b ON a.k = b.k SET a.x = a.x + 1, a.y = a.x;
 SELECT * FROM a ORDER BY id;
 SELECT * FROM b ORDER BY id;
 
-UPDATE a LEFT JOIN b ON a.k = b.k SET b.x = b.x + 1, b.y = b.x;
-SELECT * FROM a ORDER BY id;
-SELECT * FROM b ORDER BY id;
-
-UPDATE a LEFT JOIN b ON a.k = b.k SET b.x = b.x + 1, b.x = b.x + 2;
-SELECT * FROM a ORDER BY id;
-SELECT * FROM b ORDER BY id;
-
-UPDATE a LEFT JOIN b ON a.k = b.k SET a.x = a.x + 1, b.y = a.x;
-SELECT * FROM a ORDER BY id;
-SELECT * FROM b ORDER BY id;
-
-UPDATE a LEFT JOIN b ON a.k = b.k SET b.y = a.x, a.x = a.x + 1;
-SELECT * FROM a ORDER BY id;
-SELECT * FROM b ORDER BY id;
-
 UPDATE a LEFT JOIN b ON a.k = b.k SET b.x = 5, a.y = b.x;
 SELECT * FROM a ORDER BY id;
 SELECT * FROM b ORDER BY id;
 
-UPDATE a LEFT JOIN b ON a.k = b.k SET a.x = b.x, b.x = a.x;
-SELECT * FROM a ORDER BY id;
-SELECT * FROM b ORDER BY id;
-
-UPDATE a LEFT JOIN b ON a.k = b.k SET a.id = a.id + 10, a.y = a.id, b.y = a.id;
-SELECT * FROM a ORDER BY id;
-SELECT * FROM b ORDER BY id;
-UPDATE a SET id = id - 10;
-
-UPDATE a LEFT JOIN b ON a.k = b.k SET a.x = a.x + 1, b.y = (SELECT a.x + 1);
-SELECT * FROM a ORDER BY id;
-SELECT * FROM b ORDER BY id;
-
-UPDATE b RIGHT JOIN a ON a.k = b.k SET b.x = a.x, b.y = b.x, a.x = a.x + 1, a.y = a.x;
-SELECT * FROM a ORDER BY id;
-SELECT * FROM b ORDER BY id;
-
-UPDATE a STRAIGHT_JOIN b ON a.k = b.k SET b.x = a.x, b.y = b.x;
-SELECT * FROM a ORDER BY id;
-SELECT * FROM b ORDER BY id;
-
-UPDATE a JOIN a other ON a.id = 1 AND other.id = 2 SET a.x = other.x, other.x = a.x, a.y = a.x, other.y = other.x;
+UPDATE a STRAIGHT_JOIN b ON a.id = b.id SET b.y = b.y - a.x, a.x = 0 WHERE b.x <= a.x;
 SELECT * FROM a ORDER BY id;
 SELECT * FROM b ORDER BY id;

@@ -22,8 +22,6 @@ type assignment struct {
 type target struct {
 	*table
 	assignments []assignment
-	// isDeferred says that no assignment of the statement reads the results of assignments.
-	isDeferred bool
 }
 
 // compileAssignments returns the tables, among candidates, that nodes assign to.
@@ -95,19 +93,9 @@ func hasOnUpdate(column *rowcodec.Column) bool { return column.Definition.OnUpda
 // appendUpdate appends the mutations that apply the assignments to oldRow: none
 // if they change nothing, and two if they change the primary key.
 func (t *target) appendUpdate(mutations []kvclient.Mutation, oldRow []rowcodec.Value, rowNumber int) ([]kvclient.Mutation, error) {
-	newRow, err := t.evaluateAssignments(oldRow, rowNumber)
-	if err != nil {
-		return nil, err
-	}
-	return t.appendRowChange(mutations, oldRow, newRow, rowNumber)
-}
-
-// evaluateAssignments returns the new row. Unless isDeferred is set, each assignment reads the results of those before it.
-func (t *target) evaluateAssignments(oldRow []rowcodec.Value, rowNumber int) ([]rowcodec.Value, error) {
+	// Each assignment sees the results of those before it.
 	newRow := slices.Clone(oldRow)
-	if !t.isDeferred {
-		t.source.Row = newRow
-	}
+	t.source.Row = newRow
 	defer func() { t.source.Row = oldRow }()
 	for _, current := range t.assignments {
 		value, err := current.value.Evaluate()
@@ -118,11 +106,6 @@ func (t *target) evaluateAssignments(oldRow []rowcodec.Value, rowNumber int) ([]
 			return nil, err
 		}
 	}
-	return newRow, nil
-}
-
-// appendRowChange applies the column rules to newRow, and appends the mutations that replace oldRow with it.
-func (t *target) appendRowChange(mutations []kvclient.Mutation, oldRow, newRow []rowcodec.Value, rowNumber int) ([]kvclient.Mutation, error) {
 	if slices.Equal(oldRow, newRow) {
 		return mutations, nil
 	}

@@ -28,25 +28,7 @@ func (s *scope) compileUpdate(node *ast.Update) Write {
 	s.declareCommonTables(node.Clauses.With)
 	s.from = s.compileFrom(node.From, 0)
 	c := &change{scope: s, targets: s.compileAssignments(node.Assignments, s.from.tables)}
-	if c.Err() == nil && len(c.from.tables) > 1 {
-		c.deferTargets()
-	}
 	return c.compileMatches(&node.Matches, accounts.PrivilegeUpdate)
-}
-
-// deferTargets follows MySQL's plan for the written join order, which updates only the first table during
-// the join, and only if that table is not joined with itself and its primary key is not assigned.
-func (c *change) deferTargets() {
-	first := c.from.tables[0]
-	for index, current := range c.targets {
-		current.isDeferred = current.table != first || slices.ContainsFunc(first.schema.Primary.Columns, current.assigns) ||
-			slices.ContainsFunc(c.from.tables[1:], func(other *table) bool {
-				return other.schema != nil && other.schema.Table.Id == first.schema.Table.Id
-			})
-		if !current.isDeferred {
-			c.targets[0], c.targets[index] = current, c.targets[0] // The other targets read its new row.
-		}
-	}
 }
 
 func (s *scope) compileDelete(node *ast.Delete) Write {
@@ -201,7 +183,6 @@ func (c *change) readAndChangeRows() (counts kvclient.Result, err error) {
 	}
 	var mutations []kvclient.Mutation
 	changedBy := map[string]*target{}
-	visibleRows := map[string][]rowcodec.Value{} // The new rows that later targets read, by old key.
 	for rowIndex, row := range rows {
 		for _, joined := range c.from.tables {
 			joined.source.Row, row = row[:len(joined.fields)], row[len(joined.fields):]
@@ -213,7 +194,6 @@ func (c *change) readAndChangeRows() (counts kvclient.Result, err error) {
 			}
 			key := current.schema.AppendKey(nil, oldRow)
 			if previous := changedBy[string(key)]; previous == current || previous != nil && c.isDelete {
-				copy(current.source.Row, visibleRows[string(key)])
 				continue
 			} else if previous != nil {
 				return counts, syntax.NewUnsupportedError("updating one row through two aliases")
@@ -222,18 +202,8 @@ func (c *change) readAndChangeRows() (counts kvclient.Result, err error) {
 			previousCount := len(mutations)
 			if c.isDelete {
 				mutations = append(mutations, kvclient.Mutation{Kind: kvclient.Delete, Schema: current.schema, Key: key})
-			} else {
-				newRow, err := current.evaluateAssignments(oldRow, rowIndex+1)
-				if err == nil {
-					mutations, err = current.appendRowChange(mutations, oldRow, newRow, rowIndex+1)
-				}
-				if err != nil {
-					return counts, err
-				}
-				if !current.isDeferred && len(c.targets) > 1 {
-					copy(current.source.Row, newRow)
-					visibleRows[string(key)] = current.source.Row
-				}
+			} else if mutations, err = current.appendUpdate(mutations, oldRow, rowIndex+1); err != nil {
+				return counts, err
 			}
 			counts.Add(kvclient.Result{FoundRows: 1, AffectedRows: uint64(min(1, len(mutations)-previousCount))})
 		}
