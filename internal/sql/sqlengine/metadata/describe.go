@@ -107,24 +107,28 @@ func describeSize(row Row, column *rowcodec.Column) {
 	}
 }
 
-// describeDefault sets COLUMN_DEFAULT for information_schema and QUOTED_DEFAULT for SHOW COLUMNS. They differ for
-// a TEXT literal, which MySQL lacks: Rails expects MariaDB's quotes, and unescapes only the quote character.
+// describeDefault sets COLUMN_DEFAULT for information_schema and QUOTED_DEFAULT for SHOW COLUMNS. Rails reads the
+// latter: it strips MariaDB's quotes from a TEXT literal, and unescapes only the quote character. Knex and TypeORM
+// put quotes around any default, which must then give the same value or an error.
 func (v *View) describeDefault(row Row, column *protocol.Column) {
 	value := unquoteDefault(ddl.LocalizeDefault(column, v.Location))
-	isString := strings.HasPrefix(column.DefaultSql, "'")
-	if hasExpressionDefault(column) && (isString || value == "") {
-		value = column.DefaultSql
+	quoted := value
+	text, _ := value.(string)
+	switch isString := strings.HasPrefix(column.DefaultSql, "'"); {
+	case isString && column.Type.Kind == protocol.TypeKind_TYPE_TEXT:
+		quoted = "'" + strings.ReplaceAll(text, "'", `\'`) + "'"
+	case isString && column.Type.Kind == protocol.TypeKind_TYPE_JSON:
+		quoted = "(" + column.DefaultSql + ")"
+	case column.Type.Kind == protocol.TypeKind_TYPE_BLOB && text != "" && !strings.HasPrefix(column.DefaultSql, "("):
+		value, quoted = column.DefaultSql, column.DefaultSql
 	}
-	row["COLUMN_DEFAULT"], row["QUOTED_DEFAULT"] = value, value
-	if text, _ := value.(string); isString && column.Type.Kind == protocol.TypeKind_TYPE_TEXT {
-		row["QUOTED_DEFAULT"] = "'" + strings.ReplaceAll(text, "'", `\'`) + "'"
-	}
+	row["COLUMN_DEFAULT"], row["QUOTED_DEFAULT"] = value, quoted
 }
 
 // hasExpressionDefault reports whether the default of column is shown as an expression. In MySQL, that of a BLOB or JSON column always is one.
 func hasExpressionDefault(column *protocol.Column) bool {
 	if kind := column.Type.Kind; kind == protocol.TypeKind_TYPE_BLOB || kind == protocol.TypeKind_TYPE_JSON {
-		return column.DefaultSql != ""
+		return column.DefaultSql != "" && unquoteDefault(column.DefaultSql) != ""
 	}
 	return strings.HasPrefix(column.DefaultSql, "(") || strings.HasPrefix(column.DefaultSql, "CURRENT_TIMESTAMP")
 }
