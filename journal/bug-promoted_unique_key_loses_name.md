@@ -5,5 +5,5 @@
 - **Cause:** The promotion discarded the name, and the key was shown as `PRIMARY`.
 - **Fix:** From cluster version 3 on, the table stores the name. Metadata, dumps, `EXPLAIN` and error 1062 use it, and no other index can have it. Dropping or renaming the key gets 1235.
 - **Cost:** One field of the table definition.
-- **What remains:** In a table created below version 3 the name is lost, and the key cannot be distinguished from a declared primary key.
+- **What remains:** In a table created below version 3 the name is lost, and the key cannot be distinguished from a declared primary key. This is the known issue `old_promoted_key_is_named_primary`.
 - **Tests:** `promoted_key.sql` in `test/conformance`; `promoted_key.txt` in `sqlengine`; `TestNewTableUsesOnlyTheFieldsOfItsClusterVersion`.
