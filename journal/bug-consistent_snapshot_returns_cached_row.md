@@ -11,10 +11,10 @@ comes from the transaction's cache, and was never added to that set.
 The ranges that a write scans are not cached, so no query returns them. `COMMIT` checks them as before.
 
 **Failed attempt.** Adding every cached key gave 1213 without any concurrent write: the validation of a local unique index entry reads its row instead. These entries are skipped.
+So are written and incremented rows. With them, another model saw 270 of 800 checkouts get 1213 (`snapshot_query_fails_after_shared_decrement`), and point queries take over 1 s after 20,000 inserts (`snapshot_query_rereads_written_keys`).
 
 **Rejected.** Attaching the set to a write's context misses the rows of lock responses, and keeps the discarded attempts of a locking scan. It was not built.
 
-**Cost.** One more read of each such row at the next query. They count against the limit of 250,000 pages and keys. The whole row is compared,
-so a query of a row that the transaction has incremented can get 1213 after another transaction's increment. Not timed.
+**Cost.** One more read of each such row at the next query. They count against the limit of 250,000 pages and keys.
 
 **Test.** `test/rowlocks/testdata/hotsplit/consistent_snapshot.txt`.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
 )
 
 // RetainCachedReads adds to set the cached rows that it lacks: those that a write has read, or a lock has returned.
@@ -12,7 +13,8 @@ func (t *Transaction) RetainCachedReads(set *ReadSet) {
 	for ; t.retainedCheckCount < len(t.rowChecks); t.retainedCheckCount++ {
 		check := t.rowChecks[t.retainedCheckCount]
 		read := t.reads[string(check.Key)]
-		if !read.isCached || read.isRetained {
+		// A query takes a written row from the write, and other increments may change a row whose lock they share.
+		if !read.isCached || read.isRetained || t.writes.Find(check.Key) >= 0 || t.locks.findLock(check.Key).mode == rowlock.Increment {
 			continue
 		}
 		schema := t.schemas[slices.IndexFunc(t.schemas, func(known *rowcodec.Schema) bool { return known.Table.Id == check.TableId })]
