@@ -104,3 +104,17 @@ func TestLoadCarriageReturnBeforeLineFeed(t *testing.T) {
 			"%s: %.40q", test.clauses, test.content)
 	}
 }
+
+func TestLoadSubqueryStaysCheckedAfterADuplicate(t *testing.T) {
+	f := startFixture(t)
+	c, writer := f.connectToNewDatabase(t, "counted"), f.connect(t, 0, "root")
+	c.mustRun("CREATE TABLE orders (seller INT, id INT, PRIMARY KEY (seller, id))")
+	c.mustRun("CREATE TABLE totals (id INT PRIMARY KEY, order_count INT)")
+	c.mustRun("SET TRANSACTION ISOLATION LEVEL READ COMMITTED")
+	c.mustRun("BEGIN")
+	c.fileContent = "1\n"
+	c.mustRun("LOAD DATA LOCAL INFILE 'f' INTO TABLE totals (id) SET order_count = (SELECT COUNT(*) FROM orders WHERE seller = 2)")
+	writer.mustRun("INSERT INTO counted.orders VALUES (2, 20)")
+	c.expect("INSERT INTO orders VALUES (2, 20)", "error 1062")
+	c.expect("COMMIT", "error 1213")
+}

@@ -106,6 +106,7 @@ func (l *Load) compileColumns(isLatin1 bool) {
 	if targets := block.compileAssignments(node.Assignments, block.from.tables); len(targets) > 0 {
 		l.current = targets[0]
 	}
+	l.markSourceTables()
 }
 
 // readColumn returns a column of the current row, which has its default unless a field or an assignment has set it.
