@@ -29,7 +29,6 @@ func (r *unvalidatedReader) Get(ctx context.Context, schema *rowcodec.Schema, ke
 
 // GetMany implements Executor.
 func (r *unvalidatedReader) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]byte) ([][]byte, error) {
-	r.registerLockUpgrades(ctx)
 	var storedKeys [][]byte
 	for _, key := range keys {
 		if r.readsStoredRow(key) {
@@ -48,10 +47,10 @@ func (r *unvalidatedReader) GetMany(ctx context.Context, schema *rowcodec.Schema
 	return rows, err
 }
 
-// registerLockUpgrades makes a query on a snapshot upgrade the increments that it may read before it sends rows.
-func (t *Transaction) registerLockUpgrades(ctx context.Context) {
-	reads, ok := ctx.Value(readSetKey{}).(*ReadSet)
-	if !ok || reads.snapshot == nil || reads.upgradeLocks != nil {
+// RegisterLockUpgrades makes a query on a snapshot upgrade the increments that it may read before it sends rows.
+// The body of RunQuery calls it first. t may be nil.
+func (t *Transaction) RegisterLockUpgrades(ctx context.Context, reads *ReadSet) {
+	if t == nil || reads.snapshot == nil {
 		return
 	}
 	reads.upgradeLocks = func() error {
@@ -92,7 +91,6 @@ func (r *unvalidatedReader) readsStoredRow(key []byte) bool {
 
 // Scan implements Executor.
 func (r *unvalidatedReader) Scan(ctx context.Context, scan Scan) *Scanner {
-	r.registerLockUpgrades(ctx)
 	scan.isUnvalidated = true
 	return &Scanner{order: scan.Order, source: &unvalidatedSource{transaction: r.Transaction, scanner: r.Transaction.Scan(ctx, scan)}}
 }
@@ -100,7 +98,6 @@ func (r *unvalidatedReader) Scan(ctx context.Context, scan Scan) *Scanner {
 // Count implements Executor.
 func (r *unvalidatedReader) Count(ctx context.Context, scan Scan) (uint64, error) {
 	defer r.forgetScans(r.markScans())
-	r.registerLockUpgrades(ctx)
 	scan.isUnvalidated = true
 	return r.Transaction.Count(ctx, scan)
 }

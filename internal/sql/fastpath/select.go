@@ -142,6 +142,7 @@ func (s *selectOperation) scanRows(ctx context.Context, e *execution, bound *que
 	e.isSnapshot, err = runQuery(ctx, func(ctx context.Context, reads *kvclient.ReadSet) error {
 		e.dropHeldRows()
 		reads.ListExtents = func() []kvclient.Extent { return []kvclient.Extent{{Scan: bound.Scan, Ranges: bound.Ranges}} }
+		e.session.GetTransaction().RegisterLockUpgrades(ctx, reads)
 		return s.scanRanges(ctx, e, reader, bound, offset, reads, nil)
 	})
 	if err == nil {

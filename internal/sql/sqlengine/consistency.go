@@ -171,6 +171,7 @@ func (x *execution) emitValidatedRows(node ast.Query, first *query.Statement, re
 			}
 		}
 		statement.Context, heldRows, isRetry, reads.ListExtents = ctx, nil, true, statement.ListExtents
+		statement.Transaction.RegisterLockUpgrades(ctx, reads)
 		heldBytes, reservation := 0, statement.NewReservation("the result")
 		emitUnsent := func(row []rowcodec.Value) error {
 			if isUnsent, err := reads.RecordStreamedRow(row[:len(relation.Fields)]); !isUnsent {
