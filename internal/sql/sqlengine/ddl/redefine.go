@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -103,9 +102,6 @@ func (a *alteration) redefineColumn(column *protocol.Column, node *syntax.Column
 	if err != nil {
 		return nil, err
 	}
-	if quotesDefaultExpression(column, changed) {
-		return nil, newInvalidDefaultError(changed)
-	}
 	if changed.Id, changed.Checks = column.Id, column.Checks; catalog.IsWidening(column.Type, changed.Type) {
 		changed.MissingValue = column.MissingValue
 	}
@@ -113,14 +109,6 @@ func (a *alteration) redefineColumn(column *protocol.Column, node *syntax.Column
 	changed.KeepsNullMarker = !changed.Nullable && column.HasNullMarker()
 	a.final.Columns[slices.Index(a.final.Columns, column)] = changed
 	return changed, nil
-}
-
-// quotesDefaultExpression reports whether the TEXT or BLOB default of changed is the source text of the default
-// expression of column. Knex and TypeORM send that to rename a column, and MySQL refuses it.
-func quotesDefaultExpression(column, changed *protocol.Column) bool {
-	text, isExpression := strings.CutPrefix(strings.TrimSuffix(column.DefaultSql, ")"), "(")
-	return isExpression && (changed.Type.Kind == protocol.TypeKind_TYPE_TEXT && changed.DefaultSql == ast.QuoteString(text) ||
-		changed.Type.Kind == protocol.TypeKind_TYPE_BLOB && changed.DefaultSql == fmt.Sprintf("X'%X'", text))
 }
 
 func (a *alteration) addColumn(clause *syntax.AddColumn) error {

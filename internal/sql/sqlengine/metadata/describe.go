@@ -68,12 +68,11 @@ func (v *View) describeColumns(schema *rowcodec.Schema) []Row {
 	rows := make([]Row, schema.Table.CountVisibleColumns())
 	for index, column := range schema.GetVisibleColumns() {
 		row := Row{
-			"COLUMN_NAME": column.Name, "ORDINAL_POSITION": index + 1,
+			"COLUMN_NAME": column.Name, "ORDINAL_POSITION": index + 1, "COLUMN_DEFAULT": describeDefault(ddl.LocalizeDefault(column.Definition, v.Location)),
 			"IS_NULLABLE": chooseText(column.Nullable, "YES", "NO"), "DATA_TYPE": ddl.FormatTypeName(column.Type),
 			"COLUMN_TYPE": ddl.FormatType(column.Type), "COLUMN_KEY": describeColumnKey(schema, index), "EXTRA": describeExtra(column.Definition),
 			"PRIVILEGES": "select,insert,update,references", "COLUMN_COMMENT": column.Definition.Comment, "GENERATION_EXPRESSION": "",
 		}
-		v.describeDefault(row, column.Definition)
 		describeSize(row, column)
 		rows[index] = row
 	}
@@ -107,34 +106,8 @@ func describeSize(row Row, column *rowcodec.Column) {
 	}
 }
 
-// describeDefault sets COLUMN_DEFAULT for information_schema and QUOTED_DEFAULT for SHOW COLUMNS. Rails reads the
-// latter: it strips MariaDB's quotes from a TEXT literal, and unescapes only the quote character. Knex and TypeORM
-// put quotes around any default, which must then give the same value or an error.
-func (v *View) describeDefault(row Row, column *protocol.Column) {
-	value := unquoteDefault(ddl.LocalizeDefault(column, v.Location))
-	quoted := value
-	text, _ := value.(string)
-	switch isString := strings.HasPrefix(column.DefaultSql, "'"); {
-	case isString && column.Type.Kind == protocol.TypeKind_TYPE_TEXT:
-		quoted = "'" + strings.ReplaceAll(text, "'", `\'`) + "'"
-	case isString && column.Type.Kind == protocol.TypeKind_TYPE_JSON:
-		quoted = "(" + column.DefaultSql + ")"
-	case column.Type.Kind == protocol.TypeKind_TYPE_BLOB && text != "" && !strings.HasPrefix(column.DefaultSql, "("):
-		value, quoted = column.DefaultSql, column.DefaultSql
-	}
-	row["COLUMN_DEFAULT"], row["QUOTED_DEFAULT"] = value, quoted
-}
-
-// hasExpressionDefault reports whether the default of column is shown as an expression. In MySQL, that of a BLOB or JSON column always is one.
-func hasExpressionDefault(column *protocol.Column) bool {
-	if kind := column.Type.Kind; kind == protocol.TypeKind_TYPE_BLOB || kind == protocol.TypeKind_TYPE_JSON {
-		return column.DefaultSql != "" && unquoteDefault(column.DefaultSql) != ""
-	}
-	return strings.HasPrefix(column.DefaultSql, "(") || strings.HasPrefix(column.DefaultSql, "CURRENT_TIMESTAMP")
-}
-
-// unquoteDefault returns a default as MySQL 8 does: a string without its quotes.
-func unquoteDefault(text string) any {
+// describeDefault returns a default as MySQL 8 does: a string without its quotes.
+func describeDefault(text string) any {
 	switch {
 	case text == "":
 		return nil
@@ -157,7 +130,7 @@ func describeExtra(column *protocol.Column) string {
 	if column.AutoIncrement {
 		parts = append(parts, "auto_increment")
 	}
-	if hasExpressionDefault(column) {
+	if strings.HasPrefix(column.DefaultSql, "(") || strings.HasPrefix(column.DefaultSql, "CURRENT_TIMESTAMP") {
 		parts = append(parts, "DEFAULT_GENERATED")
 	}
 	if column.OnUpdateSql != "" {

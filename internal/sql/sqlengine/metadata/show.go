@@ -18,9 +18,9 @@ const routineColumns = "Db Name Type Definer Modified Created Security_type Comm
 
 var showForms = map[string]showForm{
 	"databases": {"schemata", "Database=SCHEMA_NAME"},
-	"columns":   {"columns", "Field=COLUMN_NAME Type=COLUMN_TYPE Null=IS_NULLABLE Key=COLUMN_KEY Default=QUOTED_DEFAULT Extra=EXTRA"},
+	"columns":   {"columns", "Field=COLUMN_NAME Type=COLUMN_TYPE Null=IS_NULLABLE Key=COLUMN_KEY Default=COLUMN_DEFAULT Extra=EXTRA"},
 	"full columns": {"columns", `Field=COLUMN_NAME Type=COLUMN_TYPE Collation=COLLATION_NAME Null=IS_NULLABLE Key=COLUMN_KEY
-		Default=QUOTED_DEFAULT Extra=EXTRA Privileges=PRIVILEGES Comment=COLUMN_COMMENT`},
+		Default=COLUMN_DEFAULT Extra=EXTRA Privileges=PRIVILEGES Comment=COLUMN_COMMENT`},
 	"index": {"statistics", `Table=TABLE_NAME Non_unique=NON_UNIQUE Key_name=INDEX_NAME Seq_in_index=SEQ_IN_INDEX Column_name=COLUMN_NAME
 		Collation=COLLATION Cardinality Sub_part Packed Null=NULLABLE Index_type=INDEX_TYPE Comment=COMMENT Index_comment=INDEX_COMMENT
 		Visible=IS_VISIBLE Expression`},

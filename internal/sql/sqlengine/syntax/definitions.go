@@ -3,7 +3,6 @@ package syntax
 import (
 	"cmp"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -191,10 +190,6 @@ func (p *parser) readTypeAttribute(column *ColumnDefinition) (isFound bool) {
 	return true
 }
 
-// requotedDefault matches the end of Knex's CHANGE for a TEXT default that SHOW COLUMNS has already quoted.
-// An empty or blank default, or one that starts like a comment or a string, would otherwise be parsed as another value.
-var requotedDefault = regexp.MustCompile(`(?s)^''\s*(([#";]|--|/\*).*)?'' COLLATE '\w+'$`)
-
 func (p *parser) readColumnAttribute(column *ColumnDefinition) (isFound bool) {
 	switch {
 	case p.accept("NOT NULL"):
@@ -202,9 +197,6 @@ func (p *parser) readColumnAttribute(column *ColumnDefinition) (isFound bool) {
 	case p.accept("NULL"):
 		column.IsNotNull, column.IsExplicitlyNullable = false, true
 	case p.accept("DEFAULT"):
-		if strings.HasSuffix(column.Type.Name, "text") && requotedDefault.MatchString(p.Text[p.Start:]) {
-			p.failAtToken("a default in one pair of quotes; use RENAME COLUMN to rename a column")
-		}
 		if sign := p.readChoice("-", "+"); sign != "" {
 			column.Default = &ast.Unary{Operator: sign, Operand: p.readLiteral()}
 		} else {

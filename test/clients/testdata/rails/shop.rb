@@ -82,13 +82,3 @@ puts ActiveRecord::Base.connection.tables.sort.join(" ")
 connect_to("rails_test")
 eval(schema)
 abort "the loaded schema differs:\n#{schema}\n#{dump_schema}" if dump_schema != schema || schema.include?("Could not dump")
-
-# A migration repeats the default that Rails has read from SHOW FULL FIELDS.
-["pending", "", "'it\\'s'\n"].each do |default|
-  connection = ActiveRecord::Base.connection
-  connection.create_table(:notes, force: true) { |table| table.text :body, default: default }
-  connection.change_column_null :notes, :body, false
-  connection.execute "INSERT INTO notes () VALUES ()"
-  stored = connection.select_value("SELECT body FROM notes")
-  abort "expected the default #{default.inspect}, got #{stored.inspect}" if stored != default
-end

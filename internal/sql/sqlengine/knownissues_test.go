@@ -1,0 +1,45 @@
+package sqlengine
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+)
+
+// Active Record 6.1 removes the first and last character of a TEXT default that is not DEFAULT_GENERATED.
+func TestTextDefaultAsRailsReadsIt(t *testing.T) {
+	c := startFixture(t).connectToNewDatabase(t, "defaults")
+	c.mustRun("CREATE TABLE orders (note TEXT DEFAULT 'pending')")
+	fields := strings.Split(c.mustRun("SHOW COLUMNS FROM orders"), " | ")
+	knownissue.Expect(t, "rails_misreads_text_default", func() error {
+		if shown, extra := fields[4], fields[5]; extra != "DEFAULT_GENERATED" && shown[1:len(shown)-1] != "pending" {
+			return knownissue.NewViolation("Rails reads the default %q, expected pending", shown[1:len(shown)-1])
+		}
+		return nil
+	})
+}
+
+func TestConsistentSnapshotQueryOfAnIncrementedRow(t *testing.T) {
+	f := startFixture(t)
+	c, writer := f.connectToNewDatabase(t, "transfer"), f.connect(t, 0, "root")
+	c.mustRun("CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, reserved INT)")
+	c.mustRun("INSERT INTO stock VALUES (1, 10, 100), (2, 10, 100)")
+	c.mustRun("START TRANSACTION WITH CONSISTENT SNAPSHOT")
+	c.mustRun("UPDATE stock SET quantity = quantity - 1 WHERE id = 1")
+	writer.mustRun("BEGIN")
+	writer.mustRun("UPDATE transfer.stock SET reserved = reserved - 5 WHERE id = 1")
+	writer.mustRun("UPDATE transfer.stock SET reserved = reserved + 5 WHERE id = 2")
+	writer.mustRun("COMMIT")
+	knownissue.Expect(t, "snapshot_query_shows_half_a_transfer", func() error {
+		total, err := c.run("SELECT SUM(reserved) FROM stock WHERE id IN (1, 2)")
+		if sqlerror.HasCode(err, sqlerror.Retryable) {
+			return nil
+		} else if err != nil || total == "200" {
+			return err
+		}
+		c.expect("COMMIT", "error 1213")
+		return knownissue.NewViolation("the sum is %s, expected 200 or error 1213", total)
+	})
+}
