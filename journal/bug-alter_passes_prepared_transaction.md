@@ -6,7 +6,7 @@
 
 **Cause.** As [for `TRUNCATE`](bug-truncate_passes_prepared_transaction.md): a secondary checks the table's version when it prepares. The job only pushed the new definition.
 
-**Fix.** Every job on a table ends with `FenceTable`, at every cluster version. Other sessions see the new definition before that, so a change
+**Fix.** Every change of an existing table ends with `FenceTable`, at every cluster version. Other sessions see the new definition before that, so a change
 that gives a column's name to another column also fences before it changes the catalog. Doing so for every change was rejected:
 one unavailable partition would stop the whole table during an `ADD COLUMN`.
 

@@ -83,8 +83,7 @@ func (j *schemaJob) runSteps() error {
 			return err
 		}
 	}
-	// After the change returns, no transaction may commit under the previous definition.
-	if err := j.sendDefinitions(record.TableId, j.state.rows.FenceTable); err != nil {
+	if err := j.sendDefinitions(record.TableId, j.fencePreviousVersions); err != nil {
 		return err
 	}
 	return j.checkTruncatedTable(record)
@@ -208,6 +207,14 @@ func (j *schemaJob) createMajority(ctx context.Context, route *protocol.Route, c
 
 func (j *schemaJob) pushSchema(tableID uint32) error {
 	return j.sendDefinitions(tableID, j.state.rows.PushSchema)
+}
+
+// fencePreviousVersions pushes table. Afterwards no transaction can commit under an earlier definition.
+func (j *schemaJob) fencePreviousVersions(ctx context.Context, table *protocol.Table) error {
+	if table.Version == 1 { // A new table has none.
+		return j.state.rows.PushSchema(ctx, table)
+	}
+	return j.state.rows.FenceTable(ctx, table)
 }
 
 // sendDefinitions repeats send until it has succeeded for a table and for each of its entry tables.
