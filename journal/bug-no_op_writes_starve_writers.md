@@ -4,6 +4,8 @@
 - **Symptom:** Beside 16 sessions that repeated an `INSERT IGNORE` of 10 existing rows in 6 partitions, or an `UPDATE` whose filter matched nothing, updates of one row got 1213 or 1180. 55885d9 does the same.
 - **Cause:** A prepared mutation that writes nothing takes a shared lock. Reservations treated every mutation as a write, and admitted it.
 - **Fix:** The leader records the reserved keys on which a later commit's mutations have taken shared locks. From then on the reservation refuses prepares that may do so again. Evaluation and the protocol are unchanged.
+- **Failed attempt:** For duplicates in a unique index, the reservation refused every upsert and `INSERT IGNORE` in its partition. Another model showed 1213 for unrelated rows in 4 of 4 runs (`reservations_block_unrelated_upserts`), so that was undone.
+- **Still open:** Those duplicates, as a known issue. With 32 to 48 competing writers, some also got 1213 or 1180 in 4 of 8 runs, instead of 8 of 8.
 - **Not tried:** Refusing every mutation of a reserved key would also delay ordinary contended writes.
 - **Result:** On real processes, 4 of 8 updates failed before and 0 of 76 after. No no-op write failed.
 - **Cost:** None was measured. Commits of 16 clients in 3 s, in three alternating runs on 5 CPUs of a busy machine:

@@ -100,10 +100,14 @@ func TestReservationAdmitsRetryOfAppliedPrepare(t *testing.T) {
 			require.NoError(c.t, err)
 		}
 		var routerHost atomic.Value
+		var isRefused atomic.Bool
 		c.network.SetInterceptor(func(frame simnet.Frame) bool {
 			if frame.Method == protocol.MethodWrite && frame.Kind != transport.KindRequest {
 				response := &protocol.WriteResponse{}
 				isPrepared := response.UnmarshalVT(frame.Payload) == nil && response.Cost != nil
+				if response.Failure.GetCode() == protocol.FailureCode_KEY_RESERVED {
+					isRefused.Store(true)
+				}
 				return isPrepared && routerHost.CompareAndSwap(nil, frame.To)
 			}
 			return false
@@ -120,6 +124,7 @@ func TestReservationAdmitsRetryOfAppliedPrepare(t *testing.T) {
 		c.network.ResetConnections(routerHost.Load().(string))
 		require.NoError(c.t, <-readerErr)
 		require.NoError(c.t, <-writerErr)
+		require.True(c.t, isRefused.Load(), "no retry has met the reservation")
 	})
 }
 

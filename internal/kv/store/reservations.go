@@ -45,13 +45,11 @@ func mayBeNoOp(encoded *protocol.Mutation) bool {
 	return !encoded.MustChange && encoded.Kind != protocol.MutationKind_MUTATION_INSERT
 }
 
-// mayShareAnyKey reports whether a mutation of request can take a shared lock on one of keys.
+// mayShareAnyKey reports whether a mutation of one of keys in request can take a shared lock.
 func mayShareAnyKey(request *protocol.WriteRequest, keys [][]byte) bool {
 	isListed := newKeySet(keys)
 	return slices.ContainsFunc(request.Mutations, func(encoded *protocol.Mutation) bool {
-		// Through a unique index, these kinds can find a duplicate at any key.
-		readsDuplicate := encoded.Kind == protocol.MutationKind_MUTATION_INSERT_IGNORE || encoded.Kind == protocol.MutationKind_MUTATION_UPSERT
-		return mayBeNoOp(encoded) && (readsDuplicate || isListed[string(encoded.Key)])
+		return mayBeNoOp(encoded) && isListed[string(encoded.Key)]
 	})
 }
 

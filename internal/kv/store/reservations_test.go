@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func TestKeyReservations(t *testing.T) {
@@ -55,7 +56,14 @@ func TestKeyReservations(t *testing.T) {
 		encoded.MustChange, encoded.Key = false, []byte("other")
 		require.False(t, reservations.blocksPrepare(update), "an update of another row")
 		encoded.Kind = protocol.MutationKind_MUTATION_INSERT_IGNORE
-		require.True(t, reservations.blocksPrepare(update), "a possible duplicate in a unique index")
+		require.False(t, reservations.blocksPrepare(update), "an insert of another row")
+		reservations.recordSharedLocks(update, sharedKeys) // It has found the reserved row through a unique index.
+		knownissue.Expect(t, "no_op_writes_starve_writers", func() error {
+			if !reservations.blocksPrepare(update) {
+				return knownissue.NewViolation("the same insert may lock the reserved row again")
+			}
+			return nil
+		})
 
 		reservations.recordOutcome(writer, &protocol.WriteResponse{})
 		reservations.recordOutcome(newStep(protocol.TransactionStep_RESOLVE_ABORTED, 0), &protocol.WriteResponse{})
