@@ -39,3 +39,11 @@ It was repeated again at ef363d9. No run had a wrong answer or a failed request,
 | Server CPU for a request, µs | 549, 563, 549 | 558, 562, 558 |
 | Write p99, ms | 51.2, 7.7, 6.7 | 6.8, 7.1, 7.1 |
 | Range read and list p99, ms | 16.1, 15.5, 13.4 | 13.7, 14.7, 14.3 |
+
+At 8b87a6a, again no run had a wrong answer or a failed request, and only the first run of 55885d9 missed a gate. Server CPU was about 2% higher.
+
+| Figure | 55885d9 | 8b87a6a |
+|---|---|---|
+| Server CPU for a request, µs | 539, 529, 534 | 545, 543, 541 |
+| Write p99, ms | 43.5, 6.0, 6.3 | 6.5, 6.5, 6.4 |
+| Range read and list p99, ms | 14.6, 12.7, 13.2 | 14.0, 13.3, 13.4 |
