@@ -374,4 +374,14 @@ func TestSizeLimits(t *testing.T) {
 		transaction.groupCosts[selection] = MaxScannedKeys + 1
 	}
 	expectCode(t, transaction.Commit(t.Context()), sqlerror.TransactionTooLarge)
+
+	// Repeated scans of disjoint ranges count as the sum of those ranges.
+	transaction = client.Begin()
+	defer transaction.Rollback()
+	for index := int64(0); index <= MaxScannedKeys/2500 && !transaction.size.hasGroupedChecks; index++ {
+		must(transaction.Count(t.Context(), plainTable.newScan(plainTable.Primary, index%4)))
+	}
+	if keyCount := transaction.size.scannedKeyCount; keyCount != 10000 {
+		t.Fatalf("four ranges of 2500 keys count as %d keys, expected 10000", keyCount)
+	}
 }
