@@ -13,3 +13,4 @@
 - **Tests:** `TestBackfillFinishesDuringPreparedWrites` in `kvclient`.
 - **Open, `index_build_waits_for_hot_row`:** A local build still needs a moment at which each stored row has no prepared write. `TestBackfillPassesContinuouslyPreparedRow`
   denies it one; 16 clients on six rows did not. A fragment does not record its table version, so a store cannot tell that an update without an entry maintains the index.
+  Beside four clients that each kept updating 500 of 6,000 rows, another model measured 42 s for a local build and 78 s for a global one.
