@@ -118,6 +118,7 @@ func (t *Transaction) recordRowAsRange(schema *rowcodec.Schema, row Row) {
 	check := &protocol.RangeCheck{Selection: read.selection, Digest: read.digest}
 	index, wasRecorded := t.rowRangeIndexes[string(row.Key)]
 	if wasRecorded && row.Value != nil && index < len(t.rangeChecks) && t.rangeChecks[index].EqualVT(check) {
+		t.statement.addKeyRead(nil, row.Value)
 		return
 	}
 	if t.rowRangeIndexes == nil || len(t.rowRangeIndexes) > 2*len(t.rangeChecks) { // forgetScans leaves stale entries.

@@ -52,7 +52,7 @@ func (t *Transaction) addScannedKeys(ctx context.Context, scanned *orderedRange,
 			t.size.scannedKeyCount, r.keyCount, r.isExact = t.size.scannedKeyCount-r.keyCount+cost, cost, true
 		}
 	}
-	if t.size.scannedKeyCount > MaxScannedKeys && !t.size.hasUnrecordedRanges {
+	if t.size.scannedKeyCount > MaxScannedKeys && !t.size.hasUnrecordedRanges && !t.isSearching {
 		return t.countGroupedKeys(ctx, t.groupRangeChecks())
 	}
 	return nil

@@ -9,8 +9,12 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
+
+// maxMergeComparisons limits the sum, over all groups, of their keys times their checks.
+const maxMergeComparisons = 50_000_000
 
 // checkGroup is range checks that overlap. A transaction that would otherwise exceed MaxScannedKeys
 // counts and validates each group as one range. That range has no filter, so any change in it is a conflict.
@@ -24,6 +28,12 @@ func compareSpanStarts(left, right *protocol.Selection) int {
 	return cmp.Or(
 		cmp.Compare(left.TableId, right.TableId), cmp.Compare(left.TableVersion, right.TableVersion), bytes.Compare(left.Start, right.Start),
 	)
+}
+
+// selectsOneKey reports whether selection is that of a read by key, which needs no request to be counted.
+func selectsOneKey(selection *protocol.Selection) bool {
+	return len(selection.Start) == int(selection.VectorLength) && bytes.Equal(selection.End, hashvector.GetPrefixEnd(selection.Start)) &&
+		bytes.Equal(selection.Upper, protocol.GetNextKey(selection.Lower))
 }
 
 // groupRangeChecks puts each element of t.rangeChecks into exactly one group.
@@ -54,11 +64,13 @@ func (t *Transaction) countGroupedKeys(ctx context.Context, groups []*checkGroup
 	if len(groups) == len(t.rangeChecks) {
 		return nil
 	}
-	costs, keyCount := map[string]uint64{}, uint64(0)
+	costs, keyCount, comparisonCount := map[string]uint64{}, uint64(0), uint64(0)
 	for _, group := range groups {
 		encoded, err := group.selection.MarshalVT()
 		cost, isCached := t.groupCosts[string(encoded)]
-		if err == nil && !isCached {
+		if selectsOneKey(group.selection) {
+			cost = 1
+		} else if err == nil && !isCached {
 			cost, err = t.client.readValidationCost(ctx, group.schema, group.selection, MaxScannedKeys)
 		}
 		if err != nil {
@@ -66,6 +78,9 @@ func (t *Transaction) countGroupedKeys(ctx context.Context, groups []*checkGroup
 			return err
 		}
 		costs[string(encoded)] = cost
+		if comparisonCount += cost * uint64(len(group.checks)); comparisonCount > maxMergeComparisons {
+			keyCount += MaxScannedKeys
+		}
 		if keyCount += cost; keyCount > MaxScannedKeys {
 			break
 		}

@@ -12,7 +12,9 @@ import (
 // it uses again by key.
 func (t *Transaction) RunSearch(search func() error) (isValidated bool, err error) {
 	mark := t.markScans()
-	if err = search(); !t.size.exceedsScanLimit() {
+	t.isSearching = true
+	err = search()
+	if t.isSearching = false; !t.size.exceedsScanLimit() {
 		return true, err
 	}
 	t.forgetScans(mark) // Error 1197 would otherwise replace err, which one row has caused.

@@ -3,6 +3,7 @@ package kvclient
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -384,4 +385,19 @@ func TestSizeLimits(t *testing.T) {
 	if keyCount := transaction.size.scannedKeyCount; keyCount != 10000 {
 		t.Fatalf("four ranges of 2500 keys count as %d keys, expected 10000", keyCount)
 	}
+
+	// A search at the limit leaves the validation to its caller, so that unmatched rows cause no conflict.
+	search := scanTable(0, MaxScannedKeys/10000)
+	defer search.Rollback()
+	if must(search.RunSearch(func() error {
+		_, err := search.Count(t.Context(), plainTable.newScan(plainTable.Primary))
+		return err
+	})) {
+		t.Error("RunSearch grouped its scans at the limit")
+	}
+
+	// The work of merging one range's checks is limited too.
+	transaction = scanTable(0, MaxScannedKeys/10000+1)
+	transaction.rangeChecks = slices.Repeat(transaction.rangeChecks, 200)
+	expectCode(t, transaction.Commit(t.Context()), sqlerror.TransactionTooLarge)
 }
