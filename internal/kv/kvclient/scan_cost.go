@@ -52,7 +52,11 @@ func (t *Transaction) addScannedKeys(ctx context.Context, scanned *orderedRange,
 			t.size.scannedKeyCount, r.keyCount, r.isExact = t.size.scannedKeyCount-r.keyCount+cost, cost, true
 		}
 	}
-	if t.size.scannedKeyCount > MaxScannedKeys && !t.size.hasUnrecordedRanges && !t.isSearching {
+	return t.groupChecksAtLimit(ctx)
+}
+
+func (t *Transaction) groupChecksAtLimit(ctx context.Context) error {
+	if t.size.scannedKeyCount > MaxScannedKeys && !t.size.hasUnrecordedRanges && !t.skipsGrouping {
 		return t.countGroupedKeys(ctx, t.groupRangeChecks())
 	}
 	return nil

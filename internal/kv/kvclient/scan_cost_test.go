@@ -22,8 +22,11 @@ func TestFailedCountOfScannedKeysIsRetryable(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.Error(t, transaction.addScannedKeys(ctx, transaction.orderedRanges[0], MaxScannedKeys+1))
-	isValidated, err := transaction.RunSearch(func() error { return nil })
+	isValidated, err := transaction.RunSearch(t.Context(), func() error { return nil }, isValidationNeeded)
 	require.NoError(t, err)
 	require.True(t, isValidated, "a write with a LIMIT would get 1197")
 	expectCode(t, transaction.Commit(t.Context()), sqlerror.Retryable)
 }
+
+// isValidationNeeded stands for a caller of RunSearch that can validate its rows by key.
+func isValidationNeeded() bool { return false }

@@ -13,6 +13,9 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
+// maxGroupedKeys is below MaxScannedKeys, so that a transaction does not group its checks again after every scan.
+const maxGroupedKeys = 200_000
+
 // maxMergeComparisons limits the sum, over all groups, of their keys times their checks.
 const maxMergeComparisons = 50_000_000
 
@@ -78,10 +81,9 @@ func (t *Transaction) countGroupedKeys(ctx context.Context, groups []*checkGroup
 			return err
 		}
 		costs[string(encoded)] = cost
-		if comparisonCount += cost * uint64(len(group.checks)); comparisonCount > maxMergeComparisons {
-			keyCount += MaxScannedKeys
-		}
-		if keyCount += cost; keyCount > MaxScannedKeys {
+		keyCount, comparisonCount = keyCount+cost, comparisonCount+cost*uint64(len(group.checks))
+		if keyCount > maxGroupedKeys || comparisonCount > maxMergeComparisons {
+			keyCount = MaxScannedKeys + 1
 			break
 		}
 	}

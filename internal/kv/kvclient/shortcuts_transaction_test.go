@@ -454,20 +454,21 @@ func TestForgottenScanShortcuts(t *testing.T) {
 		},
 		"RowEntersSmallSearch": func(f *shortcutFixture) {
 			transaction := f.beginTransaction(lockingOptions)
-			require.True(f, must(transaction.RunSearch(func() error {
+			require.True(f, must(transaction.RunSearch(f.Context(), func() error {
 				f.scanRows(transaction, f.table.newScan(f.table.Primary, 1))
 				return nil
-			})))
+			}, isValidationNeeded)))
 			f.writeRows(Insert, absentRow)
 			f.requireConflict(transaction)
 		},
 		"LargeSearchKeepsItsError": func(f *shortcutFixture) {
 			require.Equal(f, dataError, f.client.RunTransaction(f.Context(), func(transaction *Transaction) error {
-				isValidated, err := transaction.RunSearch(func() error {
+				isValidated, err := transaction.RunSearch(f.Context(), func() error {
 					f.scanRows(transaction, f.table.newScan(f.table.Primary))
 					transaction.size.scannedKeyCount += MaxScannedKeys
 					return dataError
-				})
+				}, isValidationNeeded)
+
 				require.False(f, isValidated)
 				return err
 			}))

@@ -45,8 +45,8 @@ type Transaction struct {
 	hasUnconfirmedRead bool
 	// isScanningUnvalidated is set while an unvalidatedSource reads. A list would record its rows by key.
 	isScanningUnvalidated bool
-	// isSearching is set during RunSearch, whose fallback conflicts with fewer writes than a checkGroup.
-	isSearching bool
+	// skipsGrouping is set during runUngrouped.
+	skipsGrouping bool
 	// hasMixedVersions is set once a row has been read under two versions of its table.
 	hasMixedVersions bool
 	// undoneIncrements holds, by key, the writes that RollbackTo has undone while their lock was shared.

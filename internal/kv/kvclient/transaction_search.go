@@ -10,22 +10,31 @@ import (
 // RunSearch runs search, whose scans may visit any number of keys. If they pass a limit of the transaction, the
 // commit validates none of those scans and isValidated is false. The caller must then read the rows that
 // it uses again by key.
-func (t *Transaction) RunSearch(search func() error) (isValidated bool, err error) {
+// If needsValidation holds after search, repeated ranges first count once.
+func (t *Transaction) RunSearch(ctx context.Context, search func() error, needsValidation func() bool) (isValidated bool, err error) {
 	mark := t.markScans()
-	t.isSearching = true
-	err = search()
-	if t.isSearching = false; !t.size.exceedsScanLimit() {
+	if err = t.runUngrouped(search); err == nil && needsValidation() {
+		err = t.groupChecksAtLimit(ctx)
+	}
+	if !t.size.exceedsScanLimit() {
 		return true, err
 	}
 	t.forgetScans(mark) // Error 1197 would otherwise replace err, which one row has caused.
 	return false, err
 }
 
+// runUngrouped runs scans that their caller discards at the limit, which conflicts with fewer writes than a checkGroup.
+func (t *Transaction) runUngrouped(scan func() error) error {
+	defer func(previous bool) { t.skipsGrouping = previous }(t.skipsGrouping)
+	t.skipsGrouping = true
+	return scan()
+}
+
 // TryScans runs scan, which the statement can do without. Unless that succeeds and visits at most
 // maxKeyCount keys within the transaction's limits, the commit does not validate it, and the caller must discard its rows.
 func (t *Transaction) TryScans(maxKeyCount int, scan func() error) (isKept bool, err error) {
 	mark := t.markScans()
-	err = scan()
+	err = t.runUngrouped(scan)
 	isKept = err == nil && t.size.check() == nil && t.size.scannedKeyCount <= mark.size.scannedKeyCount+uint64(maxKeyCount)
 	if !isKept {
 		t.forgetScans(mark)

@@ -389,12 +389,27 @@ func TestSizeLimits(t *testing.T) {
 	// A search at the limit leaves the validation to its caller, so that unmatched rows cause no conflict.
 	search := scanTable(0, MaxScannedKeys/10000)
 	defer search.Rollback()
-	if must(search.RunSearch(func() error {
+	if must(search.RunSearch(t.Context(), func() error {
+		_, err := search.Count(t.Context(), plainTable.newScan(plainTable.Primary))
+		return err
+	}, isValidationNeeded)) {
+		t.Error("RunSearch grouped its scans at the limit")
+	}
+
+	// A scan that the statement can do without is discarded at the limit.
+	if must(search.TryScans(MaxScannedKeys, func() error {
 		_, err := search.Count(t.Context(), plainTable.newScan(plainTable.Primary))
 		return err
 	})) {
-		t.Error("RunSearch grouped its scans at the limit")
+		t.Error("TryScans grouped its scans at the limit")
 	}
+
+	// Grouping must free enough keys that it is not repeated after every scan.
+	transaction = scanTable(0, MaxScannedKeys/10000+1)
+	for selection := range transaction.groupCosts {
+		transaction.groupCosts[selection] = MaxScannedKeys - 100
+	}
+	expectCode(t, transaction.Commit(t.Context()), sqlerror.TransactionTooLarge)
 
 	// The work of merging one range's checks is limited too.
 	transaction = scanTable(0, MaxScannedKeys/10000+1)

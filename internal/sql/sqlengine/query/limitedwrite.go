@@ -38,10 +38,10 @@ func (c *change) findMatches() (rows [][]rowcodec.Value, err error) {
 		}
 	}()
 	for range maxSearchAttempts {
-		isValidated, err := c.Transaction.RunSearch(func() (err error) {
+		isValidated, err := c.Transaction.RunSearch(c.Context, func() (err error) {
 			rows, err = c.collectRows(c.matches, reservation)
 			return err
-		})
+		}, func() bool { return !c.isAnyChoiceCorrect(rows) && !c.targets[0].maySearchUnvalidated })
 		if err != nil || isValidated {
 			return rows, err
 		}
