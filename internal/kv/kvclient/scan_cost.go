@@ -57,7 +57,7 @@ func (t *Transaction) addScannedKeys(ctx context.Context, scanned *orderedRange,
 
 func (t *Transaction) groupChecksAtLimit(ctx context.Context) error {
 	if t.size.scannedKeyCount > MaxScannedKeys && !t.size.hasUnrecordedRanges && !t.skipsGrouping {
-		return t.countGroupedKeys(ctx, t.groupRangeChecks())
+		return t.countGroupedKeys(ctx, t.groupRangeChecks(), maxGroupedKeys)
 	}
 	return nil
 }

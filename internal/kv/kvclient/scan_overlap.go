@@ -63,7 +63,8 @@ func (t *Transaction) groupRangeChecks() (groups []*checkGroup) {
 }
 
 // countGroupedKeys replaces t.size.scannedKeyCount by the validation cost of groups, unless no checks overlap.
-func (t *Transaction) countGroupedKeys(ctx context.Context, groups []*checkGroup) error {
+// A cost above maxKeyCount counts as exceeding MaxScannedKeys.
+func (t *Transaction) countGroupedKeys(ctx context.Context, groups []*checkGroup, maxKeyCount uint64) error {
 	if len(groups) == len(t.rangeChecks) {
 		return nil
 	}
@@ -82,7 +83,7 @@ func (t *Transaction) countGroupedKeys(ctx context.Context, groups []*checkGroup
 		}
 		costs[string(encoded)] = cost
 		keyCount, comparisonCount = keyCount+cost, comparisonCount+cost*uint64(len(group.checks))
-		if keyCount > maxGroupedKeys || comparisonCount > maxMergeComparisons {
+		if keyCount > maxKeyCount || comparisonCount > maxMergeComparisons {
 			keyCount = MaxScannedKeys + 1
 			break
 		}
@@ -94,7 +95,7 @@ func (t *Transaction) countGroupedKeys(ctx context.Context, groups []*checkGroup
 // mergeRangeChecks follows planCommit. It leaves one range check for each group in t.work.
 func (t *Transaction) mergeRangeChecks(ctx context.Context) error {
 	groups := t.groupRangeChecks()
-	err := t.countGroupedKeys(ctx, groups) // A later scan may have joined two groups.
+	err := t.countGroupedKeys(ctx, groups, MaxScannedKeys) // A later scan may have joined two groups.
 	if err == nil {
 		err = t.size.check()
 	}

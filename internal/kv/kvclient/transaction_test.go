@@ -404,11 +404,19 @@ func TestSizeLimits(t *testing.T) {
 		t.Error("TryScans grouped its scans at the limit")
 	}
 
-	// Grouping must free enough keys that it is not repeated after every scan.
-	transaction = scanTable(0, MaxScannedKeys/10000+1)
-	for selection := range transaction.groupCosts {
-		transaction.groupCosts[selection] = MaxScannedKeys - 100
+	// Grouping must free enough keys that it is not repeated after every scan. That of the commit need not.
+	scanNearLimit := func() *Transaction {
+		transaction := scanTable(0, MaxScannedKeys/10000+1)
+		for selection := range transaction.groupCosts {
+			transaction.groupCosts[selection] = MaxScannedKeys - 100
+		}
+		return transaction
 	}
+	if err := scanNearLimit().Commit(t.Context()); err != nil {
+		t.Errorf("commit within the limit: %v", err)
+	}
+	transaction = scanNearLimit()
+	must(0, transaction.addScannedKeys(t.Context(), nil, MaxScannedKeys))
 	expectCode(t, transaction.Commit(t.Context()), sqlerror.TransactionTooLarge)
 
 	// The work of merging one range's checks is limited too.
