@@ -75,6 +75,9 @@ var skipScripts = []struct {
 	{"BEGIN", []string{"SET @r = 'DO 1'", "COMMIT; SET @r = 'BEGIN'!", "SELECT @r INTO @q", "SET @r = NULL", "PREPARE p FROM @q!"}, ""},
 	{"BEGIN", []string{"SET @q = 'DO 1', @a = 0", "COMMIT; SET @a = 1!", "SELECT 'BEGIN' INTO @q FROM DUAL WHERE @a = 1", "PREPARE p FROM @q!"}, ""},
 	{"BEGIN", []string{"SET @a = 1", "COMMIT; SET @a = 0!", "SET unique_checks = @a", "SET autocommit = @@unique_checks!"}, ""},
+	{"BEGIN", []string{"COMMIT; SET unique_checks = 0!", "SET autocommit = @@unique_checks!"}, ""},
+	{"BEGIN", []string{"COMMIT; SET autocommit = 0!", "SET @a = @@AUTOCOMMIT", "SET autocommit = @a!"}, ""},
+	{"BEGIN", []string{"COMMIT; SET unique_checks = 0!", "SET unique_checks = 1", "SET autocommit = @@unique_checks", "INSERT INTO entries VALUES (2)"}, "2"},
 	{"BEGIN", []string{"SET @a = 1", "COMMIT; SET @a = 0!", "DO @a", "SET autocommit = 1", "PREPARE p FROM 'INSERT INTO entries VALUES (2)'", "EXECUTE p"}, "2"},
 	{"BEGIN", []string{"PREPARE p FROM 'COMMIT'", resetCounter + "; EXECUTE p!", "INSERT INTO entries VALUES (2)"}, "2"},
 }

@@ -25,7 +25,7 @@ var (
 	errSkippedAutocommit = sqlerror.New(sqlerror.Retryable,
 		"an earlier error prevented a SET autocommit, so the bounds of this transaction are unknown; not applied, reconnect and retry")
 	errSkippedAssignment = sqlerror.New(sqlerror.Retryable,
-		"an earlier error prevented the assignment of a user variable on which this statement may depend; not applied, reconnect and retry")
+		"an earlier error prevented the assignment of a variable on which this statement may depend; not applied, reconnect and retry")
 	errSkippedPrepare = sqlerror.New(sqlerror.Retryable,
 		"an earlier error prevented a PREPARE, and this statement is unknown; not applied, reconnect and retry")
 )

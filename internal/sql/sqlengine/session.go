@@ -64,7 +64,7 @@ type sessionState struct {
 	namedStatements map[string]PreparedStatement
 	// hasSkippedPrepare says that an error which ended a transaction has prevented a PREPARE.
 	hasSkippedPrepare bool
-	// skippedVariables holds the user variables whose latest assignment such an error has prevented.
+	// skippedVariables holds the variables whose latest assignment such an error has prevented.
 	skippedVariables map[string]bool
 	// hasReadSkippedVariable says that a statement has read one of them. Any later value may depend on that.
 	hasReadSkippedVariable bool

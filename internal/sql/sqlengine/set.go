@@ -79,6 +79,11 @@ func (x *execution) setVariables(statement *syntax.Set) error {
 	if setsAutocommit {
 		x.skippedAutocommit = 0
 	}
+	for _, assignment := range assignments {
+		if assignment.Scope != ast.ScopeUser {
+			delete(x.skippedVariables, systemVariablePrefix+assignment.Name)
+		}
+	}
 	return nil
 }
 

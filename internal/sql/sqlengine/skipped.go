@@ -121,7 +121,10 @@ func (s *Session) skipPrepare(name string) {
 	s.hasSkippedPrepare = true
 }
 
-// skipAssignment marks a user variable as outdated.
+// systemVariablePrefix distinguishes a system variable from a user variable in Session.skippedVariables.
+const systemVariablePrefix = "@@"
+
+// skipAssignment marks a variable as outdated.
 func (s *Session) skipAssignment(name string) {
 	if s.skippedVariables == nil {
 		s.skippedVariables = map[string]bool{}
@@ -132,7 +135,7 @@ func (s *Session) skipAssignment(name string) {
 }
 
 // checkVariablesKnown refuses a statement that may start or end a transaction, if its operand is
-// not a literal and the session has read an outdated user variable.
+// not a literal and the session has read an outdated variable.
 func (x *execution) checkVariablesKnown(operand ast.Expr) error {
 	if _, isLiteral := operand.(*ast.Literal); isLiteral || !x.hasReadSkippedVariable || x.options.CloseAfterResponse == nil {
 		return nil
@@ -146,6 +149,8 @@ func (e *expectedState) applyAssignments(assignments []syntax.VariableAssignment
 	for _, assignment := range assignments {
 		if assignment.Scope == ast.ScopeUser {
 			e.parser.skipAssignment(assignment.Name)
+		} else {
+			e.parser.skipAssignment(systemVariablePrefix + assignment.Name)
 		}
 		if isAutocommitAssignment(assignment) {
 			changed = parseAutocommitValue(assignment.Value)

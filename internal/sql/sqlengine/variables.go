@@ -62,6 +62,8 @@ func (s expressionSession) GetVariable(name string, scope ast.VariableScope) (ro
 	getVariable := s.getSystemVariable
 	if scope == ast.ScopeGlobal {
 		getVariable = getDefaultVariable
+	} else if s.skippedVariables[systemVariablePrefix+name] {
+		s.hasReadSkippedVariable = true
 	}
 	native, err := getVariable(name)
 	return scalar.NewValue(native), err
