@@ -27,7 +27,10 @@ status 1 if it finds a problem or cannot reach a store.`,
 		if _, err := session.getStatus(ctx); err != nil {
 			return err
 		}
-		report, err := check.CheckCluster(ctx, check.Config{Pool: session.pool, Controller: session.controller, SettleTimeout: settleTimeout})
+		report, err := check.CheckCluster(ctx, check.Config{
+			Pool: session.pool, Controller: session.controller, SettleTimeout: settleTimeout,
+			OnWait: func(message string) { fmt.Fprintln(command.ErrOrStderr(), escapeText(message)) },
+		})
 		if err != nil {
 			return err
 		}

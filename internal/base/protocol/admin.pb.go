@@ -21,6 +21,68 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ChecksumProgress_State int32
+
+const (
+	// Releases before cluster version 3 send no ChecksumProgress.
+	ChecksumProgress_UNREPORTED ChecksumProgress_State = 0
+	// The replica has not yet applied the checksum's log entry.
+	ChecksumProgress_NOT_APPLIED ChecksumProgress_State = 1
+	ChecksumProgress_COMPUTING   ChecksumProgress_State = 2
+	ChecksumProgress_DONE        ChecksumProgress_State = 3
+	ChecksumProgress_FAILED      ChecksumProgress_State = 4
+	// The replica is past the entry and will have no result: it has restarted, installed a
+	// snapshot, or discarded the result for later ones.
+	ChecksumProgress_MISSED ChecksumProgress_State = 5
+)
+
+// Enum value maps for ChecksumProgress_State.
+var (
+	ChecksumProgress_State_name = map[int32]string{
+		0: "UNREPORTED",
+		1: "NOT_APPLIED",
+		2: "COMPUTING",
+		3: "DONE",
+		4: "FAILED",
+		5: "MISSED",
+	}
+	ChecksumProgress_State_value = map[string]int32{
+		"UNREPORTED":  0,
+		"NOT_APPLIED": 1,
+		"COMPUTING":   2,
+		"DONE":        3,
+		"FAILED":      4,
+		"MISSED":      5,
+	}
+)
+
+func (x ChecksumProgress_State) Enum() *ChecksumProgress_State {
+	p := new(ChecksumProgress_State)
+	*p = x
+	return p
+}
+
+func (x ChecksumProgress_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ChecksumProgress_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (ChecksumProgress_State) Type() protoreflect.EnumType {
+	return &file_admin_proto_enumTypes[0]
+}
+
+func (x ChecksumProgress_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ChecksumProgress_State.Descriptor instead.
+func (ChecksumProgress_State) EnumDescriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{10, 0}
+}
+
 // AdminRequest asks a store to change or describe one partition. Every
 // operation is safe to repeat. Unless stated otherwise it goes to the leader
 // and fails with STALE_GENERATION, and the current routes, if the partition's
@@ -557,8 +619,10 @@ type GetChecksum struct {
 	ChecksumId uint64                 `protobuf:"varint,1,opt,name=checksum_id,json=checksumId,proto3" json:"checksum_id,omitempty"`
 	// Asks for portable_digest. An earlier release would compare it as an unknown field.
 	AcceptsPortableDigest bool `protobuf:"varint,2,opt,name=accepts_portable_digest,json=acceptsPortableDigest,proto3" json:"accepts_portable_digest,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// From the response to StartChecksum. If it is zero, a replica reports NOT_APPLIED instead of MISSED.
+	EntryIndex    uint64 `protobuf:"varint,3,opt,name=entry_index,json=entryIndex,proto3" json:"entry_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetChecksum) Reset() {
@@ -603,6 +667,13 @@ func (x *GetChecksum) GetAcceptsPortableDigest() bool {
 		return x.AcceptsPortableDigest
 	}
 	return false
+}
+
+func (x *GetChecksum) GetEntryIndex() uint64 {
+	if x != nil {
+		return x.EntryIndex
+	}
+	return 0
 }
 
 // Describe goes to any replica and ignores expected_generation.
@@ -712,6 +783,87 @@ func (x *ReplicaChecksum) GetPortableDigest() []byte {
 	return nil
 }
 
+// ChecksumProgress is the state of one checksum on one replica.
+type ChecksumProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State ChecksumProgress_State `protobuf:"varint,1,opt,name=state,proto3,enum=hotsplit.ChecksumProgress_State" json:"state,omitempty"`
+	// The index of the checksum's log entry. Set for COMPUTING, DONE and FAILED.
+	EntryIndex uint64 `protobuf:"varint,2,opt,name=entry_index,json=entryIndex,proto3" json:"entry_index,omitempty"`
+	// Set for NOT_APPLIED.
+	AppliedIndex uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// Set for COMPUTING.
+	ScannedKeyCount uint64 `protobuf:"varint,4,opt,name=scanned_key_count,json=scannedKeyCount,proto3" json:"scanned_key_count,omitempty"`
+	// Set for FAILED.
+	Error         string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChecksumProgress) Reset() {
+	*x = ChecksumProgress{}
+	mi := &file_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChecksumProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChecksumProgress) ProtoMessage() {}
+
+func (x *ChecksumProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChecksumProgress.ProtoReflect.Descriptor instead.
+func (*ChecksumProgress) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ChecksumProgress) GetState() ChecksumProgress_State {
+	if x != nil {
+		return x.State
+	}
+	return ChecksumProgress_UNREPORTED
+}
+
+func (x *ChecksumProgress) GetEntryIndex() uint64 {
+	if x != nil {
+		return x.EntryIndex
+	}
+	return 0
+}
+
+func (x *ChecksumProgress) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *ChecksumProgress) GetScannedKeyCount() uint64 {
+	if x != nil {
+		return x.ScannedKeyCount
+	}
+	return 0
+}
+
+func (x *ChecksumProgress) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 // CopyProgress describes a replica that is catching up.
 type CopyProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -725,7 +877,7 @@ type CopyProgress struct {
 
 func (x *CopyProgress) Reset() {
 	*x = CopyProgress{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +889,7 @@ func (x *CopyProgress) String() string {
 func (*CopyProgress) ProtoMessage() {}
 
 func (x *CopyProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +902,7 @@ func (x *CopyProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyProgress.ProtoReflect.Descriptor instead.
 func (*CopyProgress) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CopyProgress) GetStoreId() uint64 {
@@ -785,18 +937,20 @@ type AdminResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Failure *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The resulting routes: all pieces after a split, otherwise one.
-	Routes        []*Route         `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
-	Done          bool             `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
-	SplitKeys     [][]byte         `protobuf:"bytes,4,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
-	Checksum      *ReplicaChecksum `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Progress      []*CopyProgress  `protobuf:"bytes,6,rep,name=progress,proto3" json:"progress,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Routes    []*Route         `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	Done      bool             `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
+	SplitKeys [][]byte         `protobuf:"bytes,4,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
+	Checksum  *ReplicaChecksum `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Progress  []*CopyProgress  `protobuf:"bytes,6,rep,name=progress,proto3" json:"progress,omitempty"`
+	// For StartChecksum and GetChecksum.
+	ChecksumProgress *ChecksumProgress `protobuf:"bytes,7,opt,name=checksum_progress,json=checksumProgress,proto3" json:"checksum_progress,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +962,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +975,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdminResponse) GetFailure() *Failure {
@@ -866,6 +1020,13 @@ func (x *AdminResponse) GetProgress() []*CopyProgress {
 	return nil
 }
 
+func (x *AdminResponse) GetChecksumProgress() *ChecksumProgress {
+	if x != nil {
+		return x.ChecksumProgress
+	}
+	return nil
+}
+
 type InspectRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not zero, the store only verifies the checksums of table files with lower numbers. Older releases ignore it.
@@ -876,7 +1037,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +1049,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1062,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InspectRequest) GetEndFileNumber() uint64 {
@@ -927,7 +1088,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1100,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1113,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InspectResponse) GetStoreId() uint64 {
@@ -1027,11 +1188,13 @@ const file_admin_proto_rawDesc = "" +
 	"pieceBytes\"0\n" +
 	"\rStartChecksum\x12\x1f\n" +
 	"\vchecksum_id\x18\x01 \x01(\x04R\n" +
-	"checksumId\"f\n" +
+	"checksumId\"\x87\x01\n" +
 	"\vGetChecksum\x12\x1f\n" +
 	"\vchecksum_id\x18\x01 \x01(\x04R\n" +
 	"checksumId\x126\n" +
-	"\x17accepts_portable_digest\x18\x02 \x01(\bR\x15acceptsPortableDigest\"\n" +
+	"\x17accepts_portable_digest\x18\x02 \x01(\bR\x15acceptsPortableDigest\x12\x1f\n" +
+	"\ventry_index\x18\x03 \x01(\x04R\n" +
+	"entryIndex\"\n" +
 	"\n" +
 	"\bDescribe\"\x8e\x01\n" +
 	"\x0fReplicaChecksum\x12\x16\n" +
@@ -1039,14 +1202,31 @@ const file_admin_proto_rawDesc = "" +
 	"\tkey_count\x18\x02 \x01(\x04R\bkeyCount\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12'\n" +
-	"\x0fportable_digest\x18\x04 \x01(\fR\x0eportableDigest\"\x8e\x01\n" +
+	"\x0fportable_digest\x18\x04 \x01(\fR\x0eportableDigest\"\xad\x02\n" +
+	"\x10ChecksumProgress\x126\n" +
+	"\x05state\x18\x01 \x01(\x0e2 .hotsplit.ChecksumProgress.StateR\x05state\x12\x1f\n" +
+	"\ventry_index\x18\x02 \x01(\x04R\n" +
+	"entryIndex\x12#\n" +
+	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12*\n" +
+	"\x11scanned_key_count\x18\x04 \x01(\x04R\x0fscannedKeyCount\x12\x14\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\"Y\n" +
+	"\x05State\x12\x0e\n" +
+	"\n" +
+	"UNREPORTED\x10\x00\x12\x0f\n" +
+	"\vNOT_APPLIED\x10\x01\x12\r\n" +
+	"\tCOMPUTING\x10\x02\x12\b\n" +
+	"\x04DONE\x10\x03\x12\n" +
+	"\n" +
+	"\x06FAILED\x10\x04\x12\n" +
+	"\n" +
+	"\x06MISSED\x10\x05\"\x8e\x01\n" +
 	"\fCopyProgress\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12!\n" +
 	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\x03 \x01(\x04R\n" +
 	"totalBytes\x12\x1f\n" +
 	"\vlag_entries\x18\x04 \x01(\x04R\n" +
-	"lagEntries\"\x83\x02\n" +
+	"lagEntries\"\xcc\x02\n" +
 	"\rAdminResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12'\n" +
 	"\x06routes\x18\x02 \x03(\v2\x0f.hotsplit.RouteR\x06routes\x12\x12\n" +
@@ -1054,7 +1234,8 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"split_keys\x18\x04 \x03(\fR\tsplitKeys\x125\n" +
 	"\bchecksum\x18\x05 \x01(\v2\x19.hotsplit.ReplicaChecksumR\bchecksum\x122\n" +
-	"\bprogress\x18\x06 \x03(\v2\x16.hotsplit.CopyProgressR\bprogress\"8\n" +
+	"\bprogress\x18\x06 \x03(\v2\x16.hotsplit.CopyProgressR\bprogress\x12G\n" +
+	"\x11checksum_progress\x18\a \x01(\v2\x1a.hotsplit.ChecksumProgressR\x10checksumProgress\"8\n" +
 	"\x0eInspectRequest\x12&\n" +
 	"\x0fend_file_number\x18\x01 \x01(\x04R\rendFileNumber\"\xd1\x01\n" +
 	"\x0fInspectResponse\x12\x19\n" +
@@ -1077,49 +1258,54 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_admin_proto_goTypes = []any{
-	(*AdminRequest)(nil),     // 0: hotsplit.AdminRequest
-	(*CreateReplica)(nil),    // 1: hotsplit.CreateReplica
-	(*Split)(nil),            // 2: hotsplit.Split
-	(*Reconfigure)(nil),      // 3: hotsplit.Reconfigure
-	(*Merge)(nil),            // 4: hotsplit.Merge
-	(*ComputeSplitKeys)(nil), // 5: hotsplit.ComputeSplitKeys
-	(*StartChecksum)(nil),    // 6: hotsplit.StartChecksum
-	(*GetChecksum)(nil),      // 7: hotsplit.GetChecksum
-	(*Describe)(nil),         // 8: hotsplit.Describe
-	(*ReplicaChecksum)(nil),  // 9: hotsplit.ReplicaChecksum
-	(*CopyProgress)(nil),     // 10: hotsplit.CopyProgress
-	(*AdminResponse)(nil),    // 11: hotsplit.AdminResponse
-	(*InspectRequest)(nil),   // 12: hotsplit.InspectRequest
-	(*InspectResponse)(nil),  // 13: hotsplit.InspectResponse
-	(*Descriptor)(nil),       // 14: hotsplit.Descriptor
-	(*Replica)(nil),          // 15: hotsplit.Replica
-	(*Failure)(nil),          // 16: hotsplit.Failure
-	(*Route)(nil),            // 17: hotsplit.Route
+	(ChecksumProgress_State)(0), // 0: hotsplit.ChecksumProgress.State
+	(*AdminRequest)(nil),        // 1: hotsplit.AdminRequest
+	(*CreateReplica)(nil),       // 2: hotsplit.CreateReplica
+	(*Split)(nil),               // 3: hotsplit.Split
+	(*Reconfigure)(nil),         // 4: hotsplit.Reconfigure
+	(*Merge)(nil),               // 5: hotsplit.Merge
+	(*ComputeSplitKeys)(nil),    // 6: hotsplit.ComputeSplitKeys
+	(*StartChecksum)(nil),       // 7: hotsplit.StartChecksum
+	(*GetChecksum)(nil),         // 8: hotsplit.GetChecksum
+	(*Describe)(nil),            // 9: hotsplit.Describe
+	(*ReplicaChecksum)(nil),     // 10: hotsplit.ReplicaChecksum
+	(*ChecksumProgress)(nil),    // 11: hotsplit.ChecksumProgress
+	(*CopyProgress)(nil),        // 12: hotsplit.CopyProgress
+	(*AdminResponse)(nil),       // 13: hotsplit.AdminResponse
+	(*InspectRequest)(nil),      // 14: hotsplit.InspectRequest
+	(*InspectResponse)(nil),     // 15: hotsplit.InspectResponse
+	(*Descriptor)(nil),          // 16: hotsplit.Descriptor
+	(*Replica)(nil),             // 17: hotsplit.Replica
+	(*Failure)(nil),             // 18: hotsplit.Failure
+	(*Route)(nil),               // 19: hotsplit.Route
 }
 var file_admin_proto_depIdxs = []int32{
-	1,  // 0: hotsplit.AdminRequest.create_replica:type_name -> hotsplit.CreateReplica
-	2,  // 1: hotsplit.AdminRequest.split:type_name -> hotsplit.Split
-	3,  // 2: hotsplit.AdminRequest.reconfigure:type_name -> hotsplit.Reconfigure
-	4,  // 3: hotsplit.AdminRequest.merge:type_name -> hotsplit.Merge
-	5,  // 4: hotsplit.AdminRequest.compute_split_keys:type_name -> hotsplit.ComputeSplitKeys
-	6,  // 5: hotsplit.AdminRequest.start_checksum:type_name -> hotsplit.StartChecksum
-	7,  // 6: hotsplit.AdminRequest.get_checksum:type_name -> hotsplit.GetChecksum
-	8,  // 7: hotsplit.AdminRequest.describe:type_name -> hotsplit.Describe
-	14, // 8: hotsplit.CreateReplica.partition:type_name -> hotsplit.Descriptor
-	15, // 9: hotsplit.Reconfigure.replicas:type_name -> hotsplit.Replica
-	14, // 10: hotsplit.Merge.right:type_name -> hotsplit.Descriptor
-	16, // 11: hotsplit.AdminResponse.failure:type_name -> hotsplit.Failure
-	17, // 12: hotsplit.AdminResponse.routes:type_name -> hotsplit.Route
-	9,  // 13: hotsplit.AdminResponse.checksum:type_name -> hotsplit.ReplicaChecksum
-	10, // 14: hotsplit.AdminResponse.progress:type_name -> hotsplit.CopyProgress
-	17, // 15: hotsplit.InspectResponse.routes:type_name -> hotsplit.Route
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2,  // 0: hotsplit.AdminRequest.create_replica:type_name -> hotsplit.CreateReplica
+	3,  // 1: hotsplit.AdminRequest.split:type_name -> hotsplit.Split
+	4,  // 2: hotsplit.AdminRequest.reconfigure:type_name -> hotsplit.Reconfigure
+	5,  // 3: hotsplit.AdminRequest.merge:type_name -> hotsplit.Merge
+	6,  // 4: hotsplit.AdminRequest.compute_split_keys:type_name -> hotsplit.ComputeSplitKeys
+	7,  // 5: hotsplit.AdminRequest.start_checksum:type_name -> hotsplit.StartChecksum
+	8,  // 6: hotsplit.AdminRequest.get_checksum:type_name -> hotsplit.GetChecksum
+	9,  // 7: hotsplit.AdminRequest.describe:type_name -> hotsplit.Describe
+	16, // 8: hotsplit.CreateReplica.partition:type_name -> hotsplit.Descriptor
+	17, // 9: hotsplit.Reconfigure.replicas:type_name -> hotsplit.Replica
+	16, // 10: hotsplit.Merge.right:type_name -> hotsplit.Descriptor
+	0,  // 11: hotsplit.ChecksumProgress.state:type_name -> hotsplit.ChecksumProgress.State
+	18, // 12: hotsplit.AdminResponse.failure:type_name -> hotsplit.Failure
+	19, // 13: hotsplit.AdminResponse.routes:type_name -> hotsplit.Route
+	10, // 14: hotsplit.AdminResponse.checksum:type_name -> hotsplit.ReplicaChecksum
+	12, // 15: hotsplit.AdminResponse.progress:type_name -> hotsplit.CopyProgress
+	11, // 16: hotsplit.AdminResponse.checksum_progress:type_name -> hotsplit.ChecksumProgress
+	19, // 17: hotsplit.InspectResponse.routes:type_name -> hotsplit.Route
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1144,13 +1330,14 @@ func file_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   14,
+			NumEnums:      1,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_admin_proto_goTypes,
 		DependencyIndexes: file_admin_proto_depIdxs,
+		EnumInfos:         file_admin_proto_enumTypes,
 		MessageInfos:      file_admin_proto_msgTypes,
 	}.Build()
 	File_admin_proto = out.File

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
@@ -75,19 +74,25 @@ func TestCheckComparesALaggingFollower(t *testing.T) {
 			return true
 		})
 		time.Sleep(time.Minute) // The other stores become the leaders.
-		knownissue.Expect(c.t, "check_fails_on_lagging_follower", func() error {
-			report := c.checkCluster()
-			for _, problem := range report.Problems {
-				require.Contains(c.t, problem, "computed no checksum")
-			}
-			if len(report.Problems) > 0 {
-				return knownissue.NewViolation("check reported %q for a sound cluster", report.Problems)
-			}
-			require.Equal(c.t, baseline.ReplicaCount, report.ReplicaCount)
-			return nil
-		})
+		report := c.checkCluster()
+		require.Empty(c.t, report.Problems)
+		require.Equal(c.t, baseline.ReplicaCount, report.ReplicaCount)
 		c.network.SetInterceptor(nil)
 		time.Sleep(time.Minute) // The follower catches up.
+		require.Empty(c.t, c.checkCluster().Problems)
+	})
+}
+
+func TestCheckReportsAStalledFollowerAfterOneWait(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.fillTable(c.createTable("orders", "", 1))
+		c.waitUntilSettled()
+		heal := c.network.Cut([]string{"store0", "store1"}, []string{"store2"})
+		time.Sleep(time.Minute) // The other stores become the leaders.
+		startTime := time.Now()
+		require.Regexp(c.t, `no progress for 2m0s: store \d has applied log entry \d+ of \d+`, strings.Join(c.checkCluster().Problems, "\n"))
+		require.Less(c.t, time.Since(startTime), 4*time.Minute, "in simulated time")
+		heal()
 		require.Empty(c.t, c.checkCluster().Problems)
 	})
 }

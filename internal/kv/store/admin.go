@@ -48,7 +48,7 @@ func (s *Store) executeAdmin(ctx context.Context, request *protocol.AdminRequest
 	case *protocol.AdminRequest_Describe:
 		return nil
 	case *protocol.AdminRequest_GetChecksum:
-		response.Checksum = r.waitForChecksum(ctx, operation.GetChecksum.ChecksumId)
+		response.Checksum, response.ChecksumProgress = r.waitForChecksum(ctx, operation.GetChecksum)
 		if response.Done = response.Checksum != nil; response.Done && !operation.GetChecksum.AcceptsPortableDigest {
 			response.Checksum = response.Checksum.CloneVT()
 			response.Checksum.PortableDigest = nil
@@ -72,8 +72,7 @@ func (s *Store) executeAdmin(ctx context.Context, request *protocol.AdminRequest
 	case *protocol.AdminRequest_ComputeSplitKeys:
 		response.SplitKeys, failure = r.computeSplitKeys(ctx, operation.ComputeSplitKeys.PieceBytes)
 	case *protocol.AdminRequest_StartChecksum:
-		command := &protocol.ControlCommand_ChecksumId{ChecksumId: operation.StartChecksum.ChecksumId}
-		return r.proposeControl(ctx, &protocol.ControlCommand{ExpectedGeneration: partition.Generation, Command: command})
+		response.ChecksumProgress, failure = r.proposeChecksum(ctx, partition.Generation, operation.StartChecksum.ChecksumId)
 	default:
 		return newInvalidFailure(errors.New("the admin request has no operation"))
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,6 +15,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 )
 
@@ -24,35 +26,60 @@ const (
 	checksumPollPeriod  = 10 * time.Millisecond
 )
 
-// checksumTask is guarded by replica.mu.
 type checksumTask struct {
-	id     uint64
-	result *protocol.ReplicaChecksum // Nil until it is computed.
+	id, entryIndex  uint64
+	scannedKeyCount atomic.Uint64
+	// One of result and err is set when the scan ends. Both are guarded by replica.mu.
+	result *protocol.ReplicaChecksum
+	err    error
 }
 
-// startChecksum computes the checksum of the state just applied, in the background.
-func (r *replica) startChecksum(checksumID uint64) {
-	if r.findChecksum(checksumID) != nil {
-		return // The request was repeated; every replica answers for its first entry.
+// proposeChecksum replicates a checksum's entry, and returns a progress that has its index.
+func (r *replica) proposeChecksum(ctx context.Context, generation, checksumID uint64) (*protocol.ChecksumProgress, *protocol.Failure) {
+	command := &protocol.ControlCommand_ChecksumId{ChecksumId: checksumID}
+	if failure := r.proposeControl(ctx, &protocol.ControlCommand{ExpectedGeneration: generation, Command: command}); failure != nil {
+		return nil, failure
 	}
-	opened, task := r.openViewLocked(), &checksumTask{id: checksumID}
-	r.mu.Lock()
-	r.checksums = append(r.checksums[max(0, len(r.checksums)+1-maxChecksumTasks):], task)
-	r.mu.Unlock()
-	isStarted := r.store.spawn(func() {
-		result, err := r.store.computeChecksum(r.store.ctx, opened)
-		if errors.Join(err, opened.snapshot.Close()) == nil {
-			r.mu.Lock()
-			defer r.mu.Unlock()
+	_, progress := r.getChecksum(&protocol.GetChecksum{ChecksumId: checksumID})
+	if progress.EntryIndex == 0 {
+		return nil, protocol.NewFailure(protocol.FailureCode_UNAVAILABLE, "partition %d has more than %d concurrent checksums", r.id, maxChecksumTasks)
+	}
+	return progress, nil
+}
+
+// applyChecksum applies entry and computes the checksum of the resulting state in the background.
+func (r *replica) applyChecksum(entry *multiraft.Entry, checksumID uint64) error {
+	var task *checksumTask
+	// The task and the applied index change under one lock, or getChecksum would report MISSED between them.
+	err := r.commitEntry(entry, func() error {
+		if r.findChecksumLocked(checksumID) == nil { // If the request was repeated, every replica answers for its first entry.
+			task = &checksumTask{id: checksumID, entryIndex: entry.Index}
+			r.checksums = append(r.checksums[max(0, len(r.checksums)+1-maxChecksumTasks):], task)
+		}
+		return nil
+	})
+	if err == nil && task != nil {
+		r.startChecksum(task)
+	}
+	return err
+}
+
+func (r *replica) startChecksum(task *checksumTask) {
+	opened := r.openViewLocked()
+	finishTask := func(result *protocol.ReplicaChecksum, err error) {
+		err = errors.Join(err, opened.snapshot.Close())
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if task.err = err; err == nil {
 			task.result = result
 		}
-	})
-	if !isStarted {
-		_ = opened.snapshot.Close() // Only releases references.
+	}
+	if !r.store.spawn(func() { finishTask(r.store.computeChecksum(r.store.ctx, opened, &task.scannedKeyCount)) }) {
+		finishTask(nil, errors.New("the store is stopping"))
 	}
 }
 
-func (s *Store) computeChecksum(ctx context.Context, v view) (*protocol.ReplicaChecksum, error) {
+func (s *Store) computeChecksum(ctx context.Context, v view, scannedKeyCount *atomic.Uint64) (*protocol.ReplicaChecksum, error) {
 	result, hasher, portableHasher := &protocol.ReplicaChecksum{}, xxh3.New(), xxh3.New()
 	var record []byte
 	hashPair := func(hasher *xxh3.Hasher, key, value []byte) {
@@ -65,6 +92,7 @@ func (s *Store) computeChecksum(ctx context.Context, v view) (*protocol.ReplicaC
 		err := s.scanSpan(ctx, v.snapshot, span, func(key, value []byte) bool {
 			hashPair(hasher, key, value)
 			hashPair(portableHasher, key, statemachine.GetPortableValue(key, value))
+			scannedKeyCount.Add(1)
 			result.KeyCount++
 			result.SizeBytes += uint64(len(key) + len(value))
 			return true
@@ -78,23 +106,42 @@ func (s *Store) computeChecksum(ctx context.Context, v view) (*protocol.ReplicaC
 	return result, nil
 }
 
-// findChecksum returns a copy of the task with checksumID, or nil.
-func (r *replica) findChecksum(checksumID uint64) *checksumTask {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
+// findChecksumLocked returns the task with checksumID, or nil. The caller holds mu.
+func (r *replica) findChecksumLocked(checksumID uint64) *checksumTask {
 	if index := slices.IndexFunc(r.checksums, func(task *checksumTask) bool { return task.id == checksumID }); index >= 0 {
-		return new(*r.checksums[index])
+		return r.checksums[index]
 	}
 	return nil
 }
 
-func (r *replica) waitForChecksum(ctx context.Context, checksumID uint64) *protocol.ReplicaChecksum {
-	for start := time.Now(); ; {
-		if task := r.findChecksum(checksumID); task != nil && task.result != nil {
-			return task.result
+// getChecksum returns a checksum only in the state DONE.
+func (r *replica) getChecksum(request *protocol.GetChecksum) (*protocol.ReplicaChecksum, *protocol.ChecksumProgress) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	switch task, appliedIndex := r.findChecksumLocked(request.ChecksumId), r.appliedIndex.Load(); {
+	case task == nil && request.EntryIndex != 0 && appliedIndex >= request.EntryIndex:
+		return nil, &protocol.ChecksumProgress{State: protocol.ChecksumProgress_MISSED}
+	case task == nil:
+		return nil, &protocol.ChecksumProgress{State: protocol.ChecksumProgress_NOT_APPLIED, AppliedIndex: appliedIndex}
+	case task.err != nil:
+		return nil, &protocol.ChecksumProgress{State: protocol.ChecksumProgress_FAILED, EntryIndex: task.entryIndex, Error: task.err.Error()}
+	case task.result == nil:
+		return nil, &protocol.ChecksumProgress{
+			State: protocol.ChecksumProgress_COMPUTING, EntryIndex: task.entryIndex, ScannedKeyCount: task.scannedKeyCount.Load(),
 		}
-		if time.Since(start) > checksumWaitTimeout || wait.Sleep(ctx, checksumPollPeriod) != nil {
-			return nil
+	default:
+		return task.result, &protocol.ChecksumProgress{State: protocol.ChecksumProgress_DONE, EntryIndex: task.entryIndex}
+	}
+}
+
+// waitForChecksum returns the result of getChecksum once its state is DONE or MISSED, or after checksumWaitTimeout.
+func (r *replica) waitForChecksum(ctx context.Context, request *protocol.GetChecksum) (*protocol.ReplicaChecksum, *protocol.ChecksumProgress) {
+	for start := time.Now(); ; {
+		checksum, progress := r.getChecksum(request)
+		// FAILED also waits, because the check of an earlier release repeats its request without a delay.
+		if checksum != nil || progress.State == protocol.ChecksumProgress_MISSED ||
+			time.Since(start) > checksumWaitTimeout || wait.Sleep(ctx, checksumPollPeriod) != nil {
+			return checksum, progress
 		}
 	}
 }

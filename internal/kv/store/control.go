@@ -98,11 +98,7 @@ func (r *replica) executeControl(entry *multiraft.Entry, control *protocol.Contr
 	case *protocol.ControlCommand_CommitMerge:
 		return r.applyMerge(entry)
 	case *protocol.ControlCommand_ChecksumId:
-		if err := r.commitEntry(entry, func() error { return nil }); err != nil {
-			return err
-		}
-		r.startChecksum(command.ChecksumId)
-		return nil
+		return r.applyChecksum(entry, command.ChecksumId)
 	case *protocol.ControlCommand_Membership:
 		if command.Membership.FindReplica(r.replicaID) == nil {
 			r.store.destroyer.learnDescriptor(r.id, command.Membership, false)

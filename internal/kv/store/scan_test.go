@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,11 +69,11 @@ func TestSlowScanOfViewSeesOneState(t *testing.T) {
 			opened, err := s.replicas.get(1).openView()
 			require.NoError(t, err)
 			defer opened.snapshot.Close()
-			expectedChecksum, err := s.computeChecksum(t.Context(), opened)
+			expectedChecksum, err := s.computeChecksum(t.Context(), opened, new(atomic.Uint64))
 			require.NoError(t, err)
 
 			require.Equal(t, expected, scanSlowly(t, s, opened.snapshot, getRowSpan(opened.state.Partition), func() { change(c) }))
-			checksum, err := s.computeChecksum(t.Context(), opened)
+			checksum, err := s.computeChecksum(t.Context(), opened, new(atomic.Uint64))
 			require.NoError(t, err)
 			require.Equal(t, expectedChecksum.Digest, checksum.Digest)
 		})

@@ -34,6 +34,8 @@ const (
 	retryInterval  = 200 * time.Millisecond
 	callTimeout    = 5 * time.Second
 	inspectTimeout = time.Minute
+
+	waitReportInterval = 10 * time.Second
 )
 
 // Config selects a cluster.
@@ -41,6 +43,8 @@ type Config struct {
 	Pool          *transport.Pool
 	Controller    *controlclient.Client
 	SettleTimeout time.Duration
+	// OnWait, unless nil, periodically receives a description of each slow step. Calls do not overlap.
+	OnWait func(message string)
 }
 
 // Report is the result of a check. The cluster is sound if Problems is empty.
@@ -103,6 +107,7 @@ func CheckCluster(ctx context.Context, config Config) (*Report, error) {
 		if store.State != protocol.StoreState_STORE_LOST {
 			c.report.StoreCount++
 			tasks.Go(func() error {
+				defer c.startWaitReports(func() string { return fmt.Sprintf("store %d to verify its keys and table files", store.StoreId) })()
 				inspection := &storeInspection{checker: c, store: store}
 				err := c.retryUntilSettled(ctx, func() error { return inspection.inspectStore(ctx) })
 				if err == nil {
@@ -121,6 +126,31 @@ func CheckCluster(ctx context.Context, config Config) (*Report, error) {
 	}
 	slices.Sort(c.report.Problems)
 	return &c.report, err
+}
+
+// startWaitReports passes describe's result to OnWait every waitReportInterval, until stop returns.
+func (c *checker) startWaitReports(describe func() string) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	if c.OnWait != nil {
+		running.Go(func() {
+			for wait.Sleep(ctx, waitReportInterval) == nil {
+				c.reportWait("waiting for " + describe())
+			}
+		})
+	}
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (c *checker) reportWait(message string) {
+	if c.OnWait != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.OnWait(message)
+	}
 }
 
 // isStoreRemoved reports whether the controller confirms that a store has left the cluster.
@@ -143,11 +173,16 @@ func (c *checker) addProblem(subject string, err error) {
 // retryUntilSettled returns attempt's error if it still fails SettleTimeout after its first
 // failure, and after minRetryCount retries. One attempt can take longer than SettleTimeout.
 func (c *checker) retryUntilSettled(ctx context.Context, attempt func() error) error {
+	reportTime := time.Now()
 	err := attempt()
 	deadline := time.Now().Add(c.SettleTimeout)
 	for retryCount := 0; err != nil && (retryCount < minRetryCount || time.Now().Before(deadline)); retryCount++ {
 		if errors.Is(err, controlclient.ErrLeaderTimeout) || wait.Sleep(ctx, retryInterval) != nil {
 			break
+		}
+		if time.Since(reportTime) >= waitReportInterval {
+			reportTime = time.Now()
+			c.reportWait("retrying: " + err.Error())
 		}
 		err = attempt()
 	}

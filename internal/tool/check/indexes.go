@@ -47,6 +47,9 @@ func (c *checker) compareIndex(ctx context.Context, rows *kvclient.Client, table
 	}
 	if schema := snapshot.GetTableByID(tableID); schema != nil {
 		if index := schema.FindIndex(indexID); index != nil && index.Public {
+			defer c.startWaitReports(func() string {
+				return fmt.Sprintf("the comparison of global index %s with %s", index.Name, schema.Table.FormatName())
+			})()
 			return rows.VerifyGlobalIndex(ctx, schema, index)
 		}
 	}
