@@ -6,11 +6,13 @@ import (
 	"errors"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/sql/router"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
@@ -110,6 +112,21 @@ func TestCutOffRouterEndsRevokedAccess(t *testing.T) {
 		f.Execute(f.db, "GRANT UPDATE ON shop.* TO clerk")
 		requireErrorCode(t, getError(f.db.Exec("DROP USER clerk")), sqlerror.OutcomeUnknown)
 	})
+}
+
+// A script takes "no such grant" to mean that the access has ended.
+func TestRepeatedRevocationReportsThatItIsUnconfirmed(t *testing.T) {
+	const revocation = "REVOKE UPDATE ON shop.* FROM clerk"
+	f := startShop(t, cluster.Options{})
+	f.Execute(f.db, "CREATE TABLE counters (id INT PRIMARY KEY, total INT)", "INSERT INTO counters VALUES (1, 0)",
+		"CREATE USER clerk", "GRANT UPDATE ON shop.* TO clerk")
+	f.Stores[0].Kill()
+	f.Stores[1].Kill()
+	for range 2 {
+		requireErrorCode(t, getError(f.db.Exec(revocation)), sqlerror.OutcomeUnknown)
+	}
+	f.Restart(f.Stores[:2]...)
+	clustertest.WaitUntil(t, time.Minute, func() error { return checkErrorCode(getError(f.db.Exec(revocation)), sqlerror.NoSuchGrant) })
 }
 
 func queryWithRetries(t *testing.T, db *sql.DB, query string) (result string) {

@@ -94,6 +94,16 @@ func (x *execution) changeAccounts(statement syntax.AccountStatement) error {
 			return err
 		}
 		changed, err := current.Apply(caller, statement)
+		if accounts.ImpliesRevokedAccess(statement, err) {
+			// An earlier attempt may have saved the revocation without its confirmation.
+			isSwapped, swapErr := x.engine.swapAccounts(x.ctx, current.version, current.Accounts, true)
+			if swapErr != nil {
+				return sqlerror.New(sqlerror.From(swapErr).Code, "%v; cannot confirm that earlier revocations are enforced: %v", err, swapErr)
+			} else if !isSwapped {
+				x.discardAttempt()
+				continue
+			}
+		}
 		if err != nil {
 			return err
 		}

@@ -85,6 +85,18 @@ func (g *Grants) Includes(other *Grants) bool {
 	return true
 }
 
+// ImpliesRevokedAccess reports whether applyErr, which may be nil, is what Apply returns for a repetition of
+// statement, and so tells the client that the access has already ended.
+func ImpliesRevokedAccess(statement syntax.AccountStatement, applyErr error) bool {
+	switch statement.(type) {
+	case *syntax.ChangePrivileges:
+		return sqlerror.HasCode(applyErr, sqlerror.NoSuchGrant) || sqlerror.HasCode(applyErr, sqlerror.NoSuchTableGrant)
+	case *syntax.DropAccounts, *syntax.RenameAccounts:
+		return sqlerror.HasCode(applyErr, sqlerror.AccountOperationFailed)
+	}
+	return false
+}
+
 // MayRevokeAccess reports whether statement can deny a login or a statement that a allows.
 func (a *Accounts) MayRevokeAccess(statement syntax.AccountStatement) bool {
 	switch statement := statement.(type) {
