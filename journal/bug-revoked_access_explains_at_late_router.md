@@ -8,10 +8,9 @@
 
 **Fix.** They have the [guard of the other metadata statements](bug-revoked_login_changes_state_at_controller.md), as do `LOCK TABLES` and `FLUSH`.
 
-**Open.** That guard goes by the old accounts if no controller or store answers within 1 s (`isolated_router_uses_old_accounts`). Refusing instead would end `SHOW` and
-the cancelling of queries whenever the controllers are down. A fix needs a proof from a quorum of the stores, and was not tried.
-`USE` and the preparation of a statement also go by the router's own accounts: a guard would put the controller on the path of every connection.
+**Limits.** That guard first went by the old accounts if no node answered within 1 s, which was [fixed later](bug-isolated_router_uses_old_accounts.md).
+`USE` and the preparation of a statement go by the router's own accounts: a guard would put the controller on the path of every connection.
 
 **Cost.** `EXPLAIN` reads the catalog version from the controller, and waits 1 s without one.
 
-**Tests.** `TestLockedAccountNeitherKillsNorReadsMetadata`, and `TestIsolatedRouterRefusesLockedAccount` for the open case, in `sqlengine`.
+**Tests.** `TestLockedAccountNeitherKillsNorReadsMetadata` in `sqlengine`.

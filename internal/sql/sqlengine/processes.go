@@ -128,12 +128,19 @@ func (x *execution) kill(node *syntax.Kill) error {
 	if err != nil {
 		return sqlerror.New(sqlerror.UnknownConnection, "Unknown thread id: %.64s", value)
 	}
-	_, isLocal := x.engine.sessions.Load(uint32(id))
+	target, isLocal := x.engine.sessions.Load(uint32(id))
 	// The controller checks the router's accounts only for a request that it relays.
-	if isLocal && uint32(id) != x.options.ConnectionID {
-		if err := x.confirmKnownAccess(); err != nil {
-			return err
-		}
+	switch {
+	case !isLocal || uint32(id) == x.options.ConnectionID:
+	case x.hasSameLogin(target.(*Session)):
+		// It needs no privilege, and a revocation that the router has missed applies to the target too.
+		x.refreshCatalog()
+		err = x.confirmLogin(x.engine.getAccounts())
+	default:
+		err = x.confirmKnownAccess()
+	}
+	if err != nil {
+		return err
 	}
 	request := &protocol.KillRequest{
 		ConnectionId: uint32(id), ClosesConnection: !node.IsQueryOnly,

@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -79,6 +80,11 @@ func (s *Session) hasDoubtfulLogin(current *accountsVersion, confirmedVersion ui
 	return s.login.version >= confirmedVersion && (identity != s.account || !bytes.Equal(passwordHash, s.login.passwordHash))
 }
 
+// hasSameLogin reports whether both sessions were admitted to one account, from one host and with one password.
+func (s *Session) hasSameLogin(other *Session) bool {
+	return s.account == other.account && s.options.Host == other.options.Host && bytes.Equal(s.login.passwordHash, other.login.passwordHash)
+}
+
 // confirmAccess loads the current catalog and confirms the login, or fails without a controller. It
 // precedes the privilege check of a statement whose requests no node checks for the enforced version.
 func (x *execution) confirmAccess() error {
@@ -91,9 +97,15 @@ func (x *execution) confirmAccess() error {
 }
 
 // confirmKnownAccess is confirmAccess for a statement that must work without a controller.
-// It then goes by the catalog copies of the stores that answer in time.
+// It then needs a partition to confirm that the router has missed no revocation.
 func (x *execution) confirmKnownAccess() error {
-	x.refreshCatalog()
+	if x.refreshCatalog(); x.isCatalogUnconfirmed {
+		if err := x.engine.kv.ConfirmAccounts(x.ctx, x.snapshot); err != nil {
+			x.engine.logger.Debug("cannot confirm the accounts", "error", err)
+			return cmp.Or[error](x.ctx.Err(), sqlerror.New(sqlerror.Retryable,
+				"neither the controller nor a partition confirms that the router's accounts are current; not applied, retry"))
+		}
+	}
 	return x.confirmLogin(x.engine.getAccounts())
 }
 

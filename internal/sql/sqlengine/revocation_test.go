@@ -13,7 +13,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // delayedEngine gets an accounts version only when the test delivers it.
@@ -159,6 +158,7 @@ func TestLateRouterShowsAutoIncrementCounter(t *testing.T) {
 
 func TestShowCreateTableReportsUnavailableCounter(t *testing.T) {
 	f, root := createClerk(t)
+	root.mustRun("SELECT * FROM items") // It loads the routes, without which no partition could confirm the accounts.
 	f.processes.Controllers[0].Kill()
 	root.mustRun("SHOW CREATE TABLE items")
 	require.Contains(t, root.mustRun("SHOW WARNINGS"), "omits the AUTO_INCREMENT counter")
@@ -245,17 +245,39 @@ func TestIsolatedRouterRefusesLockedAccount(t *testing.T) {
 	network.isDown.Store(true)
 	disconnect()
 	root.mustRun("ALTER USER clerk ACCOUNT LOCK")
-	target, clerk := f.connectToEngine(t, engine, "root"), f.connectToEngine(t, engine, "clerk")
-	knownissue.Expect(t, "isolated_router_uses_old_accounts", func() error {
-		var allowed []string
-		for _, statement := range []string{"SELECT * FROM mysql.user", "SHOW TABLES FROM shop", fmt.Sprint("KILL ", target.options.ConnectionID)} {
-			if _, err := clerk.run(statement); err == nil {
-				allowed = append(allowed, statement)
-			}
-		}
-		if len(allowed) > 0 {
-			return knownissue.NewViolation("a login after ACCOUNT LOCK ran %q", allowed)
-		}
-		return nil
-	})
+	target := f.connectToEngine(t, engine, "root")
+	isClosed := target.recordDisconnection()
+	f.expectMetadataRefusals(t, engine, target)
+	require.False(t, isClosed.Load())
+}
+
+// expectMetadataRefusals runs statements that need no row as clerk, among them a KILL of target.
+func (f *fixture) expectMetadataRefusals(t *testing.T, engine *Engine, target *client) {
+	var running sync.WaitGroup
+	for _, statement := range []string{
+		"SELECT * FROM mysql.user", "SHOW TABLES FROM shop", fmt.Sprint("KILL ", target.options.ConnectionID),
+		"SHOW PROCESSLIST", "SHOW GRANTS FOR root@localhost", "SELECT * FROM information_schema.columns", "EXPLAIN SELECT 1",
+	} {
+		clerk := f.connectToEngine(t, engine, "clerk")
+		running.Go(func() { clerk.expect(statement, "error 1213") })
+	}
+	running.Wait()
+}
+
+func TestPartitionConfirmsAccountsWithoutController(t *testing.T) {
+	f, root := createClerk(t)
+	late := f.startDelayedEngine(t)
+	lateRoot := f.connectToEngine(t, late.Engine, "root")
+	lateRoot.mustRun("SELECT * FROM shop.notes") // It loads the routes.
+	root.mustRun("ALTER USER clerk ACCOUNT LOCK")
+	current := f.startDelayedEngine(t)
+	currentRoot := f.connectToEngine(t, current.Engine, "root")
+	currentRoot.mustRun("SELECT * FROM shop.notes")
+	f.processes.Controllers[0].Kill()
+
+	f.expectMetadataRefusals(t, late.Engine, lateRoot)
+	require.Contains(t, currentRoot.mustRun("SELECT user FROM mysql.user"), "clerk")
+	currentRoot.mustRun("START TRANSACTION WITH CONSISTENT SNAPSHOT")
+	require.Contains(t, currentRoot.mustRun("SHOW TABLES FROM shop"), "notes")
+	currentRoot.mustRun("COMMIT")
 }

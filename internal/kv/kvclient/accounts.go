@@ -1,0 +1,75 @@
+package kvclient
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// maxAccountsProbes is how many partitions ConfirmAccounts asks, since any one may be unavailable.
+const maxAccountsProbes = 16
+
+// accountsProbe is a position in a table's group.
+type accountsProbe struct {
+	schema *rowcodec.Schema
+	key    string
+}
+
+// ConfirmAccounts succeeds only if the accounts version that the pool then reports includes every revocation
+// that had returned before the call. It needs no controller, but one available partition of a table in snapshot.
+//
+// A revocation returns only once no partition serves reads under an earlier version, so any read is a proof.
+func (c *Client) ConfirmAccounts(ctx context.Context, snapshot *catalog.Snapshot) error {
+	// The reads must not join the read set of ctx, or use its pinned snapshot.
+	probeContext, cancel := context.WithCancel(c.background)
+	defer context.AfterFunc(ctx, cancel)()
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	probes := c.chooseAccountsProbes(snapshot)
+	results := make(chan error, len(probes))
+	for _, probe := range probes {
+		running.Go(func() { results <- c.readEmptySpan(probeContext, probe.schema, []byte(probe.key)) })
+	}
+	err := errors.New("the router knows no partition")
+	for range probes {
+		if err = <-results; err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// chooseAccountsProbes returns random ones of the cached partitions.
+func (c *Client) chooseAccountsProbes(snapshot *catalog.Snapshot) (probes []accountsProbe) {
+	isListed := map[uint32]bool{}
+	for _, table := range snapshot.Catalog.Tables {
+		schema := snapshot.GetTableByID(table.Id)
+		if schema == nil || isListed[table.GroupId] {
+			continue
+		}
+		isListed[table.GroupId] = true
+		start, end := hashvector.GetGroupSpan(table.GroupId)
+		for entry := c.routes.Find(start); entry != nil && entry.Start < string(end); entry = c.routes.Find([]byte(entry.End)) {
+			probes = append(probes, accountsProbe{schema, entry.Start})
+		}
+	}
+	rand.Shuffle(len(probes), func(left, right int) { probes[left], probes[right] = probes[right], probes[left] })
+	return probes[:min(len(probes), maxAccountsProbes)]
+}
+
+// readEmptySpan scans only key, a partition boundary, which is shorter than the key of any row.
+func (c *Client) readEmptySpan(ctx context.Context, schema *rowcodec.Schema, key []byte) error {
+	all := schema.NewRange(schema.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})
+	base, _ := c.newScanContext(ctx, nil, Scan{Schema: schema, Range: all})
+	scan := &protocol.ScanRequest{Selection: base.selection.WithSpan(key, slices.Concat(key, []byte{0}))}
+	_, err := c.read(ctx, schema, &protocol.ReadRequest{Key: key, Scan: scan})
+	return err
+}
