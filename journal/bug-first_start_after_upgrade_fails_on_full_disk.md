@@ -9,5 +9,7 @@
   started on both. Every acknowledged row was there in all four runs.
 - **Still open:** The start needs that space. Opening the tables writes a MANIFEST, and an old directory need not hold any file that could be deleted for it.
   If another program takes the space just after the check, the format is raised and the start fails with an error.
-- **Cost:** One write of 4 MiB for each upgraded node.
+- **Rejected:** Deleting spare log segments and spooled snapshots first. After a small load, the controller directories of both releases had neither: each held one live segment of 256 KiB and under 16 KiB of other files.
+  Only truncating that segment would free enough. That would change the sole durable copy of unflushed entries before the start is known to succeed, and leave the log no space.
+ One write of 4 MiB for each upgraded node.
 - **Tests:** `TestUpgradeWithoutAFreeByteKeepsTheOldFormat`, which has the mark, and `TestStartWithoutSpaceForTheManifestReturnsAnError` in `store`.
