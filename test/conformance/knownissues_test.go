@@ -37,18 +37,6 @@ func TestConstantWithMoreDigitsThanItsColumn(t *testing.T) {
 	})
 }
 
-func TestInsertAfterDropDefault(t *testing.T) {
-	c := startFixture(t).startComparison(t, "defaults", `CREATE DATABASE ~; USE ~;
-		CREATE TABLE t (id INT PRIMARY KEY, n INT DEFAULT 1); ALTER TABLE t ALTER n DROP DEFAULT`)
-	c.run("INSERT IGNORE INTO t (id) VALUES (1)", false)
-	knownissue.Expect(t, "dropped_default_stores_null", func() error {
-		for _, current := range c.connections {
-			_, _ = current.session.ExecContext(t.Context(), "INSERT INTO t (id) VALUES (2)") // The rows show who refused it.
-		}
-		return c.checkRows(t, "SELECT * FROM t ORDER BY id")
-	})
-}
-
 func TestJoinedUpdateThatReadsAssignedColumn(t *testing.T) {
 	c := startFixture(t).startComparison(t, "assigned", `CREATE DATABASE ~; USE ~;
 		CREATE TABLE a (id INT PRIMARY KEY, x INT, y INT); CREATE TABLE b LIKE a;

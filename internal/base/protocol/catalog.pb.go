@@ -288,7 +288,10 @@ type Column struct {
 	// name the column, and rows do not store it. Requires cluster version 3.
 	IsPending bool `protobuf:"varint,14,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	// Requires cluster version 3.
-	Checks        []*ColumnCheck `protobuf:"bytes,15,rep,name=checks,proto3" json:"checks,omitempty"`
+	Checks []*ColumnCheck `protobuf:"bytes,15,rep,name=checks,proto3" json:"checks,omitempty"`
+	// Set by DROP DEFAULT on a nullable column, which then does not default to
+	// NULL. Requires cluster version 3.
+	HasNoDefault  bool `protobuf:"varint,16,opt,name=has_no_default,json=hasNoDefault,proto3" json:"has_no_default,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +429,13 @@ func (x *Column) GetChecks() []*ColumnCheck {
 		return x.Checks
 	}
 	return nil
+}
+
+func (x *Column) GetHasNoDefault() bool {
+	if x != nil {
+		return x.HasNoDefault
+	}
+	return false
 }
 
 // ColumnCheck is a CHECK constraint on one column.
@@ -1067,7 +1077,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05scale\x18\x04 \x01(\rR\x05scale\x12\x1c\n" +
 	"\tcollation\x18\x05 \x01(\tR\tcollation\x12\x1f\n" +
 	"\venum_values\x18\x06 \x03(\tR\n" +
-	"enumValues\"\x8d\x04\n" +
+	"enumValues\"\xb3\x04\n" +
 	"\x06Column\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -1086,7 +1096,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x12rejects_new_values\x18\r \x01(\bR\x10rejectsNewValues\x12\x1d\n" +
 	"\n" +
 	"is_pending\x18\x0e \x01(\bR\tisPending\x12-\n" +
-	"\x06checks\x18\x0f \x03(\v2\x15.hotsplit.ColumnCheckR\x06checks\"{\n" +
+	"\x06checks\x18\x0f \x03(\v2\x15.hotsplit.ColumnCheckR\x06checks\x12$\n" +
+	"\x0ehas_no_default\x18\x10 \x01(\bR\fhasNoDefault\"{\n" +
 	"\vColumnCheck\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.hotsplit.ColumnCheck.KindR\x04kind\"(\n" +

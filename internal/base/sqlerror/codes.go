@@ -43,6 +43,7 @@ const (
 	UnknownConnection         Code = 1094
 	KillDenied                Code = 1095
 	NoTablesUsed              Code = 1096
+	BlobDefault               Code = 1101
 	WrongDatabaseName         Code = 1102
 	WrongTableName            Code = 1103
 	Unknown                   Code = 1105
@@ -208,7 +209,7 @@ func (c Code) GetSQLState() string {
 	case Retryable:
 		return "40001"
 	case DatabaseAccessDenied, UnknownDatabase, IdentifierTooLong, DuplicateIndexName,
-		WrongColumnSpecifier, Syntax, DuplicateAlias, InvalidDefault, MultiplePrimaryKeys,
+		WrongColumnSpecifier, Syntax, DuplicateAlias, InvalidDefault, BlobDefault, MultiplePrimaryKeys,
 		TooManyIndexes, TooManyKeyColumns, KeyTooLong, UnknownKeyColumn, ColumnLengthTooBig,
 		WrongAutoIncrementKey, CannotDropColumnOrIndex, WrongDatabaseName,
 		UnknownEngine, WrongTableName, ColumnSpecifiedTwice, TableWithoutColumns, UnknownCharacterSet, RowTooLarge,

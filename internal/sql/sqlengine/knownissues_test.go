@@ -1,25 +1,11 @@
 package sqlengine
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
-
-// Active Record 6.1 removes the first and last character of a TEXT default that is not DEFAULT_GENERATED.
-func TestTextDefaultAsRailsReadsIt(t *testing.T) {
-	c := startFixture(t).connectToNewDatabase(t, "defaults")
-	c.mustRun("CREATE TABLE orders (note TEXT DEFAULT 'pending')")
-	fields := strings.Split(c.mustRun("SHOW COLUMNS FROM orders"), " | ")
-	knownissue.Expect(t, "rails_misreads_text_default", func() error {
-		if shown, extra := fields[4], fields[5]; extra != "DEFAULT_GENERATED" && shown[1:len(shown)-1] != "pending" {
-			return knownissue.NewViolation("Rails reads the default %q, expected pending", shown[1:len(shown)-1])
-		}
-		return nil
-	})
-}
 
 func TestConsistentSnapshotQueryOfAnIncrementedRow(t *testing.T) {
 	f := startFixture(t)

@@ -24,3 +24,30 @@ INSERT INTO copied_counters (id) VALUES (1);
 ALTER TABLE counters ALTER n SET DEFAULT NULL;
 INSERT INTO counters (id) VALUES (3);
 SELECT * FROM counters ORDER BY id;
+-- After DROP DEFAULT, any other nullable column needs a value, except in INSERT IGNORE and LOAD DATA LOCAL.
+CREATE TABLE gauges (id INT PRIMARY KEY, n INT DEFAULT 1, note TEXT);
+INSERT INTO gauges (id) VALUES (1);
+ALTER TABLE gauges ALTER n DROP DEFAULT, ALTER note DROP DEFAULT;
+INSERT INTO gauges (id) VALUES (2); -- error
+INSERT INTO gauges (id, n) VALUES (2, 2); -- error
+INSERT INTO gauges VALUES (2, DEFAULT, NULL); -- error
+INSERT INTO gauges (id) SELECT 2; -- error
+REPLACE INTO gauges (id) VALUES (2); -- error
+INSERT INTO gauges (id) VALUES (1) ON DUPLICATE KEY UPDATE n = 9; -- error
+INSERT INTO gauges VALUES (1, 1, NULL) ON DUPLICATE KEY UPDATE n = DEFAULT; -- error
+INSERT INTO gauges VALUES (9, 1, NULL) ON DUPLICATE KEY UPDATE n = DEFAULT;
+UPDATE gauges SET n = DEFAULT WHERE id = 1; -- error
+UPDATE gauges SET n = DEFAULT WHERE id = 100;
+INSERT IGNORE INTO gauges (id) VALUES (2), (3);
+INSERT IGNORE INTO gauges VALUES (4, DEFAULT, NULL);
+INSERT IGNORE INTO gauges (id) SELECT 5;
+INSERT IGNORE INTO gauges (id) VALUES (5), (6) ON DUPLICATE KEY UPDATE n = 5;
+FILE "7\n"
+LOAD DATA LOCAL INFILE 'f' INTO TABLE gauges (id);
+FILE "8\n"
+LOAD DATA LOCAL INFILE 'f' REPLACE INTO TABLE gauges (id);
+ALTER TABLE gauges RENAME COLUMN n TO level;
+INSERT INTO gauges (id, note) VALUES (10, NULL); -- error
+CREATE TABLE copied_gauges LIKE gauges;
+INSERT INTO copied_gauges (id) VALUES (1); -- error
+SELECT * FROM gauges ORDER BY id;

@@ -204,7 +204,7 @@ func setDefault(column *protocol.Column, node ast.Expr, evaluate Evaluator) erro
 		return err
 	}
 	_, isParenthesized := node.(ast.Tuple)
-	node = ast.StripParentheses(node)
+	node = ast.StripParentheses(unwrapQuotedDefault(column, node))
 	isLiteral, err := classifyDefault(node)
 	if err != nil {
 		return err

@@ -147,8 +147,8 @@ func formatColumn(column *rowcodec.Column, tableCollation string, location *time
 	case column.Kind == protocol.TypeKind_TYPE_TIMESTAMP:
 		text += " NULL"
 	}
-	if definition.DefaultSql != "" || column.Nullable {
-		text += " DEFAULT " + cmp.Or(LocalizeDefault(definition, location), "NULL")
+	if definition.DefaultSql != "" || column.Nullable && !definition.HasNoDefault {
+		text += " DEFAULT " + cmp.Or(formatDefault(definition, location), "NULL")
 	}
 	if definition.OnUpdateSql != "" {
 		text += " ON UPDATE " + definition.OnUpdateSql

@@ -48,6 +48,7 @@ func (a *alteration) alterColumns() error {
 		case *syntax.RenameColumn:
 			column.Name = clause.To
 		case *syntax.SetDefault:
+			column.HasNoDefault = clause.Value == nil && column.Nullable && a.version >= clusterversion.V3
 			err = setDefault(column, clause.Value, a.evaluate)
 		}
 		if err != nil {
@@ -102,6 +103,9 @@ func (a *alteration) redefineColumn(column *protocol.Column, node *syntax.Column
 	if err != nil {
 		return nil, err
 	}
+	if err := checkQuotedDefault(column, changed, node.Default); err != nil {
+		return nil, err
+	}
 	if changed.Id, changed.Checks = column.Id, column.Checks; catalog.IsWidening(column.Type, changed.Type) {
 		changed.MissingValue = column.MissingValue
 	}
@@ -137,7 +141,7 @@ func setMissingValue(column *protocol.Column, defaultNode ast.Expr, evaluate Eva
 	case strings.HasPrefix(column.DefaultSql, "("):
 		return syntax.NewUnsupportedError("adding a column with an expression as default; add it, then ALTER COLUMN ... SET DEFAULT")
 	case column.DefaultSql != "":
-		if value, err = evaluateDefault(column, defaultNode, evaluate); err != nil {
+		if value, err = evaluateDefault(column, unwrapQuotedDefault(column, defaultNode), evaluate); err != nil {
 			return err
 		}
 	case !column.Nullable && column.Type.Kind == protocol.TypeKind_TYPE_JSON:

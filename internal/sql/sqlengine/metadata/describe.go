@@ -8,9 +8,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // getTableDescriber returns the function that gives the rows which one stored
@@ -68,11 +66,12 @@ func (v *View) describeColumns(schema *rowcodec.Schema) []Row {
 	rows := make([]Row, schema.Table.CountVisibleColumns())
 	for index, column := range schema.GetVisibleColumns() {
 		row := Row{
-			"COLUMN_NAME": column.Name, "ORDINAL_POSITION": index + 1, "COLUMN_DEFAULT": describeDefault(ddl.LocalizeDefault(column.Definition, v.Location)),
+			"COLUMN_NAME": column.Name, "ORDINAL_POSITION": index + 1,
 			"IS_NULLABLE": chooseText(column.Nullable, "YES", "NO"), "DATA_TYPE": ddl.FormatTypeName(column.Type),
-			"COLUMN_TYPE": ddl.FormatType(column.Type), "COLUMN_KEY": describeColumnKey(schema, index), "EXTRA": describeExtra(column.Definition),
+			"COLUMN_TYPE": ddl.FormatType(column.Type), "COLUMN_KEY": describeColumnKey(schema, index),
 			"PRIVILEGES": "select,insert,update,references", "COLUMN_COMMENT": column.Definition.Comment, "GENERATION_EXPRESSION": "",
 		}
+		v.describeDefault(row, column.Definition)
 		describeSize(row, column)
 		rows[index] = row
 	}
@@ -106,37 +105,22 @@ func describeSize(row Row, column *rowcodec.Column) {
 	}
 }
 
-// describeDefault returns a default as MySQL 8 does: a string without its quotes.
-func describeDefault(text string) any {
-	switch {
-	case text == "":
-		return nil
-	case text == "X''":
-		return ""
-	case strings.HasPrefix(text, "X'"):
-		return "0x" + strings.Trim(text, "X'")
-	case strings.HasPrefix(text, "("):
-		return text[1 : len(text)-1]
-	}
-	node, _ := syntax.ParseExpression(text)
-	if literal, ok := node.(*ast.Literal); ok && literal.Value.Kind().IsString() {
-		return literal.Value.Text()
-	}
-	return text
-}
-
-func describeExtra(column *protocol.Column) string {
+// describeDefault sets COLUMN_DEFAULT and EXTRA in row.
+func (v *View) describeDefault(row Row, column *protocol.Column) {
 	var parts []string
 	if column.AutoIncrement {
 		parts = append(parts, "auto_increment")
 	}
-	if strings.HasPrefix(column.DefaultSql, "(") || strings.HasPrefix(column.DefaultSql, "CURRENT_TIMESTAMP") {
-		parts = append(parts, "DEFAULT_GENERATED")
+	if column.DefaultSql != "" {
+		var isGenerated bool
+		if row["COLUMN_DEFAULT"], isGenerated = ddl.DescribeDefault(column, v.Location); isGenerated {
+			parts = append(parts, "DEFAULT_GENERATED")
+		}
 	}
 	if column.OnUpdateSql != "" {
 		parts = append(parts, "on update "+column.OnUpdateSql)
 	}
-	return strings.Join(parts, " ")
+	row["EXTRA"] = strings.Join(parts, " ")
 }
 
 func describeColumnKey(schema *rowcodec.Schema, columnIndex int) string {

@@ -31,6 +31,7 @@ func (s *scope) compileInsert(node *ast.Insert) Write {
 		return nil
 	}
 	builder := s.newRowBuilder(schema)
+	builder.substitutesNull = node.IsIgnore
 	columnIndexes := s.resolveColumnList(schema, node.Columns)
 	var addRows func() error
 	hasValues := node.Query == nil

@@ -54,6 +54,7 @@ func (s *Statement) CompileLoad(node *syntax.Load) (*Load, error) {
 		return nil, err
 	}
 	load.rowBuilder, load.isSet = s.newRowBuilder(schema), make([]bool, len(schema.Columns))
+	load.substitutesNull = true
 	load.refusesQuotes = !node.HasEnclosedBy && load.format.FieldTerminator != "\t"
 	load.ignoredLineCount = node.IgnoredLineCount
 	load.compileColumns(strings.EqualFold(load.format.CharacterSet, "latin1"))

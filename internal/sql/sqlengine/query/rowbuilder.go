@@ -31,6 +31,10 @@ type rowBuilder struct {
 	skippedUpdateCount int
 	// isBatched is set for a batched LOAD DATA, which gives up consecutive values to write without reading.
 	isBatched bool
+	// substitutesNull makes NULL the default of a nullable column without one, as MySQL does in
+	// LOAD DATA LOCAL and, with one warning for each column, in INSERT IGNORE.
+	substitutesNull     bool
+	warnedColumnIndexes []int
 	// afterRow, if set, is called after a row is buffered.
 	afterRow func() error
 }
@@ -47,6 +51,7 @@ func (s *Statement) newRowBuilder(schema *rowcodec.Schema) *rowBuilder {
 	}
 	s.AddReset(func() {
 		builder.rows, builder.ids, builder.rowCount, builder.result = nil, generatedIDs{}, 0, WriteResult{}
+		builder.warnedColumnIndexes = nil
 	})
 	return builder
 }
@@ -86,17 +91,34 @@ func (s *Statement) compileDefault(column *rowcodec.Column) *scalar.Expression {
 			return scalar.NewFailure(err)
 		}
 		return s.newScope().compile(node).GetUnrounded()
-	case column.Nullable || column.Definition.AutoIncrement:
+	case column.Nullable && !lacksNullDefault(column), column.Definition.AutoIncrement:
 		return scalar.NewNull()
 	case column.Kind == protocol.TypeKind_TYPE_ENUM:
 		return scalar.NewConstant(rowcodec.NewString(column.EnumValues[0]))
 	}
-	return scalar.NewFailure(sqlerror.New(sqlerror.NoDefault, "Field '%s' doesn't have a default value", column.Name))
+	return scalar.NewFailure(newNoDefaultError(column))
+}
+
+// lacksNullDefault reports whether column is nullable but needs a value, because of DROP DEFAULT.
+func lacksNullDefault(column *rowcodec.Column) bool {
+	return column.Definition.HasNoDefault && column.Kind != protocol.TypeKind_TYPE_ENUM
+}
+
+func newNoDefaultError(column *rowcodec.Column) *sqlerror.Error {
+	return sqlerror.New(sqlerror.NoDefault, "Field '%s' doesn't have a default value", column.Name)
 }
 
 func (b *rowBuilder) evaluateDefault(columnIndex int) (rowcodec.Value, error) {
+	column := b.schema.Columns[columnIndex]
+	if b.substitutesNull && lacksNullDefault(column) {
+		if !b.IsLoad && !slices.Contains(b.warnedColumnIndexes, columnIndex) {
+			b.warnedColumnIndexes = append(b.warnedColumnIndexes, columnIndex)
+			b.Session.AddWarnings(1, newNoDefaultError(column))
+		}
+		return rowcodec.Value{}, nil
+	}
 	if b.defaults[columnIndex] == nil {
-		b.defaults[columnIndex] = b.compileDefault(b.schema.Columns[columnIndex])
+		b.defaults[columnIndex] = b.compileDefault(column)
 	}
 	return b.defaults[columnIndex].Evaluate()
 }

@@ -1,0 +1,108 @@
+package ddl
+
+import (
+	"strings"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// In MySQL 8, the default of a TEXT, BLOB or JSON column is always an expression, and frameworks parse the
+// column metadata accordingly. Some then repeat that expression as a string literal, which MySQL refuses
+// with 1101. hotsplit accepts literals for these types, so it must not store the expression's text as a value.
+
+const stringIntroducer = "_utf8mb4"
+
+var (
+	literalEscaper    = strings.NewReplacer(`\`, `\\`, `'`, `\'`, "\x00", `\0`, "\n", `\n`, "\r", `\r`, "\x1a", `\Z`)
+	expressionEscaper = strings.NewReplacer(`\`, `\\`, `'`, `\'`)
+)
+
+// DescribeDefault returns the COLUMN_DEFAULT of column, which must have a default, and whether it is DEFAULT_GENERATED.
+func DescribeDefault(column *protocol.Column, location *time.Location) (text string, isGenerated bool) {
+	text = LocalizeDefault(column, location)
+	switch {
+	case text == "X''": // Every framework reads and repeats an empty binary literal correctly.
+		return "", false
+	case strings.HasPrefix(text, "X'") && isLargeObject(column):
+		return "0x" + strings.ToLower(strings.Trim(text, "X'")), true
+	case strings.HasPrefix(text, "X'"):
+		return "0x" + strings.Trim(text, "X'"), false
+	case strings.HasPrefix(text, "("):
+		return text[1 : len(text)-1], true
+	}
+	value, isString := parseStringLiteral(text)
+	switch {
+	case !isString:
+		return text, strings.HasPrefix(text, currentTimestamp)
+	case isLargeObject(column):
+		return expressionEscaper.Replace(stringIntroducer + "'" + literalEscaper.Replace(value) + "'"), true
+	}
+	return value, false
+}
+
+// formatDefault returns the default of column for SHOW CREATE TABLE, in a form that unwrapQuotedDefault does not change.
+func formatDefault(column *protocol.Column, location *time.Location) string {
+	text := LocalizeDefault(column, location)
+	if isLargeObject(column) && strings.HasPrefix(text, "'"+stringIntroducer) {
+		return "(" + text + ")"
+	}
+	return text
+}
+
+// unwrapQuotedDefault returns the original string if node is a result of DescribeDefault in quotes, and otherwise node.
+func unwrapQuotedDefault(column *protocol.Column, node ast.Expr) ast.Expr {
+	text, _ := getStringLiteral(node)
+	if !isLargeObject(column) {
+		return node
+	}
+	if strings.HasPrefix(text, stringIntroducer+`\'`) { // Sequelize escapes the text, while Knex and TypeORM only add quotes.
+		text, _ = parseStringLiteral("'" + text + "'")
+	}
+	if strings.HasPrefix(text, stringIntroducer+"'") {
+		if value, isString := parseStringLiteral(text[len(stringIntroducer):]); isString {
+			return &ast.Literal{Value: rowcodec.NewString(value)}
+		}
+	}
+	return node
+}
+
+// checkQuotedDefault refuses node as the default of changed if it would store the text of current's default expression.
+func checkQuotedDefault(current, changed *protocol.Column, node ast.Expr) error {
+	text, isString := getStringLiteral(unwrapQuotedDefault(changed, node))
+	if !isString || current.DefaultSql == "" || !isLargeObject(changed) {
+		return nil
+	}
+	expression, isGenerated := DescribeDefault(current, time.UTC)
+	unescaped, isQuotable := parseStringLiteral("'" + expression + "'")
+	if isGenerated && (text == expression || isQuotable && text == unescaped) {
+		return sqlerror.New(sqlerror.BlobDefault,
+			"BLOB, TEXT or JSON column '%s' can't have the text of its default expression as a default value; write DEFAULT (%.100s), or use RENAME COLUMN",
+			changed.Name, expression)
+	}
+	return nil
+}
+
+func isLargeObject(column *protocol.Column) bool {
+	columnType, err := rowcodec.NewType(column.Type)
+	return err == nil && columnType.IsLargeObject()
+}
+
+func parseStringLiteral(sql string) (value string, isString bool) {
+	node, err := syntax.ParseExpression(sql)
+	if err != nil {
+		return "", false
+	}
+	return getStringLiteral(node)
+}
+
+func getStringLiteral(node ast.Expr) (value string, isString bool) {
+	if literal, ok := node.(*ast.Literal); ok && literal.Value.Kind().IsString() {
+		return literal.Value.Text(), true
+	}
+	return "", false
+}
