@@ -669,8 +669,12 @@ type Table struct {
 	HasPromotedKey bool `protobuf:"varint,16,opt,name=has_promoted_key,json=hasPromotedKey,proto3" json:"has_promoted_key,omitempty"`
 	// The name of that unique key. If empty, the key is named PRIMARY.
 	PromotedKeyName string `protobuf:"bytes,17,opt,name=promoted_key_name,json=promotedKeyName,proto3" json:"promoted_key_name,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set in the last version before ALTER TABLE widens a column of a key. Other
+	// routers may already store values that this version's types exclude. Requires
+	// cluster version 3.
+	IsWideningKey bool `protobuf:"varint,18,opt,name=is_widening_key,json=isWideningKey,proto3" json:"is_widening_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -820,6 +824,13 @@ func (x *Table) GetPromotedKeyName() string {
 		return x.PromotedKeyName
 	}
 	return ""
+}
+
+func (x *Table) GetIsWideningKey() bool {
+	if x != nil {
+		return x.IsWideningKey
+	}
+	return false
 }
 
 type TableGroup struct {
@@ -1117,7 +1128,7 @@ const file_catalog_proto_rawDesc = "" +
 	"isRetiring\"X\n" +
 	"\vGlobalIndex\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12.\n" +
-	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xfd\x04\n" +
+	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xa5\x05\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1136,7 +1147,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x14auto_increment_floor\x18\x0e \x01(\x04R\x12autoIncrementFloor\x12.\n" +
 	"\x13holds_index_entries\x18\x0f \x01(\bR\x11holdsIndexEntries\x12(\n" +
 	"\x10has_promoted_key\x18\x10 \x01(\bR\x0ehasPromotedKey\x12*\n" +
-	"\x11promoted_key_name\x18\x11 \x01(\tR\x0fpromotedKeyName\"\xfe\x01\n" +
+	"\x11promoted_key_name\x18\x11 \x01(\tR\x0fpromotedKeyName\x12&\n" +
+	"\x0fis_widening_key\x18\x12 \x01(\bR\risWideningKey\"\xfe\x01\n" +
 	"\n" +
 	"TableGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +

@@ -173,6 +173,7 @@ func (m *Table) CloneVT() *Table {
 	r.HoldsIndexEntries = m.HoldsIndexEntries
 	r.HasPromotedKey = m.HasPromotedKey
 	r.PromotedKeyName = m.PromotedKeyName
+	r.IsWideningKey = m.IsWideningKey
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([]*Column, len(rhs))
 		for k, v := range rhs {
@@ -606,6 +607,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		return false
 	}
 	if this.PromotedKeyName != that.PromotedKeyName {
+		return false
+	}
+	if this.IsWideningKey != that.IsWideningKey {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1259,6 +1263,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsWideningKey {
+		i--
+		if m.IsWideningKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.PromotedKeyName) > 0 {
 		i -= len(m.PromotedKeyName)
 		copy(dAtA[i:], m.PromotedKeyName)
@@ -1899,6 +1915,9 @@ func (m *Table) SizeVT() (n int) {
 	l = len(m.PromotedKeyName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsWideningKey {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3755,6 +3774,26 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PromotedKeyName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWideningKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWideningKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6172,6 +6211,26 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PromotedKeyName = stringValue
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWideningKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWideningKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

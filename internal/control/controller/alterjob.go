@@ -52,7 +52,8 @@ func (u *update) beginAlter(record *protocol.JobRecord, request *protocol.AlterT
 	}
 	record.GroupId, record.TableId, record.Description = current.GroupId, current.Id, describeAlter(current, final)
 	record.PendingAlter, record.ChecksRows = request, catalog.ListRowChecks(current, final) != nil
-	if !record.ChecksRows && record.UnbuiltIndexIds == nil && !reassignsName(current, final) && listRetiredIndexes(current, final) == nil {
+	if !record.ChecksRows && record.UnbuiltIndexIds == nil && !reassignsName(current, final) &&
+		listRetiredIndexes(current, final) == nil && !catalog.ChangesKeyType(current, final) {
 		u.commitAlter(record)
 	} else {
 		u.replaceTable(record, catalog.NewTransitionalTable(current, final))
@@ -132,7 +133,7 @@ func (j *schemaJob) runAlter() error {
 	var refusal *sqlerror.Error
 	// RenamedTables is set when nothing can refuse the change any more, and the stores no longer serve the table.
 	if j.state.getJobRecord(j.job).RenamedTables == nil {
-		for _, step := range []func() (*sqlerror.Error, error){j.checkRows, j.buildIndexes, j.retireIndexes, j.fenceOldName} {
+		for _, step := range []func() (*sqlerror.Error, error){j.checkRows, j.buildIndexes, j.retireIndexes, j.markWideningKey, j.fenceOldName} {
 			var err error
 			if refusal, err = step(); err != nil {
 				return err
@@ -242,6 +243,22 @@ func (j *schemaJob) retireIndexes() (*sqlerror.Error, error) {
 		err = j.fenceIndexEntries(retired[position].Id)
 	}
 	return nil, err
+}
+
+// markWideningKey sets IsWideningKey in every partition before a router can store a key of the wider type.
+// A router with an earlier version asks only one partition before it reports that such a key does not exist.
+func (j *schemaJob) markWideningKey() (*sqlerror.Error, error) {
+	var isWidening bool
+	err := j.editAlteredTable(func(u *update, record *protocol.JobRecord, table *protocol.Table) error {
+		if isWidening = catalog.ChangesKeyType(table, record.PendingAlter.Table); isWidening && !table.IsWideningKey {
+			u.editTable(table.Id).IsWideningKey = true
+		}
+		return nil
+	})
+	if err != nil || !isWidening {
+		return nil, err
+	}
+	return nil, j.pushSchema(j.state.getJobRecord(j.job).TableId)
 }
 
 // fenceOldName fences the table as RENAME TABLE does if the change reassigns a name, and reserves the table's final name.

@@ -249,3 +249,26 @@ func TestColumnChangeDecidesPreparedReadsOnOldStores(t *testing.T) {
 		})
 	})
 }
+
+// A router confirms with one partition that a key outside its column's type does not exist.
+func TestWidenedKeyIsPublishedOnlyAfterEveryPartitionRefusesTheOldVersion(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		request := newCreateTable("orders", "", 2)
+		request.GetCreateTable().Table.Columns[1].Type.Kind = protocol.TypeKind_TYPE_INT
+		require.NoError(c.t, c.changeSchema(newCreateDatabase("shop")))
+		require.NoError(c.t, c.changeSchema(request))
+		final := c.getTable("orders").Table.CloneVT()
+		final.Columns[1].Type.Kind = protocol.TypeKind_TYPE_BIGINT
+
+		isHolding, release := c.holdWrites(func(request *protocol.WriteRequest) bool { return request.GetSetSchema() != nil })
+		result := c.startChange(newAlterTable(final))
+		c.waitUntil("the definition is sent", isHolding)
+		c.requireWaitingJob()
+		pending := c.getTable("orders").Table
+		release()
+		require.NoError(c.t, <-result)
+		require.Equal(c.t, protocol.TypeKind_TYPE_INT, pending.Columns[1].Type.Kind)
+		require.True(c.t, pending.IsWideningKey)
+		c.requireDefinition(final)
+	})
+}

@@ -115,9 +115,19 @@ func NewTransitionalTable(current, final *protocol.Table) *protocol.Table {
 	return table
 }
 
+// ChangesKeyType reports whether final gives another type to a column of the primary key or of an index of current.
+func ChangesKeyType(current, final *protocol.Table) bool {
+	return slices.ContainsFunc(current.Columns, func(column *protocol.Column) bool {
+		changed := final.FindColumnByID(column.Id)
+		return changed != nil && !changed.Type.EqualVT(column.Type) &&
+			(slices.Contains(current.PrimaryKeyColumnIds, column.Id) || isIndexed(current, column.Id))
+	})
+}
+
 // RevertTransition returns a copy of table without the effects of an unfinished schema change.
 func RevertTransition(table *protocol.Table) *protocol.Table {
 	table = table.CloneVT()
+	table.IsWideningKey = false
 	table.Columns = slices.DeleteFunc(table.Columns, (*protocol.Column).GetIsPending)
 	for _, column := range table.Columns {
 		column.RejectsNewNulls, column.RejectsNewValues = false, false

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
@@ -22,6 +23,7 @@ func TestValidation(t *testing.T) {
 	t.Run("SkipLockedBesideMovedRow", func(t *testing.T) { testSkipLockedBesideMovedRow(t, f, f.connectToNewDatabase(t, "moved")) })
 	t.Run("SkipLockedDescending", func(t *testing.T) { testSkipLockedDescending(f.connectToNewDatabase(t, "descending")) })
 	t.Run("WidenedColumn", func(t *testing.T) { testWidenedColumn(t, f, f.connectToNewDatabase(t, "widened")) })
+	t.Run("WideningKey", func(t *testing.T) { testWideningKey(t, f, f.connectToNewDatabase(t, "widening")) })
 	t.Run("EqualityAfterManyBounds", func(t *testing.T) { testEqualityAfterManyBounds(f.connectToNewDatabase(t, "bounds")) })
 	t.Run("ConstructedCollision", func(t *testing.T) { testConstructedCollision(t, f, f.connectToNewDatabase(t, "collision")) })
 	t.Run("SmallStatements", func(t *testing.T) { testSmallStatements(t, f.connectToNewDatabase(t, "small")) })
@@ -115,6 +117,28 @@ func testWidenedColumn(t *testing.T, f *fixture, c *client) {
 		if finish(); !errors.Is(err, kvclient.ErrStaleSchema) {
 			t.Errorf("%s returned %v, expected ErrStaleSchema", text, err)
 		}
+	}
+}
+
+// The first partition accepts the version with IsWideningKey while another may already hold a wider key.
+func testWideningKey(t *testing.T, f *fixture, c *client) {
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY)")
+	definition := f.engines[0].watcher.Get().Catalog.CloneVT()
+	for _, table := range definition.Tables {
+		table.IsWideningKey = true
+	}
+	widening, err := catalog.NewSnapshot(definition, nil)
+	require.NoError(t, err)
+	for text, expectedErr := range map[string]error{
+		"SELECT id FROM t WHERE id = 5": nil, "SELECT id FROM t WHERE id = 5000000000": kvclient.ErrStaleSchema,
+	} {
+		x, finish := c.startExecution(c.StartStatement(t.Context(), time.Now()), text, new(error))
+		x.snapshot, x.sink = widening, &textSink{}
+		x.parsed, err = x.parse(text, c.settings.mode)
+		require.NoError(t, err)
+		err = x.runSelect(x.parsed.Node.(ast.Query))
+		finish()
+		require.ErrorIs(t, err, expectedErr, text)
 	}
 }
 

@@ -3,6 +3,7 @@ package query
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -27,6 +28,8 @@ func (t *table) confirmVersion() error {
 		return scalar.ErrNoTemplate
 	} else if t.isVersionConfirmed || t.isExplained {
 		return nil
+	} else if t.schema.Table.IsWideningKey { // The statement waits for the final definition.
+		return fmt.Errorf("a key of table '%s' is being widened: %w", t.schema.Table.Name, kvclient.ErrStaleSchema)
 	}
 	var executor kvclient.Executor = t.Client
 	if t.isValidated() {
