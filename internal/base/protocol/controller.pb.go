@@ -1124,6 +1124,7 @@ type ChangeSchemaRequest struct {
 	//	*ChangeSchemaRequest_RevokeBlocks
 	//	*ChangeSchemaRequest_AlterTable
 	//	*ChangeSchemaRequest_CheckFreeName
+	//	*ChangeSchemaRequest_DropTables
 	Operation isChangeSchemaRequest_Operation `protobuf_oneof:"operation"`
 	// If set, the change is refused with error 1146 unless this table still has this name.
 	ExpectedName  *RenameTable `protobuf:"bytes,30,opt,name=expected_name,json=expectedName,proto3" json:"expected_name,omitempty"`
@@ -1310,6 +1311,15 @@ func (x *ChangeSchemaRequest) GetCheckFreeName() *RenameTable {
 	return nil
 }
 
+func (x *ChangeSchemaRequest) GetDropTables() *DropTables {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeSchemaRequest_DropTables); ok {
+			return x.DropTables
+		}
+	}
+	return nil
+}
+
 func (x *ChangeSchemaRequest) GetExpectedName() *RenameTable {
 	if x != nil {
 		return x.ExpectedName
@@ -1389,6 +1399,11 @@ type ChangeSchemaRequest_CheckFreeName struct {
 	CheckFreeName *RenameTable `protobuf:"bytes,16,opt,name=check_free_name,json=checkFreeName,proto3,oneof"`
 }
 
+type ChangeSchemaRequest_DropTables struct {
+	// Requires cluster version 3.
+	DropTables *DropTables `protobuf:"bytes,17,opt,name=drop_tables,json=dropTables,proto3,oneof"`
+}
+
 func (*ChangeSchemaRequest_CreateDatabase) isChangeSchemaRequest_Operation() {}
 
 func (*ChangeSchemaRequest_DropDatabase) isChangeSchemaRequest_Operation() {}
@@ -1419,6 +1434,53 @@ func (*ChangeSchemaRequest_AlterTable) isChangeSchemaRequest_Operation() {}
 
 func (*ChangeSchemaRequest_CheckFreeName) isChangeSchemaRequest_Operation() {}
 
+func (*ChangeSchemaRequest_DropTables) isChangeSchemaRequest_Operation() {}
+
+// DropTables drops all of its tables or none. Each is checked like expected_name.
+type DropTables struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tables        []*RenameTable         `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropTables) Reset() {
+	*x = DropTables{}
+	mi := &file_controller_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropTables) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropTables) ProtoMessage() {}
+
+func (x *DropTables) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropTables.ProtoReflect.Descriptor instead.
+func (*DropTables) Descriptor() ([]byte, []int) {
+	return file_controller_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *DropTables) GetTables() []*RenameTable {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
 // RevokeBlocks ends once no router can generate an AUTO_INCREMENT value up to
 // value, which must be below the table's next value.
 type RevokeBlocks struct {
@@ -1431,7 +1493,7 @@ type RevokeBlocks struct {
 
 func (x *RevokeBlocks) Reset() {
 	*x = RevokeBlocks{}
-	mi := &file_controller_proto_msgTypes[15]
+	mi := &file_controller_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1505,7 @@ func (x *RevokeBlocks) String() string {
 func (*RevokeBlocks) ProtoMessage() {}
 
 func (x *RevokeBlocks) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[15]
+	mi := &file_controller_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1518,7 @@ func (x *RevokeBlocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeBlocks.ProtoReflect.Descriptor instead.
 func (*RevokeBlocks) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{15}
+	return file_controller_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RevokeBlocks) GetTableId() uint32 {
@@ -1490,7 +1552,7 @@ type CreateTable struct {
 
 func (x *CreateTable) Reset() {
 	*x = CreateTable{}
-	mi := &file_controller_proto_msgTypes[16]
+	mi := &file_controller_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1564,7 @@ func (x *CreateTable) String() string {
 func (*CreateTable) ProtoMessage() {}
 
 func (x *CreateTable) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[16]
+	mi := &file_controller_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1577,7 @@ func (x *CreateTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTable.ProtoReflect.Descriptor instead.
 func (*CreateTable) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{16}
+	return file_controller_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreateTable) GetTable() *Table {
@@ -1560,7 +1622,7 @@ type AlterTable struct {
 
 func (x *AlterTable) Reset() {
 	*x = AlterTable{}
-	mi := &file_controller_proto_msgTypes[17]
+	mi := &file_controller_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1634,7 @@ func (x *AlterTable) String() string {
 func (*AlterTable) ProtoMessage() {}
 
 func (x *AlterTable) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[17]
+	mi := &file_controller_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1647,7 @@ func (x *AlterTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterTable.ProtoReflect.Descriptor instead.
 func (*AlterTable) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{17}
+	return file_controller_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AlterTable) GetTable() *Table {
@@ -1613,7 +1675,7 @@ type RenameTable struct {
 
 func (x *RenameTable) Reset() {
 	*x = RenameTable{}
-	mi := &file_controller_proto_msgTypes[18]
+	mi := &file_controller_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1687,7 @@ func (x *RenameTable) String() string {
 func (*RenameTable) ProtoMessage() {}
 
 func (x *RenameTable) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[18]
+	mi := &file_controller_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1700,7 @@ func (x *RenameTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameTable.ProtoReflect.Descriptor instead.
 func (*RenameTable) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{18}
+	return file_controller_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RenameTable) GetTableId() uint32 {
@@ -1676,7 +1738,7 @@ type AddColumn struct {
 
 func (x *AddColumn) Reset() {
 	*x = AddColumn{}
-	mi := &file_controller_proto_msgTypes[19]
+	mi := &file_controller_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1750,7 @@ func (x *AddColumn) String() string {
 func (*AddColumn) ProtoMessage() {}
 
 func (x *AddColumn) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[19]
+	mi := &file_controller_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1763,7 @@ func (x *AddColumn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddColumn.ProtoReflect.Descriptor instead.
 func (*AddColumn) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{19}
+	return file_controller_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AddColumn) GetTableId() uint32 {
@@ -1743,7 +1805,7 @@ type CreateIndex struct {
 
 func (x *CreateIndex) Reset() {
 	*x = CreateIndex{}
-	mi := &file_controller_proto_msgTypes[20]
+	mi := &file_controller_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1817,7 @@ func (x *CreateIndex) String() string {
 func (*CreateIndex) ProtoMessage() {}
 
 func (x *CreateIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[20]
+	mi := &file_controller_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1830,7 @@ func (x *CreateIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndex.ProtoReflect.Descriptor instead.
 func (*CreateIndex) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{20}
+	return file_controller_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateIndex) GetTableId() uint32 {
@@ -1795,7 +1857,7 @@ type DropIndex struct {
 
 func (x *DropIndex) Reset() {
 	*x = DropIndex{}
-	mi := &file_controller_proto_msgTypes[21]
+	mi := &file_controller_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1869,7 @@ func (x *DropIndex) String() string {
 func (*DropIndex) ProtoMessage() {}
 
 func (x *DropIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[21]
+	mi := &file_controller_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1882,7 @@ func (x *DropIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndex.ProtoReflect.Descriptor instead.
 func (*DropIndex) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{21}
+	return file_controller_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DropIndex) GetTableId() uint32 {
@@ -1848,7 +1910,7 @@ type JobResponse struct {
 
 func (x *JobResponse) Reset() {
 	*x = JobResponse{}
-	mi := &file_controller_proto_msgTypes[22]
+	mi := &file_controller_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1922,7 @@ func (x *JobResponse) String() string {
 func (*JobResponse) ProtoMessage() {}
 
 func (x *JobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[22]
+	mi := &file_controller_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1935,7 @@ func (x *JobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResponse.ProtoReflect.Descriptor instead.
 func (*JobResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{22}
+	return file_controller_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *JobResponse) GetDone() bool {
@@ -1901,7 +1963,7 @@ type ChangePartitionsRequest struct {
 
 func (x *ChangePartitionsRequest) Reset() {
 	*x = ChangePartitionsRequest{}
-	mi := &file_controller_proto_msgTypes[23]
+	mi := &file_controller_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +1975,7 @@ func (x *ChangePartitionsRequest) String() string {
 func (*ChangePartitionsRequest) ProtoMessage() {}
 
 func (x *ChangePartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[23]
+	mi := &file_controller_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +1988,7 @@ func (x *ChangePartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ChangePartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{23}
+	return file_controller_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangePartitionsRequest) GetRequestId() uint64 {
@@ -2030,7 +2092,7 @@ type SplitHotValue struct {
 
 func (x *SplitHotValue) Reset() {
 	*x = SplitHotValue{}
-	mi := &file_controller_proto_msgTypes[24]
+	mi := &file_controller_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2104,7 @@ func (x *SplitHotValue) String() string {
 func (*SplitHotValue) ProtoMessage() {}
 
 func (x *SplitHotValue) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[24]
+	mi := &file_controller_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2117,7 @@ func (x *SplitHotValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHotValue.ProtoReflect.Descriptor instead.
 func (*SplitHotValue) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{24}
+	return file_controller_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SplitHotValue) GetPrefix() []byte {
@@ -2089,7 +2151,7 @@ type MergePartitions struct {
 
 func (x *MergePartitions) Reset() {
 	*x = MergePartitions{}
-	mi := &file_controller_proto_msgTypes[25]
+	mi := &file_controller_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2163,7 @@ func (x *MergePartitions) String() string {
 func (*MergePartitions) ProtoMessage() {}
 
 func (x *MergePartitions) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[25]
+	mi := &file_controller_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2176,7 @@ func (x *MergePartitions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergePartitions.ProtoReflect.Descriptor instead.
 func (*MergePartitions) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{25}
+	return file_controller_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MergePartitions) GetPartitionIds() []uint64 {
@@ -2136,7 +2198,7 @@ type MovePartitions struct {
 
 func (x *MovePartitions) Reset() {
 	*x = MovePartitions{}
-	mi := &file_controller_proto_msgTypes[26]
+	mi := &file_controller_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2210,7 @@ func (x *MovePartitions) String() string {
 func (*MovePartitions) ProtoMessage() {}
 
 func (x *MovePartitions) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[26]
+	mi := &file_controller_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2223,7 @@ func (x *MovePartitions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePartitions.ProtoReflect.Descriptor instead.
 func (*MovePartitions) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{26}
+	return file_controller_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MovePartitions) GetPartitionIds() []uint64 {
@@ -2189,7 +2251,7 @@ type ChangeStoreRequest struct {
 
 func (x *ChangeStoreRequest) Reset() {
 	*x = ChangeStoreRequest{}
-	mi := &file_controller_proto_msgTypes[27]
+	mi := &file_controller_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2263,7 @@ func (x *ChangeStoreRequest) String() string {
 func (*ChangeStoreRequest) ProtoMessage() {}
 
 func (x *ChangeStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[27]
+	mi := &file_controller_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2276,7 @@ func (x *ChangeStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeStoreRequest.ProtoReflect.Descriptor instead.
 func (*ChangeStoreRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{27}
+	return file_controller_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeStoreRequest) GetStore() string {
@@ -2258,7 +2320,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_controller_proto_msgTypes[28]
+	mi := &file_controller_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2332,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[28]
+	mi := &file_controller_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2345,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{28}
+	return file_controller_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoreStatus) GetStoreId() uint64 {
@@ -2396,7 +2458,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_controller_proto_msgTypes[29]
+	mi := &file_controller_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2470,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[29]
+	mi := &file_controller_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2483,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{29}
+	return file_controller_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ControllerStatus) GetControllerId() uint64 {
@@ -2473,7 +2535,7 @@ type OperatorStatus struct {
 
 func (x *OperatorStatus) Reset() {
 	*x = OperatorStatus{}
-	mi := &file_controller_proto_msgTypes[30]
+	mi := &file_controller_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2547,7 @@ func (x *OperatorStatus) String() string {
 func (*OperatorStatus) ProtoMessage() {}
 
 func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[30]
+	mi := &file_controller_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2560,7 @@ func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorStatus.ProtoReflect.Descriptor instead.
 func (*OperatorStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{30}
+	return file_controller_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OperatorStatus) GetOperatorId() uint64 {
@@ -2581,7 +2643,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_controller_proto_msgTypes[31]
+	mi := &file_controller_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2655,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[31]
+	mi := &file_controller_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2668,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{31}
+	return file_controller_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetStatusRequest) GetIsFresh() bool {
@@ -2649,7 +2711,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_controller_proto_msgTypes[32]
+	mi := &file_controller_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2723,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[32]
+	mi := &file_controller_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2736,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{32}
+	return file_controller_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -2804,7 +2866,7 @@ type NodeLiveness struct {
 
 func (x *NodeLiveness) Reset() {
 	*x = NodeLiveness{}
-	mi := &file_controller_proto_msgTypes[33]
+	mi := &file_controller_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +2878,7 @@ func (x *NodeLiveness) String() string {
 func (*NodeLiveness) ProtoMessage() {}
 
 func (x *NodeLiveness) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[33]
+	mi := &file_controller_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2891,7 @@ func (x *NodeLiveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeLiveness.ProtoReflect.Descriptor instead.
 func (*NodeLiveness) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{33}
+	return file_controller_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeLiveness) GetKind() string {
@@ -2873,7 +2935,7 @@ type UnavailablePartition struct {
 
 func (x *UnavailablePartition) Reset() {
 	*x = UnavailablePartition{}
-	mi := &file_controller_proto_msgTypes[34]
+	mi := &file_controller_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +2947,7 @@ func (x *UnavailablePartition) String() string {
 func (*UnavailablePartition) ProtoMessage() {}
 
 func (x *UnavailablePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[34]
+	mi := &file_controller_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +2960,7 @@ func (x *UnavailablePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailablePartition.ProtoReflect.Descriptor instead.
 func (*UnavailablePartition) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{34}
+	return file_controller_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UnavailablePartition) GetPartitionId() uint64 {
@@ -2941,7 +3003,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_controller_proto_msgTypes[35]
+	mi := &file_controller_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3015,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[35]
+	mi := &file_controller_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3028,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{35}
+	return file_controller_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListPartitionsRequest) GetStart() []byte {
@@ -3004,7 +3066,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_controller_proto_msgTypes[36]
+	mi := &file_controller_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3016,7 +3078,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[36]
+	mi := &file_controller_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3029,7 +3091,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{36}
+	return file_controller_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -3069,7 +3131,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_controller_proto_msgTypes[37]
+	mi := &file_controller_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3143,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[37]
+	mi := &file_controller_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3156,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{37}
+	return file_controller_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListPartitionsResponse) GetPartitions() []*PartitionStatus {
@@ -3116,7 +3178,7 @@ type ListHotValuesRequest struct {
 
 func (x *ListHotValuesRequest) Reset() {
 	*x = ListHotValuesRequest{}
-	mi := &file_controller_proto_msgTypes[38]
+	mi := &file_controller_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3190,7 @@ func (x *ListHotValuesRequest) String() string {
 func (*ListHotValuesRequest) ProtoMessage() {}
 
 func (x *ListHotValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[38]
+	mi := &file_controller_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3203,7 @@ func (x *ListHotValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHotValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListHotValuesRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{38}
+	return file_controller_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListHotValuesRequest) GetGroupId() uint32 {
@@ -3183,7 +3245,7 @@ type HotValue struct {
 
 func (x *HotValue) Reset() {
 	*x = HotValue{}
-	mi := &file_controller_proto_msgTypes[39]
+	mi := &file_controller_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3257,7 @@ func (x *HotValue) String() string {
 func (*HotValue) ProtoMessage() {}
 
 func (x *HotValue) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[39]
+	mi := &file_controller_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3270,7 @@ func (x *HotValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotValue.ProtoReflect.Descriptor instead.
 func (*HotValue) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{39}
+	return file_controller_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HotValue) GetGroupId() uint32 {
@@ -3291,7 +3353,7 @@ type ListHotValuesResponse struct {
 
 func (x *ListHotValuesResponse) Reset() {
 	*x = ListHotValuesResponse{}
-	mi := &file_controller_proto_msgTypes[40]
+	mi := &file_controller_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3365,7 @@ func (x *ListHotValuesResponse) String() string {
 func (*ListHotValuesResponse) ProtoMessage() {}
 
 func (x *ListHotValuesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[40]
+	mi := &file_controller_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3378,7 @@ func (x *ListHotValuesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHotValuesResponse.ProtoReflect.Descriptor instead.
 func (*ListHotValuesResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{40}
+	return file_controller_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListHotValuesResponse) GetValues() []*HotValue {
@@ -3350,7 +3412,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_controller_proto_msgTypes[41]
+	mi := &file_controller_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3362,7 +3424,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[41]
+	mi := &file_controller_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3375,7 +3437,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{41}
+	return file_controller_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ClusterEvent) GetEventId() uint64 {
@@ -3464,7 +3526,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_controller_proto_msgTypes[42]
+	mi := &file_controller_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3538,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[42]
+	mi := &file_controller_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3551,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{42}
+	return file_controller_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListEventsRequest) GetAfterId() uint64 {
@@ -3529,7 +3591,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_controller_proto_msgTypes[43]
+	mi := &file_controller_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3603,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[43]
+	mi := &file_controller_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3616,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{43}
+	return file_controller_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListEventsResponse) GetEvents() []*ClusterEvent {
@@ -3580,7 +3642,7 @@ type ProbeControllerRequest struct {
 
 func (x *ProbeControllerRequest) Reset() {
 	*x = ProbeControllerRequest{}
-	mi := &file_controller_proto_msgTypes[44]
+	mi := &file_controller_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3654,7 @@ func (x *ProbeControllerRequest) String() string {
 func (*ProbeControllerRequest) ProtoMessage() {}
 
 func (x *ProbeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[44]
+	mi := &file_controller_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3667,7 @@ func (x *ProbeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ProbeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{44}
+	return file_controller_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ProbeControllerRequest) GetForgetAddresses() []string {
@@ -3652,7 +3714,7 @@ type ProbeControllerResponse struct {
 
 func (x *ProbeControllerResponse) Reset() {
 	*x = ProbeControllerResponse{}
-	mi := &file_controller_proto_msgTypes[45]
+	mi := &file_controller_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3664,7 +3726,7 @@ func (x *ProbeControllerResponse) String() string {
 func (*ProbeControllerResponse) ProtoMessage() {}
 
 func (x *ProbeControllerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[45]
+	mi := &file_controller_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3677,7 +3739,7 @@ func (x *ProbeControllerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeControllerResponse.ProtoReflect.Descriptor instead.
 func (*ProbeControllerResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{45}
+	return file_controller_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ProbeControllerResponse) GetIdentity() *StoreIdentity {
@@ -3727,7 +3789,7 @@ type JoinControllerRequest struct {
 
 func (x *JoinControllerRequest) Reset() {
 	*x = JoinControllerRequest{}
-	mi := &file_controller_proto_msgTypes[46]
+	mi := &file_controller_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3739,7 +3801,7 @@ func (x *JoinControllerRequest) String() string {
 func (*JoinControllerRequest) ProtoMessage() {}
 
 func (x *JoinControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[46]
+	mi := &file_controller_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3752,7 +3814,7 @@ func (x *JoinControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinControllerRequest.ProtoReflect.Descriptor instead.
 func (*JoinControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{46}
+	return file_controller_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *JoinControllerRequest) GetIdentity() *StoreIdentity {
@@ -3771,7 +3833,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_controller_proto_msgTypes[47]
+	mi := &file_controller_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3845,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[47]
+	mi := &file_controller_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3858,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{47}
+	return file_controller_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RemoveControllerRequest) GetAddress() string {
@@ -3886,7 +3948,7 @@ const file_controller_proto_rawDesc = "" +
 	"\x1dAllocateAutoIncrementResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12!\n" +
 	"\fblocks_start\x18\x02 \x01(\x04R\vblocksStart\x12#\n" +
-	"\rskipped_count\x18\x03 \x01(\x04R\fskippedCount\"\xb8\a\n" +
+	"\rskipped_count\x18\x03 \x01(\x04R\fskippedCount\"\xf1\a\n" +
 	"\x13ChangeSchemaRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12=\n" +
@@ -3908,9 +3970,14 @@ const file_controller_proto_rawDesc = "" +
 	"\rrevoke_blocks\x18\x0e \x01(\v2\x16.hotsplit.RevokeBlocksH\x00R\frevokeBlocks\x127\n" +
 	"\valter_table\x18\x0f \x01(\v2\x14.hotsplit.AlterTableH\x00R\n" +
 	"alterTable\x12?\n" +
-	"\x0fcheck_free_name\x18\x10 \x01(\v2\x15.hotsplit.RenameTableH\x00R\rcheckFreeName\x12:\n" +
+	"\x0fcheck_free_name\x18\x10 \x01(\v2\x15.hotsplit.RenameTableH\x00R\rcheckFreeName\x127\n" +
+	"\vdrop_tables\x18\x11 \x01(\v2\x14.hotsplit.DropTablesH\x00R\n" +
+	"dropTables\x12:\n" +
 	"\rexpected_name\x18\x1e \x01(\v2\x15.hotsplit.RenameTableR\fexpectedNameB\v\n" +
-	"\toperation\"?\n" +
+	"\toperation\";\n" +
+	"\n" +
+	"DropTables\x12-\n" +
+	"\x06tables\x18\x01 \x03(\v2\x15.hotsplit.RenameTableR\x06tables\"?\n" +
 	"\fRevokeBlocks\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value\"\xae\x01\n" +
@@ -4131,7 +4198,7 @@ func file_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_controller_proto_goTypes = []any{
 	(StoreState)(0),                       // 0: hotsplit.StoreState
 	(StoreAction)(0),                      // 1: hotsplit.StoreAction
@@ -4150,101 +4217,104 @@ var file_controller_proto_goTypes = []any{
 	(*AllocateAutoIncrementRequest)(nil),  // 14: hotsplit.AllocateAutoIncrementRequest
 	(*AllocateAutoIncrementResponse)(nil), // 15: hotsplit.AllocateAutoIncrementResponse
 	(*ChangeSchemaRequest)(nil),           // 16: hotsplit.ChangeSchemaRequest
-	(*RevokeBlocks)(nil),                  // 17: hotsplit.RevokeBlocks
-	(*CreateTable)(nil),                   // 18: hotsplit.CreateTable
-	(*AlterTable)(nil),                    // 19: hotsplit.AlterTable
-	(*RenameTable)(nil),                   // 20: hotsplit.RenameTable
-	(*AddColumn)(nil),                     // 21: hotsplit.AddColumn
-	(*CreateIndex)(nil),                   // 22: hotsplit.CreateIndex
-	(*DropIndex)(nil),                     // 23: hotsplit.DropIndex
-	(*JobResponse)(nil),                   // 24: hotsplit.JobResponse
-	(*ChangePartitionsRequest)(nil),       // 25: hotsplit.ChangePartitionsRequest
-	(*SplitHotValue)(nil),                 // 26: hotsplit.SplitHotValue
-	(*MergePartitions)(nil),               // 27: hotsplit.MergePartitions
-	(*MovePartitions)(nil),                // 28: hotsplit.MovePartitions
-	(*ChangeStoreRequest)(nil),            // 29: hotsplit.ChangeStoreRequest
-	(*StoreStatus)(nil),                   // 30: hotsplit.StoreStatus
-	(*ControllerStatus)(nil),              // 31: hotsplit.ControllerStatus
-	(*OperatorStatus)(nil),                // 32: hotsplit.OperatorStatus
-	(*GetStatusRequest)(nil),              // 33: hotsplit.GetStatusRequest
-	(*ClusterStatus)(nil),                 // 34: hotsplit.ClusterStatus
-	(*NodeLiveness)(nil),                  // 35: hotsplit.NodeLiveness
-	(*UnavailablePartition)(nil),          // 36: hotsplit.UnavailablePartition
-	(*ListPartitionsRequest)(nil),         // 37: hotsplit.ListPartitionsRequest
-	(*PartitionStatus)(nil),               // 38: hotsplit.PartitionStatus
-	(*ListPartitionsResponse)(nil),        // 39: hotsplit.ListPartitionsResponse
-	(*ListHotValuesRequest)(nil),          // 40: hotsplit.ListHotValuesRequest
-	(*HotValue)(nil),                      // 41: hotsplit.HotValue
-	(*ListHotValuesResponse)(nil),         // 42: hotsplit.ListHotValuesResponse
-	(*ClusterEvent)(nil),                  // 43: hotsplit.ClusterEvent
-	(*ListEventsRequest)(nil),             // 44: hotsplit.ListEventsRequest
-	(*ListEventsResponse)(nil),            // 45: hotsplit.ListEventsResponse
-	(*ProbeControllerRequest)(nil),        // 46: hotsplit.ProbeControllerRequest
-	(*ProbeControllerResponse)(nil),       // 47: hotsplit.ProbeControllerResponse
-	(*JoinControllerRequest)(nil),         // 48: hotsplit.JoinControllerRequest
-	(*RemoveControllerRequest)(nil),       // 49: hotsplit.RemoveControllerRequest
-	(*Route)(nil),                         // 50: hotsplit.Route
-	(*Replica)(nil),                       // 51: hotsplit.Replica
-	(*Catalog)(nil),                       // 52: hotsplit.Catalog
-	(*Database)(nil),                      // 53: hotsplit.Database
-	(*TableGroup)(nil),                    // 54: hotsplit.TableGroup
-	(*Table)(nil),                         // 55: hotsplit.Table
-	(*Column)(nil),                        // 56: hotsplit.Column
-	(*Index)(nil),                         // 57: hotsplit.Index
-	(*StoreStatistics)(nil),               // 58: hotsplit.StoreStatistics
-	(*CopyProgress)(nil),                  // 59: hotsplit.CopyProgress
-	(*PartitionLoad)(nil),                 // 60: hotsplit.PartitionLoad
-	(*StoreIdentity)(nil),                 // 61: hotsplit.StoreIdentity
+	(*DropTables)(nil),                    // 17: hotsplit.DropTables
+	(*RevokeBlocks)(nil),                  // 18: hotsplit.RevokeBlocks
+	(*CreateTable)(nil),                   // 19: hotsplit.CreateTable
+	(*AlterTable)(nil),                    // 20: hotsplit.AlterTable
+	(*RenameTable)(nil),                   // 21: hotsplit.RenameTable
+	(*AddColumn)(nil),                     // 22: hotsplit.AddColumn
+	(*CreateIndex)(nil),                   // 23: hotsplit.CreateIndex
+	(*DropIndex)(nil),                     // 24: hotsplit.DropIndex
+	(*JobResponse)(nil),                   // 25: hotsplit.JobResponse
+	(*ChangePartitionsRequest)(nil),       // 26: hotsplit.ChangePartitionsRequest
+	(*SplitHotValue)(nil),                 // 27: hotsplit.SplitHotValue
+	(*MergePartitions)(nil),               // 28: hotsplit.MergePartitions
+	(*MovePartitions)(nil),                // 29: hotsplit.MovePartitions
+	(*ChangeStoreRequest)(nil),            // 30: hotsplit.ChangeStoreRequest
+	(*StoreStatus)(nil),                   // 31: hotsplit.StoreStatus
+	(*ControllerStatus)(nil),              // 32: hotsplit.ControllerStatus
+	(*OperatorStatus)(nil),                // 33: hotsplit.OperatorStatus
+	(*GetStatusRequest)(nil),              // 34: hotsplit.GetStatusRequest
+	(*ClusterStatus)(nil),                 // 35: hotsplit.ClusterStatus
+	(*NodeLiveness)(nil),                  // 36: hotsplit.NodeLiveness
+	(*UnavailablePartition)(nil),          // 37: hotsplit.UnavailablePartition
+	(*ListPartitionsRequest)(nil),         // 38: hotsplit.ListPartitionsRequest
+	(*PartitionStatus)(nil),               // 39: hotsplit.PartitionStatus
+	(*ListPartitionsResponse)(nil),        // 40: hotsplit.ListPartitionsResponse
+	(*ListHotValuesRequest)(nil),          // 41: hotsplit.ListHotValuesRequest
+	(*HotValue)(nil),                      // 42: hotsplit.HotValue
+	(*ListHotValuesResponse)(nil),         // 43: hotsplit.ListHotValuesResponse
+	(*ClusterEvent)(nil),                  // 44: hotsplit.ClusterEvent
+	(*ListEventsRequest)(nil),             // 45: hotsplit.ListEventsRequest
+	(*ListEventsResponse)(nil),            // 46: hotsplit.ListEventsResponse
+	(*ProbeControllerRequest)(nil),        // 47: hotsplit.ProbeControllerRequest
+	(*ProbeControllerResponse)(nil),       // 48: hotsplit.ProbeControllerResponse
+	(*JoinControllerRequest)(nil),         // 49: hotsplit.JoinControllerRequest
+	(*RemoveControllerRequest)(nil),       // 50: hotsplit.RemoveControllerRequest
+	(*Route)(nil),                         // 51: hotsplit.Route
+	(*Replica)(nil),                       // 52: hotsplit.Replica
+	(*Catalog)(nil),                       // 53: hotsplit.Catalog
+	(*Database)(nil),                      // 54: hotsplit.Database
+	(*TableGroup)(nil),                    // 55: hotsplit.TableGroup
+	(*Table)(nil),                         // 56: hotsplit.Table
+	(*Column)(nil),                        // 57: hotsplit.Column
+	(*Index)(nil),                         // 58: hotsplit.Index
+	(*StoreStatistics)(nil),               // 59: hotsplit.StoreStatistics
+	(*CopyProgress)(nil),                  // 60: hotsplit.CopyProgress
+	(*PartitionLoad)(nil),                 // 61: hotsplit.PartitionLoad
+	(*StoreIdentity)(nil),                 // 62: hotsplit.StoreIdentity
 }
 var file_controller_proto_depIdxs = []int32{
-	50, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
+	51, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
 	7,  // 1: hotsplit.ListRoutesResponse.page:type_name -> hotsplit.RoutePage
-	51, // 2: hotsplit.RoutePage.stores:type_name -> hotsplit.Replica
-	52, // 3: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
-	52, // 4: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
-	50, // 5: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
-	53, // 6: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
-	54, // 7: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
-	18, // 8: hotsplit.ChangeSchemaRequest.create_table:type_name -> hotsplit.CreateTable
-	20, // 9: hotsplit.ChangeSchemaRequest.rename_table:type_name -> hotsplit.RenameTable
-	21, // 10: hotsplit.ChangeSchemaRequest.add_column:type_name -> hotsplit.AddColumn
-	22, // 11: hotsplit.ChangeSchemaRequest.create_index:type_name -> hotsplit.CreateIndex
-	23, // 12: hotsplit.ChangeSchemaRequest.drop_index:type_name -> hotsplit.DropIndex
-	55, // 13: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
-	17, // 14: hotsplit.ChangeSchemaRequest.revoke_blocks:type_name -> hotsplit.RevokeBlocks
-	19, // 15: hotsplit.ChangeSchemaRequest.alter_table:type_name -> hotsplit.AlterTable
-	20, // 16: hotsplit.ChangeSchemaRequest.check_free_name:type_name -> hotsplit.RenameTable
-	20, // 17: hotsplit.ChangeSchemaRequest.expected_name:type_name -> hotsplit.RenameTable
-	55, // 18: hotsplit.CreateTable.table:type_name -> hotsplit.Table
-	55, // 19: hotsplit.AlterTable.table:type_name -> hotsplit.Table
-	56, // 20: hotsplit.AddColumn.column:type_name -> hotsplit.Column
-	57, // 21: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
-	26, // 22: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
-	27, // 23: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
-	28, // 24: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
-	1,  // 25: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
-	0,  // 26: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
-	58, // 27: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
-	59, // 28: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
-	4,  // 29: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
-	31, // 30: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
-	30, // 31: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
-	32, // 32: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
-	36, // 33: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
-	35, // 34: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
-	50, // 35: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
-	60, // 36: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
-	38, // 37: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
-	41, // 38: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
-	43, // 39: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
-	61, // 40: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
-	50, // 41: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
-	61, // 42: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	52, // 2: hotsplit.RoutePage.stores:type_name -> hotsplit.Replica
+	53, // 3: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
+	53, // 4: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
+	51, // 5: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
+	54, // 6: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
+	55, // 7: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
+	19, // 8: hotsplit.ChangeSchemaRequest.create_table:type_name -> hotsplit.CreateTable
+	21, // 9: hotsplit.ChangeSchemaRequest.rename_table:type_name -> hotsplit.RenameTable
+	22, // 10: hotsplit.ChangeSchemaRequest.add_column:type_name -> hotsplit.AddColumn
+	23, // 11: hotsplit.ChangeSchemaRequest.create_index:type_name -> hotsplit.CreateIndex
+	24, // 12: hotsplit.ChangeSchemaRequest.drop_index:type_name -> hotsplit.DropIndex
+	56, // 13: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
+	18, // 14: hotsplit.ChangeSchemaRequest.revoke_blocks:type_name -> hotsplit.RevokeBlocks
+	20, // 15: hotsplit.ChangeSchemaRequest.alter_table:type_name -> hotsplit.AlterTable
+	21, // 16: hotsplit.ChangeSchemaRequest.check_free_name:type_name -> hotsplit.RenameTable
+	17, // 17: hotsplit.ChangeSchemaRequest.drop_tables:type_name -> hotsplit.DropTables
+	21, // 18: hotsplit.ChangeSchemaRequest.expected_name:type_name -> hotsplit.RenameTable
+	21, // 19: hotsplit.DropTables.tables:type_name -> hotsplit.RenameTable
+	56, // 20: hotsplit.CreateTable.table:type_name -> hotsplit.Table
+	56, // 21: hotsplit.AlterTable.table:type_name -> hotsplit.Table
+	57, // 22: hotsplit.AddColumn.column:type_name -> hotsplit.Column
+	58, // 23: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
+	27, // 24: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
+	28, // 25: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
+	29, // 26: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
+	1,  // 27: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
+	0,  // 28: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
+	59, // 29: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
+	60, // 30: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
+	4,  // 31: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
+	32, // 32: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
+	31, // 33: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
+	33, // 34: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
+	37, // 35: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
+	36, // 36: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
+	51, // 37: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
+	61, // 38: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
+	39, // 39: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
+	42, // 40: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
+	44, // 41: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
+	62, // 42: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
+	51, // 43: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
+	62, // 44: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_controller_proto_init() }
@@ -4273,9 +4343,10 @@ func file_controller_proto_init() {
 		(*ChangeSchemaRequest_RevokeBlocks)(nil),
 		(*ChangeSchemaRequest_AlterTable)(nil),
 		(*ChangeSchemaRequest_CheckFreeName)(nil),
+		(*ChangeSchemaRequest_DropTables)(nil),
 	}
-	file_controller_proto_msgTypes[19].OneofWrappers = []any{}
-	file_controller_proto_msgTypes[23].OneofWrappers = []any{
+	file_controller_proto_msgTypes[20].OneofWrappers = []any{}
+	file_controller_proto_msgTypes[24].OneofWrappers = []any{
 		(*ChangePartitionsRequest_SplitHotValue)(nil),
 		(*ChangePartitionsRequest_SplitPartitionId)(nil),
 		(*ChangePartitionsRequest_MergePartitions)(nil),
@@ -4287,7 +4358,7 @@ func file_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_proto_rawDesc), len(file_controller_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,7 +26,11 @@ import (
 
 // beginChange applies request, or records it as pending if it must follow a fence.
 func (u *update) beginChange(record *protocol.JobRecord, request *protocol.ChangeSchemaRequest) error {
-	if expected := request.ExpectedName; expected != nil {
+	expectedNames := request.GetDropTables().GetTables()
+	if request.ExpectedName != nil {
+		expectedNames = append(slices.Clip(expectedNames), request.ExpectedName)
+	}
+	for _, expected := range expectedNames {
 		if schema := u.state.catalog.GetTable(expected.Database, expected.Name); schema == nil || schema.Table.Id != expected.TableId {
 			return sqlerror.New(sqlerror.UnknownTable, "Table '%s.%s' doesn't exist", expected.Database, expected.Name)
 		}
@@ -93,7 +97,7 @@ func (s *clusterState) isNamePending(request *protocol.ChangeSchemaRequest) bool
 
 func needsFence(request *protocol.ChangeSchemaRequest) bool {
 	switch request.Operation.(type) {
-	case *protocol.ChangeSchemaRequest_DropDatabase, *protocol.ChangeSchemaRequest_DropTableId,
+	case *protocol.ChangeSchemaRequest_DropDatabase, *protocol.ChangeSchemaRequest_DropTableId, *protocol.ChangeSchemaRequest_DropTables,
 		*protocol.ChangeSchemaRequest_TruncateTableId, *protocol.ChangeSchemaRequest_RenameTable:
 		return true
 	}

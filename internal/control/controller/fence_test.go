@@ -360,6 +360,24 @@ func TestRenameSurvivesFailoverAtEachStep(t *testing.T) {
 	})
 }
 
+func TestDropOfSeveralTablesIsAtomicAcrossAFailover(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		schemas := []*rowcodec.Schema{c.createNullableOrders(), c.createTable("items", "", 1)}
+		drop := &protocol.DropTables{}
+		for _, schema := range schemas {
+			require.NoError(c.t, c.insertRows(schema, 1, 0, 2))
+			drop.Tables = append(drop.Tables, &protocol.RenameTable{TableId: schema.Table.Id, Database: "shop", Name: schema.Table.Name})
+		}
+		_, release := c.holdWrites(func(request *protocol.WriteRequest) bool { return request.GetDropTableId() == schemas[1].Table.Id })
+		result := c.startChange(&protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_DropTables{DropTables: drop}})
+		c.requireWaitingJob()
+		require.Len(c.t, c.watcher.Get().ListTables("shop"), 2)
+		release()
+		require.NoError(c.t, <-result)
+		require.Empty(c.t, c.watcher.Get().ListTables("shop"))
+	})
+}
+
 func TestDropGivesUpAPartitionOnlyAfterForget(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		orders := c.createTable("orders", "", 2)

@@ -32,6 +32,8 @@ func (u *update) applyChange(record *protocol.JobRecord, request *protocol.Chang
 		return u.createTable(record, operation.CreateTable)
 	case *protocol.ChangeSchemaRequest_DropTableId:
 		return u.dropTable(record, operation.DropTableId)
+	case *protocol.ChangeSchemaRequest_DropTables:
+		return u.dropTables(record, operation.DropTables.GetTables())
 	case *protocol.ChangeSchemaRequest_TruncateTableId:
 		return u.truncateTable(record, operation.TruncateTableId)
 	case *protocol.ChangeSchemaRequest_RenameTable:

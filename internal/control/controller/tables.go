@@ -192,6 +192,32 @@ func (u *update) dropTable(record *protocol.JobRecord, tableID uint32) error {
 	return nil
 }
 
+func (u *update) dropTables(record *protocol.JobRecord, names []*protocol.RenameTable) error {
+	var tables []*protocol.Table
+	for _, name := range names {
+		table, err := u.state.findTable(name.TableId)
+		if err != nil {
+			return err
+		} else if !slices.Contains(tables, table) {
+			tables = append(tables, table)
+			u.removeTable(record, table, false)
+		}
+	}
+	if len(tables) == 0 {
+		return sqlerror.New(sqlerror.WrongArguments, "drop tables: expected at least one table")
+	}
+	record.Description = fmt.Sprintf("drop table %s and %d more", tables[0].FormatName(), len(tables)-1)
+	// waitForReclaim observes one group: the one with the most data on full disks.
+	var maxSizeBytes uint64
+	record.GroupId = tables[0].GroupId
+	for _, purge := range record.Purges {
+		if _, sizeBytes := u.state.measureFullPartitions(purge.Table.GroupId); sizeBytes > maxSizeBytes {
+			record.GroupId, maxSizeBytes = purge.Table.GroupId, sizeBytes
+		}
+	}
+	return nil
+}
+
 // removeTable removes a table from the catalog, and with the last table of an
 // implicit group also the group, unless keepGroup is set.
 func (u *update) removeTable(record *protocol.JobRecord, table *protocol.Table, keepGroup bool) {

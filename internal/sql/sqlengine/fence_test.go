@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -56,6 +57,16 @@ func testChangeFollowsTheName(t *testing.T, f *fixture, c *client) {
 	}
 	c.mustRun("CREATE TABLE first LIKE a")
 	err := runAfter("DROP TABLE first, a", "RENAME TABLE a TO b")
+	require.True(t, sqlerror.HasCode(err, sqlerror.DropUnknownTable), "a refused DROP TABLE: %v", err)
+	c.expect("SELECT * FROM first", "no rows")
+	for _, name := range []string{"truncated", "dropped", "unchanged"} {
+		c.mustRun("CREATE TABLE " + name + " LIKE b")
+	}
+	require.NoError(t, runAfter("DROP TABLE IF EXISTS unchanged, truncated, dropped, unchanged", "TRUNCATE truncated", "DROP TABLE dropped"))
+	c.expect("SHOW TABLES", "b\nfirst")
+	// Below cluster version 3, each table is one job.
+	x := &execution{Session: c.Session, ctx: t.Context(), snapshot: f.engines[0].watcher.Get()}
+	err = x.dropTablesInOrder([]ast.TableName{{Name: "first"}, {Name: "a"}}, false)
 	require.True(t, sqlerror.HasCode(err, sqlerror.OutcomeUnknown), "a partly applied DROP TABLE: %v", err)
 	require.ErrorContains(t, err, "naming.first")
 	c.expect("SHOW TABLES", "b")

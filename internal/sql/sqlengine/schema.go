@@ -217,26 +217,44 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 	return ddl.CopyTable(original.Table, x.snapshot.GetGroupByID(original.Table.GroupId), database.Name, name), nil
 }
 
-// dropTables checks all names, and then drops the tables one by one. An error after the first drop does not say "not applied".
+// dropTables drops all tables of node or none. It resolves the names again if one has passed to another table.
 func (x *execution) dropTables(node *syntax.DropTables) error {
-	tolerateMissing := func(name ast.TableName, err error) error {
+	for {
+		var names []ast.TableName
+		drop := &protocol.DropTables{}
+		for _, name := range node.Tables {
+			schema, err := x.ResolveTable(name, accounts.PrivilegeDrop)
+			if err == nil && !slices.ContainsFunc(drop.Tables, func(other *protocol.RenameTable) bool { return other.TableId == schema.Table.Id }) {
+				names, drop.Tables = append(names, name), append(drop.Tables, newExpectedName(schema.Table))
+			}
+			if err := x.tolerateMissingTable(name, err, node.IfExists); err != nil {
+				return err
+			}
+		}
+		if len(names) < 2 || x.engine.kv.GetClusterVersion() < clusterversion.V3 {
+			return x.dropTablesInOrder(names, node.IfExists)
+		}
+		plannedVersion := x.snapshot.GetVersion()
+		err := x.changeSchema(&protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_DropTables{DropTables: drop}}, false, 0)
 		if !sqlerror.HasCode(err, sqlerror.UnknownTable) {
 			return err
+		} else if x.snapshot.GetVersion() == plannedVersion { // The refresh failed.
+			return sqlerror.New(sqlerror.Retryable, "a table was changed during DROP TABLE; not applied, retry")
 		}
-		database, table := x.qualifyName(name)
-		return x.tolerateError(sqlerror.New(sqlerror.DropUnknownTable, "Unknown table '%.100s.%.100s'", database, table), node.IfExists)
+		x.diagnostics.clear()
 	}
-	var names []ast.TableName
-	var tableIDs []uint32
-	for _, name := range node.Tables {
-		schema, err := x.ResolveTable(name, accounts.PrivilegeDrop)
-		if err == nil && !slices.Contains(tableIDs, schema.Table.Id) {
-			names, tableIDs = append(names, name), append(tableIDs, schema.Table.Id)
-		}
-		if err := tolerateMissing(name, err); err != nil {
-			return err
-		}
+}
+
+func (x *execution) tolerateMissingTable(name ast.TableName, err error, isConditional bool) error {
+	if !sqlerror.HasCode(err, sqlerror.UnknownTable) {
+		return err
 	}
+	database, table := x.qualifyName(name)
+	return x.tolerateError(sqlerror.New(sqlerror.DropUnknownTable, "Unknown table '%.100s.%.100s'", database, table), isConditional)
+}
+
+// dropTablesInOrder uses one job for each table. An error after the first drop does not say "not applied".
+func (x *execution) dropTablesInOrder(names []ast.TableName, isConditional bool) error {
 	lastDropped := ""
 	for _, name := range names {
 		err := x.changeNamedTable(name, accounts.PrivilegeDrop, func(tableID uint32) *protocol.ChangeSchemaRequest {
@@ -245,7 +263,7 @@ func (x *execution) dropTables(node *syntax.DropTables) error {
 		if err == nil {
 			database, table := x.qualifyName(name)
 			lastDropped = database + "." + table
-		} else if err = tolerateMissing(name, err); err != nil && lastDropped != "" {
+		} else if err = x.tolerateMissingTable(name, err, isConditional); err != nil && lastDropped != "" {
 			return sqlerror.New(sqlerror.OutcomeUnknown, "DROP TABLE is partly applied: the tables up to '%s' are dropped, and the next one failed: %s",
 				lastDropped, sqlerror.From(convertChangeError(err)).Message)
 		} else if err != nil {
@@ -292,9 +310,13 @@ func (x *execution) changeNamedTable(
 		}
 		table := schema.Table
 		request := newRequest(table.Id)
-		request.ExpectedName = &protocol.RenameTable{TableId: table.Id, Database: table.Database, Name: table.Name}
+		request.ExpectedName = newExpectedName(table)
 		return x.changeSchema(request, false, 0)
 	})
+}
+
+func newExpectedName(table *protocol.Table) *protocol.RenameTable {
+	return &protocol.RenameTable{TableId: table.Id, Database: table.Database, Name: table.Name}
 }
 
 // retryIfReplaced repeats change while it fails because name has passed to another table, as in a TRUNCATE.
