@@ -179,7 +179,7 @@ func (c *Client) runOnSpans(
 		set.Abandon()
 		err = body(context.WithValue(set.Attach(ctx), snapshotKey{}, taken), set)
 		taken.release()
-		if set.hasUpgradedLock && (err == nil || mayDependOnRows(err)) {
+		if set.hasUpgradedLock && (err == nil || MayDependOnRows(err)) {
 			err = errNewSnapshot
 		}
 		if sent.sentCount > 0 && (err == nil && sent.producedCount < sent.sentCount || errors.Is(err, ErrStaleSchema)) {

@@ -38,7 +38,7 @@ func (c *Client) RunQuery(ctx context.Context, body func(ctx context.Context, re
 	var heldErr error
 	isSnapshot, err = c.runUntilSerializable(ctx, func(ctx context.Context, reads *ReadSet) error {
 		err := body(ctx, reads)
-		if heldErr = nil; err != nil && mayDependOnRows(err) && !reads.IsAbandoned() {
+		if heldErr = nil; err != nil && MayDependOnRows(err) && !reads.IsAbandoned() {
 			heldErr, err = err, nil
 		}
 		return err
@@ -296,10 +296,7 @@ func (s *ReadSet) IsUnchanged(ctx context.Context) (bool, error) {
 	if err == nil {
 		err = runUntilError(len(changed), func(index int) error { return s.compareDigest(ctx, changed[index]) })
 	}
-	if errors.Is(err, errConflict) || errors.Is(err, ErrStaleSchema) {
-		return false, nil
-	}
-	return err == nil, err
+	return convertValidationError(err)
 }
 
 // compareDigest returns errConflict if the rows of read have changed, and

@@ -55,7 +55,7 @@ func (t *Transaction) RunReadOnlyQuery(ctx context.Context, body func(context.Co
 	} else {
 		err := body(ctx, set)
 		set.ListExtents = nil
-		if set.IsAbandoned() || !set.needsListedRange() && !set.hasReadOutsideAnchor() || err != nil && !mayDependOnRows(err) {
+		if set.IsAbandoned() || !set.needsListedRange() && !set.hasReadOutsideAnchor() || err != nil && !MayDependOnRows(err) {
 			return true, err
 		}
 	}

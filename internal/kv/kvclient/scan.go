@@ -196,7 +196,11 @@ func (s *Scanner) copyWrites(base *scanContext) error {
 			s.writtenKeys = map[string]bool{}
 		}
 		s.writtenKeys[string(write.Key)] = true
-		if base.transaction.observeWrite(write) == nil {
+		value := base.transaction.observeWrite(write)
+		if maySelectRow(schema, selection, write.Key) {
+			base.transaction.retainQueriedRow(base.ctx, write.Key)
+		}
+		if value == nil {
 			continue
 		}
 		scannedKey, err := getScannedKey(schema, selection, Row{write.Key, write.Value})

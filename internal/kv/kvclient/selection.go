@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -16,6 +17,14 @@ func newSelection(scan Scan) *protocol.Selection {
 		Start: scan.Range.Prefix, End: hashvector.GetPrefixEnd(scan.Range.Prefix),
 		Lower: scan.Range.Lower, Upper: scan.Range.Upper, Filter: scan.Filter,
 	}
+}
+
+// maySelectRow reports whether selection can contain the row at key, for some values of its other columns.
+func maySelectRow(schema *rowcodec.Schema, selection *protocol.Selection, key []byte) bool {
+	if index := schema.FindIndex(binary.BigEndian.Uint32(selection.Lower)); index != nil && index != schema.Primary {
+		return bytes.HasPrefix(key, selection.Start)
+	}
+	return selection.ContainsKey(key)
 }
 
 // getScannedKey returns the key that row has in the index that selection scans.

@@ -39,8 +39,10 @@ type Transaction struct {
 	rangeChecks []*protocol.RangeCheck
 	outdated    outdatedChecks
 	statement   statementReads
-	// retainedCheckCount is the leading rowChecks that RetainCachedReads has visited.
+	// retainedCheckCount is the leading rowChecks that retainCachedReads has visited.
 	retainedCheckCount int
+	// queryChecks are validated by AreReadsUnchanged. If one fails, the commit would fail too.
+	queryChecks map[queryCheckKey]*protocol.RowCheck
 	// hasUnconfirmedRead is set by a lock whose row was not read linearizably.
 	hasUnconfirmedRead bool
 	// isScanningUnvalidated is set while an unvalidatedSource reads. A list would record its rows by key.
@@ -106,7 +108,7 @@ func (c *Client) runAttempt(ctx context.Context, body func(*Transaction) error) 
 	defer transaction.Rollback()
 	transaction.SetOptions(TransactionOptions{LocksRows: true})
 	err := body(transaction)
-	if err != nil && !mayDependOnRows(err) {
+	if err != nil && !MayDependOnRows(err) {
 		return err
 	} else if err != nil {
 		transaction.RollbackTo(0) // The error stands only if the reads show one state.
@@ -114,9 +116,9 @@ func (c *Client) runAttempt(ctx context.Context, body func(*Transaction) error) 
 	return cmp.Or(transaction.Commit(ctx), err)
 }
 
-// mayDependOnRows reports whether err could be caused by the rows that a statement has read.
+// MayDependOnRows reports whether err could be caused by the rows that a statement has read.
 // The other errors say that it could not run to its end.
-func mayDependOnRows(err error) bool {
+func MayDependOnRows(err error) bool {
 	refusal, hasCode := errors.AsType[*sqlerror.Error](err)
 	if !hasCode {
 		return false
@@ -210,6 +212,7 @@ func (t *Transaction) getColumns(
 	if isUpgraded, err := t.upgradeIncrement(ctx, key, columns, getScanPolicy(ctx)); !isUpgraded {
 		return nil, err
 	}
+	defer t.retainQueriedRow(ctx, key)
 	if value, found := t.findLocal(schema, key, columns); found {
 		return value, nil
 	}
@@ -243,7 +246,9 @@ func (t *Transaction) getManyColumns(
 			return nil, err
 		}
 		var found bool
-		if rows[index], found = t.findLocal(schema, key, columns); !found {
+		if rows[index], found = t.findLocal(schema, key, columns); found {
+			t.retainQueriedRow(ctx, key)
+		} else {
 			remoteKeys, remoteIndexes = append(remoteKeys, key), append(remoteIndexes, index)
 		}
 	}
@@ -260,7 +265,7 @@ func (t *Transaction) getManyColumns(
 			return nil, err
 		}
 	}
-	if set := findReadSet(ctx); set != nil && set.isRetained {
+	if hasRetainedSet(ctx) {
 		t.markRetained(remoteKeys...)
 	}
 	return rows, nil
@@ -280,6 +285,13 @@ func (t *Transaction) setCheckedColumns(check *protocol.RowCheck, schema *rowcod
 	check.Digest.AddRow(check.Key, schema.ProjectRow(row, columns))
 }
 
+// matchesRowCheck reports whether row, which is nil if absent, has the values that check expects.
+func matchesRowCheck(check *protocol.RowCheck, schema *rowcodec.Schema, row []byte) bool {
+	digest := protocol.Digest{HashKey: check.Digest.HashKey}
+	digest.AddRow(check.Key, schema.ProjectRow(row, getCheckedColumns(check)))
+	return check.Digest.Equals(&digest)
+}
+
 // recordRead adds a check of columns for the commit. Past the size limit it records
 // nothing, so that reading stays possible in bounded memory, and Commit fails.
 func (t *Transaction) recordRead(schema *rowcodec.Schema, row Row, columns rowcodec.ColumnSet, isLocked bool) error {
@@ -288,12 +300,10 @@ func (t *Transaction) recordRead(schema *rowcodec.Schema, row Row, columns rowco
 	}
 	if earlier, ok := t.reads[string(row.Key)]; ok {
 		t.hasMixedVersions = t.hasMixedVersions || earlier.check.TableVersion != schema.Table.Version
-		digest := protocol.Digest{HashKey: earlier.check.Digest.HashKey}
-		checked := getCheckedColumns(earlier.check)
-		if digest.AddRow(row.Key, schema.ProjectRow(row.Value, checked)); !earlier.check.Digest.Equals(&digest) {
+		if !matchesRowCheck(earlier.check, schema, row.Value) {
 			return errConflict
 		}
-		t.setCheckedColumns(earlier.check, schema, row.Value, checked|columns)
+		t.setCheckedColumns(earlier.check, schema, row.Value, getCheckedColumns(earlier.check)|columns)
 		if earlier.isLocked = earlier.isLocked || isLocked; earlier.isCached {
 			earlier.value = row.Value
 		}

@@ -206,10 +206,7 @@ func (t *Transaction) buildWorkload() workload {
 		if last.IsSuperseded || !isRowWrite(last) {
 			continue
 		}
-		first := last
-		for first.Previous >= 0 {
-			first = &t.writes.Writes[first.Previous]
-		}
+		first := t.findFirstWrite(last)
 		m := Mutation{Kind: Put, Schema: last.Annotation.schema, Key: last.Key, Row: last.Value}
 		switch {
 		case last.Annotation.replay != nil:
@@ -236,6 +233,14 @@ func (t *Transaction) buildWorkload() workload {
 		work.addMutation(&inserts[index])
 	}
 	return work
+}
+
+// findFirstWrite returns the earliest write with the key of write.
+func (t *Transaction) findFirstWrite(write *mutation.Write[writeAnnotation]) *mutation.Write[writeAnnotation] {
+	for write.Previous >= 0 {
+		write = &t.writes.Writes[write.Previous]
+	}
+	return write
 }
 
 // isRowWrite distinguishes rows from the entries of unique indexes.

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -110,17 +111,9 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 	switch reads := x.getRetainedReads(); {
 	case reads != nil:
 		statement.Context = reads.Attach(x.ctx)
-		if err := consume(statement, relation); err != nil {
-			return err
-		}
-		if transaction != nil {
-			transaction.RetainCachedReads(reads)
-		}
-		isUnchanged, err := reads.IsUnchanged(x.ctx)
-		if err == nil && !isUnchanged {
-			return errSnapshotChanged
-		}
-		return err
+		return consume(statement, &scalar.Relation{Fields: relation.Fields, Run: func(emit func([]rowcodec.Value) error) error {
+			return x.validateRetainedReads(transaction, reads, relation.Run(emit))
+		}})
 	case isValidatedByCommit && (statement.IsLocking || !transaction.IsBeforeReadOnlyInstant()):
 		return consume(statement, relation)
 	case statement.IsLocking:
@@ -133,6 +126,18 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 	return consume(statement, &scalar.Relation{Fields: relation.Fields, Run: func(emit func([]rowcodec.Value) error) error {
 		return x.emitValidatedRows(node, statement, relation, emit)
 	}})
+}
+
+// validateRetainedReads follows a query that has ended with queryErr. That outcome stands only if reads are unchanged.
+func (x *execution) validateRetainedReads(transaction *kvclient.Transaction, reads *kvclient.ReadSet, queryErr error) error {
+	if queryErr != nil && !kvclient.MayDependOnRows(queryErr) {
+		return queryErr
+	}
+	isUnchanged, err := transaction.AreReadsUnchanged(x.ctx, reads)
+	if !isUnchanged {
+		return cmp.Or[error](err, errSnapshotChanged)
+	}
+	return queryErr
 }
 
 // consumeAsStatement returns a consumer that makes the reads of consume one statement of the query's transaction.

@@ -121,8 +121,8 @@ func (x *execution) selectInto(relation *scalar.Relation, variables []string) er
 		}
 		return nil
 	})
-	if err != nil && mayBeStale(err) {
-		return err // The next attempt may read the variables.
+	if err != nil && (mayBeStale(err) || !kvclient.MayDependOnRows(err)) {
+		return err // The next attempt may read the variables, or the row is not validated.
 	}
 	for index, value := range values {
 		if err := x.setUserVariable(variables[index], value); err != nil {
