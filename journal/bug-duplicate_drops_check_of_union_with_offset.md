@@ -9,8 +9,10 @@ Under `READ COMMITTED`, `INSERT INTO log SELECT 1 FROM dual WHERE NOT EXISTS (SE
 and the `OFFSET` dropped them unobserved. That was a regression of the earlier fix.
 A statement's only table reference was never auxiliary, and the target of an `INSERT` is no such reference.
 
-**Fix.** The rows of a set operation count as matches before its `OFFSET`, if any operand has a result table. Every table that an `INSERT` reads, other than its target, is auxiliary.
+**Failed attempt.** The rows of a set operation counted as matches before its `OFFSET`. That missed a constant operand, as in `SELECT 5 UNION ALL ...`, because the statement had read no row.
+
+**Fix.** Every table of a set operation is auxiliary. So is every table that an `INSERT` reads, other than its target.
 
 **Cost.** These transactions get 1213 at `COMMIT`. Not timed.
 
-**Tests.** `duplicates_auxiliary_table.txt` and `duplicates_insert_source.txt` in `test/rowlocks/testdata/hotsplit`.
+**Tests.** `duplicates_auxiliary_table.txt`, `duplicates_set_operation.txt` and `duplicates_insert_source.txt` in `test/rowlocks/testdata/hotsplit`.

@@ -26,7 +26,7 @@ type recursion struct {
 
 // compileRecursion compiles the definition of table, which need not refer to itself.
 func (s *scope) compileRecursion(table *commonTable) *scalar.Relation {
-	r, previousTableCount := &recursion{table: table}, len(s.storedTables)
+	r := &recursion{table: table}
 	s.commonTables = &commonTable{previous: table.previous, name: table.name, recursion: r}
 	root := r.operands.compileTree(s, table.definition)
 	if s.Err() != nil {
@@ -34,8 +34,6 @@ func (s *scope) compileRecursion(table *commonTable) *scalar.Relation {
 	} else if r.working == nil {
 		return r.operands.buildRelation(root)
 	}
-	s.hasRecursion = true
-	markAuxiliary(s.storedTables[previousTableCount:])
 	seed, steps, isDistinct := r.splitSteps(root)
 	if s.Err() != nil {
 		return newPlaceholderRelation()

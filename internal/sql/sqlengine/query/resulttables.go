@@ -3,7 +3,6 @@ package query
 import (
 	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -59,9 +58,9 @@ func (b *rowBuilder) markSourceTables() {
 }
 
 // isResultTable reports whether error 1062 may outdate the reads of t.
-// A statement's only stored table leads to other rows only through recursion, or as the source of an insert.
+// A statement's only stored table leads to other rows only through a set operation, or as the source of an insert.
 func (t *table) isResultTable() bool {
-	return !t.isAuxiliary || len(t.storedTables) == 1 && !t.hasRecursion && !t.insertsFromOtherTable
+	return !t.isAuxiliary || len(t.storedTables) == 1 && !t.hasSetOperation && !t.insertsFromOtherTable
 }
 
 // beginReads attributes the transaction's reads to t, until its result is passed to endReads. The calls can nest.
@@ -88,17 +87,6 @@ func (s *Statement) observeMatches(storedTables []*table, emit func() error) fun
 	return func() error {
 		s.hasMatchedRow = true
 		return emit()
-	}
-}
-
-// observeSetRows is observeMatches for a set operation, whose rows can come from an operand without a result table.
-func (s *Statement) observeSetRows(storedTables []*table, emit rowCallback) rowCallback {
-	if !s.tracksMatches(storedTables) {
-		return emit
-	}
-	return func(row []rowcodec.Value) error {
-		s.hasMatchedRow = true
-		return emit(row)
 	}
 }
 

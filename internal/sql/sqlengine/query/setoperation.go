@@ -16,8 +16,6 @@ type setNode struct {
 	// right is nil if operation only adds clauses to left.
 	left, right *setNode
 	relation    *scalar.Relation
-	// baseTables are the stored tables in the operands of operation.
-	baseTables []*table
 }
 
 // setOperands collects the operands of a tree of set operations. As in MySQL, all of them
@@ -74,7 +72,8 @@ func (o *setOperands) compileTree(block *scope, node ast.Query) *setNode {
 	if result.left = compileOperand(result.operation.Left); result.operation.Right != nil {
 		result.right = compileOperand(result.operation.Right)
 	}
-	result.baseTables = block.storedTables[previousTableCount:]
+	block.hasSetOperation = true
+	markAuxiliary(block.storedTables[previousTableCount:])
 	return result
 }
 
@@ -131,7 +130,6 @@ func (n *setNode) buildRelation(types []scalar.Type) *scalar.Relation {
 	right := n.right.buildRelation(types)
 	s.importSources(s.parent, right.OuterSources)
 	combined := &scalar.Relation{Fields: left.Fields, OuterSources: s.outerSources, Run: func(emit rowCallback) error {
-		emit = s.observeSetRows(n.baseTables, emit)
 		if !node.IsAll {
 			seen := s.newRowCounter(types)
 			defer seen.reservation.Release()

@@ -90,7 +90,7 @@ type Statement struct {
 	FoundRowCount int64
 	// GeneratedKeys belong to the rows that an insert wrote or tried to write last.
 	GeneratedKeys []GeneratedKey
-	// hasMatchedRow is set once a query block or set operation with a result table has a row or group, before HAVING and LIMIT.
+	// hasMatchedRow is set once a query block with a result table has a row or group, before HAVING and LIMIT.
 	hasMatchedRow bool
 	// hasReadDerivedRow is set once a derived table has produced a row.
 	hasReadDerivedRow bool
@@ -105,8 +105,8 @@ type compilation struct {
 
 	// IsLocking is set for FOR UPDATE or FOR SHARE, and IsForUpdate for the former.
 	IsLocking, IsForUpdate bool
-	// hasRecursion is set for a common table that refers to itself.
-	hasRecursion bool
+	// hasSetOperation is set for UNION, INTERSECT or EXCEPT, and so for a recursive common table.
+	hasSetOperation bool
 	// insertsFromOtherTable is set for an insert that reads a table other than its target.
 	insertsFromOtherTable bool
 
