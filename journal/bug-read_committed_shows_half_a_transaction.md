@@ -11,6 +11,6 @@
 **Failed attempt.** The first upgrade on a snapshot upgraded all of the transaction's increments. Another model showed that the query then waited for
 tables that it did not read (`large_query_locks_unread_increments`), and got 1213 if it had already sent rows (`streamed_query_after_increment_gets_1213`).
 
-**Cost.** Such a query runs twice. Extents are whole hash prefixes, so a streamed query also locks an incremented row that only its key range excludes (`streamed_query_locks_excluded_increment`).
+**Cost.** Such a query runs twice. At first a streamed query also [locked increments outside its key range](bug-streamed_query_locks_excluded_increment.md).
 
 **Tests.** `decrement_readcommitted_transfer.txt` and `decrement_readcommitted_snapshot.txt` in `test/rowlocks`.

@@ -37,6 +37,8 @@ type Extent struct {
 	Scan Scan
 	// Ranges is nil if any row may be read, through any index.
 	Ranges []rowcodec.Range
+	// HasLookups says that any key under the prefixes of Ranges may be read.
+	HasLookups bool
 }
 
 // largeQuery is the state of a ReadSet of RunQuery that concerns snapshots.
@@ -231,6 +233,24 @@ func (e *Extent) appendSpans(spans []keySpan) []keySpan {
 		spans = append(spans, newGroupSpan(schema.Table.GroupId))
 	}
 	return spans
+}
+
+// excludesRow reports whether the primary key and the global index entries of row put it outside all Ranges.
+func (e *Extent) excludesRow(row Row) bool {
+	return e.Ranges != nil && !e.HasLookups && !slices.ContainsFunc(e.Ranges, func(keys rowcodec.Range) bool {
+		if len(keys.Lower) < 4 { // The range is empty.
+			return false
+		}
+		schema, key := e.Scan.Schema, row.Key
+		if index := schema.FindIndex(binary.BigEndian.Uint32(keys.Lower)); index != nil && index.Global != nil {
+			entryKey, _, err := schema.DeriveEntry(index, row.Value)
+			if err != nil {
+				return true
+			}
+			schema, key = index.Global.Entries, entryKey
+		}
+		return maySelectRow(schema, newSelection(Scan{Schema: schema, Range: keys}), key)
+	})
 }
 
 func newPrefixSpan(prefix []byte) keySpan {

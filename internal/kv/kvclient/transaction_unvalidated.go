@@ -69,7 +69,8 @@ func (t *Transaction) upgradeIncrementsIn(ctx context.Context, extent Extent) er
 		if write.Annotation.replay == nil || write.Annotation.schema.Table.Id != extent.Scan.Schema.Table.Id {
 			continue
 		}
-		if slices.ContainsFunc(spans, func(span keySpan) bool { return span.containsKey(write.Key) }) {
+		if slices.ContainsFunc(spans, func(span keySpan) bool { return span.containsKey(write.Key) }) &&
+			!extent.excludesRow(Row{write.Key, write.Value}) {
 			if _, err := t.upgradeIncrement(ctx, write.Key, rowcodec.AllColumns, Wait); err != nil {
 				return err
 			}

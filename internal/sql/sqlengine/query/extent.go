@@ -16,7 +16,7 @@ func (s *Statement) ListExtents() []kvclient.Extent {
 	for index, t := range s.storedTables {
 		extents[index].Scan.Schema = t.schema
 		if len(t.joinConditions) > 0 || len(s.storedTables) > 1 && (t.isRepeated || slices.ContainsFunc(t.localConditions, (*scalar.Expression).HasSubquery)) {
-			extents[index].Ranges = t.listLookupRanges()
+			extents[index].Ranges, extents[index].HasLookups = t.listLookupRanges(), true
 			continue
 		}
 		if path, err := t.planAccess(t.localConditions, true); err == nil {
