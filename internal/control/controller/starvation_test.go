@@ -13,7 +13,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
@@ -154,6 +153,7 @@ func TestFailedCommitEndsItsReservation(t *testing.T) {
 		defer cancel()
 		_, err = c.rows.Mutate(ctx, c.newMutation(kvclient.Replace, archive, 1, 2))
 		require.Error(c.t, err)
+		time.Sleep(50 * time.Millisecond) // The reservation ends in the background.
 		release()
 		require.NoError(c.t, <-readerErr)
 
@@ -167,11 +167,6 @@ func TestFailedCommitEndsItsReservation(t *testing.T) {
 			return false
 		})
 		require.NoError(c.t, readRows())
-		knownissue.Expect(c.t, "failed_commit_keeps_reservation", func() error {
-			if isRefused.Load() {
-				return knownissue.NewViolation("a prepare got KEY_RESERVED after the writer had failed")
-			}
-			return nil
-		})
+		require.False(c.t, isRefused.Load(), "a prepare got KEY_RESERVED after the writer had failed")
 	})
 }

@@ -67,6 +67,7 @@ func (c *Client) commit(op operation, buffers *commitBuffers) (Result, error) {
 		}
 		if err != nil {
 			buffers.locks.releaseAll()
+			attempt.endReservations()
 			return Result{}, err
 		}
 	}
@@ -170,7 +171,7 @@ func (a *commitAttempt) buildPrimaryRequest(op *operation, work *workload) (*wor
 // because prepares subtract their shares from the digests.
 func (a *commitAttempt) begin(primary *partitionmap.Entry) {
 	a.transaction = &protocol.TransactionRef{
-		Id:         binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, a.client.session), a.client.commitCount.Add(1)),
+		Id:         a.client.newTransactionID(),
 		PrimaryKey: bytes.Clone(a.work.getFirstKey()),
 		StartedAt:  primary.AdjustTimestamp(a.client.config.Now().UnixNano()),
 	}
@@ -183,6 +184,10 @@ func (a *commitAttempt) begin(primary *partitionmap.Entry) {
 	for index, check := range a.work.rangeChecks {
 		a.work.rangeChecks[index] = &protocol.RangeCheck{Selection: check.Selection, Digest: check.Digest.CloneVT()}
 	}
+}
+
+func (c *Client) newTransactionID() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.session), c.commitCount.Add(1))
 }
 
 // waitForRoutes paces the retries after a part turned out to span partitions.
@@ -449,4 +454,25 @@ func (a *commitAttempt) finish(err error) {
 		budget.release()
 		locks.finish()
 	}
+}
+
+// endReservations follows the last attempt of a failed commit. In the background, it sends each written partition
+// the resolution of a transaction that has prepared nothing. A reservation that this misses expires.
+func (a *commitAttempt) endReservations() {
+	client, blockedSince := a.client, a.blockedSince
+	if blockedSince == 0 || len(a.work.mutations) == 0 {
+		return
+	}
+	record := &protocol.TransactionRecord{
+		Transaction: &protocol.TransactionRef{Id: client.newTransactionID(), PrimaryKey: bytes.Clone(a.work.getFirstKey())},
+	}
+	isListed := map[*partitionmap.Entry]bool{}
+	for _, encoded := range a.work.mutations {
+		if entry := client.routes.Find(encoded.Key); !isListed[entry] {
+			key := bytes.Clone(encoded.Key)
+			record.PreparedSpans = append(record.PreparedSpans, &protocol.KeySpan{Start: key, End: protocol.GetNextKey(key)})
+			isListed[entry] = true
+		}
+	}
+	client.startTask(func() { client.finishTransaction(record, protocol.TransactionStep_RESOLVE_ABORTED, nil, blockedSince) })
 }
