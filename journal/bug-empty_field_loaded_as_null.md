@@ -8,4 +8,4 @@
 | Match MySQL | It invents a value: a missing price becomes 0, and changes averages. Zero dates cannot be stored at all |
 | Refuse the field | Spreadsheets and most exporters write NULL as an empty field. Loads that the manual has always described would fail |
 
-So the rule stays, and is in the manual. To get MySQL's zero, load the field into a variable: `(@n) SET n = IF(@n = '', 0, @n)`.
+So the rule stays, and is in the manual. Each such field [gives a warning](bug-load_data_alters_field_silently.md). To get MySQL's zero, load the field into a variable: `(@n) SET n = IF(@n = '', 0, @n)`.

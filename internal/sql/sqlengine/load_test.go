@@ -89,12 +89,19 @@ func TestLoadCarriageReturnBeforeLineFeed(t *testing.T) {
 		{"(id, token)", "1\tA\n2\t" + strings.Repeat("B", 70_000) + "\r\n", "41,420D", 0},
 		{"(id, token)", "1\t\xff\r\n", "FF", 1},
 		{`FIELDS ENCLOSED BY '"' (id, token)`, "1\tA\n2\tNULL\r\n", "41,4C0D", 0},
+		{`FIELDS ENCLOSED BY '"' (id, token)`, "1\tA\n2\tB\n3\t\"C\"\r\n4\t\\N\r\n", "41,42,43,4E0D", 0},
+		{"(id, label)", "1\tA\n2\t\\N\r\n", "41", 1},
+		{"(id, @token) SET token = @token", exported, "410D,42,0D,43,44", 0},
+		{"(id, @token) SET token = UNHEX(TRIM(@token))", "1\t41\n2\t42\r\n", "41,42", 1},
 		// These files have CRLF line ends, or are too short to tell.
 		{"(id, label)", "1\tA\r\n2\tB\r\n", "41,42", 0},
 		{"CHARACTER SET binary (id, token)", "1\tA\r\n2\tB\r\n", "41,42", 2},
 		{"(id, token)", "1\tA\r\n\n\n2\tB\n", "41,42", 1},
 		{`FIELDS ENCLOSED BY '"' (id, token)`, "1\tA\r\n2\t\"\n\n\nB\"\r\n", "41,0A42", 1},
-		{`FIELDS ENCLOSED BY '"' (id, token)`, "1\tA\n2\tB\n3\t\"C\"\r\n4\t\\N\r\n", "41,42,43", 0},
+		{"(id, @token) SET token = @token", "1\tA\r\n2\tB\r\n", "41,42", 2},
+		{"(id, @token) SET token = UNHEX(@token)", "1\t41\r\n2\t42\r\n", "41,42", 0},
+		{"(id, token)", "1\tA\r\n2\t\\N\r\n", "41", 2},
+		{"(id, label)", "1\tA\r\n2\t\\N\r\n", "41", 0},
 	} {
 		c.mustRun("DELETE FROM tokens")
 		c.fileContent = test.content
@@ -102,6 +109,27 @@ func TestLoadCarriageReturnBeforeLineFeed(t *testing.T) {
 		assert.Equal(t, strconv.Itoa(test.warningCount), c.mustRun("SHOW COUNT(*) WARNINGS"), "%s: %.40q", test.clauses, test.content)
 		assert.Equal(t, test.expectedSuffixes, c.mustRun("SELECT GROUP_CONCAT(HEX(RIGHT(COALESCE(token, label), 2)) ORDER BY id) FROM tokens"),
 			"%s: %.40q", test.clauses, test.content)
+	}
+}
+
+func TestLoadWarnsOfAlteredField(t *testing.T) {
+	c := startFixture(t).connectToNewDatabase(t, "TestLoadWarnsOfAlteredField")
+	c.mustRun("CREATE TABLE items (id INT PRIMARY KEY, size ENUM('S', 'M'), quantity INT, token BLOB)")
+	for _, test := range []struct{ clauses, content, expectedHex, expectedWarningCount string }{
+		{"(id, size)", "1\t\n", "none", "1"},
+		{"(id, quantity)", "1\t\n", "none", "1"},
+		{"(id, size)", "1\t\\N\n", "none", "0"},
+		{"(token, id)", "\xef\xbb\xbfA\t1\n", "41", "1"},
+		{"CHARACTER SET binary (token, id)", "\xef\xbb\xbfA\t1\n", "EFBBBF41", "0"},
+		{"IGNORE 1 LINES (token, id)", "\xef\xbb\xbftoken\tid\nA\t1\n", "41", "0"},
+		{"(id, token)", "\xef\xbb\xbf1\tA\n", "41", "0"},
+	} {
+		c.mustRun("DELETE FROM items")
+		c.fileContent = test.content
+		c.mustRun("LOAD DATA LOCAL INFILE 'f' INTO TABLE items " + test.clauses)
+		assert.Equal(t, test.expectedWarningCount, c.mustRun("SHOW COUNT(*) WARNINGS"), "%s: %q", test.clauses, test.content)
+		assert.Equal(t, test.expectedHex, c.mustRun("SELECT COALESCE(HEX(size), HEX(quantity), HEX(token), 'none') FROM items"),
+			"%s: %q", test.clauses, test.content)
 	}
 }
 

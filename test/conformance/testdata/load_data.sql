@@ -32,3 +32,16 @@ CREATE TABLE products (id INT PRIMARY KEY, a VARCHAR(20), b VARCHAR(20));
 FILE "1,5\"\" disk,3\"\"\n2,a\"\"\"b,c\"\n3,\"\"\"\",\"\"\n4,\"a\"\"b\",\"c\"\"\"\n"
 LOAD DATA LOCAL INFILE 'f' INTO TABLE products FIELDS TERMINATED BY ',' ENCLOSED BY '"' ESCAPED BY '"';
 SELECT * FROM products ORDER BY id;
+-- A binary column keeps a final CR, also through a variable and after \N.
+CREATE TABLE secrets (id INT PRIMARY KEY, token BLOB);
+FILE "1\tA\r\n2\tB\n3\t\\N\r\n4\t\\N\n5\t\r\n6\t\n7\tC\n"
+LOAD DATA LOCAL INFILE 'f' INTO TABLE secrets;
+LOAD DATA LOCAL INFILE 'f' INTO TABLE secrets (@id, @token) SET id = @id + 10, token = @token;
+LOAD DATA LOCAL INFILE 'f' INTO TABLE secrets (@id, @Token) SET id = @id + 20, token = NULLIF(@token, '');
+LOAD DATA LOCAL INFILE 'f' INTO TABLE secrets CHARACTER SET latin1 (@id, @token) SET id = @id + 30, token = CONCAT(UNHEX(@id), @token);
+SELECT id, HEX(token) FROM secrets ORDER BY id;
+-- An empty field is the empty member of an ENUM.
+CREATE TABLE variants (id INT PRIMARY KEY, size ENUM('S', ''), fit ENUM('slim', '') NOT NULL);
+FILE "1,,slim\n2,\"\",\"\"\n3,\\N,\n"
+LOAD DATA LOCAL INFILE 'f' INTO TABLE variants FIELDS TERMINATED BY ',' ENCLOSED BY '"';
+SELECT id, size + 0, fit + 0 FROM variants ORDER BY id;

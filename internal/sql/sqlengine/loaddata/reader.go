@@ -90,6 +90,8 @@ type Reader struct {
 	input           *bufio.Reader
 	lineTerminators []string
 	isLatin1        bool
+	// hasByteOrderMark says that NewReader has consumed one.
+	hasByteOrderMark bool
 	// refusesCRLF is set if LF stands for CRLF. A CRLF then shows that the earlier LFs were text.
 	refusesCRLF bool
 	// refusesInnerQuotes makes it an error if a quote within a quoted field is neither doubled nor escaped.
@@ -122,6 +124,7 @@ func NewReader(input io.Reader, format Format) (*Reader, error) {
 	case !slices.Contains([]string{"", "utf8", "utf8mb3", "utf8mb4", "ascii", "latin1"}, characterSet):
 		return nil, sqlerror.New(sqlerror.UnknownCharacterSet, "Unknown character set: '%.64s'; use utf8mb4, latin1 or binary", format.CharacterSet)
 	case slices.ContainsFunc(byteOrderMarks, reader.isAt):
+		reader.hasByteOrderMark = true
 		reader.input = bufio.NewReaderSize(transform.NewReader(reader.input, unicode.BOMOverride(encoding.Nop.NewDecoder())), bufferBytes)
 	case characterSet == "latin1":
 		reader.isLatin1, format = true, format.encodeAsLatin1()
@@ -144,6 +147,9 @@ func NewReader(input io.Reader, format Format) (*Reader, error) {
 
 // IsLatin1 reports whether the file is read as latin1, which a byte order mark overrides.
 func (r *Reader) IsLatin1() bool { return r.isLatin1 }
+
+// HasByteOrderMark reports whether the first bytes of the file were read as a byte order mark.
+func (r *Reader) HasByteOrderMark() bool { return r.hasByteOrderMark }
 
 // GetIgnoredLineCount returns the number of lines that SkipLine has consumed.
 func (r *Reader) GetIgnoredLineCount() int { return r.ignoredLineCount }
@@ -311,7 +317,7 @@ func (r *Reader) readField() (field Field, isLast bool) {
 		field.Text = Latin1.DecodeText(rowcodec.NewBytes(r.text))
 	}
 	field.IsNull = hasNullEscape && field.Text == "N" || !isEnclosed && r.format.Enclosure != "" && field.Text == "NULL"
-	field.PrecedesCRLF = r.format.LineTerminator == "\n" && r.lineEnds.latest == "\r\n" && !isEnclosed && (!field.IsNull || !hasNullEscape)
+	field.PrecedesCRLF = r.format.LineTerminator == "\n" && r.lineEnds.latest == "\r\n" && !isEnclosed
 	return field, isLast
 }
 

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
@@ -32,6 +31,8 @@ type Load struct {
 	columnIndexes []int
 	names         []string
 	hasColumnList bool
+	// isLastFieldBinary says that the bytes of a record's last field are not text.
+	isLastFieldBinary bool
 	// current holds the row that the assignments of the SET clause read and change.
 	current   *target
 	variables *table
@@ -107,6 +108,7 @@ func (l *Load) compileColumns(isLatin1 bool) {
 	if targets := block.compileAssignments(node.Assignments, block.from.tables); len(targets) > 0 {
 		l.current = targets[0]
 	}
+	l.isLastFieldBinary = l.Err() == nil && l.isBinaryField(len(l.names)-1)
 	l.markSourceTables()
 }
 
@@ -141,6 +143,10 @@ func (l *Load) Run(file io.Reader, batchRowCount int) (WriteResult, error) {
 		if err := l.enableBatches("hotsplit_load_batch_rows"); err != nil {
 			return WriteResult{}, err
 		}
+	}
+	if reader.HasByteOrderMark() && l.ignoredLineCount == 0 && l.isBinaryField(0) {
+		l.lineNumber = 1
+		l.recordWarning(droppedByteOrderMark)
 	}
 	var fields []loaddata.Field
 	skipLine := func(fields []loaddata.Field) ([]loaddata.Field, error) { return reader.SkipLine(fields, len(l.names)) }
@@ -216,10 +222,6 @@ func areEmpty(fields []loaddata.Field) bool {
 	return !slices.ContainsFunc(fields, func(field loaddata.Field) bool { return field.Text != "" })
 }
 
-func holdsEmptyString(column *rowcodec.Column) bool {
-	return column.ValueKind == rowcodec.KindBytes || column.ValueKind == rowcodec.KindString && column.Kind != protocol.TypeKind_TYPE_JSON
-}
-
 func (l *Load) addRecord(fields []loaddata.Field, hasLFLineEnds bool) (err error) {
 	hasLineFeed := slices.ContainsFunc(fields, func(field loaddata.Field) bool { return field.HasLineFeed })
 	switch {
@@ -264,25 +266,7 @@ func (l *Load) addRecord(fields []loaddata.Field, hasLFLineEnds bool) (err error
 	return l.addRow(row, l.isSet)
 }
 
-// restoreCarriageReturn appends the CR of a CRLF to a binary field of a file with LF line ends.
-// It records a warning if a CR that it leaves out may be data.
-func (l *Load) restoreCarriageReturn(field *loaddata.Field, columnIndex int, hasLFLineEnds bool) {
-	isBinary := strings.EqualFold(l.format.CharacterSet, "binary")
-	if columnIndex >= 0 {
-		column := l.schema.Columns[columnIndex]
-		if !holdsEmptyString(column) {
-			return
-		}
-		isBinary = isBinary || column.ValueKind == rowcodec.KindBytes
-	}
-	if isBinary && hasLFLineEnds {
-		field.Text, field.IsNull = field.Text+"\r", false
-	} else if isBinary || hasLFLineEnds || !utf8.ValidString(field.Text) {
-		l.recordWarning(droppedCarriageReturn)
-	}
-}
-
-// convertField reads an empty field as NULL unless its column is a string.
+// convertField reads an empty field as NULL if its column cannot hold an empty string.
 func (l *Load) convertField(field loaddata.Field, columnIndex int) (rowcodec.Value, error) {
 	var column *rowcodec.Column // It stays nil for a user variable.
 	if columnIndex >= 0 {
@@ -290,7 +274,10 @@ func (l *Load) convertField(field loaddata.Field, columnIndex int) (rowcodec.Val
 	}
 	isBinary := column != nil && column.ValueKind == rowcodec.KindBytes
 	switch {
-	case field.IsNull || field.Text == "" && column != nil && !holdsEmptyString(column):
+	case field.IsNull:
+		return rowcodec.Value{}, nil
+	case field.Text == "" && column != nil && !holdsEmptyString(column):
+		l.recordWarning(readEmptyFieldAsNull)
 		return rowcodec.Value{}, nil
 	case l.refusesQuotes && strings.HasPrefix(field.Text, `"`):
 		return rowcodec.Value{}, sqlerror.New(sqlerror.IncorrectValue, `the field %.40s is quoted; add OPTIONALLY ENCLOSED BY '"', or ENCLOSED BY '' to keep the quotes`, field.Text)

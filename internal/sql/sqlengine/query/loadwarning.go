@@ -11,6 +11,8 @@ const (
 	storedLineFeed
 	skippedWrappedHeading
 	droppedCarriageReturn
+	droppedByteOrderMark
+	readEmptyFieldAsNull
 )
 
 var loadWarningMessages = [...]string{
@@ -19,6 +21,8 @@ var loadWarningMessages = [...]string{
 	storedLineFeed:        `An unquoted field has an LF; it was loaded as text. If LF ends lines too, use LINES TERMINATED BY '\n'`,
 	skippedWrappedHeading: "The last ignored line ends within a quoted field; the rest of that record was ignored too",
 	droppedCarriageReturn: `A CR before an LF was read as part of the line end. If it is data, escape it as \r`,
+	droppedByteOrderMark:  "The start of a binary field was read as a byte order mark. If it is data, add CHARACTER SET binary",
+	readEmptyFieldAsNull:  "An empty field was read as NULL, because its column cannot hold an empty string",
 }
 
 func (l *Load) recordWarning(kind loadWarning) {
