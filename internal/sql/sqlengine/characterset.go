@@ -6,6 +6,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -70,6 +71,27 @@ func (s *settings) setCharacterSet(variable string, value rowcodec.Value) error 
 		s.collation = collation
 	}
 	return err
+}
+
+func (s *settings) hasBinaryResults() bool { return s.resultCharacterSet == "binary" }
+
+// hasBinaryCharacterSet reports whether the client sends or receives latin1 values in latin1 instead of UTF-8.
+func (s *settings) hasBinaryCharacterSet() bool {
+	return s.collation == rowcodec.BinaryCollation || s.hasBinaryResults()
+}
+
+// encodeResultRow returns the values of fields in row. With hasBinaryResults, each is in the character set of its field.
+func (s *settings) encodeResultRow(fields []scalar.Field, row []rowcodec.Value) []rowcodec.Value {
+	if row = row[:len(fields)]; !s.hasBinaryResults() {
+		return row
+	}
+	encoded := slices.Clone(row)
+	for index, field := range fields {
+		if field.Collation != nil && field.Collation.CharacterSet == "latin1" && row[index].Kind().IsString() {
+			encoded[index] = rowcodec.NewBytes(field.Collation.EncodeText(row[index].Text()))
+		}
+	}
+	return encoded
 }
 
 func (s *Session) reportCharacterSet() {

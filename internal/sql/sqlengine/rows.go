@@ -98,7 +98,7 @@ func (x *execution) sendRelation(relation *scalar.Relation) error {
 			return err
 		}
 		x.foundRowCount++
-		return x.sink.WriteRow(row[:len(relation.Fields)])
+		return x.sink.WriteRow(x.settings.encodeResultRow(relation.Fields, row))
 	})
 	if err != nil {
 		return err

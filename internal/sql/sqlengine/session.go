@@ -167,7 +167,7 @@ func (s *Session) AllowsPlanCache() bool { return s.settings.allowsPlanCache }
 // AllowsTemplates reports whether a query.Template means what it does in a new session.
 func (s *Session) AllowsTemplates() bool {
 	return !s.settings.keepsZeroID && s.settings.location == time.UTC && s.next == nil && s.aborted == nil &&
-		s.skippedAutocommit == 0 && !s.getCharacteristics().isReadOnly && s.getRetainedReads() == nil
+		s.skippedAutocommit == 0 && !s.getCharacteristics().isReadOnly && s.getRetainedReads() == nil && !s.settings.hasBinaryCharacterSet()
 }
 
 // GetQueryTimeout returns @@max_execution_time, which is zero without a limit.

@@ -133,7 +133,7 @@ func convertCharacterSet(operand *Expression, target Type) *Expression {
 		return operand
 	}
 	return newUnaryFunction(target, operand, func(value Value) (Value, error) {
-		switch text := target.Collation.DecodeText(value); {
+		switch text := target.Collation.DecodeText(TagBinaryText(value, operand.Collation, target.Collation)); {
 		case to == "binary":
 			return rowcodec.NewBytes(operand.Collation.EncodeText(text)), nil
 		case target.Collation.CanRepresent(text):
@@ -148,6 +148,19 @@ func convertCharacterSet(operand *Expression, target Type) *Expression {
 		}
 		return Value{}, newCollationMixError(target.Collation)
 	})
+}
+
+// TagBinaryText makes a string of the collation source a binary string if Collation.DecodeText of target must convert it.
+// The literals and parameters of a session with SET NAMES binary have KindString, but their bytes need not be UTF-8.
+func TagBinaryText(value Value, source, target *rowcodec.Collation) Value {
+	if value.Kind() == rowcodec.KindString && needsDecoding(source, target) {
+		return rowcodec.NewBytes(value.Bytes())
+	}
+	return value
+}
+
+func needsDecoding(source, target *rowcodec.Collation) bool {
+	return source == rowcodec.BinaryCollation && target != nil && target.CharacterSet == "latin1"
 }
 
 // toText converts operand to KindString or KindBytes.

@@ -242,6 +242,8 @@ func (e *Expression) PrepareForColumn(column *rowcodec.Column) *Expression {
 		})
 	case column.ValueKind == rowcodec.KindBytes && e.Kind.IsString():
 		return convertCharacterSet(e, bytesType).GetUnrounded()
+	case e.Kind == rowcodec.KindString && needsDecoding(e.Collation, column.Collation):
+		return convertCharacterSet(e, newStringType(column.Collation, coercibilityLiteral))
 	case e.Kind == rowcodec.KindDecimal && column.ValueKind.IsString() && column.Kind != protocol.TypeKind_TYPE_JSON:
 		// MySQL stores the digits of the value, without padding them to the scale of its type.
 		return e.getBranchValue()
