@@ -36,13 +36,3 @@ func TestConstantWithMoreDigitsThanItsColumn(t *testing.T) {
 		return c.checkRows(t, "SELECT id FROM t WHERE opens = '10:00:00.4'")
 	})
 }
-
-func TestJoinedUpdateThatReadsAssignedColumn(t *testing.T) {
-	c := startFixture(t).startComparison(t, "assigned", `CREATE DATABASE ~; USE ~;
-		CREATE TABLE a (id INT PRIMARY KEY, x INT, y INT); CREATE TABLE b LIKE a;
-		INSERT INTO a VALUES (1, 10, 0); INSERT INTO b VALUES (1, 20, 0)`)
-	c.run("UPDATE a LEFT JOIN b ON a.id = b.id SET a.x = a.x + 1, b.x = a.x, b.y = b.x", false)
-	knownissue.Expect(t, "joined_update_reads_assigned_value", func() error {
-		return c.checkRows(t, "SELECT * FROM b")
-	})
-}

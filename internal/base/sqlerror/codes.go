@@ -141,6 +141,7 @@ const (
 	DuplicatePartitionColumn  Code = 1652
 	TooManyPartitionColumns   Code = 1655
 	ArithmeticOverflow        Code = 1690
+	KeyUpdateThroughAliases   Code = 1706
 	UnknownPartition          Code = 1735
 	TableGroupMismatch        Code = 1736
 	ReadOnlyTransaction       Code = 1792

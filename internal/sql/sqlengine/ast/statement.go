@@ -102,6 +102,8 @@ type Join struct {
 	IsNatural   bool
 	On          Expr
 	Using       []string
+	// IsStraight is set for STRAIGHT_JOIN.
+	IsStraight bool
 }
 
 func (TableList) isTableExpr() {}

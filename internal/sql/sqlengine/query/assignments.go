@@ -16,12 +16,18 @@ import (
 type assignment struct {
 	columnIndex int
 	value       *scalar.Expression
+	// readColumns are the columns of the statement's tables that value refers to, also in subqueries.
+	readColumns []termID
 }
 
 // target is a table whose rows a statement updates or deletes.
 type target struct {
 	*table
 	assignments []assignment
+	// isDeferred says that all assignments of the statement read the table's old row; see deferTargets.
+	isDeferred bool
+	// isReadByOthers says that the assignments of another target read the table's new row.
+	isReadByOthers bool
 }
 
 // compileAssignments returns the tables, among candidates, that nodes assign to.
@@ -41,11 +47,13 @@ func (s *scope) compileAssignments(nodes []ast.Assignment, candidates []*table) 
 			targetIndex, targets = len(targets), append(targets, &target{table: owner})
 		}
 		added := assignment{columnIndex: column.ColumnIndex}
+		s.observeColumn = func(read termID, _ bool) { added.readColumns = append(added.readColumns, read) }
 		if isDefaultKeyword(node.Value) {
 			added.value = s.compileDefault(owner.schema.Columns[column.ColumnIndex])
 		} else {
 			added.value = s.compileForColumn(node.Value, owner.schema.Columns[column.ColumnIndex])
 		}
+		s.observeColumn = nil
 		targets[targetIndex].assignments = append(targets[targetIndex].assignments, added)
 	}
 	return targets
@@ -90,13 +98,13 @@ func (t *target) compileStoreAssignments(inserted *scalar.Source) []byte {
 
 func hasOnUpdate(column *rowcodec.Column) bool { return column.Definition.OnUpdateSql != "" }
 
-// appendUpdate appends the mutations that apply the assignments to oldRow: none
-// if they change nothing, and two if they change the primary key.
+// appendUpdate appends the mutations that apply the assignments to oldRow: none if they change nothing,
+// and two if they change the primary key. Unless t is deferred, its source has the new row afterwards.
 func (t *target) appendUpdate(mutations []kvclient.Mutation, oldRow []rowcodec.Value, rowNumber int) ([]kvclient.Mutation, error) {
-	// Each assignment sees the results of those before it.
 	newRow := slices.Clone(oldRow)
-	t.source.Row = newRow
-	defer func() { t.source.Row = oldRow }()
+	if t.source.Row = oldRow; !t.isDeferred {
+		t.source.Row = newRow // Each assignment reads the results of those before it.
+	}
 	for _, current := range t.assignments {
 		value, err := current.value.Evaluate()
 		if err == nil {

@@ -22,12 +22,19 @@ type change struct {
 	matches *output
 	// conditions are those of WHERE, before the plan has assigned them to tables.
 	conditions []*scalar.Expression
+	// correlatedColumns are the columns that the subqueries in the conditions of an UPDATE refer to.
+	correlatedColumns []termID
+	// firstTable is that of the plan of MySQL that deferTargets has chosen, or nil.
+	firstTable *table
 }
 
 func (s *scope) compileUpdate(node *ast.Update) Write {
 	s.declareCommonTables(node.Clauses.With)
+	c := &change{scope: s}
+	s.observeColumn = c.recordCorrelatedColumn
 	s.from = s.compileFrom(node.From, 0)
-	c := &change{scope: s, targets: s.compileAssignments(node.Assignments, s.from.tables)}
+	c.targets = s.compileAssignments(node.Assignments, s.from.tables)
+	s.observeColumn = c.recordCorrelatedColumn
 	return c.compileMatches(&node.Matches, accounts.PrivilegeUpdate)
 }
 
@@ -95,6 +102,10 @@ func (c *change) compileMatches(node *ast.Matches, privilege accounts.Privilege)
 	}
 	for _, item := range node.Clauses.OrderBy {
 		c.FindPosition(item.Expr, 0, "order clause") // A write has no select list.
+	}
+	if !c.isDelete && len(c.from.tables) > 1 && c.Err() == nil {
+		c.checkAliasedTargets()
+		c.deferTargets(node.Where)
 	}
 	c.markUnchangedTables()
 	c.matches = c.compileOutput(&node.Clauses)
@@ -182,18 +193,21 @@ func (c *change) readAndChangeRows() (counts kvclient.Result, err error) {
 		return counts, err
 	}
 	var mutations []kvclient.Mutation
-	changedBy := map[string]*target{}
+	changedBy, keys := map[string]*target{}, make([][]byte, len(c.targets))
+	// newRows holds, by key, the updated rows that the assignments of other targets read.
+	newRows := map[string][]rowcodec.Value{}
 	for rowIndex, row := range rows {
 		for _, joined := range c.from.tables {
 			joined.source.Row, row = row[:len(joined.fields)], row[len(joined.fields):]
 		}
-		for _, current := range c.targets {
-			oldRow := current.source.Row
-			if oldRow[current.schema.Primary.Columns[0]].IsNull() {
-				continue // The unmatched side of an outer join.
+		for index, current := range c.targets {
+			if keys[index] = current.encodeCurrentKey(); current.isReadByOthers && newRows[string(keys[index])] != nil {
+				current.source.Row = newRows[string(keys[index])]
 			}
-			key := current.schema.AppendKey(nil, oldRow)
-			if previous := changedBy[string(key)]; previous == current || previous != nil && c.isDelete {
+		}
+		for index, current := range c.targets {
+			key := keys[index]
+			if previous := changedBy[string(key)]; key == nil || previous == current || previous != nil && c.isDelete {
 				continue
 			} else if previous != nil {
 				return counts, syntax.NewUnsupportedError("updating one row through two aliases")
@@ -202,8 +216,11 @@ func (c *change) readAndChangeRows() (counts kvclient.Result, err error) {
 			previousCount := len(mutations)
 			if c.isDelete {
 				mutations = append(mutations, kvclient.Mutation{Kind: kvclient.Delete, Schema: current.schema, Key: key})
-			} else if mutations, err = current.appendUpdate(mutations, oldRow, rowIndex+1); err != nil {
+			} else if mutations, err = current.appendUpdate(mutations, current.source.Row, rowIndex+1); err != nil {
 				return counts, err
+			}
+			if current.isReadByOthers {
+				newRows[string(key)] = current.source.Row
 			}
 			counts.Add(kvclient.Result{FoundRows: 1, AffectedRows: uint64(min(1, len(mutations)-previousCount))})
 		}
@@ -211,19 +228,50 @@ func (c *change) readAndChangeRows() (counts kvclient.Result, err error) {
 	return counts, c.applyChanges(mutations)
 }
 
+// encodeCurrentKey returns nil for the unmatched side of an outer join.
+func (t *target) encodeCurrentKey() []byte {
+	if t.source.Row[t.schema.Primary.Columns[0]].IsNull() {
+		return nil
+	}
+	return t.schema.AppendKey(nil, t.source.Row)
+}
+
 // collectRows returns the rows of matches. Without ORDER BY they are in primary
-// key order, because that decides in MySQL whether a key update meets a duplicate.
+// key order, because that decides in MySQL whether a key update meets a duplicate,
+// and which of several matches supplies the values of a row.
 func (c *change) collectRows(matches *output, reservation *scalar.Reservation) (rows [][]rowcodec.Value, err error) {
 	err = matches.run(func(row []rowcodec.Value) (err error) {
 		rows, err = retainForWrite(reservation, rows, row)
 		return err
 	})
-	if first := c.from.tables[0]; err == nil && len(c.matches.order) == 0 && first.schema != nil {
-		var order []sortKey
-		for _, columnIndex := range first.schema.Primary.Columns {
-			order = append(order, sortKey{Expression: first.fields[columnIndex].Expression, position: columnIndex})
-		}
+	if err == nil && len(c.matches.order) == 0 {
+		order := c.listPrimaryKeyOrder()
 		slices.SortStableFunc(rows, func(left, right []rowcodec.Value) int { return compareRows(order, left, right) })
 	}
 	return rows, err
+}
+
+// listPrimaryKeyOrder returns the primary key columns of firstTable, and
+// then of the tables before the first derived one, which keeps its own order.
+func (c *change) listPrimaryKeyOrder() (order []sortKey) {
+	offset, followsDerivedTable := 0, false
+	for _, joined := range c.from.tables {
+		if joined.schema == nil {
+			followsDerivedTable = true
+		} else if joined == c.firstTable {
+			order = append(joined.listPrimarySortKeys(offset), order...)
+		} else if !followsDerivedTable {
+			order = append(order, joined.listPrimarySortKeys(offset)...)
+		}
+		offset += len(joined.fields)
+	}
+	return order
+}
+
+// listPrimarySortKeys takes the position of the table's first column in a joined row.
+func (t *table) listPrimarySortKeys(offset int) (keys []sortKey) {
+	for _, columnIndex := range t.schema.Primary.Columns {
+		keys = append(keys, sortKey{Expression: t.fields[columnIndex].Expression, position: offset + columnIndex})
+	}
+	return keys
 }

@@ -183,6 +183,11 @@ func (s *scope) compileJoin(node *ast.Join, privilege accounts.Privilege) fromCl
 		return fromClause{}
 	}
 	right := s.compileTableExpression(node.Right, privilege)
+	if node.IsStraight {
+		for _, joined := range right.tables {
+			joined.straightJoinPredecessors = append(joined.straightJoinPredecessors, left.tables...)
+		}
+	}
 	writtenFields := slices.Concat(left.fields, right.fields)
 	if node.Side == "right" {
 		left, right = right, left

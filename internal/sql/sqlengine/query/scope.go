@@ -43,6 +43,8 @@ type scope struct {
 	insideAggregate bool
 	// groupingCheck is set with grouping, in the ONLY_FULL_GROUP_BY mode.
 	groupingCheck *groupingCheck
+	// observeColumn, unless nil, is called for each resolved reference to a column of this block's tables.
+	observeColumn func(column termID, isFromSubquery bool)
 	// inserted is the proposed row of ON DUPLICATE KEY UPDATE.
 	inserted *table
 	// sought is the left side of an IN in WHERE whose subquery is this block, or nil.
@@ -141,6 +143,9 @@ func (s *scope) findName(name *ast.Column, isFromSubquery bool) *scalar.Expressi
 	case len(columns) == 1:
 		s.retainColumn(columns[0])
 		s.recordUse(scalar.Field{Name: name.Name, Expression: columns[0]})
+		if s.observeColumn != nil {
+			s.observeColumn(getTermID(columns[0]), isFromSubquery)
+		}
 		return columns[0]
 	case rule == aliasesHidden:
 		return nil

@@ -38,6 +38,8 @@ type table struct {
 	isAuxiliary bool
 	// hasAlias says that FROM gives a stored table an alias.
 	hasAlias bool
+	// straightJoinPredecessors are the left tables of each STRAIGHT_JOIN whose right operand contains the table.
+	straightJoinPredecessors []*table
 	// isVolatile says that each run of relation can give other rows. isMaterialized caches those of the first.
 	isVolatile, isMaterialized bool
 	// changesBetweenRuns says that the statement writes the table while it reads it, so no cache stays valid.

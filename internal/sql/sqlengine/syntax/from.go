@@ -48,6 +48,7 @@ func (p *parser) linkJoins(joins []*ast.Join) ast.TableExpr {
 
 // readJoinOperator returns nil if no join follows.
 func (p *parser) readJoinOperator() *ast.Join {
+	isStraight := p.Is("STRAIGHT_JOIN")
 	isNatural, side := p.accept("NATURAL"), p.readChoice("LEFT", "RIGHT")
 	if p.refuse("FULL JOIN", "FULL JOIN", "FULL OUTER"); side != "" {
 		p.accept("OUTER")
@@ -59,7 +60,7 @@ func (p *parser) readJoinOperator() *ast.Join {
 		return nil
 	}
 	p.statement.ReadsAllColumns = p.statement.ReadsAllColumns || isNatural
-	return &ast.Join{IsNatural: isNatural, Side: side}
+	return &ast.Join{IsNatural: isNatural, Side: side, IsStraight: isStraight}
 }
 
 func (p *parser) readTable() ast.TableExpr {

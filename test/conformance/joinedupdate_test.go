@@ -1,0 +1,91 @@
+package conformance
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	joinedUpdateSetup = `CREATE DATABASE ~; USE ~;
+	CREATE TABLE a (id INT PRIMARY KEY, k INT, j INT, x INT, y INT, KEY k (k)); CREATE TABLE b LIKE a; CREATE TABLE c LIKE a;
+	INSERT INTO a VALUES (1, 1, 2, 11, 107), (2, 2, 3, 12, 114), (3, 2, 4, 13, 121), (4, 3, 1, 14, 128), (5, 3, 2, 15, 135);
+	INSERT INTO b VALUES (1, 2, 3, 21, 207), (2, 2, 4, 22, 214), (3, 3, 1, 23, 221), (4, 3, 2, 24, 228);
+	INSERT INTO c VALUES (1, 2, 4, 31, 307), (2, 3, 1, 32, 314), (3, 3, 2, 33, 321)`
+	joinedUpdateContents = "SELECT 1, a.* FROM a UNION ALL SELECT 2, b.* FROM b UNION ALL SELECT 3, c.* FROM c ORDER BY 1, 2"
+)
+
+// In joinedUpdateGrammar, "#" marks where a table can have an index hint.
+var joinedUpdateGrammar = grammar{
+	"statement": {
+		"$from SET $assignments$where", "$from SET $assignments$where",
+		"$from $join c# ON $table.$key = c.$key SET $assignments, c.x = $column + 7$where",
+	},
+	"from":        {"a# $join b# ON a.$key = b.$key$extra"},
+	"join":        {"JOIN", "JOIN", "JOIN", "LEFT JOIN", "RIGHT JOIN", "STRAIGHT_JOIN"},
+	"extra":       {"", "", "", "", " AND a.x < b.y", " AND a.x > 11"},
+	"key":         {"id", "id", "k", "j"},
+	"table":       {"a", "b"},
+	"column":      {"$table.x", "$table.x", "$table.y", "$table.k"},
+	"assignments": {"$keyChange$column = $column + 1000, $column = $column + 30000$third"},
+	"keyChange":   {"", "", "", "", "", "", "a.id = a.id + 50, "},
+	"third":       {"", ", $table.j = $column + $column"},
+	"where":       {"", " WHERE $condition", " WHERE $condition", " WHERE $condition AND $condition"},
+	"condition": {
+		"$table.id = 2", "$table.k = 2", "$table.j = 2", "$table.k > 2", "$table.id IN (1, 2)", "$table.x < $table.y",
+		"(b.x > 21 OR b.y < 0)", "(b.x IS NULL OR b.y > 0)",
+	},
+}
+
+// runAndRollBack returns the outcome of statement, followed by the tables' rows if it succeeds.
+func (c *connection) runAndRollBack(statement string, run func(*connection, string) string) string {
+	c.mustRun("BEGIN")
+	defer c.mustRun("ROLLBACK")
+	outcome := run(c, statement)
+	if c.lastError != nil {
+		return outcome
+	}
+	return outcome + "\n" + c.run(joinedUpdateContents)
+}
+
+// listHintedUpdates returns the UPDATE of body for each join order and choice of indexes, beginning with the one without hints.
+func listHintedUpdates(body string) (statements []string) {
+	if strings.Contains(body, "#") {
+		for _, hint := range []string{"", " FORCE INDEX (k, PRIMARY)", " FORCE INDEX (k)", " IGNORE INDEX (k)", " IGNORE INDEX (k, PRIMARY)"} {
+			statements = append(statements, listHintedUpdates(strings.Replace(body, "#", hint, 1))...)
+		}
+		return statements
+	}
+	statements = []string{"UPDATE " + body}
+	for _, prefix := range []string{"a, b", "b, a", "a, c", "b, c", "c, a", "c, b"} {
+		statements = append(statements, "UPDATE /*+ NO_BNL() JOIN_PREFIX("+prefix+") */ "+body)
+	}
+	return statements
+}
+
+func TestJoinedUpdatesMatchAPlanOfMySQL(t *testing.T) {
+	const statementCount = 200
+	f := startFixture(t)
+	runSeeds(t, func(t *testing.T, g generator) {
+		c, refusedCount := f.startComparison(t, strconv.Itoa(g.seed), joinedUpdateSetup), 0
+		for range statementCount {
+			statements := listHintedUpdates(g.expand(joinedUpdateGrammar, "statement"))
+			actual := c.connections[2].runAndRollBack(statements[0], (*connection).run)
+			for range 2 {
+				require.Equal(t, actual, c.connections[1].runAndRollBack(statements[0], (*connection).runPrepared), statements[0])
+			}
+			if actual == "error 1235" {
+				refusedCount++
+			} else if !slices.ContainsFunc(statements, func(statement string) bool {
+				return c.connections[0].runAndRollBack(statement, (*connection).run) == actual
+			}) {
+				t.Errorf("%s\nno plan of MySQL gives %s", statements[0], actual)
+			}
+		}
+		assert.Less(t, refusedCount, statementCount/10)
+	})
+}
