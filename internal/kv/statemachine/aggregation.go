@@ -34,7 +34,11 @@ func newPageAggregator(schema *rowcodec.Schema, aggregation *protocol.Aggregatio
 	if schema == nil || len(columnIndexes) > 0 && int(slices.Max(columnIndexes)) >= len(schema.Columns) {
 		return nil, newInvalidRequest("an aggregation requires a table with the columns %v", columnIndexes)
 	}
-	return &pageAggregator{Aggregation: aggregation, schema: schema, groupIndexes: map[string]int{}}, nil
+	// Without repeated columns, the size of a group's key is bounded by that of its row.
+	distinct := &protocol.Aggregation{
+		GroupColumns: slices.Compact(slices.Sorted(slices.Values(aggregation.GroupColumns))), Aggregates: aggregation.Aggregates,
+	}
+	return &pageAggregator{Aggregation: distinct, schema: schema, groupIndexes: map[string]int{}}, nil
 }
 
 func (a *pageAggregator) addRow(encoded []byte) (err error) {
