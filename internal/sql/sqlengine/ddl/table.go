@@ -82,7 +82,7 @@ func defineKeys(table *protocol.Table, statement *syntax.CreateTable, isUpgraded
 			definitions[table.Indexes[len(table.Indexes)-1]] = node
 		}
 	}
-	if promoteUniqueIndex(table); table.PrimaryKeyColumnIds == nil && isUpgraded {
+	if promoteUniqueIndex(table, statement.PartitionColumns); table.PrimaryKeyColumnIds == nil && isUpgraded {
 		if err := addRowID(table, statement.PartitionColumns); err != nil {
 			return err
 		}
@@ -223,10 +223,11 @@ func sortUniqueIndexes(table *protocol.Table) {
 }
 
 // promoteUniqueIndex makes the first NOT NULL unique index the primary key of a
-// table that has none, as InnoDB does.
-func promoteUniqueIndex(table *protocol.Table) {
+// table that has none, as InnoDB does. An index that lacks a partition column cannot be that.
+func promoteUniqueIndex(table *protocol.Table, partitionColumnNames []string) {
 	position := slices.IndexFunc(table.Indexes, func(index *protocol.Index) bool {
-		return index.Unique && !hasNullableColumn(table, index)
+		isMissing := func(name string) bool { return !slices.Contains(index.ColumnIds, findColumn(table, name).GetId()) }
+		return index.Unique && !hasNullableColumn(table, index) && !slices.ContainsFunc(partitionColumnNames, isMissing)
 	})
 	if table.PrimaryKeyColumnIds == nil && position >= 0 {
 		table.PrimaryKeyColumnIds, table.HasPromotedKey = table.Indexes[position].ColumnIds, true
