@@ -48,15 +48,22 @@ func TestBoundStringKeepsDigitsInTextColumn(t *testing.T) {
 
 // compareWithParameter binds parameter to each placeholder of statement, which must succeed, and then compares the table t.
 func (c *comparison) compareWithParameter(statement string, parameter any) {
-	parameters := slices.Repeat([]any{parameter}, strings.Count(statement, "?"))
-	var outcomes [3]string
+	c.compareWithParameters(statement, slices.Repeat([]any{parameter}, strings.Count(statement, "?"))...)
+}
+
+func (c *comparison) compareWithParameters(statement string, parameters ...any) {
+	outcomes := c.runWithParameters(statement, parameters...)
+	require.NoError(c.t, c.connections[0].lastError, "%s with %#v", statement, parameters)
+	if difference := c.describeDifference(outcomes) + c.describeDifference(c.run("SELECT * FROM t", false)); difference != "" {
+		c.t.Errorf("%s with %#v: %s", statement, parameters, difference)
+	}
+}
+
+func (c *comparison) runWithParameters(statement string, parameters ...any) (outcomes [3]string) {
 	for index, current := range c.connections {
 		outcomes[index] = current.formatRows(current.session.QueryContext(c.t.Context(), statement, parameters...))
 	}
-	require.NoError(c.t, c.connections[0].lastError, "%s with %#v", statement, parameter)
-	if difference := c.describeDifference(outcomes) + c.describeDifference(c.run("SELECT * FROM t", false)); difference != "" {
-		c.t.Errorf("%s with %#v: %s", statement, parameter, difference)
-	}
+	return outcomes
 }
 
 func TestBoundStringBesideWideDecimal(t *testing.T) {
@@ -152,6 +159,20 @@ func TestQuotientOfBoundIntegersOrNullsBesideBigint(t *testing.T) {
 		for _, parameter := range []any{4, nil} {
 			c.run("REPLACE INTO t VALUES (1, 9007199254740993)", false)
 			c.compareWithParameter("UPDATE t SET big = "+expression+" WHERE id = 1", parameter)
+		}
+	}
+}
+
+func TestQuotientOfBoundStringsIsExact(t *testing.T) {
+	c := startFixture(t).startComparison(t, "exactquotient", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (id INT PRIMARY KEY, big BIGINT, price DECIMAL(30,2))`)
+	const statements = `SELECT big + ? / ? FROM t; SELECT price + ? / ? FROM t; SELECT CAST(big + ? / ? AS SIGNED) FROM t;
+		SELECT big + FLOOR(? / ?) FROM t; SELECT id FROM t WHERE big - 1 = ? / ?; UPDATE t SET big = big + ? / ? WHERE id = 1;
+		UPDATE t SET big = IF(id = 2, ? / ?, big); UPDATE t SET price = ? / ?; REPLACE INTO t VALUES (1, ? / ?, 0)`
+	for statement := range strings.SplitSeq(statements, ";") {
+		for _, parameters := range [][]any{{"4", "2"}, {"-1", "12"}, {"7.5", "2"}, {"9007199254740993", "1"}, {"4", 2}, {nil, "2"}} {
+			c.run("REPLACE INTO t VALUES (1, 9007199254740993, 9007199254740993.25)", false)
+			c.compareWithParameters(statement, parameters...)
 		}
 	}
 }

@@ -90,8 +90,19 @@ func (w *worker) newCase(template string, forms []operandForm, edgePercent int) 
 			equivalent.parameters = []any{1}
 		}
 		c.equivalents = []statement{equivalent}
+		if strings.Contains(c.text, "? / ?") {
+			c.addEquivalents(unquoteIntegerQuotient)
+		}
 	}
 	return c
+}
+
+var integerQuotientPattern = regexp.MustCompile(`([ (])(?:' *(\+?\d+) *'|(-?\d+)) / (?:' *(\+?\d+) *'|(-?\d+))([ ,)])`)
+
+// unquoteIntegerQuotient writes both operands of a quotient of integers as numbers, as which MySQL reads them
+// if they are bound. It then truncates the quotient; see TestMySQLTruncatesQuotientOfPlaceholders in test/conformance.
+func unquoteIntegerQuotient(text string) string {
+	return integerQuotientPattern.ReplaceAllString(text, "$1$2$3 / $4$5$6")
 }
 
 // addEquivalents adds a rewritten copy of each spelling of the statement.

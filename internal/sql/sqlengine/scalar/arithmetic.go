@@ -83,9 +83,10 @@ func getArithmeticType(operatorText string, left, right Type) Type {
 }
 
 func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *Expression {
-	// MySQL rounds a quotient that inherits an integer type, so a division keeps the types of its operands.
-	if operatorText == "div" || operatorText == "/" || left.hasOwnKind() || right.hasOwnKind() {
+	if operatorText == "div" || left.hasOwnKind() || right.hasOwnKind() {
 		return c.newTypedArithmetic(operatorText, left, right)
+	} else if operatorText == "/" {
+		return c.newInheritingQuotient(left, right)
 	}
 	return c.newInheritingOperation([]*Expression{left, right}, func(c Compiler, operands []*Expression) *Expression {
 		return c.newTypedArithmetic(operatorText, operands[0], operands[1])

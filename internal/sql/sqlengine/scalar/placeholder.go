@@ -32,6 +32,34 @@ func (c Compiler) newInheritingOperation(operands []*Expression, build callBuild
 	return result
 }
 
+// newInheritingQuotient is newInheritingOperation for "/". Beside an integer, MySQL makes a quotient of
+// integers an integer. Here that requires a remainder of zero, so that no fraction is truncated.
+func (c Compiler) newInheritingQuotient(dividend, divisor *Expression) *Expression {
+	operands, result := []*Expression{dividend, divisor}, c.newTypedArithmetic("/", dividend, divisor)
+	result.rebuild = func(siblingKind rowcodec.Kind) *Expression {
+		if siblingKind.IsInteger() {
+			siblingKind = rowcodec.KindInt // A negative quotient would overflow an unsigned type.
+		}
+		converted := c.propagateKind(operands, siblingKind)
+		if siblingKind.IsInteger() && c.hasIntegerQuotient(converted) {
+			return c.newTypedArithmetic("div", converted[0], converted[1])
+		} else if !slices.Equal(converted, operands) {
+			return c.newTypedArithmetic("/", converted[0], converted[1])
+		}
+		return nil
+	}
+	return result
+}
+
+// hasIntegerQuotient reports whether both operands are signed integer constants whose quotient is an integer or NULL.
+func (c Compiler) hasIntegerQuotient(operands []*Expression) bool {
+	remainder := newStrictFunction(integerType, operands, func(values []Value) (Value, error) {
+		return rowcodec.Modulo(values[0], values[1])
+	})
+	return operands[0].Kind == rowcodec.KindInt && operands[1].Kind == rowcodec.KindInt &&
+		remainder.isKnown() && !inspectConstant(c, remainder, Value.IsTrue)
+}
+
 // withInheritedKind applies newInheritingOperation to all arguments of a function.
 func withInheritedKind(build callBuilder) callBuilder {
 	return func(c Compiler, arguments []*Expression) *Expression {
