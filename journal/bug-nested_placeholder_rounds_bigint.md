@@ -7,6 +7,6 @@
   Templates leave `-?` and `? + ?` with a bound string to the engine.
 - **Not copied:** MySQL gives 1690 for `unsigned + -?`. hotsplit computes it as with a literal.
 - **Failed attempt:** Passing the type into `? / ?`. MySQL then rounds the quotient, so `IF(TRUE, ? / ?, 0) * 30000` with -1 and `'12'` is 0. An exact quotient failed `test/valuesweep`.
-  That [stays open](bug-placeholder_quotient_rounds_bigint.md).
+  That was [fixed later](bug-placeholder_quotient_rounds_bigint.md).
 - **Cost:** Those statements do not run from a template.
 - **Tests:** `TestNestedPlaceholdersKeepBigintExact` in `test/conformance`, and `TestPlaceholdersBesideIntegersAreDescribed`.

@@ -3,6 +3,8 @@
 - **Found by:** A model that did not write the code, comparing statements here and on MySQL 8.4.
 - **Symptom:** `SET big = big + ? / ?` with strings stored a rounded value above 2^53. `CAST(IF(c, ?, ?) AS UNSIGNED)` with `'2.5'` gave 2, not 3.
 - **Cause:** A division did not inherit the type of its siblings. The cast wrapped its operand before it passed its type in.
-- **Fix:** The cast passes its type. The quotient stays open.
+- **Fix:** The cast passes its type. The quotient inherits an exact type. It is an integer, as in MySQL, if the remainder is zero, and otherwise a decimal.
+- **Not copied:** MySQL truncates a quotient of bound integers: `100 * (? / ?)` is 300 with `'7'` and `'2'`, but 350 with `'7.0'` or with literals. hotsplit gives 350. `test/valuesweep` accepts MySQL's result for the same integers as numeric literals.
+- **Cost:** Such a decimal has the 9 fractional digits of `1 / 3`, where the double had 16 significant ones.
 - **Failed attempts:** An exact quotient of strings [failed `test/valuesweep`](bug-nested_placeholder_rounds_bigint.md). Truncating it, as MySQL does beside an integer, was undone: another model showed that `ROUND(? / ?, 2) * 100` with `'7'` and `'2'` became 300, not 350, and that `SET n = FLOOR(? / ?)` got 1292.
-- **Tests:** `TestBoundStringIsRoundedToInteger`, `TestRoundedQuotientOfPlaceholdersKeepsItsFraction`, and `TestQuotientOfPlaceholdersBesideBigint` as a known issue.
+- **Tests:** `TestBoundStringIsRoundedToInteger`, `TestRoundedQuotientOfPlaceholdersKeepsItsFraction`, `TestQuotientOfBoundStringsIsExact` and `TestMySQLTruncatesQuotientOfPlaceholders`.
