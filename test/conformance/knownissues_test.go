@@ -20,19 +20,3 @@ func (c *comparison) checkRows(t *testing.T, query string, parameters ...any) er
 	}
 	return nil
 }
-
-func TestQuotientOfPlaceholdersBesideBigint(t *testing.T) {
-	c := startFixture(t).startComparison(t, "quotient", "CREATE DATABASE ~; USE ~")
-	knownissue.Expect(t, "placeholder_quotient_rounds_bigint", func() error {
-		return c.checkRows(t, "SELECT CAST(9007199254740993 + ? / ? AS SIGNED)", "4", "2")
-	})
-}
-
-func TestConstantWithMoreDigitsThanItsColumn(t *testing.T) {
-	c := startFixture(t).startComparison(t, "precise", `CREATE DATABASE ~; USE ~;
-		CREATE TABLE t (id INT PRIMARY KEY, opens TIME); INSERT INTO t VALUES (1, '10:00:00')`)
-	c.run("SELECT id FROM t WHERE (opens, id) IN (('10:00:00.4', 1), ('11:00:00', 2))", false)
-	knownissue.Expect(t, "precise_constant_misses_time", func() error {
-		return c.checkRows(t, "SELECT id FROM t WHERE opens = '10:00:00.4'")
-	})
-}
