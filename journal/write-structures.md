@@ -20,6 +20,9 @@ Later runs on fresh seeds:
 | Queries, after that fix | 74000 to 74199 | 100,000 | None |
 | Writes, at c930540 | 91000 to 91039, with `-writes 2500` | 100,000 | None |
 | Queries, at c930540 | 92000 to 92199 | 100,000 | None |
+| Writes, after the fix of joined updates | 93000 to 93039, with `-writes 2500` | 100,000 | None |
+| Queries, after that fix of joined updates | 94000 to 94199 | 100,000 | None |
+| Joined updates (`-run JoinedUpdates`), after that fix | 20 to 69, of which those up to 50 had guided it | 10,000 | None, apart from refusals with 1235 |
 
 The grammar has no `LOAD DATA` and no volatile function; the scripts in `test/conformance/testdata` cover those.
 Nor do its joined updates read an assigned column, so it could not find [that bug](bug-joined_update_reads_assigned_value.md). `TestJoinedUpdatesMatchAPlanOfMySQL` generates them.
