@@ -7,7 +7,7 @@
 **Cause.** A query is validated against the reads that queries have sent to the stores. A row that a write has read by key, or that a lock has returned,
 comes from the transaction's cache, and was never added to that set.
 
-**Fix.** `Transaction.retainCachedReads` adds these rows before each validation, also under `LOCK TABLES`.
+**Fix.** `Transaction.retainChecks` adds these rows before each validation, also under `LOCK TABLES`.
 The ranges that a write scans are not cached, so no query returns them. `COMMIT` checks them as before.
 
 **Failed attempt.** Adding every cached key gave 1213 without any concurrent write: the validation of a local unique index entry reads its row instead. These entries are skipped.

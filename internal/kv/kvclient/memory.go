@@ -50,7 +50,11 @@ func (c *Client) newRowMeter(ctx context.Context) *rowMeter {
 	return meter
 }
 
+// addBytes does nothing if m is nil.
 func (m *rowMeter) addBytes(byteCount int) error {
+	if m == nil {
+		return nil
+	}
 	if m.addToCaller != nil {
 		return m.addToCaller(byteCount)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
 // maxPartialCommits limits the commits that check only some reads of a query.
@@ -294,9 +295,43 @@ func (s *ReadSet) IsUnchanged(ctx context.Context) (bool, error) {
 	}
 	changed, _, err := s.client.findChangedReads(ctx, reads)
 	if err == nil {
-		err = runUntilError(len(changed), func(index int) error { return s.compareDigest(ctx, changed[index]) })
+		err = s.compareReads(ctx, changed)
 	}
 	return convertValidationError(err)
+}
+
+// compareReads returns errConflict if the rows of one of reads have changed, and otherwise updates their versions.
+func (s *ReadSet) compareReads(ctx context.Context, reads []*recordedRead) error {
+	var scans []*recordedRead
+	rowReads := map[*rowcodec.Schema][]*recordedRead{}
+	for _, read := range reads {
+		if read.rowCheck == nil {
+			scans = append(scans, read)
+		} else {
+			rowReads[read.schema] = append(rowReads[read.schema], read)
+		}
+	}
+	for schema, tableReads := range rowReads {
+		if err := s.compareRows(ctx, schema, tableReads); err != nil {
+			return err
+		}
+	}
+	return runUntilError(len(scans), func(index int) error { return s.compareDigest(ctx, scans[index]) })
+}
+
+// compareRows is compareReads for row checks of schema. It keeps no row in memory after its comparison.
+func (s *ReadSet) compareRows(ctx context.Context, schema *rowcodec.Schema, reads []*recordedRead) error {
+	keys := make([][]byte, len(reads))
+	for index, read := range reads {
+		keys[index] = read.rowCheck.Key
+	}
+	return s.client.visitRows(ctx, schema, keys, nil, func(index int, row []byte, version partitionVersion) error {
+		if !matchesRowCheck(reads[index].rowCheck, schema, row) {
+			return errConflict
+		}
+		reads[index].version = version
+		return nil
+	})
 }
 
 // compareDigest returns errConflict if the rows of read have changed, and

@@ -77,6 +77,23 @@ func (c *Client) getRow(op operation, schema *rowcodec.Schema, key []byte) ([]by
 
 // GetMany implements Executor. Each row is read linearizably, but not all at one instant.
 func (c *Client) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]byte) ([][]byte, error) {
+	rows, meter := make([][]byte, len(keys)), c.newRowMeter(ctx)
+	defer meter.release()
+	err := c.visitRows(ctx, schema, keys, meter, func(index int, row []byte, _ partitionVersion) error {
+		rows[index] = row
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return rows, nil
+}
+
+// rowVisitor receives the row at keys[index], or nil, and the state of its partition. Calls may be concurrent.
+type rowVisitor func(index int, row []byte, version partitionVersion) error
+
+// visitRows reads the rows at keys. meter is nil if visit keeps none of them.
+func (c *Client) visitRows(ctx context.Context, schema *rowcodec.Schema, keys [][]byte, meter *rowMeter, visit rowVisitor) error {
 	order := make([]int, len(keys)) // Indexes into keys, sorted by key.
 	for index := range order {
 		order[index] = index
@@ -87,7 +104,7 @@ func (c *Client) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]
 	for len(order) > 0 {
 		entry, err := c.findRoute(&op, keys[order[0]])
 		if err != nil {
-			return nil, err
+			return err
 		}
 		count := 1
 		for count < min(len(order), maxKeysPerRead) && entry.ContainsKey(keys[order[count]]) {
@@ -95,17 +112,11 @@ func (c *Client) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]
 		}
 		groups, order = append(groups, order[:count]), order[count:]
 	}
-	rows, meter := make([][]byte, len(keys)), c.newRowMeter(ctx)
-	defer meter.release()
-	err := runUntilError(len(groups), func(index int) error { return c.readGroup(ctx, schema, keys, groups[index], rows, meter) })
-	if err != nil {
-		return nil, err
-	}
-	return rows, nil
+	return runUntilError(len(groups), func(index int) error { return c.readGroup(ctx, schema, keys, groups[index], meter, visit) })
 }
 
-// readGroup sets rows[index] for each index in group, which is sorted by key.
-func (c *Client) readGroup(ctx context.Context, schema *rowcodec.Schema, keys [][]byte, group []int, rows [][]byte, meter *rowMeter) error {
+// readGroup calls visit for each index in group, which is sorted by key.
+func (c *Client) readGroup(ctx context.Context, schema *rowcodec.Schema, keys [][]byte, group []int, meter *rowMeter, visit rowVisitor) error {
 	for len(group) > 0 {
 		reads := findReadSet(ctx)
 		request := &protocol.ReadRequest{Key: keys[group[0]], TableId: schema.Table.Id, TableVersion: schema.Table.Version, TracksChanges: reads.tracksChanges()}
@@ -128,7 +139,9 @@ func (c *Client) readGroup(ctx context.Context, schema *rowcodec.Schema, keys []
 			if row, packed, err = protocol.ReadPackedRow(packed); err != nil {
 				return err
 			}
-			rows[index] = row.Value
+			if err := visit(index, row.Value, getVersion(request, response)); err != nil {
+				return err
+			}
 			if reads != nil {
 				reads.addReads(1, len(row.Value), c.newKeyRead(schema, Row{keys[index], row.Value}, getVersion(request, response), response.ChangeCursor))
 			}

@@ -73,6 +73,8 @@ type recordedRead struct {
 	packedRows []byte
 	hashKey    uint64          // Of digest.
 	list       *descendingList // Set for a page of a descending scan.
+	// rowCheck replaces digest in a read that a transaction has added to a set from NewReadSet.
+	rowCheck *protocol.RowCheck
 }
 
 // descendingList is the rows that a descending scan has returned.

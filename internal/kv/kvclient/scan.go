@@ -189,18 +189,18 @@ func (s *Scanner) copyWrites(base *scanContext) error {
 	schema, selection := base.schema, base.selection
 	for position := range base.transaction.writes.Writes {
 		write := &base.transaction.writes.Writes[position]
-		if !base.affectsScan(write) || base.transaction.locks.findLock(write.Key).mode == rowlock.Increment { // See prepareScan.
+		if !base.affectsScan(write) {
+			continue
+		}
+		base.transaction.recordQueriedKey(base.ctx, write.Key)
+		if base.transaction.locks.findLock(write.Key).mode == rowlock.Increment { // See prepareScan.
 			continue
 		}
 		if s.writtenKeys == nil {
 			s.writtenKeys = map[string]bool{}
 		}
 		s.writtenKeys[string(write.Key)] = true
-		value := base.transaction.observeWrite(write)
-		if maySelectRow(schema, selection, write.Key) {
-			base.transaction.retainQueriedRow(base.ctx, write.Key)
-		}
-		if value == nil {
+		if base.transaction.observeWrite(write) == nil {
 			continue
 		}
 		scannedKey, err := getScannedKey(schema, selection, Row{write.Key, write.Value})

@@ -32,8 +32,9 @@ type shortcutFixture struct {
 	client *Client
 	table  testTable
 
-	mu       sync.Mutex
-	outcomes map[string]*protocol.LockOutcome // By key, for locks that return a row. Guarded by mu.
+	mu         sync.Mutex
+	outcomes   map[string]*protocol.LockOutcome // By key, for locks that return a row. Guarded by mu.
+	beforeLock func(*protocol.LockRequest)      // May be nil. Guarded by mu.
 }
 
 // runShortcutTests runs each of tests on a new fixture, whose table has indexes.
@@ -66,6 +67,9 @@ func (f *shortcutFixture) handleLock(call transport.Call) {
 	must(0, request.UnmarshalVT(call.Payload))
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.beforeLock != nil {
+		f.beforeLock(request)
+	}
 	for _, key := range request.Keys {
 		response.KeyCount++
 		response.Outcomes = append(response.Outcomes, cmp.Or(f.outcomes[string(key)], &protocol.LockOutcome{IsGranted: true}))

@@ -39,10 +39,7 @@ type Transaction struct {
 	rangeChecks []*protocol.RangeCheck
 	outdated    outdatedChecks
 	statement   statementReads
-	// retainedCheckCount is the leading rowChecks that retainCachedReads has visited.
-	retainedCheckCount int
-	// queryChecks are validated by AreReadsUnchanged. If one fails, the commit would fail too.
-	queryChecks map[queryCheckKey]*protocol.RowCheck
+	retained    retainedChecks
 	// hasUnconfirmedRead is set by a lock whose row was not read linearizably.
 	hasUnconfirmedRead bool
 	// isScanningUnvalidated is set while an unvalidatedSource reads. A list would record its rows by key.
@@ -212,7 +209,7 @@ func (t *Transaction) getColumns(
 	if isUpgraded, err := t.upgradeIncrement(ctx, key, columns, getScanPolicy(ctx)); !isUpgraded {
 		return nil, err
 	}
-	defer t.retainQueriedRow(ctx, key)
+	t.recordQueriedKey(ctx, key)
 	if value, found := t.findLocal(schema, key, columns); found {
 		return value, nil
 	}
@@ -245,10 +242,9 @@ func (t *Transaction) getManyColumns(
 		if _, err := t.upgradeIncrement(ctx, key, columns, Wait); err != nil {
 			return nil, err
 		}
+		t.recordQueriedKey(ctx, key)
 		var found bool
-		if rows[index], found = t.findLocal(schema, key, columns); found {
-			t.retainQueriedRow(ctx, key)
-		} else {
+		if rows[index], found = t.findLocal(schema, key, columns); !found {
 			remoteKeys, remoteIndexes = append(remoteKeys, key), append(remoteIndexes, index)
 		}
 	}

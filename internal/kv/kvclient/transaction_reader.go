@@ -212,18 +212,24 @@ func (t *Transaction) prepareScan(ctx context.Context, scan Scan) error {
 			continue
 		}
 		if id, _ := rowcodec.GetIndexID(table.Layout, key); id == table.Id {
-			policy := Wait
 			if lock.mode == rowlock.Increment && t.excludeIncrement(key, scan) {
 				continue
-			} else if lock.mode == rowlock.Increment {
-				lock.mode, policy = rowlock.Exclusive, getScanPolicy(ctx)
 			}
-			if err := t.lockRows(ctx, scan.Schema, newLockRequest(scan.Schema, lock.mode, forScan), policy, key); err != nil {
+			if err := t.relockStoredRow(ctx, scan.Schema, key); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// relockStoredRow waits until no pipelined commit or other increment can change the stored row at key, which is locked.
+func (t *Transaction) relockStoredRow(ctx context.Context, schema *rowcodec.Schema, key []byte) error {
+	mode, policy := t.locks.findLock(key).mode, Wait
+	if mode == rowlock.Increment {
+		mode, policy = rowlock.Exclusive, getScanPolicy(ctx)
+	}
+	return t.lockRows(ctx, schema, newLockRequest(schema, mode, forScan), policy, key)
 }
 
 type scanPolicyKey struct{}

@@ -7,22 +7,30 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
 )
 
-// This file validates the rows that a query under a set from NewReadSet gets from its transaction, without a request to a store.
+// This file validates what a query under a set from NewReadSet gets from its transaction: cached rows and writes.
+//
+// Invariant: a write can depend on any earlier read. So once a query has used a write, the set has every read that
+// the commit would validate. Until then it has the reads of unwritten keys, which are all that the cache can return.
 
-// queryCheckKey identifies an element of Transaction.queryChecks.
-type queryCheckKey struct {
-	key     string
-	columns rowcodec.ColumnSet
+// retainedRowCheck is the value of a row check. The transaction modifies its checks, so a pointer would not identify one.
+type retainedRowCheck struct {
+	key                                  string
+	unusedColumns, digestLow, digestHigh uint64
+}
+
+// retainedChecks are the checks of a transaction that the set has.
+type retainedChecks struct {
+	hasQueriedWrite bool
+	rows            map[retainedRowCheck]bool
+	ranges          map[string]bool // By encoded check.
 }
 
 // AreReadsUnchanged is set.IsUnchanged for the queries of t, which may be nil. set is the same in all calls.
 func (t *Transaction) AreReadsUnchanged(ctx context.Context, set *ReadSet) (bool, error) {
 	if t != nil {
-		t.retainCachedReads(set)
-		if err := t.validateQueryChecks(ctx); err != nil {
+		if err := t.retainChecks(ctx, set); err != nil {
 			return convertValidationError(err)
 		}
 	}
@@ -37,32 +45,87 @@ func convertValidationError(err error) (isUnchanged bool, _ error) {
 	return err == nil, err
 }
 
-// retainCachedReads adds to set the cached rows that it lacks: those that a write has read, or a lock has returned.
-// It adds to queryChecks the checks of the unassigned columns of updated rows.
-func (t *Transaction) retainCachedReads(set *ReadSet) {
-	for ; t.retainedCheckCount < len(t.rowChecks); t.retainedCheckCount++ {
-		check := t.rowChecks[t.retainedCheckCount]
-		read, schema := t.reads[string(check.Key)], t.getCheckedSchema(check)
-		switch indexID, _ := rowcodec.GetIndexID(schema.Table.Layout, check.Key); {
-		case indexID != check.TableId: // A query never uses a cached entry of a local index.
-		case check != read.check:
-			if !slices.Contains(t.outdated.rowChecks, check) {
-				t.addQueryCheck(check)
+// retainChecks establishes the invariant of this file.
+func (t *Transaction) retainChecks(ctx context.Context, set *ReadSet) error {
+	for _, check := range t.rowChecks {
+		if t.needsRetention(check) {
+			if err := t.retainRowCheck(ctx, set, check); err != nil {
+				return err
 			}
-		case t.writes.Find(check.Key) >= 0 || t.locks.findLock(check.Key).mode == rowlock.Increment: // See retainQueriedRow.
-		case read.isCached && !read.isRetained:
-			set.addReads(1, len(read.value), t.client.newKeyRead(schema, Row{check.Key, read.value}, partitionVersion{}, nil))
-			t.markRetained(check.Key)
-			delete(t.queryChecks, newQueryCheckKey(check))
 		}
 	}
+	if !t.retained.hasQueriedWrite {
+		return nil
+	}
+	for _, write := range t.writes.Writes {
+		if write.Annotation.isKnownAbsent {
+			check := newRowCheck(write.Annotation.schema, write.Key)
+			t.setCheckedColumns(check, write.Annotation.schema, nil, rowcodec.AllColumns)
+			if err := t.retainRowCheck(ctx, set, check); err != nil {
+				return err
+			}
+		}
+	}
+	return t.retainRangeChecks(set)
 }
 
-func (t *Transaction) getCheckedSchema(check *protocol.RowCheck) *rowcodec.Schema {
-	return t.schemas[slices.IndexFunc(t.schemas, func(known *rowcodec.Schema) bool { return known.Table.Id == check.TableId })]
+// needsRetention reports whether the invariant covers check, which is in t.rowChecks, and no query has recorded its read.
+func (t *Transaction) needsRetention(check *protocol.RowCheck) bool {
+	read, undone := t.reads[string(check.Key)], t.undoneIncrements[string(check.Key)].replay
+	switch {
+	case read.isRetained && read.check == check, slices.Contains(t.outdated.rowChecks, check):
+		return false
+	case undone != nil && undone.check == check: // upgradeIncrement replaces it before any use of the row.
+		return false
+	}
+	return t.retained.hasQueriedWrite || t.writes.Find(check.Key) < 0
 }
 
-// markRetained keeps retainCachedReads from adding keys again, which would count twice against maxRetainedReads.
+// retainRowCheck adds check to set, once. If it expects a row that a pipelined commit has proposed, it waits for that commit.
+func (t *Transaction) retainRowCheck(ctx context.Context, set *ReadSet, check *protocol.RowCheck) error {
+	value := retainedRowCheck{string(check.Key), check.UnusedColumns, check.Digest.Low, check.Digest.High}
+	if t.retained.rows[value] {
+		return nil
+	}
+	schema := t.getSchema(check.TableId)
+	if check.TableVersion != schema.Table.Version {
+		return errConflict
+	}
+	if t.locks.findLock(check.Key).isProposed {
+		if err := t.relockStoredRow(ctx, schema, check.Key); err != nil {
+			return err
+		}
+	}
+	read := t.client.newKeyRead(schema, Row{Key: check.Key}, partitionVersion{}, nil)
+	read.rowCheck = check.CloneVT()
+	set.addReads(1, 0, read)
+	t.retained.rows = addToSet(t.retained.rows, value)
+	return nil
+}
+
+// retainRangeChecks adds to set the range checks that it lacks, except the empty scans that error 1062 has outdated.
+func (t *Transaction) retainRangeChecks(set *ReadSet) error {
+	for _, check := range t.rangeChecks {
+		encoded, err := check.MarshalVT()
+		if err != nil {
+			return err
+		}
+		if !t.retained.ranges[string(encoded)] && t.outdated.duplicates[check] == nil {
+			set.addReads(0, 0, recordedRead{
+				schema: t.getSchema(check.Selection.TableId), selection: check.Selection,
+				digest: check.Digest.CloneVT(), hashKey: check.Digest.HashKey,
+			})
+			t.retained.ranges = addToSet(t.retained.ranges, string(encoded))
+		}
+	}
+	return nil
+}
+
+func (t *Transaction) getSchema(tableID uint32) *rowcodec.Schema {
+	return t.schemas[slices.IndexFunc(t.schemas, func(known *rowcodec.Schema) bool { return known.Table.Id == tableID })]
+}
+
+// markRetained keeps retainChecks from adding keys again, which would count twice against maxRetainedReads.
 func (t *Transaction) markRetained(keys ...[]byte) {
 	for _, key := range keys {
 		if read, wasRead := t.reads[string(key)]; wasRead {
@@ -78,66 +141,9 @@ func hasRetainedSet(ctx context.Context) bool {
 	return set != nil && set.isRetained
 }
 
-// retainQueriedRow follows a read of key that the set of ctx does not record. It adds to queryChecks
-// the stored row that the transaction has cached, or from which it has computed its write.
-func (t *Transaction) retainQueriedRow(ctx context.Context, key []byte) {
-	if !hasRetainedSet(ctx) {
-		return
+// recordQueriedKey accompanies each read under ctx whose result a write of key would affect.
+func (t *Transaction) recordQueriedKey(ctx context.Context, key []byte) {
+	if t.writes.Find(key) >= 0 && hasRetainedSet(ctx) {
+		t.retained.hasQueriedWrite = true
 	}
-	read, wasRead := t.reads[string(key)]
-	switch index := t.writes.Find(key); {
-	case read.isRetained:
-	case index >= 0 && t.writes.Writes[index].Annotation.replay != nil: // observeColumns has added a check of fewer columns.
-	case wasRead:
-		t.addQueryCheck(read.check)
-	case index >= 0:
-		if first := t.findFirstWrite(&t.writes.Writes[index]); first.Annotation.isKnownAbsent {
-			check := newRowCheck(first.Annotation.schema, key)
-			t.setCheckedColumns(check, first.Annotation.schema, nil, rowcodec.AllColumns)
-			t.addQueryCheck(check)
-		}
-	}
-}
-
-func newQueryCheckKey(check *protocol.RowCheck) queryCheckKey {
-	return queryCheckKey{string(check.Key), getCheckedColumns(check)}
-}
-
-// addQueryCheck keeps the earliest check of the same columns of a row.
-func (t *Transaction) addQueryCheck(check *protocol.RowCheck) {
-	if t.queryChecks == nil {
-		t.queryChecks = map[queryCheckKey]*protocol.RowCheck{}
-	}
-	if key := newQueryCheckKey(check); t.queryChecks[key] == nil {
-		t.queryChecks[key] = check
-	}
-}
-
-// validateQueryChecks reads the rows of queryChecks again, and returns errConflict if one fails its check.
-func (t *Transaction) validateQueryChecks(ctx context.Context) error {
-	checksBySchema := map[*rowcodec.Schema][]*protocol.RowCheck{}
-	for _, check := range t.queryChecks {
-		schema := t.getCheckedSchema(check)
-		checksBySchema[schema] = append(checksBySchema[schema], check)
-	}
-	for _, schema := range t.schemas {
-		checks := checksBySchema[schema]
-		slices.SortFunc(checks, func(left, right *protocol.RowCheck) int { return slices.Compare(left.Key, right.Key) })
-		for batch := range slices.Chunk(checks, maxKeysPerRead) {
-			keys := make([][]byte, len(batch))
-			for index, check := range batch {
-				keys[index] = check.Key
-			}
-			rows, err := t.client.GetMany(ctx, schema, keys)
-			if err != nil {
-				return err
-			}
-			for index, check := range batch {
-				if check.TableVersion != schema.Table.Version || !matchesRowCheck(check, schema, rows[index]) {
-					return errConflict
-				}
-			}
-		}
-	}
-	return nil
 }

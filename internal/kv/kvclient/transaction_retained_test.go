@@ -1,0 +1,50 @@
+package kvclient
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+func TestRetainedChecks(t *testing.T) {
+	runShortcutTests(t, map[string]func(*shortcutFixture){
+		"validation waits for a pipelined commit": func(f *shortcutFixture) { require.True(f, validateProposedRow(f, true)) },
+		"an aborted pipelined commit is a change": func(f *shortcutFixture) { require.False(f, validateProposedRow(f, false)) },
+		"validated rows are not charged to the query": func(f *shortcutFixture) {
+			transaction, set := f.beginTransaction(TransactionOptions{}), f.client.NewReadSet()
+			ctx := WithRowMeter(f.Context(), func(int) error { return errors.New("memory limit exceeded") })
+			require.True(f, queryDeletedRow(ctx, f, transaction, set))
+		},
+	})
+}
+
+// queryDeletedRow deletes firstRow, queries it, and reports whether the validation under ctx succeeds.
+func queryDeletedRow(ctx context.Context, f *shortcutFixture, transaction *Transaction, set *ReadSet) bool {
+	require.NoError(f, f.mutateRows(transaction, Delete, firstRow))
+	require.Zero(f, f.readRow(set.Attach(ctx), transaction, firstRow))
+	isUnchanged, err := transaction.AreReadsUnchanged(ctx, set)
+	require.NoError(f, err)
+	return isUnchanged
+}
+
+// validateProposedRow is queryDeletedRow for a row whose pipelined commit ends only when a lock request waits for it.
+func validateProposedRow(f *shortcutFixture, isCommitted bool) bool {
+	proposed := firstRow.withColumn(columnAmount, 11)
+	f.setLockOutcome(firstRow, &protocol.LockOutcome{IsProposed: true, Row: f.encodeRow(proposed)})
+	f.mu.Lock()
+	f.beforeLock = func(request *protocol.LockRequest) {
+		if request.Action == protocol.LockRequest_ACQUIRE && !request.AcceptsProposed {
+			if clear(f.outcomes); isCommitted {
+				assert.NoError(f, f.mutateRows(f.store.newClient(Config{}), Put, proposed))
+			}
+		}
+	}
+	f.mu.Unlock()
+	transaction := f.beginTransaction(TransactionOptions{LocksRows: true, PipelinesLocks: true})
+	return queryDeletedRow(f.Context(), f, transaction, f.client.NewReadSet())
+}
