@@ -135,6 +135,28 @@ func TestInterruptedControllerRemovalIsFinished(t *testing.T) {
 	})
 }
 
+// The removal is saved, but the controller crashes while it is still a voter, whom the quorum needs.
+func TestControllerThatCrashesDuringItsRemovalVotesUntilItEnds(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		require.NoError(c.t, c.client.RemoveController(c.ctx, c.controllers[2].address))
+		c.controllers[2].kill()
+		c.waitForVoters(c.controllers[:2]...)
+		removed := c.findLeader()
+		require.NoError(c.t, removed.controller.SaveOwnRemoval(c.ctx))
+		removed.kill()
+		c.startController(removed)
+		select {
+		case err := <-removed.controller.Failed():
+			require.ErrorContains(c.t, err, "was removed from the cluster")
+		case <-c.ctx.Done():
+			c.t.Fatal("the removed controller has not exited")
+		}
+		removed.kill()
+		require.Len(c.t, c.getStatus().Controllers, 1)
+		require.NoError(c.t, c.changeSchema(newCreateDatabase("shop")))
+	})
+}
+
 func TestStoreOfAnEarlierReleaseLearnsOfNoForgottenStore(t *testing.T) {
 	runCluster(t, 4, func(c *testCluster) {
 		defer c.holdClusterVersion(clusterversion.V2)()

@@ -40,7 +40,7 @@ func (m *membership) joinController(ctx context.Context, request *protocol.JoinC
 	isInitialized := m.state.cluster != nil
 	m.state.mu.Unlock()
 	if isRemoved {
-		return nil, sqlerror.New(sqlerror.WrongArguments, "controller %s was removed from the cluster; to add it again, start it with an empty data directory", identity.Address)
+		return m.refuseRemovedController(ctx, identity)
 	}
 	// A predecessor at the address stays a learner until the last step of the change.
 	isPredecessor := func(member *protocol.Replica) bool {
@@ -58,6 +58,17 @@ func (m *membership) joinController(ctx context.Context, request *protocol.JoinC
 		m.waitForWatchers(ctx)
 	}
 	return response, err
+}
+
+// refuseRemovedController returns the refusal at which a controller exits, but only once superviseMembers
+// has finished its removal. Until then the quorum may need its vote, so it repeats its request.
+func (m *membership) refuseRemovedController(ctx context.Context, identity *protocol.StoreIdentity) (*protocol.JobResponse, error) {
+	if route, _ := m.state.controller.getLeadership(); route == nil || route.Partition.FindReplicaOnStore(identity.StoreId) != nil {
+		_ = wait.Sleep(ctx, retryInterval)
+		return &protocol.JobResponse{}, nil
+	}
+	return nil, sqlerror.New(sqlerror.WrongArguments,
+		"controller %s was removed from the cluster; to add it again, start it with an empty data directory", identity.Address)
 }
 
 // waitForWatchers delays the readiness of a new member until the routers have had time to find this leader and
@@ -79,17 +90,21 @@ func (m *membership) removeController(ctx context.Context, request *protocol.Rem
 	if err := m.checkRemainingQuorum(ctx, route.Partition, request.Address); err != nil {
 		return nil, err
 	}
-	err := m.state.commitUpdate(ctx, func(u *update) error {
-		if !slices.Contains(m.state.cluster.RemovedControllerIds, members[index].StoreId) {
-			cluster := u.editCluster()
-			cluster.RemovedControllerIds = append(cluster.RemovedControllerIds, members[index].StoreId)
-		}
-		return nil
-	})
-	if err != nil {
+	if err := m.saveRemoval(ctx, members[index].StoreId); err != nil {
 		return nil, err
 	}
 	return m.replaceMember(ctx, request.Address, nil, "was removed")
+}
+
+// saveRemoval records that controllerID must leave the group and may not join again.
+func (m *membership) saveRemoval(ctx context.Context, controllerID uint64) error {
+	return m.state.commitUpdate(ctx, func(u *update) error {
+		if !slices.Contains(m.state.cluster.RemovedControllerIds, controllerID) {
+			cluster := u.editCluster()
+			cluster.RemovedControllerIds = append(cluster.RemovedControllerIds, controllerID)
+		}
+		return nil
+	})
 }
 
 // checkRemainingQuorum refuses a removal that would leave no running majority.
