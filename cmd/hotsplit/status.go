@@ -218,7 +218,7 @@ func (v *statusView) printTables(output io.Writer) error {
 		err = errors.Join(err, printTable(output, "UNAVAILABLE VOTERS WORKING REASON", v.UnavailablePartitions, func(partition unavailableView) []any {
 			reason := "no majority"
 			if partition.LeaderStoreID == 0 {
-				reason = "no leader"
+				reason = "no leader reports to the controllers"
 			}
 			return []any{fmt.Sprint("p", partition.ID), protocol.FormatIDs(partition.VoterStoreIDs), protocol.FormatIDs(partition.WorkingStoreIDs), reason}
 		}))

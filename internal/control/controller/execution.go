@@ -180,11 +180,12 @@ func (s *clusterState) findRoute(partitionID uint64) *protocol.Route {
 }
 
 // callPartitionLeader sends request for the given generation of a partition
-// until its leader answers.
+// until its leader answers. A follower relays to a leader that this controller cannot reach.
 func (r *operatorRunner) callPartitionLeader(ctx context.Context, partition *protocol.Descriptor, timeout time.Duration, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 	request.PartitionId, request.ExpectedGeneration = partition.PartitionId, partition.Generation
 	startTime, backoff := time.Now(), minAdminBackoff
 	var failedStoreID uint64
+	silentReplicas := map[uint64]*protocol.Replica{} // By store id.
 	for attempt := 0; ; attempt++ {
 		route := r.state.findRoute(partition.PartitionId)
 		if route == nil {
@@ -208,6 +209,13 @@ func (r *operatorRunner) callPartitionLeader(ctx context.Context, partition *pro
 			return nil, err
 		case code == protocol.FailureCode_STALE_GENERATION:
 			return nil, fmt.Errorf("%w: %w", errStaleGeneration, err)
+		}
+		if response == nil {
+			silentReplicas[replica.StoreId] = replica
+		} else if routes := response.Failure.GetRoutes(); len(routes) > 0 {
+			if leader := silentReplicas[routes[0].LeaderStoreId]; leader != nil && leader != replica {
+				r.state.rows.RelayIfUnreachable(leader, replica)
+			}
 		}
 		failedStoreID = replica.StoreId
 		_ = wait.Sleep(ctx, backoff)

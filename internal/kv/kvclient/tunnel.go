@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
@@ -12,6 +13,11 @@ import (
 
 // directProbeTimeout is how much longer than a tunnel a direct connection may take and still be preferred.
 const directProbeTimeout = 100 * time.Millisecond
+
+// RelayIfUnreachable is startTunnel for a caller that sends its own requests through the Client's Pool. It does not block.
+func (c *Client) RelayIfUnreachable(leader, follower *protocol.Replica) {
+	c.startTunnel(c.routes.GetStore(leader), c.routes.GetStore(follower))
+}
 
 // startTunnel reaches leader through follower for as long as it does not answer directly. A store that
 // only a few routers cannot reach keeps its leaderships. A follower that needs a tunnel itself cannot be dialed.

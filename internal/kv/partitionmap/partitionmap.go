@@ -309,6 +309,13 @@ func (m *Map) ListStores() []*Store {
 	return slices.Collect(maps.Values(m.stores))
 }
 
+// GetStore returns the Store that all entries share for the store of replica.
+func (m *Map) GetStore(replica *protocol.Replica) *Store {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.internStore(replica)
+}
+
 func (m *Map) internStores(replicas []*protocol.Replica) []*Store {
 	stores := make([]*Store, 0, 8)
 	for _, replica := range replicas {
