@@ -3633,6 +3633,8 @@ type ProbeControllerRequest struct {
 	ForgetAddresses []string `protobuf:"bytes,1,rep,name=forget_addresses,json=forgetAddresses,proto3" json:"forget_addresses,omitempty"`
 	// The controller that now runs at one of forget_addresses. It is not forgotten.
 	SuccessorId uint64 `protobuf:"varint,2,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
+	// The running stores, from a leader that cannot call a majority of them.
+	SurveyedStores []*NodeAddress `protobuf:"bytes,3,rep,name=surveyed_stores,json=surveyedStores,proto3" json:"surveyed_stores,omitempty"`
 	// The sender's cluster and its version.
 	ClusterId      uint64 `protobuf:"fixed64,14,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
@@ -3684,6 +3686,13 @@ func (x *ProbeControllerRequest) GetSuccessorId() uint64 {
 	return 0
 }
 
+func (x *ProbeControllerRequest) GetSurveyedStores() []*NodeAddress {
+	if x != nil {
+		return x.SurveyedStores
+	}
+	return nil
+}
+
 func (x *ProbeControllerRequest) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
@@ -3708,8 +3717,10 @@ type ProbeControllerResponse struct {
 	// The heartbeats of stores and the reports of routers that this process has received, as leader or not.
 	StoreRequestCount  uint64 `protobuf:"varint,4,opt,name=store_request_count,json=storeRequestCount,proto3" json:"store_request_count,omitempty"`
 	RouterRequestCount uint64 `protobuf:"varint,5,opt,name=router_request_count,json=routerRequestCount,proto3" json:"router_request_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How many of surveyed_stores have answered this controller.
+	ReachableStoreCount uint32 `protobuf:"varint,6,opt,name=reachable_store_count,json=reachableStoreCount,proto3" json:"reachable_store_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ProbeControllerResponse) Reset() {
@@ -3773,6 +3784,13 @@ func (x *ProbeControllerResponse) GetStoreRequestCount() uint64 {
 func (x *ProbeControllerResponse) GetRouterRequestCount() uint64 {
 	if x != nil {
 		return x.RouterRequestCount
+	}
+	return 0
+}
+
+func (x *ProbeControllerResponse) GetReachableStoreCount() uint32 {
+	if x != nil {
+		return x.ReachableStoreCount
 	}
 	return 0
 }
@@ -3872,7 +3890,7 @@ var File_controller_proto protoreflect.FileDescriptor
 
 const file_controller_proto_rawDesc = "" +
 	"\n" +
-	"\x10controller.proto\x12\bhotsplit\x1a\vadmin.proto\x1a\rcatalog.proto\x1a\x0fheartbeat.proto\x1a\x0fpartition.proto\"\xec\x01\n" +
+	"\x10controller.proto\x12\bhotsplit\x1a\vadmin.proto\x1a\rcatalog.proto\x1a\x0fheartbeat.proto\x1a\x0fpartition.proto\x1a\fsurvey.proto\"\xec\x01\n" +
 	"\x0fControllerReply\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12!\n" +
 	"\fretry_reason\x18\x02 \x01(\tR\vretryReason\x12%\n" +
@@ -4150,19 +4168,21 @@ const file_controller_proto_rawDesc = "" +
 	"\x06latest\x18\x03 \x01(\bR\x06latest\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\"D\n" +
 	"\x12ListEventsResponse\x12.\n" +
-	"\x06events\x18\x01 \x03(\v2\x16.hotsplit.ClusterEventR\x06events\"\xae\x01\n" +
+	"\x06events\x18\x01 \x03(\v2\x16.hotsplit.ClusterEventR\x06events\"\xee\x01\n" +
 	"\x16ProbeControllerRequest\x12)\n" +
 	"\x10forget_addresses\x18\x01 \x03(\tR\x0fforgetAddresses\x12!\n" +
-	"\fsuccessor_id\x18\x02 \x01(\x04R\vsuccessorId\x12\x1d\n" +
+	"\fsuccessor_id\x18\x02 \x01(\x04R\vsuccessorId\x12>\n" +
+	"\x0fsurveyed_stores\x18\x03 \x03(\v2\x15.hotsplit.NodeAddressR\x0esurveyedStores\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x0e \x01(\x06R\tclusterId\x12'\n" +
-	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\x84\x02\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\xb8\x02\n" +
 	"\x17ProbeControllerResponse\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.hotsplit.StoreIdentityR\bidentity\x12%\n" +
 	"\x05route\x18\x02 \x01(\v2\x0f.hotsplit.RouteR\x05route\x12+\n" +
 	"\x11initial_addresses\x18\x03 \x03(\tR\x10initialAddresses\x12.\n" +
 	"\x13store_request_count\x18\x04 \x01(\x04R\x11storeRequestCount\x120\n" +
-	"\x14router_request_count\x18\x05 \x01(\x04R\x12routerRequestCount\"L\n" +
+	"\x14router_request_count\x18\x05 \x01(\x04R\x12routerRequestCount\x122\n" +
+	"\x15reachable_store_count\x18\x06 \x01(\rR\x13reachableStoreCount\"L\n" +
 	"\x15JoinControllerRequest\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.hotsplit.StoreIdentityR\bidentity\"3\n" +
 	"\x17RemoveControllerRequest\x12\x18\n" +
@@ -4262,7 +4282,8 @@ var file_controller_proto_goTypes = []any{
 	(*StoreStatistics)(nil),               // 59: hotsplit.StoreStatistics
 	(*CopyProgress)(nil),                  // 60: hotsplit.CopyProgress
 	(*PartitionLoad)(nil),                 // 61: hotsplit.PartitionLoad
-	(*StoreIdentity)(nil),                 // 62: hotsplit.StoreIdentity
+	(*NodeAddress)(nil),                   // 62: hotsplit.NodeAddress
+	(*StoreIdentity)(nil),                 // 63: hotsplit.StoreIdentity
 }
 var file_controller_proto_depIdxs = []int32{
 	51, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
@@ -4307,14 +4328,15 @@ var file_controller_proto_depIdxs = []int32{
 	39, // 39: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
 	42, // 40: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
 	44, // 41: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
-	62, // 42: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
-	51, // 43: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
-	62, // 44: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	62, // 42: hotsplit.ProbeControllerRequest.surveyed_stores:type_name -> hotsplit.NodeAddress
+	63, // 43: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
+	51, // 44: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
+	63, // 45: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_controller_proto_init() }
@@ -4326,6 +4348,7 @@ func file_controller_proto_init() {
 	file_catalog_proto_init()
 	file_heartbeat_proto_init()
 	file_partition_proto_init()
+	file_survey_proto_init()
 	file_controller_proto_msgTypes[2].OneofWrappers = []any{}
 	file_controller_proto_msgTypes[14].OneofWrappers = []any{
 		(*ChangeSchemaRequest_CreateDatabase)(nil),

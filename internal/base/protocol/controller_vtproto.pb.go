@@ -3401,6 +3401,18 @@ func (m *ProbeControllerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i--
 		dAtA[i] = 0x71
 	}
+	if len(m.SurveyedStores) > 0 {
+		for iNdEx := len(m.SurveyedStores) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SurveyedStores[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.SuccessorId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuccessorId))
 		i--
@@ -3447,6 +3459,11 @@ func (m *ProbeControllerResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReachableStoreCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReachableStoreCount))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.RouterRequestCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RouterRequestCount))
@@ -4979,6 +4996,12 @@ func (m *ProbeControllerRequest) SizeVT() (n int) {
 	if m.SuccessorId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SuccessorId))
 	}
+	if len(m.SurveyedStores) > 0 {
+		for _, e := range m.SurveyedStores {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.ClusterId != 0 {
 		n += 9
 	}
@@ -5014,6 +5037,9 @@ func (m *ProbeControllerResponse) SizeVT() (n int) {
 	}
 	if m.RouterRequestCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RouterRequestCount))
+	}
+	if m.ReachableStoreCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReachableStoreCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13062,6 +13088,40 @@ func (m *ProbeControllerRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurveyedStores", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SurveyedStores = append(m.SurveyedStores, &NodeAddress{})
+			if err := m.SurveyedStores[len(m.SurveyedStores)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 14:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
@@ -13280,6 +13340,25 @@ func (m *ProbeControllerResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RouterRequestCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachableStoreCount", wireType)
+			}
+			m.ReachableStoreCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReachableStoreCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

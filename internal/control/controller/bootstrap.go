@@ -69,11 +69,18 @@ func (c *Controller) bootstrapMember(ctx context.Context) error {
 
 // probeControllers returns one response for each address, nil where there is none.
 func (c *Controller) probeControllers(ctx context.Context, addresses []string) []*protocol.ProbeControllerResponse {
+	return c.sendProbes(ctx, addresses, c.newProbeRequest())
+}
+
+// sendProbes is probeControllers with the given request.
+func (c *Controller) sendProbes(
+	ctx context.Context, addresses []string, request *protocol.ProbeControllerRequest,
+) []*protocol.ProbeControllerResponse {
 	probes := make([]*protocol.ProbeControllerResponse, len(addresses))
 	var waitGroup sync.WaitGroup
 	for index, address := range addresses {
 		waitGroup.Go(func() {
-			if probe, err := c.client.ProbeController(ctx, address, c.newProbeRequest()); err == nil {
+			if probe, err := c.client.ProbeController(ctx, address, request); err == nil {
 				probes[index] = probe
 			}
 		})

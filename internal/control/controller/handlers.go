@@ -60,9 +60,11 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, protocol.MethodRemoveController, bindPart(getMembers, (*membership).removeController))
 	c.config.Server.Handle(protocol.MethodWatch, c.handleWatch)
 	transport.HandleUnary(c.config.Server, protocol.MethodProbeController,
-		func(_ context.Context, request *protocol.ProbeControllerRequest) (*protocol.ControllerReply, error) {
+		func(ctx context.Context, request *protocol.ProbeControllerRequest) (*protocol.ControllerReply, error) {
 			c.learnClusterVersion(request)
-			return c.newReply(c.answerProbe(request), nil), nil
+			response := c.answerProbe(request)
+			response.ReachableStoreCount = c.surveyStoresForLeader(ctx, request)
+			return c.newReply(response, nil), nil
 		})
 }
 

@@ -12,7 +12,7 @@ import (
 // another controller, while it has received none from that kind of node.
 const missedProbeCount = 4
 
-// repairDuration is how much longer than the dead timeout a leader waits before it repeats a handover for routers.
+// repairDuration is how much longer than the dead timeout a leader waits before it repeats a handover.
 const repairDuration = 5 * time.Minute
 
 // requestCounts counts the periodic requests that reach this process, as leader or not.
@@ -57,12 +57,17 @@ func (m *membership) newCutDetectors() []*cutDetector {
 	hasHandedOver := &m.state.controller.requests.hasHandedOverForRouters
 	routers.onHandover = func() { hasHandedOver.Store(true) }
 	if hasHandedOver.Load() {
-		m.state.mu.Lock()
-		deadTimeout := time.Duration(m.state.cluster.Settings.StoreDeadTimeoutNanoseconds)
-		m.state.mu.Unlock()
-		routers.extraProbeCount = int(deadTimeout/memberProbeInterval + repairDuration/memberProbeInterval)
+		routers.extraProbeCount = int(m.getHandoverInterval() / memberProbeInterval)
 	}
 	return []*cutDetector{newDetector("stores", (*protocol.ProbeControllerResponse).GetStoreRequestCount), routers}
+}
+
+// getHandoverInterval returns how long a leader waits before it repeats a handover that was reversed.
+func (m *membership) getHandoverInterval() time.Duration {
+	m.state.mu.Lock()
+	defer m.state.mu.Unlock()
+	deadTimeout := time.Duration(m.state.cluster.Settings.StoreDeadTimeoutNanoseconds)
+	return max(deadTimeout, deadTimeout+repairDuration) // The sum can overflow.
 }
 
 // findSuccessor takes one round of probes, and returns the voter that should lead, or nil. own is the leader's answer.

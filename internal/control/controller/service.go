@@ -79,6 +79,7 @@ func (s *service) startServing() {
 	s.state.startGoroutine(s.state.flushChanges)
 	s.state.startGoroutine(s.scheduler.runPlanner)
 	s.state.startGoroutine(s.members.superviseMembers)
+	s.state.startGoroutine(s.members.superviseOutboundCalls)
 	s.state.startGoroutine(s.upgrader.runUpgrade)
 	s.state.startGoroutine(s.namedLocks.expireLocks)
 	s.monitor.start()

@@ -1,0 +1,106 @@
+package controller_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
+)
+
+func listNodeNames(nodes ...*testNode) (names []string) {
+	for _, node := range nodes {
+		names = append(names, node.name)
+	}
+	return names
+}
+
+// matchRequests selects the requests from sources to targets, but not the replies to opposite requests.
+func matchRequests(sources, targets []*testNode) simnet.Interceptor {
+	sourceNames, targetNames := listNodeNames(sources...), listNodeNames(targets...)
+	return func(frame simnet.Frame) bool {
+		return frame.Kind == transport.KindRequest && slices.Contains(sourceNames, frame.From) && slices.Contains(targetNames, frame.To)
+	}
+}
+
+// assertStableLeader asserts that no election takes place for a minute.
+func (c *testCluster) assertStableLeader() {
+	c.t.Helper()
+	getTerm := func() uint64 {
+		probe, err := c.client.ProbeController(c.ctx, c.findLeader().address, &protocol.ProbeControllerRequest{})
+		require.NoError(c.t, err)
+		return probe.Route.LeaderTerm
+	}
+	term := getTerm()
+	time.Sleep(time.Minute)
+	require.Equal(c.t, term, getTerm())
+}
+
+func TestControllerThatCannotCallStoresHandsOver(t *testing.T) {
+	runCluster(t, 4, func(c *testCluster) {
+		c.fillTable(c.createTable("orders", "", 4))
+		leaderIndex := slices.Index(c.controllers, c.findLeader())
+		blocked := []*testNode{c.controllers[leaderIndex], c.controllers[(leaderIndex+1)%3]}
+		c.network.SetInterceptor(matchRequests(blocked, c.stores))
+		c.stores[3].kill()
+		c.waitForStore(c.stores[3].identity.StoreId, "is empty", hasNoReplicas)
+		require.Equal(c.t, c.controllers[(leaderIndex+2)%3].name, c.findLeader().name)
+		c.assertStableLeader()
+		c.startStore(c.stores[3])
+		c.assertKeyCount(sellerCount * ordersPerSeller)
+	})
+}
+
+func TestControllerKeepsLeadingWithoutABetterCaller(t *testing.T) {
+	for name, injectFault := range map[string]func(*testCluster){
+		"no controller can call": func(c *testCluster) { c.network.SetInterceptor(matchRequests(c.controllers, c.stores)) },
+		"one store is blocked": func(c *testCluster) {
+			c.network.SetInterceptor(matchRequests([]*testNode{c.findLeader()}, c.stores[:1]))
+		},
+		"all stores are dead": func(c *testCluster) {
+			for _, node := range c.stores {
+				node.kill()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, func(c *testCluster) {
+				injectFault(c)
+				c.assertStableLeader()
+			})
+		})
+	}
+}
+
+// The stores can call only the first leader, and only the other controllers can call the stores.
+func TestControllerLeadershipSettlesBetweenOppositeCuts(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		first := c.findLeader()
+		others := slices.DeleteFunc(slices.Clone(c.controllers), func(node *testNode) bool { return node == first })
+		isOutbound, isInbound := matchRequests([]*testNode{first}, c.stores), matchRequests(c.stores, others)
+		c.network.SetInterceptor(func(frame simnet.Frame) bool { return isOutbound(frame) || isInbound(frame) })
+		time.Sleep(2 * time.Minute)
+		c.assertStableLeader()
+	})
+}
+
+func TestDrainEndsBesideAStoreThatIsCutFromTheControllers(t *testing.T) {
+	runCluster(t, 5, func(c *testCluster) {
+		c.fillTable(c.createTable("orders", "", 20))
+		c.waitUntilSettled()
+		cutNames, controllerNames := listNodeNames(c.stores[0]), listNodeNames(c.controllers...)
+		healOutbound, healInbound := c.network.Cut(cutNames, controllerNames), c.network.Cut(controllerNames, cutNames)
+		require.NoError(c.t, c.changeStore(c.stores[1], protocol.StoreAction_STORE_ACTION_DRAIN))
+		for _, node := range c.stores[:2] {
+			c.waitForStore(node.identity.StoreId, "is empty", hasNoReplicas)
+		}
+		c.waitForStatus("all have a leader", func(status *protocol.ClusterStatus) bool { return status.UnavailableCount == 0 })
+		healOutbound()
+		healInbound()
+		c.assertKeyCount(sellerCount * ordersPerSeller)
+	})
+}
