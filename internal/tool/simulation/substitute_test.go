@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func shortenDeadTimeout(o *clusterOptions) {
@@ -99,6 +101,47 @@ func TestDiskFromBeforeASubstitutionServesNothing(t *testing.T) {
 		first.start()
 		second.start()
 		s.readDirectly(8*time.Second, 1, 2)
+	})
+}
+
+// Store 1 gets a grant, but loses its learner before the promotion, and continues with store 2.
+func TestSubstitutionFollowsAnUnusedGrant(t *testing.T) {
+	const symptom = "store 2 gets no grant"
+	t.Parallel()
+	output, err := runSeed(t, *firstSeed, func() {
+		options := newDefaultOptions()
+		shortenDeadTimeout(&options)
+		s := newScenario(options)
+		s.workloads.stop()
+		first, second, third := s.getStore(1), s.getStore(2), s.getStore(3)
+		third.kill()
+		s.waitForVoters(2)
+		s.writeWatchedRow()
+		resume := second.pause()
+		time.Sleep(2 * time.Second)
+		var heal func()
+		first.onLog = func(message string) {
+			if message == "a learner substitutes for the absent voter" {
+				first.onLog, heal = nil, s.isolate(third)
+			}
+		}
+		third.start()
+		waitFor("grant the substitution", func() bool { return heal != nil })
+		time.Sleep(time.Second)
+		resume()
+		time.Sleep(stepTimeout)
+		s.writeWatchedRow()
+		first.kill()
+		heal()
+		if time.Sleep(stepTimeout); s.tryWriteWatchedRow() != nil {
+			failf(symptom)
+		}
+	})
+	knownissue.Expect(t, "unused_grant_blocks_substitution", func() error {
+		if strings.Contains(output, symptom) {
+			return knownissue.NewViolation(symptom)
+		}
+		return err
 	})
 }
 
