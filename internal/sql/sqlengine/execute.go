@@ -208,8 +208,10 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 	}
 	x.parsed = statement
 	switch node := statement.Node.(type) {
-	case nil, *syntax.ActivateAllRoles:
+	case nil:
 		return nil
+	case *syntax.ActivateAllRoles:
+		return x.retryWithNewerCatalog(func() error { return x.engine.getAccounts().CheckDefaultRoleTargets(x.account, node.Accounts) })
 	case ast.Query:
 		return x.runSelectWithTimeout(node)
 	case ast.Write:

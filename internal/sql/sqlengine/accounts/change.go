@@ -65,6 +65,16 @@ func (a *Accounts) Apply(caller Caller, statement syntax.AccountStatement) (_ *A
 
 func (i Identity) resolveName(name syntax.AccountName) Name { return cmp.Or(Name(name), i.Name) }
 
+// CheckDefaultRoleTargets requires CREATE USER if names contains an account other than caller.
+func (a *Accounts) CheckDefaultRoleTargets(caller Identity, names []syntax.AccountName) error {
+	for _, name := range names {
+		if caller.resolveName(name) != caller.Name {
+			return a.GetGrants(caller).Check("", "", privilegeCreateUser)
+		}
+	}
+	return nil
+}
+
 // requireAccountPrivilege requires CREATE USER, or else alternative, which may be zero.
 func (c *change) requireAccountPrivilege(alternative Privilege) error {
 	if c.callerGrants.getEffective(object{})&alternative != 0 {

@@ -7,6 +7,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
@@ -36,6 +37,22 @@ func (s *scope) recordLock(lock ast.Lock) {
 	}
 	for _, locked := range tables {
 		locked.readOptions.Lock, locked.readOptions.Policy = options.Lock, options.Policy
+		if !lock.IsShared && locked.schema != nil {
+			s.checkLockPrivilege(ast.TableName{Database: locked.schema.Table.Database, Name: locked.schema.Table.Name})
+		}
+	}
+}
+
+// checkLockPrivilege requires one of the privileges that permit FOR UPDATE in MySQL.
+// A template records the first, so the engine runs the statements of an account that has only another.
+func (s *Statement) checkLockPrivilege(name ast.TableName) {
+	permitting := []accounts.Privilege{accounts.PrivilegeUpdate, accounts.PrivilegeDelete, accounts.PrivilegeLockTables}
+	index := slices.IndexFunc(permitting, func(privilege accounts.Privilege) bool {
+		_, err := s.Tables.ResolveTable(name, privilege)
+		return err == nil
+	})
+	if _, err := s.resolveTable(name, permitting[max(index, 0)]); err != nil {
+		s.Fail(err)
 	}
 }
 

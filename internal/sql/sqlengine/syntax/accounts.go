@@ -85,7 +85,10 @@ type ShowGrants struct {
 
 // ActivateAllRoles is SET ROLE ALL, SET ROLE DEFAULT or SET DEFAULT ROLE ALL. It has no
 // effect, because granted roles are always active.
-type ActivateAllRoles struct{}
+type ActivateAllRoles struct {
+	// Accounts are those after TO.
+	Accounts []AccountName
+}
 
 func (*CreateAccounts) isAccountStatement() {}
 func (*AlterAccounts) isAccountStatement()  {}
@@ -251,8 +254,7 @@ func parseAccountStatement(p *parser) any {
 	case p.accept("SET PASSWORD"):
 		return parseSetPassword(p)
 	case p.accept("SET DEFAULT ROLE ALL TO"):
-		p.readAccountNames()
-		return &ActivateAllRoles{}
+		return &ActivateAllRoles{Accounts: p.readAccountNames()}
 	case p.acceptAny("SET ROLE", "SET DEFAULT ROLE"):
 		if !p.acceptAny("ALL", "DEFAULT") || p.accept("EXCEPT") {
 			p.fail(NewUnsupportedError("selecting roles, because every granted role is active; REVOKE the others"))
