@@ -3,7 +3,6 @@ package catalog
 import (
 	"fmt"
 	"hash/crc32"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -47,14 +46,44 @@ func GetHighestCheckNumber(table *protocol.Table) (number int) {
 	return number
 }
 
-// GenerateCheckName returns the first name that table does not use, from firstNumber on.
-func GenerateCheckName(table *protocol.Table, firstNumber int) string {
-	checks := ListChecks(table)
-	for number := firstNumber; ; number++ {
-		name := getCheckNamePrefix(table.Name) + strconv.Itoa(number)
-		if !slices.ContainsFunc(checks, func(check *protocol.ColumnCheck) bool { return strings.EqualFold(check.Name, name) }) {
-			return name
-		}
+// checkNamer generates the names of one table's constraints.
+type checkNamer struct {
+	prefix string
+	// useCounts holds, by number, how many constraints have that generated name, ignoring case.
+	useCounts map[int]int
+}
+
+func newCheckNamer(table *protocol.Table) checkNamer {
+	namer := checkNamer{getCheckNamePrefix(table.Name), map[int]int{}}
+	for _, check := range ListChecks(table) {
+		namer.addUses(check.Name, 1)
+	}
+	return namer
+}
+
+func (n checkNamer) addUses(name string, count int) {
+	prefix := name[:strings.LastIndexByte(name, '_')+1]
+	if number, _ := strconv.Atoi(name[len(prefix):]); strings.EqualFold(name, n.prefix+strconv.Itoa(number)) {
+		n.useCounts[number] += count
+	}
+}
+
+// assignName gives check the first unused name from number on, and returns the number of that name.
+func (n checkNamer) assignName(check *protocol.ColumnCheck, number int) int {
+	n.addUses(check.Name, -1)
+	for n.useCounts[number] > 0 {
+		number++
+	}
+	check.Name = n.prefix + strconv.Itoa(number)
+	n.useCounts[number]++
+	return number
+}
+
+// GenerateCheckNames gives each of unnamedChecks the first name that table does not use, from firstNumber on.
+func GenerateCheckNames(table *protocol.Table, unnamedChecks []*protocol.ColumnCheck, firstNumber int) {
+	namer := newCheckNamer(table)
+	for _, check := range unnamedChecks {
+		firstNumber = namer.assignName(check, firstNumber)
 	}
 }
 
@@ -62,10 +91,10 @@ func GenerateCheckName(table *protocol.Table, firstNumber int) string {
 func RenameTable(table *protocol.Table, database, name string) {
 	previousName := table.Name
 	table.Database, table.Name = database, name
+	namer := newCheckNamer(table)
 	for _, check := range ListChecks(table) {
 		if number := parseCheckNumber(check.Name, previousName); number > 0 {
-			check.Name = ""
-			check.Name = GenerateCheckName(table, number)
+			namer.assignName(check, number)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -75,14 +76,36 @@ func validateTable(table *protocol.Table, requiresAutoIncrementKey bool) error {
 	return validatePartitionColumns(schema)
 }
 
+// ValidateColumnCount refuses a table with columnCount visible columns if that exceeds MaxColumnCount.
+func ValidateColumnCount(columnCount int) error {
+	if columnCount > MaxColumnCount {
+		return sqlerror.New(sqlerror.TooManyColumns, "Too many columns: %d; the maximum is %d", columnCount, MaxColumnCount)
+	}
+	return nil
+}
+
+// ValidateIndexCount refuses a table with indexCount secondary indexes if that exceeds MaxIndexCount.
+func ValidateIndexCount(indexCount int) error {
+	if indexCount > MaxIndexCount {
+		return sqlerror.New(sqlerror.TooManyIndexes, "Too many keys specified; max %d keys allowed", MaxIndexCount)
+	}
+	return nil
+}
+
+// ValidateKeyPartCount requires partCount to be between 1 and MaxKeyColumnCount.
+func ValidateKeyPartCount(keyName string, partCount int) error {
+	if partCount == 0 || partCount > MaxKeyColumnCount {
+		return sqlerror.New(sqlerror.TooManyKeyColumns, "Key '%s' has %d parts; 1 to %d are allowed", keyName, partCount, MaxKeyColumnCount)
+	}
+	return nil
+}
+
 func validateCounts(table *protocol.Table) error {
-	switch {
+	switch err := cmp.Or(ValidateColumnCount(table.CountVisibleColumns()), ValidateIndexCount(len(table.Indexes))); {
 	case table.CountVisibleColumns() == 0:
 		return sqlerror.New(sqlerror.TableWithoutColumns, "A table must have at least 1 column")
-	case table.CountVisibleColumns() > MaxColumnCount:
-		return sqlerror.New(sqlerror.TooManyColumns, "Too many columns: %d; the maximum is %d", table.CountVisibleColumns(), MaxColumnCount)
-	case len(table.Indexes) > MaxIndexCount:
-		return sqlerror.New(sqlerror.TooManyIndexes, "Too many keys specified; max %d keys allowed", MaxIndexCount)
+	case err != nil:
+		return err
 	case len(table.PrimaryKeyColumnIds) == 0:
 		return sqlerror.New(sqlerror.PrimaryKeyRequired, "Table '%s' requires a primary key until every node is upgraded", table.Name)
 	case len(table.PartitionColumnIds) == 0 || len(table.PartitionColumnIds) > hashvector.MaxColumnCount:
@@ -155,8 +178,8 @@ func validateIndex(schema *rowcodec.Schema, index *rowcodec.Index) error {
 	if err := ValidateName(index.Name, sqlerror.WrongIndexName); err != nil {
 		return err
 	}
-	if len(index.Columns) == 0 || len(index.Columns) > MaxKeyColumnCount {
-		return sqlerror.New(sqlerror.TooManyKeyColumns, "Key '%s' has %d parts; 1 to %d are allowed", index.Name, len(index.Columns), MaxKeyColumnCount)
+	if err := ValidateKeyPartCount(index.Name, len(index.Columns)); err != nil {
+		return err
 	}
 	var byteCount uint64
 	for position, columnIndex := range index.Columns {

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -80,11 +81,12 @@ func ListClauses[Clause any](clauses []any) (matches []Clause) {
 }
 
 func (a *alteration) dropConstraints() error {
+	checksByName := indexChecks(a.final)
 	for _, clause := range ListClauses[*syntax.DropIndex](a.clauses) {
-		position, owner := findIndex(a.final, clause.Name), findCheckOwner(a.final, clause.Name)
+		position, owned := findIndex(a.final, clause.Name), checksByName[foldCase(clause.Name)]
 		namesIndex := clause.Kind == syntax.AnyIndex || clause.Kind == syntax.AnyConstraint
 		isIndex := namesIndex && position >= 0 && (clause.Kind == syntax.AnyIndex || a.final.Indexes[position].Unique)
-		isCheck := owner != nil && (clause.Kind == syntax.CheckConstraint || clause.Kind == syntax.AnyConstraint)
+		isCheck := owned.check != nil && (clause.Kind == syntax.CheckConstraint || clause.Kind == syntax.AnyConstraint)
 		switch {
 		case namesIndex && isPrimaryKeyName(a.final, clause.Name):
 			return syntax.NewUnsupportedError("dropping the primary key, or the unique key that serves as one")
@@ -94,7 +96,8 @@ func (a *alteration) dropConstraints() error {
 		case isIndex:
 			a.final.Indexes = slices.Delete(a.final.Indexes, position, position+1)
 		case isCheck:
-			owner.Checks = slices.DeleteFunc(owner.Checks, newCheckMatcher(clause.Name))
+			owned.column.Checks = slices.DeleteFunc(owned.column.Checks, func(check *protocol.ColumnCheck) bool { return check == owned.check })
+			delete(checksByName, foldCase(clause.Name))
 		case clause.IfExists:
 		case clause.Kind == syntax.CheckConstraint:
 			return sqlerror.New(sqlerror.UnknownCheck, "Check constraint '%s' is not found in the table.", clause.Name)
@@ -141,6 +144,9 @@ func (a *alteration) alterIndexes() error {
 		}
 		if definition == nil || definition.IfNotExists && hasIndex(a.final, definition.Name) {
 			continue
+		}
+		if err := cmp.Or(checkKeyPartCount(definition), catalog.ValidateIndexCount(len(a.final.Indexes)+1)); err != nil {
+			return err
 		}
 		if err := addIndexDefinition(a.final, definition); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
@@ -13,9 +12,17 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
+// minCheckBytes is a lower bound on the encoded size of a constraint: two tags, two lengths and a name.
+const minCheckBytes = 5
+
 // addChecks accepts CHECK (json_valid(c)), which is how MariaDB writes a JSON column, and CHECK (c >= 0),
 // which Django adds to an unsigned integer. It also checks that table can keep its present constraints.
 func addChecks(table *protocol.Table, checks []*syntax.Check, version clusterversion.Version) error {
+	if len(checks)*minCheckBytes > catalog.MaxDefinitionBytes {
+		return sqlerror.New(sqlerror.TooManyColumns,
+			"%d CHECK constraints exceed the maximum of %d bytes for a table definition", len(checks), catalog.MaxDefinitionBytes)
+	}
+	checksByName := indexChecks(table)
 	var unnamedChecks []*protocol.ColumnCheck
 	firstNumber := catalog.GetHighestCheckNumber(table) + 1
 	for _, node := range checks {
@@ -34,14 +41,13 @@ func addChecks(table *protocol.Table, checks []*syntax.Check, version clusterver
 			unnamedChecks = append(unnamedChecks, check)
 		} else if err := catalog.ValidateName(node.Name, sqlerror.WrongIndexName); err != nil {
 			return err
-		} else if findCheckOwner(table, node.Name) != nil {
+		} else if _, isUsed := checksByName[foldCase(node.Name)]; isUsed {
 			return sqlerror.New(sqlerror.DuplicateCheckName, "Duplicate check constraint name '%s'.", node.Name)
 		}
 		column.Checks = append(column.Checks, check)
+		checksByName[foldCase(node.Name)] = ownedCheck{column, check}
 	}
-	for _, check := range unnamedChecks { // The explicit names take precedence.
-		check.Name = catalog.GenerateCheckName(table, firstNumber)
-	}
+	catalog.GenerateCheckNames(table, unnamedChecks, firstNumber) // The explicit names take precedence.
 	for _, column := range table.Columns {
 		for _, check := range column.Checks {
 			if !canEnforce(column, check.Kind) {
@@ -51,6 +57,8 @@ func addChecks(table *protocol.Table, checks []*syntax.Check, version clusterver
 	}
 	return nil
 }
+
+func foldCase(name string) string { return strings.ToLower(strings.ToUpper(name)) }
 
 // classifyCheck returns a nil column unless condition has one of the supported forms.
 func classifyCheck(table *protocol.Table, condition ast.Expr) (*protocol.Column, protocol.ColumnCheck_Kind) {
@@ -83,18 +91,20 @@ func findOperandColumn(table *protocol.Table, operand ast.Expr) *protocol.Column
 	return nil
 }
 
-func newCheckMatcher(name string) func(*protocol.ColumnCheck) bool {
-	return func(check *protocol.ColumnCheck) bool { return strings.EqualFold(check.Name, name) }
+type ownedCheck struct {
+	column *protocol.Column
+	check  *protocol.ColumnCheck
 }
 
-// findCheckOwner returns the column that has the constraint name, or nil.
-func findCheckOwner(table *protocol.Table, name string) *protocol.Column {
+// indexChecks returns the constraints of table by the foldCase of their names.
+func indexChecks(table *protocol.Table) map[string]ownedCheck {
+	checksByName := map[string]ownedCheck{}
 	for _, column := range table.Columns {
-		if slices.ContainsFunc(column.Checks, newCheckMatcher(name)) {
-			return column
+		for _, check := range column.Checks {
+			checksByName[foldCase(check.Name)] = ownedCheck{column, check}
 		}
 	}
-	return nil
+	return checksByName
 }
 
 // FormatCheckCondition returns the condition of a constraint of column.

@@ -120,6 +120,9 @@ func (a *alteration) addColumn(clause *syntax.AddColumn) error {
 	if node.IsAutoIncrement || node.IsPrimary {
 		return syntax.NewUnsupportedError("adding a primary key or AUTO_INCREMENT column")
 	}
+	if err := catalog.ValidateColumnCount(a.final.CountVisibleColumns() + 1); err != nil {
+		return err
+	}
 	column, err := newColumn(node, a.final.Collation, a.evaluate)
 	if err != nil {
 		return err

@@ -25,6 +25,9 @@ import (
 func NewTable(
 	statement *syntax.CreateTable, database *protocol.Database, evaluate Evaluator, version clusterversion.Version,
 ) (*protocol.CreateTable, error) {
+	if err := checkDefinitionCounts(statement); err != nil {
+		return nil, err
+	}
 	options := statement.Options
 	collation, err := ResolveCollation(options.CharacterSet, options.Collation, database.Collation)
 	if err != nil {
@@ -58,6 +61,29 @@ func NewTable(
 		table.HasPromotedKey, table.PromotedKeyName = false, ""
 	}
 	return request, catalog.ValidateTable(table)
+}
+
+// checkDefinitionCounts precedes the searches by name, whose time is superlinear in these counts.
+func checkDefinitionCounts(statement *syntax.CreateTable) error {
+	// One of the indexes can be, or become, the primary key.
+	err := cmp.Or(catalog.ValidateColumnCount(len(statement.Columns)), catalog.ValidateIndexCount(len(statement.Indexes)-1))
+	if err != nil {
+		return err
+	}
+	for _, node := range statement.Indexes {
+		if err := checkKeyPartCount(node); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkKeyPartCount(node *syntax.IndexDefinition) error {
+	name := "PRIMARY"
+	if !node.IsPrimary {
+		name = cmp.Or(node.Name, node.Parts[0].Column)
+	}
+	return catalog.ValidateKeyPartCount(name, len(node.Parts))
 }
 
 func checkPrimaryKeyNullability(statement *syntax.CreateTable) error {
@@ -111,9 +137,7 @@ func CopyTable(original *protocol.Table, group *protocol.TableGroup, database, n
 	for _, check := range checks {
 		check.Name = ""
 	}
-	for _, check := range checks {
-		check.Name = catalog.GenerateCheckName(request.Table, 1)
-	}
+	catalog.GenerateCheckNames(request.Table, checks, 1)
 	if !group.Implicit {
 		request.GroupName = group.Name
 	}

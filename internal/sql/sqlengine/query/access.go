@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -35,11 +36,16 @@ type keyRange struct {
 	rowKey []byte
 }
 
+func (r *keyRange) getByteCount() int {
+	return int(unsafe.Sizeof(*r)) + len(r.Prefix) + len(r.Lower) + len(r.Upper) + len(r.rowKey)
+}
+
 // accessPath says how to read the rows of a stored table.
 type accessPath struct {
 	index *rowcodec.Index
 	// ranges are disjoint and in ascending index order.
-	ranges []keyRange
+	ranges     []keyRange
+	rangeBytes int
 	// isLookup says that every range has a rowKey.
 	isLookup          bool
 	estimatedRowCount float64
@@ -71,7 +77,10 @@ func (t *table) choosePath(conditions []*scalar.Expression, usesHints bool) (*ac
 	if err != nil {
 		return nil, err
 	}
-	alternatives = t.expandIntegerRanges(alternatives)
+	alternatives, expandedBytes, err := t.expandIntegerRanges(alternatives)
+	if err != nil {
+		return nil, err
+	}
 	var paths []*accessPath
 	matchingRowCount := math.Inf(1)
 	for _, index := range t.listIndexes() {
@@ -81,7 +90,10 @@ func (t *table) choosePath(conditions []*scalar.Expression, usesHints bool) (*ac
 		}) {
 			continue
 		}
-		path := t.buildPath(index, alternatives)
+		path, err := t.buildPath(index, alternatives, expandedBytes+sumRangeBytes(paths))
+		if err != nil {
+			return nil, err
+		}
 		path.conditions = conditions
 		if usesHints {
 			path.aggregation = t.aggregation
@@ -92,7 +104,27 @@ func (t *table) choosePath(conditions []*scalar.Expression, usesHints bool) (*ac
 		if path.isLookup {
 			return path, nil
 		}
+		if !usesHints || t.limit == 0 || len(t.order) == 0 { // No later path changes a cost, and there is no fallback.
+			paths[0] = t.findCheapestPath(paths, matchingRowCount)
+			paths = slices.Delete(paths, 1, len(paths))
+		}
 	}
+	best := t.findCheapestPath(paths, matchingRowCount)
+	if best.isOrdered && t.limit > 0 {
+		best.otherPaths = slices.DeleteFunc(paths, func(path *accessPath) bool { return path == best })
+	}
+	return best, nil
+}
+
+func sumRangeBytes(paths []*accessPath) (byteCount int) {
+	for _, path := range paths {
+		byteCount += path.rangeBytes
+	}
+	return byteCount
+}
+
+// findCheapestPath returns the first of paths with the lowest cost.
+func (t *table) findCheapestPath(paths []*accessPath, matchingRowCount float64) *accessPath {
 	getCost := func(path *accessPath) float64 {
 		cost := path.estimatedRowCount
 		if path.isOrdered && t.limit > 0 {
@@ -109,16 +141,12 @@ func (t *table) choosePath(conditions []*scalar.Expression, usesHints bool) (*ac
 			best = path
 		}
 	}
-	if best.isOrdered && t.limit > 0 {
-		best.otherPaths = slices.DeleteFunc(paths, func(path *accessPath) bool { return path == best })
-	}
-	return best, nil
+	return best
 }
 
 // expandIntegerRanges replaces a small range of the first partition column that
-// is not fixed by its values, unless that column has few hash buckets.
-func (t *table) expandIntegerRanges(alternatives []alternative) []alternative {
-	var result []alternative
+// is not fixed by its values, unless that column has few hash buckets. byteCount is the size of the added alternatives.
+func (t *table) expandIntegerRanges(alternatives []alternative) (result []alternative, byteCount int, _ error) {
 	for _, current := range alternatives {
 		fixedCount := len(current.listFixedValues(t.schema, t.schema.PartitionColumns))
 		if t.hasFewBuckets(fixedCount) || len(result) > maxAlternativeCount {
@@ -132,15 +160,20 @@ func (t *table) expandIntegerRanges(alternatives []alternative) []alternative {
 			result = append(result, current)
 			continue
 		}
-		for offset := range last.Uint() - first.Uint() + 1 {
+		valueCount := last.Uint() - first.Uint() + 1
+		byteCount += int(valueCount) * (int(unsafe.Sizeof(current)) + (len(current)+1)*int(unsafe.Sizeof(constraint{})))
+		if err := t.reservePathBytes(byteCount); err != nil {
+			return nil, 0, err
+		}
+		for offset := range valueCount {
 			point := rowcodec.Bound{Value: rowcodec.NewUint(first.Uint() + offset), Inclusive: true}
 			if first.Kind() == rowcodec.KindInt {
 				point.Value = rowcodec.NewInt(point.Value.Int())
 			}
-			result = append(result, append(slices.Clip(current), constraint{columnIndex: columnIndex, lower: point, upper: point}))
+			result = append(result, slices.Concat(current, alternative{{columnIndex: columnIndex, lower: point, upper: point}}))
 		}
 	}
-	return result
+	return result, byteCount, nil
 }
 
 func (t *table) hasFewBuckets(fixedColumnCount int) bool {
@@ -148,7 +181,8 @@ func (t *table) hasFewBuckets(fixedColumnCount int) bool {
 	return freeCount == 0 || freeCount == 1 && t.schema.Table.Layout.LastHashBits <= maxMergedHashBits
 }
 
-func (t *table) buildPath(index *rowcodec.Index, alternatives []alternative) *accessPath {
+// buildPath charges its ranges in addition to heldBytes, which the caller holds for other paths.
+func (t *table) buildPath(index *rowcodec.Index, alternatives []alternative, heldBytes int) (*accessPath, error) {
 	path := &accessPath{index: index, isLookup: index == t.schema.Primary, hasFewBuckets: true}
 	columns := index.GetRangeColumns()
 	for _, current := range alternatives {
@@ -162,11 +196,11 @@ func (t *table) buildPath(index *rowcodec.Index, alternatives []alternative) *ac
 		}
 		added := keyRange{Range: t.schema.NewRange(index, equalValues, span.lower, span.upper)}
 		if index.Global != nil {
-			path.ranges = append(path.ranges, added)
-			path.estimatedRowCount += t.estimateRowCount(index, len(equalValues), 0, span)
-			continue
+			partitionValues = nil
+		} else {
+			added.Prefix = t.schema.AppendHashPrefix(nil, partitionValues)
+			path.hasFewBuckets = path.hasFewBuckets && t.hasFewBuckets(len(partitionValues))
 		}
-		added.Prefix = t.schema.AppendHashPrefix(nil, partitionValues)
 		if path.isLookup = path.isLookup && len(equalValues) == len(index.KeyColumns); path.isLookup {
 			row := make([]rowcodec.Value, len(t.fields))
 			for position, columnIndex := range index.KeyColumns {
@@ -174,8 +208,11 @@ func (t *table) buildPath(index *rowcodec.Index, alternatives []alternative) *ac
 			}
 			added.rowKey = t.schema.AppendKey(nil, row)
 		}
+		heldBytes += added.getByteCount()
+		if err := t.reservePathBytes(heldBytes); err != nil {
+			return nil, err
+		}
 		path.ranges = append(path.ranges, added)
-		path.hasFewBuckets = path.hasFewBuckets && t.hasFewBuckets(len(partitionValues))
 		path.estimatedRowCount += t.estimateRowCount(index, len(equalValues), len(partitionValues), span)
 	}
 	slices.SortFunc(path.ranges, func(left, right keyRange) int { return bytes.Compare(left.Lower, right.Lower) })
@@ -184,7 +221,10 @@ func (t *table) buildPath(index *rowcodec.Index, alternatives []alternative) *ac
 	} else {
 		t.mergeRanges(path)
 	}
-	return path
+	for position := range path.ranges {
+		path.rangeBytes += path.ranges[position].getByteCount()
+	}
+	return path, nil
 }
 
 func (t *table) estimateRowCount(index *rowcodec.Index, equalCount, partitionCount int, span interval) float64 {
@@ -245,7 +285,7 @@ func (t *table) applyHints(path *accessPath, alternatives []alternative) {
 		path.limit = t.limit
 		return
 	}
-	isConstant := func(columnIndex int) bool {
+	hasOneValue := func(columnIndex int) bool {
 		var first rowcodec.Value
 		for position, current := range alternatives {
 			span := current.getInterval(t.schema, columnIndex)
@@ -257,6 +297,13 @@ func (t *table) applyHints(path *accessPath, alternatives []alternative) {
 			}
 		}
 		return true
+	}
+	results := map[int]bool{} // ORDER BY can repeat a column any number of times.
+	isConstant := func(columnIndex int) bool {
+		if _, isKnown := results[columnIndex]; !isKnown {
+			results[columnIndex] = hasOneValue(columnIndex)
+		}
+		return results[columnIndex]
 	}
 	indexColumns := slices.DeleteFunc(slices.Clone(path.index.KeyColumns), isConstant)
 	order := slices.DeleteFunc(slices.Clone(t.order), func(key sortKey) bool { return isConstant(key.ColumnIndex) })

@@ -109,7 +109,7 @@ func (c *change) compileMatches(node *ast.Matches, privilege accounts.Privilege)
 	}
 	c.markUnchangedTables()
 	c.matches = c.compileOutput(&node.Clauses)
-	c.from.group.plan(false)
+	c.from.group.plan(c.Environment, false)
 	c.from.group.markSorted(c.matches)
 	c.matches.runInput = c.from.group.run
 	c.matches.pushHints(&c.from.group, true)

@@ -90,6 +90,25 @@ func (t *table) reserveAlternatives(count int) error {
 	return t.NewReservation("the list of keys to read").AddEntry(growth * alternativeBytes)
 }
 
+// reservePathBytes charges the largest byteCount that choosePath has held for the table, less
+// the share of key ranges in reserveAlternatives. It also checks for an interrupt.
+func (t *table) reservePathBytes(byteCount int) error {
+	const stepBytes, maxTemplateBytes, rangeBytesPerAlternative = 64 << 10, 1 << 20, 512
+	if t.binding.isTemplate() {
+		if byteCount > maxTemplateBytes {
+			return scalar.ErrNoTemplate
+		}
+		return nil
+	}
+	if growth := byteCount - t.reservedAlternativeCount*rangeBytesPerAlternative - t.reservedPathBytes; growth >= stepBytes {
+		t.reservedPathBytes += growth
+		if err := t.NewReservation("the list of keys to read").AddEntry(growth); err != nil {
+			return err
+		}
+	}
+	return t.CheckInterrupt()
+}
+
 func (t *table) analyzeCondition(condition *scalar.Expression) ([]alternative, error) {
 	if condition.IsIndependentOf(t.source) && (!t.isExplained || condition.IsConstant()) {
 		if value, err := t.binding.evaluateOperand(condition.GetUnrounded()); err != nil || !value.IsTrue() {

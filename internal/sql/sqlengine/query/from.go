@@ -94,6 +94,7 @@ func (s *scope) compileTableExpression(node ast.TableExpr, privilege accounts.Pr
 // Invariant: the block reads the same rows from a volatile table each time. Where the block can run
 // repeatedly, the table therefore keeps its rows, and does not make the enclosing subqueries volatile.
 func (s *scope) compileDerivedTable(alias string, compile func() *scalar.Relation) fromClause {
+	s.refuseTemplate()
 	previousCount, previousTableCount := s.VolatileNodeCount, len(s.storedTables)
 	derived := s.newDerivedTable(alias, compile())
 	derived.baseTables = s.storedTables[previousTableCount:]
@@ -144,6 +145,9 @@ func (s *scope) renameFields(relation *scalar.Relation, names []string) *scalar.
 		relation.Fields[index].Name = name
 	}
 	for index, field := range relation.Fields {
+		if s.CheckCompilation() != nil {
+			break
+		}
 		if findField(relation.Fields, field.Name) != index {
 			s.Fail(sqlerror.New(sqlerror.DuplicateColumn, "Duplicate column name '%s'", field.Name))
 		}
@@ -166,6 +170,9 @@ func (s *scope) combineClauses(left, right fromClause, isRightOptional bool) fro
 		added.source.IsOptional = added.source.IsOptional || isRightOptional
 	}
 	result := fromClause{tables: slices.Concat(left.tables, right.tables), fields: slices.Concat(left.fields, right.fields)}
+	if len(result.tables) > 1 {
+		s.refuseTemplate()
+	}
 	if len(result.tables) > maxTableCount {
 		s.Fail(sqlerror.New(sqlerror.TooManyTables, "Too many tables; a join can use at most %d", maxTableCount))
 	}
@@ -215,6 +222,9 @@ func (s *scope) compileJoin(node *ast.Join, privilege accounts.Privilege) fromCl
 func (s *scope) mergeCommonColumns(left, right []scalar.Field, names []string) (fields []scalar.Field, conditions []*scalar.Expression) {
 	s.clause = "from clause"
 	for _, name := range names {
+		if s.CheckCompilation() != nil {
+			break
+		}
 		if findField(left, name) < 0 || findField(right, name) < 0 {
 			s.failUnknownColumn(&ast.Column{Name: name})
 		}
@@ -222,6 +232,9 @@ func (s *scope) mergeCommonColumns(left, right []scalar.Field, names []string) (
 	var leftOnly []scalar.Field
 	right = slices.Clone(right)
 	for _, field := range left {
+		if s.CheckCompilation() != nil {
+			break
+		}
 		isListed := slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, field.Name) })
 		index := findField(right, field.Name)
 		if findField(fields, field.Name) >= 0 {
@@ -231,6 +244,7 @@ func (s *scope) mergeCommonColumns(left, right []scalar.Field, names []string) (
 			leftOnly = append(leftOnly, field)
 			continue
 		}
+		s.ReserveColumns(2) // A comparison has about the size of its operands.
 		fields = append(fields, field)
 		conditions = append(conditions, s.getCompiler().NewComparison(expression.Equal, field.Expression, right[index].Expression))
 		if right = slices.Delete(right, index, index+1); findField(right, field.Name) >= 0 {

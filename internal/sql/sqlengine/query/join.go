@@ -41,13 +41,17 @@ func (m *joinMember) listTables() []*table {
 
 // plan orders the members greedily and gives each condition to the first member
 // at which all of its sources have a row. isRepeated says that the group runs
-// once for each row of other tables.
-func (g *joinGroup) plan(isRepeated bool) {
+// once for each row of other tables. A failed compilation leaves the remaining members unplanned.
+func (g *joinGroup) plan(environment *scalar.Environment, isRepeated bool) {
 	pending := g.members
 	g.members = nil
 	for len(pending) > 0 {
 		bestIndex, bestScore := 0, blockedScore
 		for index := range pending {
+			if environment.CheckCompilation() != nil {
+				g.members = append(g.members, pending...)
+				return
+			}
 			if score := g.scoreMember(pending, index); score > bestScore {
 				bestIndex, bestScore = index, score
 			}
@@ -63,7 +67,7 @@ func (g *joinGroup) plan(isRepeated bool) {
 			member.table.setConditions(ready, isRepeated)
 		} else {
 			member.conditions = ready
-			member.optional.plan(true)
+			member.optional.plan(environment, true)
 		}
 		g.members = append(g.members, member)
 		isRepeated = true

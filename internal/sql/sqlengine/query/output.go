@@ -71,6 +71,9 @@ func (s *scope) compileOutput(clauses *ast.QueryClauses) *output {
 	}
 	s.clause, s.aliasRule = orderClause, aliasesLast
 	for _, item := range clauses.OrderBy {
+		if s.CheckCompilation() != nil {
+			break
+		}
 		position := s.findSortItem(item.Expr)
 		if position < 0 {
 			position = len(result.projections)

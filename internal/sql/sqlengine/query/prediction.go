@@ -41,10 +41,13 @@ func (t *table) findJoinedColumn(columnIndex int) (outer *table, operand *scalar
 // predictValues returns the values of a column in the rows that t produces, or nil if they are unknown. It runs no subquery.
 func (t *table) predictValues(columnIndex int) (values []rowcodec.Value) {
 	alternatives, err := t.findAlternatives(slices.DeleteFunc(slices.Clone(t.localConditions), (*scalar.Expression).HasSubquery))
+	if err == nil {
+		alternatives, _, err = t.expandIntegerRanges(alternatives)
+	}
 	if err != nil {
 		return nil // A run of t reports it.
 	}
-	for _, current := range t.expandIntegerRanges(alternatives) {
+	for _, current := range alternatives {
 		if span := current.getInterval(t.schema, columnIndex); span.isPoint {
 			values = append(values, span.lower.Value)
 		} else if !span.isEmpty {

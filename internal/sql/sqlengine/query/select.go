@@ -85,7 +85,7 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	if s.sought != nil && s.VolatileNodeCount > previousVolatileCount && node.Limit == nil {
 		s.restrictToSoughtValue()
 	}
-	s.from.group.plan(false)
+	s.from.group.plan(s.Environment, false)
 	s.from.group.markSorted(result)
 	runRows := s.from.group.run
 	if s.grouping.isNeeded() {
@@ -161,6 +161,9 @@ func (s *scope) expandStar(qualifier ast.TableName) {
 			s.Fail(sqlerror.New(sqlerror.DropUnknownTable, "Unknown table '%s'", qualifier.Name))
 		}
 	}
+	if len(s.selectList) >= len(s.from.fields) { // The charge for the tables covers one use of each column.
+		s.ReserveColumns(len(fields))
+	}
 	for _, field := range fields {
 		s.retainColumn(field.Expression)
 		s.recordUse(field)
@@ -171,6 +174,9 @@ func (s *scope) expandStar(qualifier ast.TableName) {
 func (s *scope) compileGroupBy(nodes []ast.Expr) {
 	s.clause, s.aliasRule = groupClause, aliasesLast
 	for _, node := range nodes {
+		if s.CheckCompilation() != nil {
+			return
+		}
 		var key *scalar.Expression
 		// Here a table's column takes precedence over a select item, unless several tables have one, even by USING.
 		name, isName := ast.StripParentheses(node).(*ast.Column)

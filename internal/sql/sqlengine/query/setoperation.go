@@ -56,6 +56,7 @@ func (o *setOperands) compileTree(block *scope, node ast.Query) *setNode {
 	if !hasSetOperator(node) {
 		o.current = block
 		relation := block.compileQuery(node)
+		block.ReserveColumns(len(relation.Fields)) // For buildRelation.
 		if o.relations = append(o.relations, relation); len(relation.Fields) != len(o.relations[0].Fields) {
 			block.Fail(sqlerror.New(sqlerror.SelectColumnCount, "The used SELECT statements have a different number of columns"))
 		}

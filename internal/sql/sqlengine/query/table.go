@@ -86,10 +86,11 @@ type tableState struct {
 	// prefetched, if set, holds the rows of the next run.
 	prefetched *prefetchedRows
 
-	reservedAlternativeCount int
+	reservedAlternativeCount, reservedPathBytes int
 }
 
 func (s *Statement) newTable(alias string, columnCount int) *table {
+	s.ReserveColumns(columnCount)
 	t := &table{Statement: s, source: scalar.NewSource(alias, columnCount)}
 	nullRow := t.source.Row
 	s.AddReset(func() { t.tableState, t.source.Row = tableState{}, nullRow })

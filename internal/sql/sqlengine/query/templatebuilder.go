@@ -106,6 +106,13 @@ func (b *templateBuilder) require(condition bool) bool {
 	return b.Err() == nil
 }
 
+// refuseTemplate ends the compilation of a template, which cannot be interrupted, at a clause that no template has.
+func (s *Statement) refuseTemplate() {
+	if s.Inputs != nil {
+		s.Fail(scalar.ErrNoTemplate)
+	}
+}
+
 func (s *scope) readsOneTable() bool {
 	return len(s.storedTables) == 1 && slices.Equal(s.from.tables, s.storedTables) &&
 		len(s.storedTables[0].joinConditions) == 0 && len(s.storedTables[0].localConditions) > 0

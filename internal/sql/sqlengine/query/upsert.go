@@ -207,7 +207,11 @@ func (u *upsert) findDuplicate(row []rowcodec.Value) (existing []rowcodec.Value,
 		if len(key) < len(index.Columns) {
 			continue
 		}
-		err := u.readStoredRows(u.buildPath(index, []alternative{key}), func() error {
+		path, err := u.buildPath(index, []alternative{key}, 0)
+		if err != nil {
+			return nil, nil, err
+		}
+		err = u.readStoredRows(path, func() error {
 			existing = slices.Clone(u.source.Row)
 			return nil
 		})

@@ -1,6 +1,8 @@
 package scalar
 
 import (
+	"cmp"
+
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
@@ -11,6 +13,9 @@ const (
 	// compiledNodeBytes estimates the closures of one node of the syntax tree.
 	compiledNodeBytes   = 1024
 	nodesPerReservation = 1024
+	// compiledColumnBytes estimates the expression, field and row value of one column.
+	compiledColumnBytes   = 400
+	columnsPerReservation = 4096
 )
 
 // Scope resolves what an expression takes from its query block. Its methods
@@ -38,13 +43,26 @@ type Compiler struct {
 	comparisonResets *[]func()
 }
 
+// ReserveColumns must precede the compilation of columnCount columns that have no node in the syntax
+// tree, such as those of a table in FROM. It fails the compilation if they exceed the memory budget.
+func (e *Environment) ReserveColumns(columnCount int) {
+	if e.unreservedColumnCount += columnCount; e.unreservedColumnCount >= columnsPerReservation {
+		e.reserveCompiledBytes(e.unreservedColumnCount * compiledColumnBytes)
+		e.unreservedColumnCount = 0
+	}
+}
+
+func (e *Environment) reserveCompiledBytes(byteCount int) {
+	e.IsReusable = false // An idle plan is charged to no session.
+	if err := cmp.Or(e.NewReservation("the statement's size").AddEntry(byteCount), e.CheckContext()); err != nil {
+		e.Fail(err)
+	}
+}
+
 // Compile never returns nil. The result must not be evaluated if Err is set.
 func (c Compiler) Compile(node ast.Expr) *Expression {
 	if c.nodeCount++; c.nodeCount%nodesPerReservation == 0 {
-		c.IsReusable = false // An idle plan is charged to no session.
-		if err := c.NewReservation("the statement's size").AddEntry(nodesPerReservation * compiledNodeBytes); err != nil {
-			c.Fail(err)
-		}
+		c.reserveCompiledBytes(nodesPerReservation * compiledNodeBytes)
 	}
 	compile := c.compileNode
 	if c.Inputs != nil {

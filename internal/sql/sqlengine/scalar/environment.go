@@ -60,6 +60,8 @@ type Environment struct {
 	keyTreeBytes int
 	checkCount   int
 	nodeCount    int
+	// unreservedColumnCount counts the columns that ReserveColumns has not charged yet.
+	unreservedColumnCount int
 }
 
 // Fail records a compilation error and returns a placeholder.
@@ -72,6 +74,14 @@ func (e *Environment) Fail(err error) *Expression {
 
 // Err returns the first compilation error.
 func (e *Environment) Err() error { return e.err }
+
+// CheckCompilation is Err for a slow loop of the compiler. It first records an interrupt as an error.
+func (e *Environment) CheckCompilation() error {
+	if e.err == nil {
+		e.err = e.CheckContext()
+	}
+	return e.err
+}
 
 // CheckInterrupt ends a loop that does not otherwise use the context.
 func (e *Environment) CheckInterrupt() error {
