@@ -72,6 +72,9 @@ type connection struct {
 	isLastCommand bool
 	// hasSucceededInDrain says that the latest command succeeded while the server was draining.
 	hasSucceededInDrain bool
+	// requiresCursor says that the client cannot read a streamed result after it has requested a cursor.
+	// MariaDB Connector/C leaves those rows unread, and takes them for the responses to its next commands.
+	requiresCursor bool
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
@@ -330,6 +333,9 @@ func (c *connection) finishStatement(result Result, err error, extraStatus Statu
 	if c.localFile != nil {
 		c.localFile.Close()
 		c.localFile = nil
+	}
+	if err == nil && c.writer.refusesRows && c.writer.columns != nil {
+		err = errCursorUnsupported
 	}
 	switch {
 	case err != nil:

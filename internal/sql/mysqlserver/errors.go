@@ -15,6 +15,7 @@ var (
 	errTLSRequired        = sqlerror.New(sqlerror.SecureTransportRequired, "Connections without TLS are prohibited on this router")
 	errLocalFilesDisabled = sqlerror.New(sqlerror.LocalFilesDisabled, "LOAD DATA LOCAL is disabled in the client; enable it, for example with --local-infile")
 	errMultipleStatements = sqlerror.New(sqlerror.Syntax, "You have an error in your SQL syntax: expected one statement; several need a text query and the client's multi-statement option")
+	errCursorUnsupported  = sqlerror.New(sqlerror.NotSupported, "Cursors are not supported with MariaDB Connector/C; use CURSOR_TYPE_NO_CURSOR, which also streams rows")
 	errTooManyParameters  = sqlerror.New(sqlerror.TooManyPlaceholders, "Prepared statement has more than 65535 placeholders or columns")
 )
 

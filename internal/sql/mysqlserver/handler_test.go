@@ -210,7 +210,12 @@ func (s *testStatement) GetParameterKinds() []rowcodec.Kind {
 	return make([]rowcodec.Kind, strings.Count(s.text, "?"))
 }
 
-func (s *testStatement) GetColumns() []Column { return []Column{textColumn} }
+func (s *testStatement) GetColumns() []Column {
+	if s.text == "insert" || s.text == "echo undeclared" {
+		return nil
+	}
+	return []Column{textColumn}
+}
 
 func (s *testStatement) Execute(ctx context.Context, parameters []rowcodec.Value, writer *ResultWriter) (Result, error) {
 	if len(parameters) == 0 {

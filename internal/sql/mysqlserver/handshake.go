@@ -55,6 +55,7 @@ type loginRequest struct {
 	authResponse []byte
 	database     string
 	plugin       string
+	clientName   string
 }
 
 // performHandshake authenticates the client and opens its session.
@@ -83,7 +84,7 @@ func (c *connection) performHandshake() error {
 	if err != nil {
 		return err
 	}
-	c.capabilities = request.capabilities
+	c.capabilities, c.requiresCursor = request.capabilities, request.clientName == "libmariadb"
 	if err := c.logIn(request); err != nil {
 		return err
 	}
@@ -140,7 +141,20 @@ func decodeHandshakeResponse(payload []byte) (loginRequest, error) {
 	if fields.isMalformed || request.capabilities&required != required {
 		return loginRequest{}, errBadHandshake
 	}
+	if request.capabilities&clientConnectAttributes != 0 {
+		request.clientName = findAttribute(fields.readString(), "_client_name")
+	}
 	return request, nil
+}
+
+// findAttribute returns the value of the connection attribute name, or "" if it is absent or malformed.
+func findAttribute(attributes []byte, name string) string {
+	for fields := (decoder{rest: attributes}); len(fields.rest) > 0 && !fields.isMalformed; {
+		if key, value := fields.readString(), fields.readString(); string(key) == name {
+			return string(value)
+		}
+	}
+	return ""
 }
 
 // changeUser runs COM_CHANGE_USER. As in MySQL, a failure ends the connection.

@@ -13,6 +13,7 @@ const (
 	parameterUnsignedFlag = 0x80
 	// cursorFieldsLength covers the cursor flags and the iteration count.
 	cursorFieldsLength = 5
+	cursorReadOnlyFlag = 0x01
 )
 
 // parameterBinder decodes the parameters of one prepared statement.

@@ -19,6 +19,8 @@ const (
 type ResultWriter struct {
 	connection *connection
 	isBinary   bool
+	// refusesRows replaces any result set by errCursorUnsupported.
+	refusesRows bool
 	// columns is nil until WriteColumns.
 	columns *ColumnSet
 	// The stream's position at WriteColumns, for Discard.
@@ -28,7 +30,7 @@ type ResultWriter struct {
 }
 
 func (w *ResultWriter) reset(isBinary bool) {
-	w.isBinary, w.columns = isBinary, nil
+	w.isBinary, w.refusesRows, w.columns = isBinary, false, nil
 }
 
 // WriteColumns starts a result set.
@@ -44,6 +46,9 @@ func (w *ResultWriter) WriteColumns(columns *ColumnSet) {
 // WriteRow writes one value for each column. It blocks while the client is slow
 // and does not retain values. After an error the statement must stop and return it.
 func (w *ResultWriter) WriteRow(values []rowcodec.Value) (err error) {
+	if w.refusesRows {
+		return errCursorUnsupported
+	}
 	c, columns := w.connection, w.columns.columns
 	if len(values) != len(columns) {
 		return fmt.Errorf("write row: %d values for %d columns", len(values), len(columns))

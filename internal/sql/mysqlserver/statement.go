@@ -139,7 +139,7 @@ func (c *connection) chargeStatements() error {
 }
 
 // executeStatement runs COM_STMT_EXECUTE. A request for a cursor is declined,
-// as the protocol allows, and the rows are streamed instead.
+// as the protocol allows, and the rows are streamed instead, unless c.requiresCursor.
 func (c *connection) executeStatement(payload []byte) error {
 	fields := decoder{rest: payload}
 	prepared, err := c.statements.findStatement(&fields)
@@ -147,6 +147,7 @@ func (c *connection) executeStatement(payload []byte) error {
 		return err
 	}
 	defer c.clearLongData(prepared)
+	refusesRows := c.requiresCursor && len(fields.rest) > 0 && fields.rest[0]&cursorReadOnlyFlag != 0
 	parameters, isValid := prepared.binder.decodeParameters(c.parameters[:0], &fields)
 	c.parameters = parameters
 	defer clear(parameters) // They would keep a large input buffer alive.
@@ -156,8 +157,12 @@ func (c *connection) executeStatement(payload []byte) error {
 	if !isValid {
 		return newMalformedPacketError("COM_STMT_EXECUTE")
 	}
+	if refusesRows && len(prepared.statement.GetColumns()) > 0 {
+		return errCursorUnsupported
+	}
 	c.pending.isAllowed = c.pending.isAllowed && prepared.binder.longData == nil // A restart would lack it.
 	c.writer.reset(true)
+	c.writer.refusesRows = refusesRows // A statement such as SHOW has columns only once it runs.
 	result, err := prepared.statement.Execute(c.ctx, parameters, &c.writer)
 	return c.finishStatement(result, err, 0)
 }
