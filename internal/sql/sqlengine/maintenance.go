@@ -37,7 +37,7 @@ func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
 	}
 	switch statement.Kind {
 	case syntax.LockTables:
-		x.tableLock = &tableLock{reads: x.engine.kv.NewReadSet()}
+		x.tableLock, x.shownSchemas = &tableLock{reads: x.engine.kv.NewReadSet()}, nil
 	case syntax.Analyze:
 		return x.sendRelation(scalar.NewTable([]string{"Table", "Op", "Msg_type", "Msg_text"}, rows))
 	}

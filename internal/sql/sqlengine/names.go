@@ -66,6 +66,9 @@ func (x *execution) ResolveTable(name ast.TableName, privilege Privilege) (*rowc
 	if schema == nil {
 		return nil, x.newUnknownTableError(name)
 	}
+	if err := x.checkShownDefinition(schema); err != nil {
+		return nil, err
+	}
 	return schema, nil
 }
 

@@ -56,6 +56,7 @@ func (x *execution) runSchemaChange(change func() error) error {
 	if err := x.confirmAccess(); err != nil {
 		return err
 	}
+	x.shownSchemas = nil // LOCK TABLES permits the session's own changes.
 	return convertChangeError(change())
 }
 

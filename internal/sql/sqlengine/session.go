@@ -89,6 +89,8 @@ type sessionState struct {
 	snapshotReads *kvclient.ReadSet
 	// tableLock is set between LOCK TABLES and UNLOCK TABLES.
 	tableLock *tableLock
+	// shownSchemas holds the results of SHOW CREATE TABLE under snapshotReads or tableLock, by qualified name.
+	shownSchemas map[string]*rowcodec.Schema
 	// generatedKeys are the keys with a generated AUTO_INCREMENT value that the
 	// open transaction inserts.
 	generatedKeys []query.GeneratedKey

@@ -60,6 +60,7 @@ func (x *execution) buildShowResult(node *syntax.Show, database string) (*scalar
 			if err != nil {
 				return nil, err
 			}
+			x.recordShownDefinition(schema)
 			text := ddl.FormatCreateTable(schema, x.snapshot.GetGroupByID(table.GroupId), nextValue, x.settings.location)
 			return scalar.NewTable([]string{"Table", "Create Table"}, [][]any{{table.Name, text}}), nil
 		}

@@ -151,7 +151,7 @@ func (s *Session) discardTransaction() {
 func (x *execution) begin(statement *syntax.Begin) error {
 	err := x.Begin(x.ctx)
 	if err == nil && statement.ConsistentSnapshot {
-		x.snapshotReads = x.engine.kv.NewReadSet()
+		x.snapshotReads, x.shownSchemas = x.engine.kv.NewReadSet(), nil
 	}
 	if statement.ReadOnly || statement.ReadWrite {
 		x.current.isReadOnly = statement.ReadOnly
