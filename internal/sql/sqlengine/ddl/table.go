@@ -247,13 +247,15 @@ func sortUniqueIndexes(table *protocol.Table) {
 }
 
 // promoteUniqueIndex makes the first NOT NULL unique index the primary key of a
-// table that has none, as InnoDB does. An index that lacks a partition column cannot be that.
+// table that has none, as InnoDB does, unless that index lacks a partition column.
 func promoteUniqueIndex(table *protocol.Table, partitionColumnNames []string) {
 	position := slices.IndexFunc(table.Indexes, func(index *protocol.Index) bool {
-		isMissing := func(name string) bool { return !slices.Contains(index.ColumnIds, findColumn(table, name).GetId()) }
-		return index.Unique && !hasNullableColumn(table, index) && !slices.ContainsFunc(partitionColumnNames, isMissing)
+		return index.Unique && !hasNullableColumn(table, index)
 	})
-	if table.PrimaryKeyColumnIds == nil && position >= 0 {
+	isMissing := func(name string) bool {
+		return !slices.Contains(table.Indexes[position].ColumnIds, findColumn(table, name).GetId())
+	}
+	if table.PrimaryKeyColumnIds == nil && position >= 0 && !slices.ContainsFunc(partitionColumnNames, isMissing) {
 		table.PrimaryKeyColumnIds, table.HasPromotedKey = table.Indexes[position].ColumnIds, true
 		table.PromotedKeyName = table.Indexes[position].Name
 		table.Indexes = slices.Delete(table.Indexes, position, position+1)
