@@ -15,5 +15,5 @@
   | Before | 34 | 10 | 11 | 23 |
   | After | 38 | 20 | 20 | 0 |
 
-- **Cost:** Rails now behaves as on MySQL: a new model has `nil` until it is reloaded, `change_column_null` omits the default, and a dumped schema with a string default of these types gets 1064 when loaded. That load worked for `JSON` before. Sequelize's `renameColumn` also omits the default on both servers.
+- **Cost:** Rails now behaves as on MySQL: a new model has `nil` until it is reloaded, `change_column_null` omits the default, and a dumped schema with a string default of these types gets 1064 when loaded. For `JSON` that was a regression, and is undone (`rails_loses_json_default`). Sequelize's `renameColumn` also omits the default on both servers.
 - **Tests:** `large_object_defaults.sql` in `test/conformance`; `quoted_defaults.txt` in `sqlengine`.

@@ -4,6 +4,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/golang-migrate/migrate/v4"
@@ -14,13 +15,21 @@ import (
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 )
 
-// In each test, 40 concurrent checkouts compete for a stock of 30.
+// In each checkout test, 40 concurrent checkouts compete for a stock of 30.
 
 func TestRailsMigrationsAndCheckout(t *testing.T) {
 	f := startShop(t, cluster.Options{})
 	requireEqual(t, runProgram(t, "", "/usr/bin/ruby", "testdata/rails/shop.rb", f.host, f.port),
 		"version 2, 1 tag, 9 watts\nstock 0, 30 paid, 30 items, total 597.0\n0 rows left\n"+
 			"ar_internal_metadata schema_migrations\n")
+}
+
+// The results for TEXT are those of MySQL 8.4 with DEFAULT ('pending').
+func TestRailsTextAndJSONDefaults(t *testing.T) {
+	f := startShop(t, cluster.Options{})
+	requireEqual(t, runProgram(t, "", "/usr/bin/ruby", "testdata/rails/defaults.rb", f.host, f.port),
+		"text: create kept, insert_all nil, load_schema 1064, change_null nil, change_with_default kept\n"+
+			strings.Repeat("json: create kept, insert_all kept, load_schema kept, change_null 1101, change_with_default kept\n", 3))
 }
 
 func TestDjangoMigrationsAndCheckout(t *testing.T) {

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"encoding/json"
 	"strings"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 // In MySQL 8, the default of a TEXT, BLOB or JSON column is always an expression, and frameworks parse the
 // column metadata accordingly. Some then repeat that expression as a string literal, which MySQL refuses
 // with 1101. hotsplit accepts literals for these types, so it must not store the expression's text as a value.
+// A JSON literal is shown as its value, unlike in MySQL, because Rails copies it into models and schema dumps.
 
 const stringIntroducer = "_utf8mb4"
 
@@ -39,7 +41,7 @@ func DescribeDefault(column *protocol.Column, location *time.Location) (text str
 	switch {
 	case !isString:
 		return text, strings.HasPrefix(text, currentTimestamp)
-	case isLargeObject(column):
+	case isLargeObject(column) && !isJSON(column):
 		return expressionEscaper.Replace(stringIntroducer + "'" + literalEscaper.Replace(value) + "'"), true
 	}
 	return value, false
@@ -71,21 +73,34 @@ func unwrapQuotedDefault(column *protocol.Column, node ast.Expr) ast.Expr {
 	return node
 }
 
-// checkQuotedDefault refuses node as the default of changed if it would store the text of current's default expression.
+// checkQuotedDefault refuses node as the default of changed if it is a framework's misquoted copy of current's default.
 func checkQuotedDefault(current, changed *protocol.Column, node ast.Expr) error {
 	text, isString := getStringLiteral(unwrapQuotedDefault(changed, node))
-	if !isString || current.DefaultSql == "" || !isLargeObject(changed) {
+	if !isString || current.DefaultSql == "" {
 		return nil
 	}
-	expression, isGenerated := DescribeDefault(current, time.UTC)
-	unescaped, isQuotable := parseStringLiteral("'" + expression + "'")
-	if isGenerated && (text == expression || isQuotable && text == unescaped) {
-		return sqlerror.New(sqlerror.BlobDefault,
-			"BLOB, TEXT or JSON column '%s' can't have the text of its default expression as a default value; write DEFAULT (%.100s), or use RENAME COLUMN",
-			changed.Name, expression)
+	shown, isGenerated := DescribeDefault(current, time.UTC)
+	unescaped, isQuotable := parseStringLiteral("'" + shown + "'")
+	isRepeated := text == shown || isQuotable && text == unescaped
+	var isMisquoted bool
+	switch {
+	case isGenerated:
+		isMisquoted = isRepeated && isLargeObject(changed)
+	case isJSON(current) && isJSON(changed):
+		var decoded string
+		isMisquoted = isRepeated && text != shown || json.Unmarshal([]byte(text), &decoded) == nil && decoded == shown
+	case strings.HasPrefix(current.DefaultSql, "X'"):
+		isMisquoted = isRepeated && shown != ""
 	}
-	return nil
+	if !isMisquoted {
+		return nil
+	}
+	return sqlerror.New(sqlerror.BlobDefault,
+		"The new default of column '%s' is its current default quoted or encoded again, which is another value; "+
+			"write DEFAULT %.100s to keep the current default, or put the new one in parentheses", changed.Name, formatDefault(current, time.UTC))
 }
+
+func isJSON(column *protocol.Column) bool { return column.Type.Kind == protocol.TypeKind_TYPE_JSON }
 
 func isLargeObject(column *protocol.Column) bool {
 	columnType, err := rowcodec.NewType(column.Type)
