@@ -20,3 +20,26 @@ func (c *comparison) checkRows(t *testing.T, query string, parameters ...any) er
 	}
 	return nil
 }
+
+func TestConstantWithMoreDigitsThanItsColumn(t *testing.T) {
+	c := startFixture(t).startComparison(t, "unrounded", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (id INT PRIMARY KEY, opens TIME, created DATETIME); INSERT INTO t VALUES (1, 100000, 20240101100000)`)
+	for _, query := range []string{
+		"SELECT id FROM t WHERE opens = CONCAT('10:00:00', '.4')",
+		"SELECT id FROM t WHERE created = 20240101100000.4",
+		"SELECT '10:00:00.4' IN (SELECT opens FROM t)",
+		"SELECT latest = '10:00:00.4' FROM (SELECT MAX(opens) AS latest FROM t) AS derived",
+	} {
+		knownissue.Expect(t, "precise_constant_misses_time", func() error { return c.checkRows(t, query) })
+	}
+}
+
+func TestResultTypeOfFunctionOfPlaceholders(t *testing.T) {
+	c := startFixture(t).startComparison(t, "resulttype", "CREATE DATABASE ~; USE ~")
+	for query, parameters := range map[string][]any{
+		"SELECT GREATEST(?, ?, 2.50)":           {7, "10"},
+		"SELECT DATE_ADD(?, INTERVAL ? MINUTE)": {"2024-03-05T10:20:30", "1e3"},
+	} {
+		knownissue.Expect(t, "placeholders_give_other_result_type", func() error { return c.checkRows(t, query, parameters...) })
+	}
+}

@@ -57,6 +57,9 @@ func (c Compiler) convertComparands(operands []*Expression) *rowcodec.Collation 
 		*dominant, *other = newConversion(fixedType, *dominant, fixedType.Cast), c.toNumeric(*other)
 	case kind.IsNumber():
 		*dominant, *other = (*dominant).GetUnrounded(), c.toDouble(*other)
+	case otherKind == rowcodec.KindDecimal && (*dominant).IsConstant() && !(*other).IsConstant():
+		// MySQL applies the rule of comparesExactly to a constant date or time too.
+		*dominant, *other = c.toDecimal(*dominant), c.toDecimal(*other)
 	case otherKind.IsExact():
 		*dominant = c.toDouble(*dominant)
 	case otherKind.IsNumber():

@@ -194,7 +194,9 @@ func (c Compiler) convertRangeOperands(operands []*Expression) {
 	for index, operand := range operands {
 		switch {
 		case types.hasNumber && hasInexact && (!keepsColumn || operand.IsJSON):
-			operands[index] = c.toDouble(operand)
+			if operands[index] = c.toDouble(operand); operand.IsJSON {
+				c.checkConstant(operands[index]) // MySQL converts the upper bound even if the lower one decides.
+			}
 		case types.hasDate && !types.hasNumber:
 			operands[index] = c.toDateComparand(operand)
 		case operand.IsJSON || operand.Kind == rowcodec.KindTime && types.hasString && !keepsColumn && !comparesTimes:

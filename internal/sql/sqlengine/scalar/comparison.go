@@ -37,7 +37,15 @@ func (c Compiler) compileComparison(node *ast.Comparison) *Expression {
 	if node.Quantifier != "" {
 		return c.compileQuantifiedComparison(operator, node.Left, unwrapSubquery(node.Right), node.Quantifier == "all")
 	}
-	return c.newRowComparison(operator, c.compileRow(node.Left), c.compileRow(node.Right))
+	left, right := c.compileRow(node.Left), c.compileRow(node.Right)
+	if len(left) == 1 || isEquality(operator) {
+		c.roundTimeLiteralPairs(left, right)
+	}
+	return c.newRowComparison(operator, left, right)
+}
+
+func isEquality(operator expression.Operator) bool {
+	return operator == expression.Equal || operator == expression.NullSafeEqual || operator == expression.NotEqual
 }
 
 // compileRow compiles a row constructor, or a single value as a row of one.
@@ -64,8 +72,7 @@ func keepsColumnCollations(collation *rowcodec.Collation, operands []*Expression
 
 // NewComparison returns a comparison of two values.
 func (c Compiler) NewComparison(operator expression.Operator, left, right *Expression) *Expression {
-	isEquality := operator == expression.Equal || operator == expression.NullSafeEqual || operator == expression.NotEqual
-	if isEquality && equatesInstants(left.Type, right.Type) && (left.Source == nil || left.Source != right.Source) {
+	if isEquality(operator) && equatesInstants(left.Type, right.Type) && (left.Source == nil || left.Source != right.Source) {
 		left, right = c.toStoredTimestamp(left), c.toStoredTimestamp(right)
 	}
 	return c.newValueComparison(operator, left, right)
@@ -189,6 +196,7 @@ func (c Compiler) admitOrderedRow(columnCount int) error {
 }
 
 func (c Compiler) newBetween(arguments []*Expression) *Expression {
+	c.roundTimeLiteralBounds(arguments)
 	c.convertRangeOperands(arguments)
 	return newWithSharedOperands(arguments, func(operands []*Expression) *Expression {
 		return newLogical(expression.And,
@@ -213,6 +221,7 @@ func (c Compiler) compileIn(node *ast.Comparison) *Expression {
 	}
 	if len(left) == 1 {
 		operands := slices.Concat(left, slices.Concat(candidates...))
+		c.roundTimeLiteralList(operands)
 		c.checkListTypes(operands)
 		c.convertListOperands(operands)
 		left, candidates = operands[:1:1], slices.Collect(slices.Chunk(operands[1:], 1))

@@ -1,0 +1,67 @@
+package scalar
+
+import (
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// roundTimeLiteral returns operand rounded to the scale of column, if they are a string literal and a
+// TIME column. MySQL does so in all plans of a comparison, BETWEEN, IN, NULLIF and an equality of rows.
+// It does not in CASE or other comparisons of rows, and rounds a bound string only in an index lookup.
+func (c Compiler) roundTimeLiteral(operand, column *Expression) *Expression {
+	if column.Kind != rowcodec.KindTime || !column.isColumn() {
+		return operand
+	} else if c.isUntyped(operand) && !operand.isParameter {
+		return c.Fail(ErrNoTemplate) // Package expression compares every input exactly.
+	} else if !operand.isStringLiteral() {
+		return operand
+	}
+	value, isValid := column.getColumn().ConvertComparand(c.getConstantValue(operand))
+	if !isValid || value.IsNull() {
+		return operand
+	}
+	rounded := value.Duration().Round(getScaleUnit(column.Scale))
+	if rounded == value.Duration() {
+		return operand
+	}
+	// The result stays a string, because the kinds in a list decide how it is compared.
+	return c.newLiteral(rowcodec.NewString(rowcodec.NewTime(rounded, column.Scale).String()))
+}
+
+// roundTimeLiteralPairs applies roundTimeLiteral, in place, to both sides of each pair of two rows.
+func (c Compiler) roundTimeLiteralPairs(left, right []*Expression) {
+	for index := range min(len(left), len(right)) {
+		left[index] = c.roundTimeLiteral(left[index], right[index])
+		right[index] = c.roundTimeLiteral(right[index], left[index])
+	}
+}
+
+// roundTimeLiteralList applies roundTimeLiteral, in place, to the operands of IN. MySQL
+// compares a single candidate as "=" does, and rounds a longer list only if all are unbound constant strings.
+func (c Compiler) roundTimeLiteralList(operands []*Expression) {
+	if len(operands) == 2 {
+		c.roundTimeLiteralPairs(operands[:1], operands[1:])
+	} else if !slices.ContainsFunc(operands[1:], func(candidate *Expression) bool {
+		return !candidate.IsConstant() || candidate.isParameter || !candidate.Kind.IsString() && !c.isUntyped(candidate)
+	}) {
+		for index, candidate := range operands[1:] {
+			operands[index+1] = c.roundTimeLiteral(candidate, operands[0])
+		}
+	}
+}
+
+// roundTimeLiteralBounds applies roundTimeLiteral, in place, to the bounds of BETWEEN, unless one is
+// NULL or a row's value other than a TIME. MySQL then does not compare the operands as times.
+func (c Compiler) roundTimeLiteralBounds(operands []*Expression) {
+	if !slices.ContainsFunc(operands[1:], func(bound *Expression) bool {
+		return !bound.IsConstant() && bound.Kind != rowcodec.KindTime || bound.Kind == rowcodec.KindNull && !c.isUntyped(bound)
+	}) {
+		operands[1], operands[2] = c.roundTimeLiteral(operands[1], operands[0]), c.roundTimeLiteral(operands[2], operands[0])
+	}
+}
+
+func (e *Expression) isStringLiteral() bool {
+	return e.Kind == rowcodec.KindString && e.coercibility == coercibilityLiteral && e.isKnown() &&
+		len(e.Operands) == 0 && !e.isParameter
+}
