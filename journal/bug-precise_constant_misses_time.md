@@ -1,10 +1,13 @@
-# A more precise constant missed a TIME (kept)
+# A more precise constant missed a TIME (partly fixed)
 
 - **Found by:** A model that did not write the code, comparing the statements of ORMs here and on MySQL 8.4.
 - **Symptom:** A `TIME(2)` column with 10:00:00.12 did not equal `'10:00:00.1234'`, nor a `DATETIME(3)` a number with four fractional digits.
 - **Cause:** MySQL rounds these constants to the column's digits. hotsplit compared them exactly.
 - **Failed attempt:** Rounding them at the router was undone. Another model showed that MySQL stays exact in row comparisons, in `'10:00:00.4' IN (a, b)` and for computed constants, so a `DELETE` removed a row that MySQL keeps. For a `DATETIME` and a string, MySQL rounds only in an index lookup.
-- **Test:** `TestMySQLRoundsPreciseConstantInconsistently` in `test/conformance` runs this table on MySQL 8.4.2, and requires no match from hotsplit.
+- **Fix:** The router rounds a string literal to a `TIME` column's digits in comparisons, `BETWEEN`, `IN` with constant strings, `NULLIF` and equalities of rows. All measured plans of MySQL do so. The rounding happens where each form is compiled, so other forms that share the comparison stay exact.
+- **Cost:** A statement that compares a `TIME` column with a literal has no template. As in MySQL without an index, the result depends on whether a driver binds or interpolates the string.
+- **Open:** MySQL also rounds a computed string, a number, a literal before `IN (subquery)` or beside `(SELECT column)`, and a literal beside an aggregate or `UNION` column of a derived table. hotsplit's types do not say which derived tables MySQL materializes. No second attempt was made for these.
+- **Tests:** `TestStringLiteralIsRoundedToTimeColumn` in `test/conformance`, `TestConstantWithMoreDigitsThanItsColumn` as a known issue, and `TestMySQLRoundsPreciseConstantInconsistently` for the rows below that have a "No".
 
 | Does a stored 10:00:00 match in MySQL? | No index | Index | Unique index |
 |---|---|---|---|
@@ -17,9 +20,4 @@
 | `datetime = 20240101100000.4` | Yes | Yes | Yes |
 
 No single rule gives these results: with an index, a value equals the constant without being `>=` it.
-The exact comparison stays, and is now a documented difference instead of a known issue. The behaviour did not change.
-
-| Option | Why it is worse for users |
-|---|---|
-| Always round | It differs from every plan of MySQL for the most common case, a `DATETIME` range with a driver's fractional string, and `=` deletes a row that has another value |
-| Round only where all of MySQL's plans do | The result would depend on whether a driver binds or interpolates the string |
+Where MySQL's plans disagree, the comparison stays exact. Always rounding would differ from every plan for the most common case, a `DATETIME` range with a driver's fractional string.
