@@ -100,6 +100,9 @@ func convertFailure(failure *protocol.Failure, detail *protocol.FailureDetail) e
 // errConflict is immutable, like all errors.
 var errConflict error = sqlerror.New(sqlerror.Retryable, "rows that the transaction read have changed; not applied, try restarting transaction")
 
+// GetConflictError returns the error for a caller whose reads contradict each other. RunTransaction retries after it.
+func GetConflictError() error { return errConflict }
+
 // IsConflict reports whether err says that rows changed after a transaction read them.
 func IsConflict(err error) bool { return errors.Is(err, errConflict) }
 

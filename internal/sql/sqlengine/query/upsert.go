@@ -226,8 +226,7 @@ func (u *upsert) findDuplicate(row []rowcodec.Value) (existing []rowcodec.Value,
 func (u *upsert) updateDuplicate(builder *rowBuilder, row []rowcodec.Value, rowNumber int) (kvclient.Result, []rowcodec.Value, error) {
 	existing, _, err := u.findDuplicate(row)
 	if err == nil && existing == nil {
-		err = sqlerror.New(sqlerror.Retryable,
-			"the duplicate row in table '%s' changed concurrently; not applied, retry", u.schema.Table.Name)
+		err = kvclient.GetConflictError()
 	}
 	if err != nil {
 		return kvclient.Result{}, nil, err
