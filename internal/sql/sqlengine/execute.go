@@ -73,7 +73,10 @@ type execution struct {
 	foundRowCount int64
 	generatedID   uint64
 	// assignedID is the argument of LAST_INSERT_ID(expression), if it was called.
-	assignedID *uint64
+	assignedID        *uint64
+	idAssignmentCount int
+	// hasReadInsertID says that the statement has evaluated LAST_INSERT_ID().
+	hasReadInsertID bool
 }
 
 // Execute runs one statement. An error may follow rows that sink has received.

@@ -239,6 +239,7 @@ func (s expressionSession) GetInformation(name string) (rowcodec.Value, bool) {
 	case "connection_id":
 		return rowcodec.NewUint(uint64(s.options.ConnectionID)), true
 	case "last_insert_id":
+		s.hasReadInsertID = true
 		return rowcodec.NewUint(*cmp.Or(s.assignedID, &s.lastInsertID)), true
 	case "row_count":
 		return rowcodec.NewInt(s.rowCount), true
@@ -248,7 +249,17 @@ func (s expressionSession) GetInformation(name string) (rowcodec.Value, bool) {
 	return rowcodec.Value{}, false
 }
 
-func (s expressionSession) SetLastInsertID(id uint64) { s.assignedID = &id }
+func (s expressionSession) SetLastInsertID(id uint64) {
+	s.assignedID = &id
+	s.idAssignmentCount++
+}
+
+func (s expressionSession) GetRepeatableInsertID() (id uint64, assignmentCount int) {
+	if s.assignedID == nil || s.hasReadInsertID {
+		return 0, 0
+	}
+	return *s.assignedID, s.idAssignmentCount
+}
 
 func (s expressionSession) AssignsLastInsertID() bool {
 	return s.parsed != nil && s.parsed.AssignsLastInsertID

@@ -136,14 +136,18 @@ func (o *output) run(emit func([]rowcodec.Value) error) error {
 	if o.countsAllRows {
 		buffer.maxRowCount = noLimit
 	}
+	addRow, emitSorted := buffer.addRow, emitWithinLimit
+	if o.Session.AssignsLastInsertID() {
+		addRow, emitSorted = o.carryInsertID(addRow, emitSorted)
+	}
 	err := o.projectRows(func(row []rowcodec.Value) error {
 		if len(o.order) == 0 || o.orderedTable != nil && o.orderedTable.isOrdered {
 			return emitWithinLimit(row)
 		}
-		return buffer.addRow(row)
+		return addRow(row)
 	})
 	if err == nil {
-		err = buffer.emitRows(emitWithinLimit)
+		err = buffer.emitRows(emitSorted)
 	}
 	if o.isOutermost {
 		o.FoundRowCount = int64(rowCount)

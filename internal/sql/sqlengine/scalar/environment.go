@@ -22,6 +22,9 @@ type Session interface {
 	SetLastInsertID(id uint64)
 	// AssignsLastInsertID reports whether the statement may call SetLastInsertID.
 	AssignsLastInsertID() bool
+	// GetRepeatableInsertID returns the argument of the latest SetLastInsertID, and the number of those calls.
+	// Both are zero once the statement has read LAST_INSERT_ID(), because the arguments may then depend on their order.
+	GetRepeatableInsertID() (id uint64, assignmentCount int)
 	GetNamedLocks() (*namedlock.Set, error)
 	// AddWarnings records count warnings, all described by warning.
 	AddWarnings(count int, warning *sqlerror.Error)

@@ -15,3 +15,20 @@ func TestSortedWriteReportsOnlyChangedRow(t *testing.T) {
 	c.mustRun("UPDATE t SET buyer_id = 2" + condition + " LIMIT 1")
 	c.expect("SELECT buyer_id FROM t WHERE id = LAST_INSERT_ID()", "2")
 }
+
+func TestSortedQueryAssignsIDOfLastRow(t *testing.T) {
+	c := startFixture(t).connectToNewDatabase(t, "sorted")
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY)")
+	c.mustRun("INSERT INTO t " + formatSequence(20) + "SELECT i FROM n")
+	for query, expected := range map[string]string{
+		"SELECT LAST_INSERT_ID(id) FROM t WHERE id % 2 ORDER BY id LIMIT 1, 2": "5",
+		"SELECT LAST_INSERT_ID(id) FROM t ORDER BY id":                         "20",
+		"SELECT id FROM t WHERE LAST_INSERT_ID(id) ORDER BY id LIMIT 1":        "1",
+		"SELECT IF(id = 5, LAST_INSERT_ID(id), 0) FROM t ORDER BY id":          "5",
+		"SELECT LAST_INSERT_ID(LAST_INSERT_ID() + 1) FROM t ORDER BY id":       "120",
+	} {
+		c.mustRun("DO LAST_INSERT_ID(100)")
+		c.mustRun(query)
+		c.expect("SELECT LAST_INSERT_ID() /* "+query+" */", expected)
+	}
+}
