@@ -93,6 +93,8 @@ func TestLoadCarriageReturnBeforeLineFeed(t *testing.T) {
 		{"(id, label)", "1\tA\n2\t\\N\r\n", "41", 1},
 		{"(id, @token) SET token = @token", exported, "410D,42,0D,43,44", 0},
 		{"(id, @token) SET token = UNHEX(TRIM(@token))", "1\t41\n2\t42\r\n", "41,42", 1},
+		{"(id, @token) SET token = IF(@token = '', NULL, UNHEX(@token))", "1\t41\n2\t42\r\n", "41,42", 1},
+		{"(id, @token) SET token = IF(@token = '', NULL, UNHEX(@token))", "1\t41\n2\t\\N\r\n", "41", 1},
 		// These files have CRLF line ends, or are too short to tell.
 		{"(id, label)", "1\tA\r\n2\tB\r\n", "41,42", 0},
 		{"CHARACTER SET binary (id, token)", "1\tA\r\n2\tB\r\n", "41,42", 2},
@@ -114,9 +116,11 @@ func TestLoadCarriageReturnBeforeLineFeed(t *testing.T) {
 
 func TestLoadWarnsOfAlteredField(t *testing.T) {
 	c := startFixture(t).connectToNewDatabase(t, "TestLoadWarnsOfAlteredField")
-	c.mustRun("CREATE TABLE items (id INT PRIMARY KEY, size ENUM('S', 'M'), quantity INT, token BLOB)")
+	c.mustRun("CREATE TABLE items (id INT PRIMARY KEY, size ENUM('S', 'M'), quantity INT, token BLOB, grade ENUM('', 'A'))")
 	for _, test := range []struct{ clauses, content, expectedHex, expectedWarningCount string }{
 		{"(id, size)", "1\t\n", "none", "1"},
+		{"(id, grade)", "1\t\n", "0", "0"},
+		{"(id, grade)", "1\t", "none", "1"},
 		{"(id, quantity)", "1\t\n", "none", "1"},
 		{"(id, size)", "1\t\\N\n", "none", "0"},
 		{"(token, id)", "\xef\xbb\xbfA\t1\n", "41", "1"},
@@ -128,7 +132,7 @@ func TestLoadWarnsOfAlteredField(t *testing.T) {
 		c.fileContent = test.content
 		c.mustRun("LOAD DATA LOCAL INFILE 'f' INTO TABLE items " + test.clauses)
 		assert.Equal(t, test.expectedWarningCount, c.mustRun("SHOW COUNT(*) WARNINGS"), "%s: %q", test.clauses, test.content)
-		assert.Equal(t, test.expectedHex, c.mustRun("SELECT COALESCE(HEX(size), HEX(quantity), HEX(token), 'none') FROM items"),
+		assert.Equal(t, test.expectedHex, c.mustRun("SELECT COALESCE(HEX(size), HEX(quantity), HEX(token), LENGTH(grade), 'none') FROM items"),
 			"%s: %q", test.clauses, test.content)
 	}
 }

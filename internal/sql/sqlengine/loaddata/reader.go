@@ -60,6 +60,8 @@ type Field struct {
 	HasLineFeed bool
 	// PrecedesCRLF says that a CRLF ended the unquoted field although the declared terminator is LF, so the CR may be its last byte.
 	PrecedesCRLF bool
+	// StartsAtEndOfFile says that the file ends with the separator before the field, which MySQL then treats as missing.
+	StartsAtEndOfFile bool
 	// isLiteral says that the field has quotes or an escape, and isLatin1 that Text is decoded from latin1.
 	isLiteral, isLatin1 bool
 }
@@ -275,6 +277,7 @@ func (r *Reader) mayContainRecord(headings []Field, lines [][]byte, fieldCount i
 
 func (r *Reader) readField() (field Field, isLast bool) {
 	r.text, r.lineEnds.latest = r.text[:0], ""
+	field.StartsAtEndOfFile = len(r.peek(1)) == 0
 	isEnclosed, hasNullEscape := r.accept(r.format.Enclosure), false
 	for isOpen := isEnclosed; ; {
 		if r.recordBytes++; r.recordBytes > MaxRecordBytes {

@@ -276,7 +276,7 @@ func (l *Load) convertField(field loaddata.Field, columnIndex int) (rowcodec.Val
 	switch {
 	case field.IsNull:
 		return rowcodec.Value{}, nil
-	case field.Text == "" && column != nil && !holdsEmptyString(column):
+	case field.Text == "" && column != nil && isEmptyFieldNull(field, column):
 		l.recordWarning(readEmptyFieldAsNull)
 		return rowcodec.Value{}, nil
 	case l.refusesQuotes && strings.HasPrefix(field.Text, `"`):

@@ -22,8 +22,13 @@ func holdsEmptyString(column *rowcodec.Column) bool {
 	return isStringColumn(column) || slices.Contains(column.EnumValues, "")
 }
 
+// isEmptyFieldNull reports whether column gets NULL for field, which has no text.
+func isEmptyFieldNull(field loaddata.Field, column *rowcodec.Column) bool {
+	return !holdsEmptyString(column) || field.StartsAtEndOfFile && column.Nullable && !isStringColumn(column)
+}
+
 // isBinaryField reports whether the file has CHARACTER SET binary, or the field at fieldIndex
-// supplies a binary column, either directly or as a user variable.
+// supplies a binary column, either directly or as a user variable that no assignment decodes.
 func (l *Load) isBinaryField(fieldIndex int) bool {
 	isBinaryColumn := func(columnIndex int) bool { return l.schema.Columns[columnIndex].ValueKind == rowcodec.KindBytes }
 	if strings.EqualFold(l.format.CharacterSet, "binary") {
@@ -31,28 +36,31 @@ func (l *Load) isBinaryField(fieldIndex int) bool {
 	} else if l.columnIndexes[fieldIndex] >= 0 {
 		return isBinaryColumn(l.columnIndexes[fieldIndex])
 	}
+	isBinary := false
 	for index, current := range l.current.assignments {
-		if isBinaryColumn(current.columnIndex) && readsUndecodedVariable(l.node.Assignments[index].Value, l.names[fieldIndex]) {
-			return true
+		value, name := l.node.Assignments[index].Value, l.names[fieldIndex]
+		if decodesVariable(value, name) {
+			return false
 		}
+		isBinary = isBinary || isBinaryColumn(current.columnIndex) && readsVariable(value, name)
 	}
-	return false
+	return isBinary
 }
 
-// readsUndecodedVariable reports whether root has the user variable name, which includes
-// its "@", outside the arguments of textDecoders and outside subqueries.
-func readsUndecodedVariable(root ast.Expr, name string) (isFound bool) {
-	isDecoded := map[*ast.Variable]bool{}
+// readsVariable reports whether root has the user variable name, which includes its "@", outside subqueries.
+func readsVariable(root ast.Expr, name string) (isFound bool) {
 	ast.Walk(root, func(node ast.Expr) {
-		if call, ok := node.(*ast.Call); ok && slices.Contains(textDecoders, call.Name) {
-			ast.Walk(call, func(operand ast.Expr) {
-				if variable, ok := operand.(*ast.Variable); ok {
-					isDecoded[variable] = true
-				}
-			})
-		} else if variable, ok := node.(*ast.Variable); ok && variable.Scope == ast.ScopeUser && "@"+variable.Name == name {
-			isFound = isFound || !isDecoded[variable]
-		}
+		variable, isVariable := node.(*ast.Variable)
+		isFound = isFound || isVariable && variable.Scope == ast.ScopeUser && "@"+variable.Name == name
+	})
+	return isFound
+}
+
+// decodesVariable reports whether root passes the user variable name to one of textDecoders.
+func decodesVariable(root ast.Expr, name string) (isFound bool) {
+	ast.Walk(root, func(node ast.Expr) {
+		call, isCall := node.(*ast.Call)
+		isFound = isFound || isCall && slices.Contains(textDecoders, call.Name) && readsVariable(call, name)
 	})
 	return isFound
 }
