@@ -19,13 +19,16 @@ func TestMySQLTruncatesQuotientOfPlaceholders(t *testing.T) {
 	}{
 		{"6", withoutFraction, withoutFraction},
 		{"6", withoutFraction, withoutFraction},
-		{"7", withoutFraction, withFraction},
 		{"7.0", withFraction, withFraction},
 		{6, withoutFraction, withoutFraction},
-		{7, withoutFraction, withFraction},
 	} {
 		assert.Equal(t, [3]string{test.expectedInMySQL, test.expected, test.expected},
 			c.runWithParameters(query, test.dividend, "2"), "dividend %#v", test.dividend)
+	}
+	assert.Equal(t, [3]string{withoutFraction, withFraction, withFraction}, c.runWithParameters(query, 7, 2))
+	for range 2 {
+		assert.Equal(t, [3]string{"300", "300", "300"}, c.runWithParameters("SELECT 100 * (? / ?)", "6", "2"))
+		assert.Equal(t, [3]string{"300", "350", "350"}, c.runWithParameters("SELECT 100 * (? / ?)", "7", "2"))
 	}
 }
 

@@ -176,3 +176,13 @@ func TestQuotientOfBoundStringsIsExact(t *testing.T) {
 		}
 	}
 }
+
+func TestQuotientOfPlaceholdersInIntegerColumn(t *testing.T) {
+	c := startFixture(t).startComparison(t, "integerquotient", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (id INT PRIMARY KEY, n INT, quantity INT UNSIGNED); INSERT INTO t VALUES (1, 0, 10)`)
+	c.compareWithParameters("UPDATE t SET n = ? / ?", "5", "2")
+	c.compareWithParameters("UPDATE t SET n = quantity + ? / ?", "5", "2")
+	c.compareWithParameters("UPDATE t SET n = quantity * (? / ?)", -6, 2)
+	c.compareWithParameters("UPDATE t SET n = quantity * (? / ?)", "8", -2)
+	require.Equal(t, [3]string{"0", "1000000000", "1000000000"}, c.runWithParameters("SELECT CAST(3000000000 * (? / ?) AS SIGNED)", "1", "3"))
+}

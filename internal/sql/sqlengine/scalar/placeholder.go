@@ -32,32 +32,39 @@ func (c Compiler) newInheritingOperation(operands []*Expression, build callBuild
 	return result
 }
 
-// newInheritingQuotient is newInheritingOperation for "/". Beside an integer, MySQL makes a quotient of
-// integers an integer. Here that requires a remainder of zero, so that no fraction is truncated.
+// newInheritingQuotient is newInheritingOperation for "/". Beside an integer, MySQL truncates a quotient of
+// non-negative integers. Here that is an integer if the remainder is zero, and otherwise keeps the bound types.
 func (c Compiler) newInheritingQuotient(dividend, divisor *Expression) *Expression {
 	operands, result := []*Expression{dividend, divisor}, c.newTypedArithmetic("/", dividend, divisor)
 	result.rebuild = func(siblingKind rowcodec.Kind) *Expression {
-		if siblingKind.IsInteger() {
+		if siblingKind.IsInteger() && c.ParameterKinds != nil {
+			return nil // A driver would bind its doubles as integers, whose quotient has fewer digits.
+		} else if siblingKind.IsInteger() {
 			siblingKind = rowcodec.KindInt // A negative quotient would overflow an unsigned type.
 		}
 		converted := c.propagateKind(operands, siblingKind)
-		if siblingKind.IsInteger() && c.hasIntegerQuotient(converted) {
+		isTruncatedByMySQL := siblingKind.IsInteger() && c.isNonNegativeInteger(converted[0]) && c.isNonNegativeInteger(converted[1])
+		if isTruncatedByMySQL && !c.hasRemainder(converted) {
 			return c.newTypedArithmetic("div", converted[0], converted[1])
-		} else if !slices.Equal(converted, operands) {
-			return c.newTypedArithmetic("/", converted[0], converted[1])
+		} else if isTruncatedByMySQL || slices.Equal(converted, operands) {
+			return nil
 		}
-		return nil
+		return c.newTypedArithmetic("/", converted[0], converted[1])
 	}
 	return result
 }
 
-// hasIntegerQuotient reports whether both operands are signed integer constants whose quotient is an integer or NULL.
-func (c Compiler) hasIntegerQuotient(operands []*Expression) bool {
+// isNonNegativeInteger reports whether operand is a signed integer constant that is NULL or at least zero.
+func (c Compiler) isNonNegativeInteger(operand *Expression) bool {
+	return operand.Kind == rowcodec.KindInt && operand.isKnown() && inspectConstant(c, operand, func(value Value) bool { return value.Int() >= 0 })
+}
+
+// hasRemainder takes a constant dividend and divisor.
+func (c Compiler) hasRemainder(operands []*Expression) bool {
 	remainder := newStrictFunction(integerType, operands, func(values []Value) (Value, error) {
 		return rowcodec.Modulo(values[0], values[1])
 	})
-	return operands[0].Kind == rowcodec.KindInt && operands[1].Kind == rowcodec.KindInt &&
-		remainder.isKnown() && !inspectConstant(c, remainder, Value.IsTrue)
+	return inspectConstant(c, remainder, Value.IsTrue)
 }
 
 // withInheritedKind applies newInheritingOperation to all arguments of a function.
