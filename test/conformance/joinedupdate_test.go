@@ -16,7 +16,8 @@ const (
 	INSERT INTO a VALUES (1, 1, 2, 11, 107), (2, 2, 3, 12, 114), (3, 2, 4, 13, 121), (4, 3, 1, 14, 128), (5, 3, 2, 15, 135);
 	INSERT INTO b VALUES (1, 2, 3, 21, 207), (2, 2, 4, 22, 214), (3, 3, 1, 23, 221), (4, 3, 2, 24, 228);
 	INSERT INTO c VALUES (1, 2, 4, 31, 307), (2, 3, 1, 32, 314), (3, 3, 2, 33, 321)`
-	joinedUpdateContents = "SELECT 1, a.* FROM a UNION ALL SELECT 2, b.* FROM b UNION ALL SELECT 3, c.* FROM c ORDER BY 1, 2"
+	joinedUpdateContents = `SELECT 1, id, k, j, x, y FROM a UNION ALL SELECT 2, id, k, j, x, y FROM b
+	UNION ALL SELECT 3, id, k, j, x, y FROM c ORDER BY 1, 2`
 )
 
 // In joinedUpdateGrammar, "#" marks where a table can have an index hint.
@@ -39,6 +40,36 @@ var joinedUpdateGrammar = grammar{
 		"$table.id = 2", "$table.k = 2", "$table.j = 2", "$table.k > 2", "$table.id IN (1, 2)", "$table.x < $table.y",
 		"(b.x > 21 OR b.y < 0)", "(b.x IS NULL OR b.y > 0)",
 	},
+}
+
+// rewrittenConditionGrammar fixes the key of table a in forms that MySQL rewrites to an equality, and varies a cached LIMIT.
+var rewrittenConditionGrammar = grammar{
+	"statement": {
+		"a JOIN b ON a.k = b.id SET $assignments WHERE b.id = 2 AND $condition",
+		"a $join b ON a.k = b.id SET a.id = a.id + 50, a.y = a.id WHERE $ownCondition",
+		"a JOIN (SELECT * FROM b WHERE id > 1 ORDER BY id LIMIT $limit) b ON a.k = b.id SET $assignments WHERE a.id = $id",
+	},
+	"join":        {"JOIN", "LEFT JOIN", "STRAIGHT_JOIN"},
+	"assignments": {"a.x = b.x, a.y = a.x + 10", "a.j = a.j + b.j, a.x = a.j"},
+	"limit":       {"1", "5", "1 OFFSET 0", "1 OFFSET 1", "5 OFFSET 1"},
+	"id":          {"2", "3", "4"},
+	"condition":   {"$ownCondition", "$ownCondition", "$ownCondition", "a.id = b.id + 1"},
+	"ownCondition": {
+		"(a.id, a.k) IN (($id, 2))", "(a.id, a.k) = ($id, 2)", "(1 IS NULL OR a.id = $id)", "NOT a.id <> $id", "a.id IN (SELECT $id)",
+		"a.id BETWEEN 2 AND 2", "(a.id = 2 OR a.id = 2)", "NOT (a.id <> $id OR a.j = 0)", "a.id = ANY (SELECT $id)", "a.id <=> $id",
+	},
+}
+
+// updateTimeGrammar reads the ON UPDATE column of another target.
+var updateTimeGrammar = grammar{
+	"statement":   {"a# $join b# ON a.$key = b.id$extra SET $assignments$where"},
+	"join":        joinedUpdateGrammar["join"],
+	"key":         joinedUpdateGrammar["key"],
+	"extra":       {"", "", " AND a.updated_at <= b.updated_at"},
+	"assignments": {"a.x = 0, $readOfA", "$readOfA, a.x = 0", "b.x = 0, $readOfB", "$readOfB, b.x = 0", "a.x = 0, a.y = a.x, b.x = 0"},
+	"readOfA":     {"b.y = YEAR(a.updated_at) > 2020"},
+	"readOfB":     {"a.y = YEAR(b.updated_at) > 2020"},
+	"where":       {"", " WHERE a.id = 2", " WHERE b.id = 2"},
 }
 
 // runAndRollBack returns the outcome of statement, followed by the tables' rows if it succeeds.
@@ -68,12 +99,26 @@ func listHintedUpdates(body string) (statements []string) {
 }
 
 func TestJoinedUpdatesMatchAPlanOfMySQL(t *testing.T) {
+	compareJoinedUpdates(t, joinedUpdateSetup, joinedUpdateGrammar)
+}
+
+func TestJoinedUpdatesWithRewrittenConditions(t *testing.T) {
+	compareJoinedUpdates(t, joinedUpdateSetup, rewrittenConditionGrammar)
+}
+
+func TestJoinedUpdatesThatReadUpdateTime(t *testing.T) {
+	const column = "updated_at DATETIME DEFAULT '2020-01-01' ON UPDATE CURRENT_TIMESTAMP"
+	setup := strings.NewReplacer("KEY k", column+", KEY k", "VALUES", "(id, k, j, x, y) VALUES").Replace(joinedUpdateSetup)
+	compareJoinedUpdates(t, setup, updateTimeGrammar)
+}
+
+func compareJoinedUpdates(t *testing.T, setup string, rules grammar) {
 	const statementCount = 200
 	f := startFixture(t)
 	runSeeds(t, func(t *testing.T, g generator) {
-		c, refusedCount := f.startComparison(t, strconv.Itoa(g.seed), joinedUpdateSetup), 0
+		c, refusedCount := f.startComparison(t, strconv.Itoa(g.seed), setup), 0
 		for range statementCount {
-			statements := listHintedUpdates(g.expand(joinedUpdateGrammar, "statement"))
+			statements := listHintedUpdates(g.expand(rules, "statement"))
 			actual := c.connections[2].runAndRollBack(statements[0], (*connection).run)
 			for range 2 {
 				require.Equal(t, actual, c.connections[1].runAndRollBack(statements[0], (*connection).runPrepared), statements[0])

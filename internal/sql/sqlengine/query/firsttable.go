@@ -1,6 +1,7 @@
 package query
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/data/expression"
@@ -10,7 +11,7 @@ import (
 )
 
 // mysqlPlans tells which tables MySQL's plans for a joined UPDATE can begin with, and whether they defer that
-// table's update. It depends only on the statement and the schemas, not on values, rows or hotsplit's own plan.
+// table's update. It depends on the statement, its LIMITs and the schemas, not on other values, rows or hotsplit's own plan.
 type mysqlPlans struct {
 	*change
 	// innerTables and innerConditions include those of the outer joins that a condition turns into inner joins.
@@ -34,14 +35,18 @@ const (
 	deferredInAllPlans
 )
 
-// analyzeMySQLPlans must run before the join is planned.
-func (c *change) analyzeMySQLPlans(where ast.Expr) *mysqlPlans {
-	p := &mysqlPlans{change: c, isConstant: map[*scalar.Source]bool{}}
-	p.simplifyOuterJoins()
-	p.isFixed = p.findEquatedColumns(p.innerConditions, (*scalar.Expression).IsConstant)
-	p.findConstantTables()
-	p.findSubqueryJoins(where, false)
-	return p
+// analyzeMySQLPlans returns an analysis for each of listFixedColumnSets. It must run before the join is planned.
+func (c *change) analyzeMySQLPlans(where ast.Expr) (analyses []*mysqlPlans) {
+	common := mysqlPlans{change: c}
+	common.simplifyOuterJoins()
+	common.findSubqueryJoins(where, false)
+	for _, isFixed := range common.listFixedColumnSets() {
+		analysis := common
+		analysis.isFixed, analysis.isConstant = isFixed, map[*scalar.Source]bool{}
+		analysis.findConstantTables()
+		analyses = append(analyses, &analysis)
+	}
+	return analyses
 }
 
 func (p *mysqlPlans) simplifyOuterJoins() {
@@ -99,7 +104,7 @@ func (t *table) isNullRejectedBy(condition *scalar.Expression) bool {
 // visitEqualities calls visit for each side of an equality among conditions that is a column.
 func visitEqualities(conditions []*scalar.Expression, visit func(column termID, other *scalar.Expression)) {
 	for _, condition := range conditions {
-		if len(condition.Operands) != 2 || !slices.Contains([]expression.Operator{expression.Equal, expression.NullSafeEqual, expression.In}, condition.Operator) {
+		if !isEquality(condition) {
 			continue
 		}
 		for index, operand := range condition.Operands {
@@ -129,7 +134,9 @@ func (p *mysqlPlans) findConstantTables() {
 
 // findLookupColumns returns the columns that the conditions equate with a value that needs only the tables of isRead.
 func (p *mysqlPlans) findLookupColumns(isRead map[*scalar.Source]bool) map[termID]bool {
-	return p.findEquatedColumns(p.listConditions(), func(value *scalar.Expression) bool { return readsOnly(value, isRead) })
+	isKnown := p.findEquatedColumns(p.listConditions(), func(value *scalar.Expression) bool { return readsOnly(value, isRead) })
+	maps.Copy(isKnown, p.isFixed)
+	return isKnown
 }
 
 // findEquatedColumns returns the columns that conditions equate, also through other columns, with a value that isSeed accepts.
@@ -255,12 +262,12 @@ func (p *mysqlPlans) isSelfJoined(first *target) bool {
 func (p *mysqlPlans) getScanDeferral(first *target) deferral {
 	if p.isConstant[first.source] {
 		return deferredInNoPlan
-	} else if slices.ContainsFunc(first.schema.Primary.Columns, first.assigns) {
+	} else if slices.ContainsFunc(first.schema.Primary.Columns, first.writesColumn) {
 		return deferredInAllPlans
 	}
 	for _, index := range first.schema.AllIndexes {
 		leading := termID{source: first.source, columnIndex: index.Columns[0]}
-		if index.Public && slices.ContainsFunc(index.Columns, first.assigns) && (p.isFixed[leading] || isComparedWithConstant(leading, p.innerConditions)) {
+		if index.Public && slices.ContainsFunc(index.Columns, first.writesColumn) && (p.isFixed[leading] || isComparedWithConstant(leading, p.innerConditions)) {
 			return deferredInSomePlans
 		}
 	}
@@ -358,17 +365,19 @@ func (t *table) canLookUp(columnIndex int, isKnown map[termID]bool) bool {
 
 // readsAssignedColumn ignores a fixed column outside subqueries, because MySQL substitutes its constant.
 func (p *mysqlPlans) readsAssignedColumn(condition *scalar.Expression, first *target) bool {
-	isVisited := map[*scalar.Expression]bool{}
-	for pending := []*scalar.Expression{condition}; len(pending) > 0; pending = pending[1:] {
-		if term := pending[0]; first.assignsColumn(getTermID(term)) && !p.isFixed[getTermID(term)] {
+	for _, term := range listAllTerms(condition) {
+		if first.assignsColumn(getTermID(term)) && !p.isFixed[getTermID(term)] {
 			return true
-		} else if !isVisited[term] {
-			isVisited[term], pending = true, append(pending, term.Operands...)
 		}
 	}
 	return condition.HasSubquery() && slices.ContainsFunc(p.correlatedColumns, first.assignsColumn)
 }
 
 func (t *target) assignsColumn(column termID) bool {
-	return column.source == t.source && t.assigns(column.columnIndex)
+	return column.source == t.source && t.writesColumn(column.columnIndex)
+}
+
+// writesColumn reports whether SET or ON UPDATE assigns the column at columnIndex.
+func (t *target) writesColumn(columnIndex int) bool {
+	return t.assigns(columnIndex) || hasOnUpdate(t.schema.Columns[columnIndex])
 }

@@ -30,7 +30,13 @@ func (c *change) deferTargets(where ast.Expr) {
 	slices.SortFunc(c.targets, func(left, right *target) int {
 		return slices.Index(c.from.tables, left.table) - slices.Index(c.from.tables, right.table)
 	})
-	plans := c.listUpdatePlans(where)
+	if slices.ContainsFunc(c.from.tables, func(joined *table) bool { return !joined.isReadDirectly() }) {
+		c.IsReusable = false // The plans depend on the derived table's LIMIT, which another execution can rebind.
+	}
+	var plans []updatePlan
+	for _, analysis := range c.analyzeMySQLPlans(where) {
+		plans = append(plans, c.listUpdatePlans(analysis)...)
+	}
 	if slices.ContainsFunc(plans, c.readsNewValueInSameRow) &&
 		slices.ContainsFunc(plans, func(plan updatePlan) bool { return plan.immediate != plans[0].immediate }) {
 		plans = slices.DeleteFunc(plans, func(plan updatePlan) bool { return !c.evaluatesTablesIndependently(plan) })
@@ -47,8 +53,7 @@ func (c *change) deferTargets(where ast.Expr) {
 	}
 }
 
-func (c *change) listUpdatePlans(where ast.Expr) (plans []updatePlan) {
-	analysis := c.analyzeMySQLPlans(where)
+func (c *change) listUpdatePlans(analysis *mysqlPlans) (plans []updatePlan) {
 	for _, first := range analysis.listFirstTables() {
 		index, deferral := slices.IndexFunc(c.targets, func(current *target) bool { return current.table == first }), deferredInAllPlans
 		if index >= 0 && c.targets[index].isReadBy(c.targets...) {
@@ -87,6 +92,11 @@ func (c *change) evaluatesTablesIndependently(plan updatePlan) bool {
 // Among t's own assignments, only those after the column's count.
 func (t *target) isReadBy(readers ...*target) bool {
 	firstAssignmentIndexes := map[termID]int{}
+	for columnIndex, column := range t.schema.Columns {
+		if hasOnUpdate(column) { // ON UPDATE runs after all assignments.
+			firstAssignmentIndexes[termID{source: t.source, columnIndex: columnIndex}] = len(t.assignments)
+		}
+	}
 	for index, current := range slices.Backward(t.assignments) {
 		firstAssignmentIndexes[termID{source: t.source, columnIndex: current.columnIndex}] = index
 	}

@@ -25,7 +25,7 @@ type Relation struct {
 	Projections []*Expression
 	// IsMergeable says that MySQL would evaluate Fields in the enclosing query instead of storing rows.
 	IsMergeable bool
-	// HasAtMostOneRow is set for a query without tables, with LIMIT 1, or with aggregates and no GROUP BY.
+	// HasAtMostOneRow is set for a query without tables, with LIMIT 1 and no offset, or with aggregates and no GROUP BY.
 	HasAtMostOneRow bool
 	// OuterSources are the tables of enclosing queries that the rows depend on.
 	OuterSources []*Source
