@@ -15,7 +15,7 @@ func TestShapeReplacesLiterals(t *testing.T) {
 		{"(NULL, 1.50, -2e3, .5, 1., 18446744073709551615, 99999999999999999999)", "(?, ?, ?, ?, ?, ?, ?)",
 			"[NULL 1.50 -2000 0.5 1 18446744073709551615 99999999999999999999]"},
 		{"a IS NULL OR a<=>null", "a IS NULL OR a<=>?", "[NULL]"},
-		{`'it''s', "a\"b", 'a\tb\\\q\%\_\\', '', N'n'`, "?, ?, ?, ?, ?", "[it's a\"b a\tb\\q\\%\\_\\  n]"},
+		{`'it''s', "a\"b", 'a\tb\\\q\%\_\\', '', N'n'`, "?, ?, ?, ?, N?", "[it's a\"b a\tb\\q\\%\\_\\  n]"},
 		{"x'4142', 0x43, _binary'\\'D', b'1000101', 0b1000110", "?, ?, ?, ?, ?", "[AB C 'D E F]"},
 		{"1a, 1e, 0xZZ, t.5, t.null, t.and-1, @1, @'a', é", "1a, 1e, 0xZZ, t.5, t.null, t.and-?, @1, @'a', é", "[1]"},
 		{"SELECT 1  + TRIM(2 FROM 3) FROM (SELECT 4) d LIMIT 5", "SELECT 1  + TRIM(2 FROM 3) FROM (SELECT 4) d LIMIT ?", "[5]"},

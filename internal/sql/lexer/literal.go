@@ -7,6 +7,11 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
+// IsNationalString reports whether the current token is N'text'.
+func (l *Lexer) IsNationalString() bool {
+	return l.Kind == String && l.Text[l.Start] != l.Text[l.End-1]
+}
+
 // DecodeLiteral returns the value of the current token, which aliases Text or bytes that it
 // appends to *buffer. isValid is false for a number out of range, or for malformed digits.
 func (l *Lexer) DecodeLiteral(buffer *[]byte) (value rowcodec.Value, isValid bool) {
@@ -15,7 +20,7 @@ func (l *Lexer) DecodeLiteral(buffer *[]byte) (value rowcodec.Value, isValid boo
 	case Number:
 		return decodeNumber(token)
 	case String:
-		if token[0] != token[len(token)-1] {
+		if l.IsNationalString() {
 			token = token[len("N"):]
 		}
 		return rowcodec.NewString(decodeString(token, buffer)), true

@@ -59,7 +59,11 @@ func (s *Shape) AppendStatement(text string, hasANSIQuotes bool) bool {
 			if !isValid || len(s.Values) == MaxParameterCount {
 				return false
 			}
-			s.Text, copiedEnd = append(append(s.Text, text[copiedEnd:l.Start]...), '?'), l.End
+			valueStart := l.Start
+			if l.IsNationalString() {
+				valueStart += len("N") // The prefix decides the character set.
+			}
+			s.Text, copiedEnd = append(append(s.Text, text[copiedEnd:valueStart]...), '?'), l.End
 			s.Values = append(s.Values, value)
 		case l.Kind == End:
 			s.Text = append(s.Text, text[copiedEnd:max(copiedEnd, l.PreviousEnd)]...)

@@ -10,6 +10,14 @@ INSERT INTO t (id, name) SELECT 10, 'ü';
 INSERT INTO t (id, name) SELECT 11, note FROM t WHERE id = 1;
 UPDATE t SET name = 'ü' WHERE id = 8;
 INSERT INTO t (id) VALUES (9) ON DUPLICATE KEY UPDATE name = CONCAT(name, 'ü');
+-- A national string is UTF-8 in every session, and shares no cached plan with a plain one.
+INSERT INTO t (id, name) VALUES (12, 'é');
+INSERT INTO t (id, name) VALUES (13, 'é');
+INSERT INTO t (id, name) VALUES (14, N'é');
+INSERT INTO t (id, name) VALUES (15, n'é' 'ü');
+INSERT INTO t (id, name) SELECT 16, N'ü';
+UPDATE t SET name = N'ü' WHERE id = 12;
+SELECT id FROM t WHERE name = N'é' ORDER BY id;
 SELECT name, grade, note FROM t WHERE id = 1;
 SELECT *, HEX(name), HEX(grade), HEX(note) FROM t ORDER BY id;
 SELECT id FROM t WHERE name = 'é' ORDER BY id;

@@ -23,6 +23,8 @@ type Literal struct {
 	leaf
 	Value     rowcodec.Value
 	IsBoolean bool
+	// IsNational is set for N'text'.
+	IsNational bool
 }
 
 // Parameter is a placeholder, or if IsLiteral, a literal that is no part of the statement's shape.
@@ -30,6 +32,19 @@ type Parameter struct {
 	leaf
 	Index     int
 	IsLiteral bool
+	// IsNational is set for N'text'.
+	IsNational bool
+}
+
+// IsNationalString reports whether node was written as N'text'.
+func IsNationalString(node Expr) bool {
+	switch node := node.(type) {
+	case *Literal:
+		return node.IsNational
+	case *Parameter:
+		return node.IsNational
+	}
+	return false
 }
 
 // TableName has an empty Database unless it is qualified.

@@ -101,7 +101,7 @@ func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples [
 				index := columnIndexes[itemIndex]
 				if isSet[index] = !isDefaultKeyword(node); isTypedLiteral(node) {
 					values[index], err = s.getCompiler().EvaluateLiteral(node)
-					if _, hasPrefix := node.(*ast.Unary); !hasPrefix { // An introducer overrides s.Collation.
+					if _, hasPrefix := node.(*ast.Unary); !hasPrefix && !ast.IsNationalString(node) { // An introducer overrides s.Collation.
 						values[index] = scalar.TagBinaryText(values[index], s.Collation, builder.schema.Columns[index].Collation)
 					}
 					if _, isParameter := node.(*ast.Parameter); isParameter {

@@ -109,6 +109,14 @@ func IsLiteral(node ast.Expr) bool {
 }
 
 func (c Compiler) compileNode(node ast.Expr) *Expression {
+	compiled := c.compileByNodeType(node)
+	if c.Collation == rowcodec.BinaryCollation && ast.IsNationalString(node) {
+		return c.newCharacterSetCast(compiled, "utf8mb4", coercibilityLiteral)
+	}
+	return compiled
+}
+
+func (c Compiler) compileByNodeType(node ast.Expr) *Expression {
 	if c.err != nil {
 		return NewFailure(c.err)
 	}

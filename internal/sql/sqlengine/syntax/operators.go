@@ -70,7 +70,7 @@ func (p *parser) readOperand(minPrecedence precedence) ast.Expr {
 	var left ast.Expr
 	if minPrecedence <= precedenceNot && p.accept("NOT") {
 		left = &ast.Unary{Operator: "not", Operand: p.readOperand(precedenceNot)}
-	} else if p.Kind.IsLiteral() {
+	} else if p.Kind.IsLiteral() && !p.IsNationalString() {
 		left = p.readLiteral()
 	} else if p.accept("+") {
 		left = p.readOperand(precedenceUnary) // As in MySQL, ORDER BY +1 is a position.

@@ -23,6 +23,8 @@ var (
 // readPrimary reads an expression without an operator outside parentheses.
 func (p *parser) readPrimary() ast.Expr {
 	switch {
+	case p.IsNationalString():
+		return p.readNationalString()
 	case p.Kind.IsLiteral() || p.Kind == lexer.Placeholder:
 		return p.readLiteral()
 	case p.Kind == lexer.Variable:
@@ -78,6 +80,17 @@ func (p *parser) readLiteral() ast.Expr {
 		return p.readParameter()
 	}
 	return p.readFixedLiteral()
+}
+
+func (p *parser) readNationalString() ast.Expr {
+	node := p.readLiteral()
+	switch node := node.(type) {
+	case *ast.Literal:
+		node.IsNational = true
+	case *ast.Parameter:
+		node.IsNational = true
+	}
+	return node
 }
 
 // readFixedLiteral reads a literal that does not become an ast.Parameter.
