@@ -7,4 +7,5 @@
 - **Not copied:** MySQL truncates a quotient of bound integers: `100 * (? / ?)` is 300 with `'7'` and `'2'`, but 350 with `'7.0'` or with literals. hotsplit gives 350. `test/valuesweep` accepts MySQL's result for the same integers as numeric literals.
 - **Cost:** Such a decimal has the 9 fractional digits of `1 / 3`, where the double had 16 significant ones.
 - **Failed attempts:** An exact quotient of strings [failed `test/valuesweep`](bug-nested_placeholder_rounds_bigint.md). Truncating it, as MySQL does beside an integer, was undone: another model showed that `ROUND(? / ?, 2) * 100` with `'7'` and `'2'` became 300, not 350, and that `SET n = FLOOR(? / ?)` got 1292.
+- **Partly undone:** The decimal [changed ordinary results](bug-placeholder_quotient_rounds_up.md). The bug is open for a remainder and for JavaScript numbers, and `TestQuotientOfPlaceholdersBesideBigint` is expected to fail.
 - **Tests:** `TestBoundStringIsRoundedToInteger`, `TestRoundedQuotientOfPlaceholdersKeepsItsFraction`, `TestQuotientOfBoundStringsIsExact` and `TestMySQLTruncatesQuotientOfPlaceholders`.

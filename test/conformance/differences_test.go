@@ -44,3 +44,16 @@ func TestUpdateFromSeveralDerivedRows(t *testing.T) {
 	c.requireEqual(c.run("UPDATE /*+ NO_BNL() */ b STRAIGHT_JOIN (SELECT x FROM a) d ON d.x > b.id + 9 SET b.x = d.x", false))
 	knownissue.Expect(t, "joined_update_takes_other_match", func() error { return c.checkRows(t, joinedUpdateContents) })
 }
+
+func TestUpdateJoinedToRewrittenEquality(t *testing.T) {
+	c := startFixture(t).startComparison(t, "rewritten", joinedUpdateSetup)
+	c.requireEqual(c.run("UPDATE a JOIN b ON a.k = b.id SET a.x = b.x, a.y = a.x WHERE NOT b.id <> 2", false))
+	knownissue.Expect(t, "joined_update_misses_rewritten_equality", func() error { return c.checkRows(t, joinedUpdateContents) })
+}
+
+func TestQuotientOfPlaceholdersBesideBigint(t *testing.T) {
+	c := startFixture(t).startComparison(t, "quotient", "CREATE DATABASE ~; USE ~")
+	knownissue.Expect(t, "placeholder_quotient_rounds_bigint", func() error {
+		return c.checkRows(t, "SELECT CAST(9007199254740993 + ? / ? AS SIGNED)", "9", "4")
+	})
+}
