@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"strings"
+	"unicode"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -58,7 +59,15 @@ func addChecks(table *protocol.Table, checks []*syntax.Check, version clusterver
 	return nil
 }
 
-func foldCase(name string) string { return strings.ToLower(strings.ToUpper(name)) }
+// foldCase returns one result for exactly the names that strings.EqualFold equates.
+func foldCase(name string) string {
+	return strings.Map(func(character rune) rune {
+		for unicode.SimpleFold(character) > character {
+			character = unicode.SimpleFold(character)
+		}
+		return character
+	}, name)
+}
 
 // classifyCheck returns a nil column unless condition has one of the supported forms.
 func classifyCheck(table *protocol.Table, condition ast.Expr) (*protocol.Column, protocol.ColumnCheck_Kind) {

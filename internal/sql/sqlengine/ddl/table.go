@@ -134,6 +134,9 @@ func CopyTable(original *protocol.Table, group *protocol.TableGroup, database, n
 	request := &protocol.CreateTable{Table: catalog.RevertTransition(original)}
 	request.Table.Database, request.Table.Name = database, name
 	checks := catalog.ListChecks(request.Table)
+	slices.SortStableFunc(checks, func(left, right *protocol.ColumnCheck) int { // MySQL numbers them in this order.
+		return strings.Compare(strings.ToLower(left.Name), strings.ToLower(right.Name))
+	})
 	for _, check := range checks {
 		check.Name = ""
 	}
