@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -36,10 +37,9 @@ func (m *membership) joinController(ctx context.Context, request *protocol.JoinC
 		return nil, err
 	}
 	m.state.mu.Lock()
-	isRemoved := slices.Contains(m.state.cluster.GetRemovedControllerIds(), identity.StoreId)
 	isInitialized := m.state.cluster != nil
 	m.state.mu.Unlock()
-	if isRemoved {
+	if m.hasSavedRemoval(identity.StoreId) {
 		return m.refuseRemovedController(ctx, identity)
 	}
 	// A predecessor at the address stays a learner until the last step of the change.
@@ -81,19 +81,33 @@ func (m *membership) waitForWatchers(ctx context.Context) {
 // removeController removes a member. A leader that removes itself hands over
 // its leadership first, and the client's retry finishes the change.
 func (m *membership) removeController(ctx context.Context, request *protocol.RemoveControllerRequest) (*protocol.JobResponse, error) {
+	// The probes use ctx, so that a long wait for the lock cannot cause a refusal.
+	holdContext, cancel := context.WithTimeout(ctx, jobWaitTimeout)
+	defer cancel()
+	if !m.lock.acquire(holdContext) {
+		return &protocol.JobResponse{}, nil
+	}
+	defer m.lock.release()
 	route, _ := m.state.controller.getLeadership()
 	members := route.GetPartition().GetReplicas()
 	index := slices.IndexFunc(members, func(member *protocol.Replica) bool { return member.Address == request.Address })
 	if index < 0 {
 		return &protocol.JobResponse{Done: true}, m.state.confirmLeadership(ctx)
 	}
-	if err := m.checkRemainingQuorum(ctx, route.Partition, request.Address); err != nil {
-		return nil, err
+	if err := m.checkRemainingQuorum(ctx, route.Partition, members[index]); err != nil {
+		// A deposed leader lacks the removals that its successor has saved.
+		return nil, cmp.Or(m.state.confirmLeadership(ctx), err)
 	}
 	if err := m.saveRemoval(ctx, members[index].StoreId); err != nil {
 		return nil, err
 	}
-	return m.replaceMember(ctx, request.Address, nil, "was removed")
+	return m.reconfigureGroup(holdContext, request.Address, nil, "was removed")
+}
+
+func (m *membership) hasSavedRemoval(controllerID uint64) bool {
+	m.state.mu.Lock()
+	defer m.state.mu.Unlock()
+	return slices.Contains(m.state.cluster.GetRemovedControllerIds(), controllerID)
 }
 
 // saveRemoval records that controllerID must leave the group and may not join again.
@@ -107,21 +121,31 @@ func (m *membership) saveRemoval(ctx context.Context, controllerID uint64) error
 	})
 }
 
-// checkRemainingQuorum refuses a removal that would leave no running majority.
-func (m *membership) checkRemainingQuorum(ctx context.Context, group *protocol.Descriptor, removedAddress string) error {
-	voterCount, runningCount := 0, 0
-	for index, probe := range m.state.controller.probeControllers(ctx, listAddresses(group)) {
-		if member := group.Replicas[index]; member.Address != removedAddress && member.IsNewVoter() {
+// checkRemainingQuorum returns an error if group has no running majority without
+// removed, either now or after the other saved removals have ended.
+func (m *membership) checkRemainingQuorum(ctx context.Context, group *protocol.Descriptor, removed *protocol.Replica) error {
+	probes := m.state.controller.probeControllers(ctx, listAddresses(group))
+	checkMajority := func(excludesPending bool, outcome string) error {
+		voterCount, runningCount := 0, 0
+		for index, member := range group.Replicas {
+			if member.Address == removed.Address || !member.IsNewVoter() || excludesPending && m.hasSavedRemoval(member.StoreId) {
+				continue
+			}
 			voterCount++
-			if probe.GetIdentity().GetStoreId() == member.StoreId {
+			if probes[index].GetIdentity().GetStoreId() == member.StoreId {
 				runningCount++
 			}
 		}
+		if 2*runningCount > voterCount {
+			return nil
+		}
+		return sqlerror.New(sqlerror.WrongArguments,
+			"remove controller %s: only %d of the %d other voters are running, which is no majority; %s", removed.Address, runningCount, voterCount, outcome)
 	}
-	if 2*runningCount <= voterCount {
-		return sqlerror.New(sqlerror.WrongArguments, "remove controller %s: only %d of the %d other voters are running, which is no majority; not removed", removedAddress, runningCount, voterCount)
+	if m.hasSavedRemoval(removed.StoreId) {
+		return checkMajority(false, "the removal is pending and ends once a majority runs")
 	}
-	return nil
+	return cmp.Or(checkMajority(false, "not removed"), checkMajority(true, "voters with a pending removal are not counted; not removed"))
 }
 
 // replaceMember is reconfigureGroup under lock. Changes run one at a

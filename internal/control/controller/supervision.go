@@ -53,7 +53,6 @@ func (m *membership) correctRole(group *protocol.Descriptor, member *protocol.Re
 		return
 	}
 	m.state.mu.Lock()
-	isRemoved := slices.Contains(m.state.cluster.RemovedControllerIds, member.StoreId)
 	isDead := time.Duration(silentProbes[member.StoreId])*memberProbeInterval > time.Duration(m.state.cluster.Settings.StoreDeadTimeoutNanoseconds)
 	m.state.mu.Unlock()
 	// A successor at the same address removes the member when it joins.
@@ -62,7 +61,7 @@ func (m *membership) correctRole(group *protocol.Descriptor, member *protocol.Re
 	runningVoters := slices.DeleteFunc(slices.Clone(otherVoters), func(storeID uint64) bool { return silentProbes[storeID] > 0 })
 	switch {
 	case isAddressShared:
-	case isRemoved: // The client that began the removal may not repeat its request.
+	case m.hasSavedRemoval(member.StoreId): // The client that began the removal may not repeat its request.
 		if 2*len(runningVoters) > len(otherVoters) {
 			_, _ = m.reconfigureGroup(ctx, member.Address, nil, "was removed")
 		}
