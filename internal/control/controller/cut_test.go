@@ -1,7 +1,9 @@
 package controller_test
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +11,8 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
@@ -102,5 +106,62 @@ func TestDrainEndsBesideAStoreThatIsCutFromTheControllers(t *testing.T) {
 		healOutbound()
 		healInbound()
 		c.assertKeyCount(sellerCount * ordersPerSeller)
+	})
+}
+
+// The routers cannot call the first leader, and its successor cannot call the stores.
+func TestControllerLeadershipReachesTheMemberWithoutAFault(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		router, first := newTestNode("reporter"), c.findLeader()
+		pool := transport.NewPool(c.network.NewHost(router.name))
+		defer pool.Close()
+		var reports sync.WaitGroup
+		defer reports.Wait()
+		ctx, cancel := context.WithCancel(c.ctx)
+		defer cancel()
+		c.watcher.Close()
+		reports.Go(func() {
+			for client := controlclient.New(pool, c.addresses); wait.Sleep(ctx, time.Second) == nil; {
+				_ = client.ReportRouter(ctx, &protocol.RouterReport{})
+			}
+		})
+		isInbound := matchRequests([]*testNode{router}, []*testNode{first})
+		c.network.SetInterceptor(isInbound)
+		c.waitUntil("the first leader has handed over", func() bool { return c.findLeader() != first })
+		second := c.findLeader()
+		isOutbound := matchRequests([]*testNode{second}, c.stores)
+		c.network.SetInterceptor(func(frame simnet.Frame) bool { return isOutbound(frame) || isInbound(frame) })
+		time.Sleep(time.Minute)
+		require.Equal(c.t, c.listControllersExcept(first, second)[0].name, c.findLeader().name)
+		c.assertStableLeader()
+	})
+}
+
+func TestCreateTableEndsIfTheLeaderCannotCallAMinorityOfStores(t *testing.T) {
+	runCluster(t, 5, func(c *testCluster) {
+		c.waitForStatus("the cluster version has risen", func(status *protocol.ClusterStatus) bool { return status.ClusterVersion > 2 })
+		c.network.SetInterceptor(matchRequests([]*testNode{c.findLeader()}, c.stores[:2]))
+		c.fillTable(c.createTable("orders", "", 20))
+		c.assertKeyCount(sellerCount * ordersPerSeller)
+	})
+}
+
+func TestCatalogCopyReachesAStoreThatTheLeaderCannotCall(t *testing.T) {
+	runCluster(t, 5, func(c *testCluster) {
+		c.waitForStatus("the cluster version has risen", func(status *protocol.ClusterStatus) bool { return status.ClusterVersion > 2 })
+		c.createTable("orders", "", 20)
+		c.waitUntilSettled()
+		blocked := c.stores[0]
+		c.network.SetInterceptor(matchRequests([]*testNode{c.findLeader()}, []*testNode{blocked}))
+		time.Sleep(time.Minute)
+		getCopyVersion := func() uint64 {
+			node := &protocol.NodeAddress{StoreId: blocked.identity.StoreId, Address: blocked.address}
+			request := &protocol.SurveyRequest{ClusterId: blocked.identity.ClusterId, KnownVersion: &protocol.CatalogCopyVersion{}}
+			return c.client.SurveyNode(c.ctx, node, request).GetCopy().GetVersion().GetCatalogVersion()
+		}
+		previousVersion := getCopyVersion()
+		require.NotZero(c.t, previousVersion)
+		require.NoError(c.t, c.changeSchema(newCreateDatabase("second")))
+		c.waitUntil("the store has the new catalog", func() bool { return getCopyVersion() > previousVersion })
 	})
 }

@@ -15,16 +15,22 @@ const followerSurveyTimeout = 400 * time.Millisecond
 
 // superviseOutboundCalls hands over the leadership if, in missedProbeCount consecutive rounds, another voter can
 // call a majority of the stores that send heartbeats and this leader cannot. A round normally calls one store.
+// A leader that can call a majority opens tunnels to the other stores, which all of its calls then use.
 func (m *membership) superviseOutboundCalls() {
 	c, ctx := m.state.controller, m.state.ctx
 	missedCounts := map[uint64]int{} // By controller id.
 	attemptTimes := map[uint64]time.Time{}
 	defer maps.Copy(c.outboundHandoverTimes, attemptTimes) // Within a term, a failed transfer is repeated.
+	var silent []*protocol.Replica                         // In the last survey of all stores.
 	for round := 0; wait.Sleep(ctx, memberProbeInterval) == nil; round++ {
 		stores, previous := m.state.listRunningStores(), missedCounts
 		missedCounts = map[uint64]int{}
-		if len(stores) == 0 || len(previous) == 0 && c.countReachableStores(ctx, stores[round%len(stores)]) > 0 ||
-			2*c.countReachableStores(ctx, stores...) > len(stores) {
+		if len(stores) == 0 || len(silent) == 0 && c.countReachableStores(ctx, stores[round%len(stores)]) > 0 {
+			continue
+		}
+		var reachable []*protocol.Replica
+		if reachable, silent = c.surveyReachability(ctx, stores); len(reachable) > len(silent) {
+			m.state.openTunnels(silent, reachable, round)
 			continue
 		}
 		route, _ := c.getLeadership()
@@ -59,12 +65,33 @@ func (s *clusterState) listRunningStores() (stores []*protocol.NodeAddress) {
 	return stores
 }
 
-// countReachableStores returns how many of stores answer a survey by this controller.
-func (c *Controller) countReachableStores(ctx context.Context, stores ...*protocol.NodeAddress) (count int) {
-	for range c.client.SurveyNodes(ctx, stores, &protocol.SurveyRequest{ClusterId: c.identity.Load().ClusterId}) {
-		count++
+// openTunnels tries to reach targets through one of relays, which differs by attempt. It does not block.
+// A store relays only to its Raft peers.
+func (s *clusterState) openTunnels(targets, relays []*protocol.Replica, attempt int) {
+	if len(relays) == 0 {
+		return
 	}
-	return count
+	for _, target := range targets {
+		s.rows.RelayIfUnreachable(target, relays[attempt%len(relays)])
+	}
+}
+
+// surveyReachability divides stores by whether they answer a survey by this controller.
+func (c *Controller) surveyReachability(ctx context.Context, stores []*protocol.NodeAddress) (reachable, silent []*protocol.Replica) {
+	responses := maps.Collect(c.client.SurveyNodes(ctx, stores, &protocol.SurveyRequest{ClusterId: c.identity.Load().ClusterId}))
+	for _, node := range stores {
+		if replica := (&protocol.Replica{StoreId: node.StoreId, Address: node.Address}); responses[node.StoreId] != nil {
+			reachable = append(reachable, replica)
+		} else {
+			silent = append(silent, replica)
+		}
+	}
+	return reachable, silent
+}
+
+func (c *Controller) countReachableStores(ctx context.Context, stores ...*protocol.NodeAddress) int {
+	reachable, _ := c.surveyReachability(ctx, stores)
+	return len(reachable)
 }
 
 // surveyStoresForLeader returns the ReachableStoreCount of the response to request.

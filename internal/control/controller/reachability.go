@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,8 +19,9 @@ const repairDuration = 5 * time.Minute
 // requestCounts counts the periodic requests that reach this process, as leader or not.
 type requestCounts struct {
 	fromStores, fromRouters atomic.Uint64
-	// hasHandedOverForRouters is set from such a handover until the next request of a router.
-	hasHandedOverForRouters atomic.Bool
+	// routerSuccessors has as keys the ids of the controllers to which this one
+	// has handed over for routers since the last request of a router.
+	routerSuccessors sync.Map
 }
 
 func (c *requestCounts) addRequest(method protocol.Method) {
@@ -28,7 +30,7 @@ func (c *requestCounts) addRequest(method protocol.Method) {
 		c.fromStores.Add(1)
 	case protocol.MethodReportRouter, protocol.MethodWatch:
 		c.fromRouters.Add(1)
-		c.hasHandedOverForRouters.Store(false)
+		c.routerSuccessors.Clear()
 	}
 }
 
@@ -40,24 +42,25 @@ type cutDetector struct {
 	counts   map[uint64]uint64 // At the last answered probe, by controller id.
 	// missedCounts holds, by controller id, the probes with new requests since the leader's last one.
 	missedCounts map[uint64]int
-	// extraProbeCount is added to missedProbeCount until the leader receives a request.
-	extraProbeCount int
-	onHandover      func() // May be nil.
+	// extraProbeCounts holds, by controller id, what is added to missedProbeCount until the leader receives a request.
+	extraProbeCounts map[uint64]int
+	onHandover       func(successorID uint64) // May be nil.
 }
 
 // newCutDetectors returns the detectors of one term.
 //
 // A successor that only routers reach returns the leadership, and each term restarts the dead timeout.
-// So a controller that leads again, still without a router, first leaves time for repairs.
+// So a controller that leads again, still without a router, leaves time for repairs before it chooses the same successor.
 func (m *membership) newCutDetectors() []*cutDetector {
 	newDetector := func(nodeKind string, getCount func(*protocol.ProbeControllerResponse) uint64) *cutDetector {
 		return &cutDetector{nodeKind: nodeKind, getCount: getCount, counts: map[uint64]uint64{}, missedCounts: map[uint64]int{}}
 	}
 	routers := newDetector("routers", (*protocol.ProbeControllerResponse).GetRouterRequestCount)
-	hasHandedOver := &m.state.controller.requests.hasHandedOverForRouters
-	routers.onHandover = func() { hasHandedOver.Store(true) }
-	if hasHandedOver.Load() {
-		routers.extraProbeCount = int(m.getHandoverInterval() / memberProbeInterval)
+	successors := &m.state.controller.requests.routerSuccessors
+	routers.onHandover = func(successorID uint64) { successors.Store(successorID, nil) }
+	routers.extraProbeCounts = map[uint64]int{}
+	for successorID := range successors.Range {
+		routers.extraProbeCounts[successorID.(uint64)] = int(m.getHandoverInterval() / memberProbeInterval)
 	}
 	return []*cutDetector{newDetector("stores", (*protocol.ProbeControllerResponse).GetStoreRequestCount), routers}
 }
@@ -85,13 +88,14 @@ func (d *cutDetector) findSuccessor(own *protocol.ProbeControllerResponse, probe
 		if member == nil || member.StoreId == own.Identity.StoreId || !hasNewRequests(probe) {
 			continue
 		}
-		if d.missedCounts[member.StoreId]++; d.missedCounts[member.StoreId] >= missedProbeCount+d.extraProbeCount && member.Role == protocol.ReplicaRole_ROLE_VOTER {
+		d.missedCounts[member.StoreId]++
+		if d.missedCounts[member.StoreId] >= missedProbeCount+d.extraProbeCounts[member.StoreId] && member.Role == protocol.ReplicaRole_ROLE_VOTER {
 			successor = member
 		}
 	}
 	if isReached {
 		clear(d.missedCounts)
-		d.extraProbeCount = 0
+		clear(d.extraProbeCounts)
 		return nil
 	}
 	return successor
@@ -105,7 +109,7 @@ func (m *membership) handOverIfCutOff(detectors []*cutDetector, probes []*protoc
 			m.state.logger.Warn("handing over the leadership, because nodes reach only another controller",
 				"nodes", detector.nodeKind, "successor", successor.Address)
 			if detector.onHandover != nil {
-				detector.onHandover()
+				detector.onHandover(successor.StoreId)
 			}
 			m.transferLeadership(own.Route.Partition, successor)
 			return

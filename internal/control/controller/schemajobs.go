@@ -174,7 +174,7 @@ func groupByStores(routes []*protocol.Route) []*protocol.Route {
 func (j *schemaJob) createMajority(ctx context.Context, route *protocol.Route, checker *stopChecker) error {
 	request := newCreateReplicaRequest(route.Partition, route.LeaderStoreId)
 	missing := slices.Clone(route.Partition.Replicas)
-	for ctx.Err() == nil {
+	for attempt := 0; ctx.Err() == nil; attempt++ {
 		// In parallel, or the first two would elect a leader and copy to the third.
 		var calls sync.WaitGroup
 		for index, replica := range missing {
@@ -200,6 +200,8 @@ func (j *schemaJob) createMajority(ctx context.Context, route *protocol.Route, c
 		if j.state.FindLostPartition(route.Partition.Start) != nil && (!j.state.isGroupInCatalog(groupID) || j.isUnfinishedIndexGroup(groupID)) {
 			return nil
 		}
+		created := slices.DeleteFunc(slices.Clone(route.Partition.Replicas), func(replica *protocol.Replica) bool { return slices.Contains(missing, replica) })
+		j.state.openTunnels(missing, created, attempt)
 		_ = wait.Sleep(ctx, retryInterval)
 	}
 	return ctx.Err()
