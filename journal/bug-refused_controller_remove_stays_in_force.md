@@ -9,6 +9,7 @@ The client's retry then failed the check, while the supervision went on to finis
 
 **Fix.** The check, the saving and the change hold the lock. A new removal needs a running majority both now and after the saved ones have ended.
 A saved removal that lacks a majority answers "the removal is pending". A leader confirms its leadership before it refuses.
+`controller forget` said "is not removed" after any error, also a timeout, and now says "is not confirmed".
 
 **Remaining.** A saved removal cannot be cancelled.
 

@@ -141,7 +141,7 @@ func newControllerAdminCommands() []*cobra.Command {
 			return session.printMessage("the earlier disk of controller %s is gone for good; the running controller replaces it", arguments[0])
 		}
 		if err := session.removeController(ctx, arguments[0]); err != nil {
-			return fmt.Errorf("%w; controller %s is not removed, and its peers ignore it only until it returns", err, arguments[0])
+			return fmt.Errorf("%w; the removal of controller %s is not confirmed, and without it its peers ignore it only until it returns", err, arguments[0])
 		}
 		return nil
 	})
