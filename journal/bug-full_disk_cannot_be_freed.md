@@ -6,5 +6,5 @@
 
 It had two causes. Each file has its fix and its tests:
 
-- [Stores refused the commands that delete data](bug-ddl_hangs_on_full_disks.md).
-- [A store without a free byte could neither flush a deletion nor start](bug-store_cannot_start_on_full_disk.md).
+- [Stores refused the commands that delete data](bug-ddl_hangs_on_full_disks.md): `TestSchemaChangesWorkOnFullDisks`.
+- [A store without a free byte could neither flush a deletion nor start](bug-store_cannot_start_on_full_disk.md): `TestFollowerKeepsTheSpaceToDeleteItsReplica`.
