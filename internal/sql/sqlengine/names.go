@@ -92,6 +92,7 @@ func (x *execution) ResolveSystemTable(name ast.TableName) (*scalar.Relation, er
 		if err != nil {
 			return nil, err
 		}
+		x.invalidateShownDefinitions()
 		if relation := view.GetTable(table); relation != nil {
 			return relation, nil
 		}

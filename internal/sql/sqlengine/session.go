@@ -90,6 +90,7 @@ type sessionState struct {
 	// tableLock is set between LOCK TABLES and UNLOCK TABLES.
 	tableLock *tableLock
 	// shownSchemas holds the results of SHOW CREATE TABLE under snapshotReads or tableLock, by qualified name.
+	// A nil value marks a table for which information_schema has since had an incompatible definition.
 	shownSchemas map[string]*rowcodec.Schema
 	// generatedKeys are the keys with a generated AUTO_INCREMENT value that the
 	// open transaction inserts.

@@ -1,16 +1,17 @@
 package sqlengine
 
 import (
+	"slices"
 	"strings"
-	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
 )
 
 // A dump tool reads a table's definition and then its rows. Neither LOCK TABLES nor WITH CONSISTENT SNAPSHOT
-// blocks a schema change in between, so under them a table must keep the definition that the session has read.
+// blocks a schema change in between, so under them a table's rows must fit the definition that the session has read.
 
 // recordShownDefinition follows SHOW CREATE TABLE.
 func (s *Session) recordShownDefinition(schema *rowcodec.Schema) {
@@ -23,21 +24,67 @@ func (s *Session) recordShownDefinition(schema *rowcodec.Schema) {
 	s.shownSchemas[strings.ToLower(schema.Table.FormatName())] = schema
 }
 
-// checkShownDefinition returns error 1213 if current has another definition than the one recorded for its name.
-// It ignores the table's version, which a revocation of AUTO_INCREMENT values also changes.
+// invalidateShownDefinitions precedes a query of information_schema, from which a dump tool takes its select list.
+// A table that differs there must fail checkShownDefinition even if the change is reverted.
+func (x *execution) invalidateShownDefinitions() {
+	if x.getRetainedReads() == nil {
+		return
+	}
+	for name, shown := range x.shownSchemas {
+		if shown == nil {
+			continue
+		}
+		if current := x.snapshot.GetTable(shown.Table.Database, shown.Table.Name); current == nil || !canLoadRows(shown, current) {
+			x.shownSchemas[name] = nil
+		}
+	}
+}
+
+// checkShownDefinition returns error 1213 if the rows of current may not fit the definition recorded for its name.
 func (x *execution) checkShownDefinition(current *rowcodec.Schema) error {
 	if x.getRetainedReads() == nil {
 		return nil
 	}
-	shown := x.shownSchemas[strings.ToLower(current.Table.FormatName())]
-	if shown == nil || shown == current {
-		return nil
-	}
-	group := x.snapshot.GetGroupByID(current.Table.GroupId)
-	if ddl.FormatCreateTable(shown, group, 0, time.UTC) == ddl.FormatCreateTable(current, group, 0, time.UTC) {
+	shown, found := x.shownSchemas[strings.ToLower(current.Table.FormatName())]
+	if !found || shown != nil && canLoadRows(shown, current) {
 		return nil
 	}
 	return sqlerror.New(sqlerror.Retryable,
 		"the definition of table %s has changed since SHOW CREATE TABLE, because neither LOCK TABLES nor WITH CONSISTENT SNAPSHOT blocks schema changes; retry",
 		current.Table.FormatName())
+}
+
+// canLoadRows reports whether target has the columns of source, and no constraint that source lacks.
+func canLoadRows(target, source *rowcodec.Schema) bool {
+	if target == source {
+		return true
+	}
+	hasSameColumns := slices.EqualFunc(target.GetVisibleColumns(), source.GetVisibleColumns(), func(left, right *rowcodec.Column) bool {
+		return left.Name == right.Name && left.Definition.Type.EqualVT(right.Definition.Type)
+	})
+	enforced := listConstraints(source)
+	isMissing := func(constraint string) bool { return !slices.Contains(enforced, constraint) }
+	return hasSameColumns && !slices.ContainsFunc(listConstraints(target), isMissing)
+}
+
+// listConstraints describes each unique key, NOT NULL and CHECK of schema, without its name.
+func listConstraints(schema *rowcodec.Schema) (constraints []string) {
+	for _, index := range append([]*rowcodec.Index{schema.Primary}, schema.AllIndexes...) {
+		if index == schema.Primary || index.Unique && schema.IsDefined(index) {
+			constraint := "UNIQUE"
+			for _, columnIndex := range index.Columns {
+				constraint += " " + ast.QuoteName(schema.Columns[columnIndex].Name)
+			}
+			constraints = append(constraints, constraint)
+		}
+	}
+	for _, column := range schema.GetVisibleColumns() {
+		if !column.Nullable {
+			constraints = append(constraints, "NOT NULL "+column.Name)
+		}
+		for _, check := range column.Definition.Checks {
+			constraints = append(constraints, "CHECK "+ddl.FormatCheckCondition(column.Definition, check))
+		}
+	}
+	return constraints
 }

@@ -31,3 +31,46 @@ func TestDumpRefusesChangedDefinition(t *testing.T) {
 	}
 	c.expect("INSERT INTO t VALUES (1, 2)", "affected 1")
 }
+
+func TestDumpRefusesRevertedColumnMove(t *testing.T) {
+	f := startFixture(t)
+	c := f.connectToNewDatabase(t, "dump")
+	other := c.connectToOtherEngine(f)
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)")
+	for _, start := range []string{"START TRANSACTION WITH CONSISTENT SNAPSHOT", "LOCK TABLES t READ"} {
+		c.mustRun(start)
+		c.mustRun("SHOW CREATE TABLE t")
+		other.mustRun("ALTER TABLE t MODIFY a INT AFTER b")
+		c.expect("SELECT column_name FROM information_schema.columns WHERE table_schema = DATABASE() ORDER BY ordinal_position", "id\nb\na")
+		other.mustRun("ALTER TABLE t MODIFY a INT AFTER id")
+		c.mustRun("SHOW TABLES") // Refreshes the router's catalog.
+		c.expect("SELECT id, b, a FROM t", "error 1213")
+		c.mustRun("UNLOCK TABLES")
+	}
+}
+
+func TestDumpAcceptsOnlyCompatibleDefinition(t *testing.T) {
+	f := startFixture(t)
+	c := f.connectToNewDatabase(t, "dump")
+	other := c.connectToOtherEngine(f)
+	for change, expected := range map[string]string{
+		"ADD INDEX (a)":              "10",
+		"ADD UNIQUE (a)":             "10",
+		"DROP INDEX by_b":            "10",
+		"COMMENT 'text'":             "10",
+		"ALTER a SET DEFAULT 4":      "10",
+		"MODIFY a INT NULL":          "error 1213",
+		"MODIFY a BIGINT NOT NULL":   "error 1213",
+		"DROP CHECK is_unsigned":     "error 1213",
+		"RENAME COLUMN id TO row_id": "error 1213",
+	} {
+		c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, a INT NOT NULL, b INT UNSIGNED, KEY by_b (b), CONSTRAINT is_unsigned CHECK (b >= 0))")
+		c.mustRun("INSERT INTO t VALUES (1, 10, 20)")
+		c.mustRun("START TRANSACTION WITH CONSISTENT SNAPSHOT")
+		c.mustRun("SHOW CREATE TABLE t")
+		other.mustRun("ALTER TABLE t " + change)
+		c.expect("SELECT a FROM t /* "+change+" */", expected)
+		c.mustRun("ROLLBACK")
+		c.mustRun("DROP TABLE t")
+	}
+}
