@@ -6,3 +6,4 @@
 - **Cost:** The statement is also refused where the scan had the order and the result was right, because acceptance must not depend on the partitioning.
 - **Test:** `TestSortedWriteReportsOnlyChangedRow` in `internal/sql/sqlengine`.
 - **Queries:** A sorted `SELECT` had the same fault: it returned the right rows, and left the id of the last row scanned. The sort now carries each row's argument and assigns it again when it emits the row, unless the statement also reads `LAST_INSERT_ID()`, as a counter does. `TestSortedQueryAssignsIDOfLastRow` has the results of MySQL 8.4.
+- **Later:** [The refusal was narrowed](bug-sorted_last_insert_id_regressions.md).

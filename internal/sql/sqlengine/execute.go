@@ -346,7 +346,7 @@ func (x *execution) newStatement() *query.Statement {
 func (x *execution) discardAttempt() {
 	x.releaseMemory()
 	x.diagnostics.clear()
-	x.assignedID = nil
+	x.assignedID, x.idAssignmentCount, x.hasReadInsertID = nil, 0, false
 }
 
 func (x *execution) releaseMemory() {

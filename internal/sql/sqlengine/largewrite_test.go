@@ -176,6 +176,9 @@ func TestLargeWriteIsSerializable(t *testing.T) {
 		requestHook{isWrite, newAction(formatCopy(7))})
 	check("Ordered", "DELETE FROM logs WHERE age < 0 ORDER BY age LIMIT 2", "affected 2", "1 5",
 		requestHook{isWatchPoll, newAction(formatCopy(1), formatCopy(6))}, requestHook{isWrite, newAction(formatCopy(7))})
+	const claim = "UPDATE logs SET age = 0 WHERE age < 0 AND LAST_INSERT_ID(id) ORDER BY age + 0 LIMIT 1"
+	check("ClaimKeepsInsertID", claim, "affected 1, id 5", "1", requestHook{isWrite, newAction(formatCopy(1))})
+	check("ClaimReportsCopy", claim, "affected 1, id 7", "5 6", requestHook{isWrite, newAction(formatCopy(7), formatCopy(6))})
 	check("CopyReachesLimit", "DELETE FROM logs WHERE age < 0 LIMIT 2", "affected 2", "no rows",
 		requestHook{isWatchPoll, newAction(formatCopy(6))})
 	check("NoMatch", "DELETE FROM logs WHERE age < -5 LIMIT 5000", "affected 0", "5")

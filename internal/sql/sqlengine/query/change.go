@@ -26,6 +26,8 @@ type change struct {
 	correlatedColumns []termID
 	// firstTable is that of the plan of MySQL that deferTargets has chosen, or nil.
 	firstTable *table
+	// insertIDs holds the argument of LAST_INSERT_ID(expression) by row key, during a search that may need a watch.
+	insertIDs map[string]uint64
 }
 
 func (s *scope) compileUpdate(node *ast.Update) Write {
@@ -241,9 +243,15 @@ func (t *target) encodeCurrentKey() []byte {
 // and which of several matches supplies the values of a row.
 func (c *change) collectRows(matches *output, reservation *scalar.Reservation) (rows [][]rowcodec.Value, err error) {
 	err = matches.run(func(row []rowcodec.Value) (err error) {
+		if matches == c.matches { // A watchedSearch only merges rows, without evaluating the conditions.
+			c.recordInsertID(row)
+		}
 		rows, err = retainForWrite(reservation, rows, row)
 		return err
 	})
+	if err == nil && matches.needsSort() && c.Session.HasOrderDependentInsertID() {
+		return nil, errOrderDependentInsertID
+	}
 	if err == nil && len(c.matches.order) == 0 {
 		order := c.listPrimaryKeyOrder()
 		slices.SortStableFunc(rows, func(left, right []rowcodec.Value) int { return compareRows(order, left, right) })

@@ -31,8 +31,12 @@ func (c *change) findMatches() (rows [][]rowcodec.Value, err error) {
 		return c.collectRows(c.matches, reservation)
 	}
 	c.targets[0].maySearchUnvalidated = c.IsAutocommit || c.Transaction.IsReadCommitted()
+	if canWatch && c.Session.AssignsLastInsertID() {
+		c.insertIDs = map[string]uint64{}
+	}
 	var watch *kvclient.RowWatch
 	defer func() {
+		c.insertIDs = nil
 		if watch != nil {
 			watch.Close()
 		}
@@ -58,7 +62,10 @@ func (c *change) findMatches() (rows [][]rowcodec.Value, err error) {
 		case err != nil || isUnchanged && isSerializable:
 			return rows, err
 		case isUnchanged && watch != nil:
-			return c.completeMatches(watch, rows)
+			if rows, err = c.completeMatches(watch, rows); err != nil {
+				return nil, err
+			}
+			return rows, c.restoreInsertID(rows)
 		case isUnchanged:
 			c.Session.AddWarnings(1, warningUnvalidatedSearch)
 			return rows, nil

@@ -59,6 +59,10 @@ type output struct {
 	isOutermost, countsAllRows bool
 	// orderedTable, if set, may produce the rows in order.
 	orderedTable *table
+	// hasSortedWindow says that the projections are evaluated in the order of a window, as in MySQL.
+	hasSortedWindow bool
+	// projectsAfterLimit says that MySQL evaluates a volatile select item only for the rows that it returns.
+	projectsAfterLimit bool
 }
 
 // compileOutput compiles ORDER BY and LIMIT over the scope's select list.
@@ -116,6 +120,11 @@ func (o *output) run(emit func([]rowcodec.Value) error) error {
 	if o.limit == 0 && !o.countsAllRows {
 		return nil
 	}
+	if o.countsAllRows && o.Session.AssignsLastInsertID() && o.projectsAfterLimit {
+		var restoreID func()
+		emit, restoreID = o.trackEmittedInsertID(emit)
+		defer restoreID()
+	}
 	// Each run has its own sentinel, because limits nest.
 	errLimitReached := errors.New("limit reached")
 	rowCount := 0
@@ -137,11 +146,11 @@ func (o *output) run(emit func([]rowcodec.Value) error) error {
 		buffer.maxRowCount = noLimit
 	}
 	addRow, emitSorted := buffer.addRow, emitWithinLimit
-	if o.Session.AssignsLastInsertID() {
+	if o.Session.AssignsLastInsertID() && !o.hasSortedWindow {
 		addRow, emitSorted = o.carryInsertID(addRow, emitSorted)
 	}
 	err := o.projectRows(func(row []rowcodec.Value) error {
-		if len(o.order) == 0 || o.orderedTable != nil && o.orderedTable.isOrdered {
+		if !o.needsSort() {
 			return emitWithinLimit(row)
 		}
 		return addRow(row)
@@ -156,6 +165,11 @@ func (o *output) run(emit func([]rowcodec.Value) error) error {
 		return nil
 	}
 	return err
+}
+
+// needsSort reports whether the current run of the input lacks the requested order.
+func (o *output) needsSort() bool {
+	return len(o.order) > 0 && (o.orderedTable == nil || !o.orderedTable.isOrdered)
 }
 
 func (o *output) emitRow(row []rowcodec.Value, emit func([]rowcodec.Value) error) error {

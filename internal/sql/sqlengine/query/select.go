@@ -103,6 +103,8 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 		result.runInput = func(emit func() error) error { return s.windows.run(runFiltered, emit) }
 	}
 	usesTemporaryTable := len(s.grouping.keys) > 0 || result.isDistinct || len(s.windows.functions) > 0
+	result.hasSortedWindow = slices.ContainsFunc(s.windows.functions, func(f *windowFunction) bool { return len(f.partition)+len(f.order) > 0 })
+	result.projectsAfterLimit = !usesTemporaryTable && slices.ContainsFunc(s.selectList, func(field scalar.Field) bool { return field.IsVolatile })
 	for index, projection := range result.projections {
 		if usesTemporaryTable && !slices.Contains(projection.Sources, s.grouping.results) {
 			result.projections[index] = projection.Materialize()

@@ -4,7 +4,11 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
+
+var errOrderDependentInsertID = syntax.NewUnsupportedError(
+	"assigning and reading LAST_INSERT_ID() outside SET in a write that sorts its rows")
 
 // carryInsertID wraps the input and the output of a sort. Each row's call of LAST_INSERT_ID(expression) is repeated
 // when the row is emitted, so that the last row of the result decides the value, and not the last one scanned.
@@ -25,4 +29,40 @@ func (s *Statement) carryInsertID(addRow, emit func([]rowcodec.Value) error) (wr
 		return emit(row[:lastIndex])
 	}
 	return wrappedAddRow, wrappedEmit
+}
+
+// trackEmittedInsertID wraps emit. restoreID undoes the assignments that follow the last emitted row,
+// which are those of the rows that SQL_CALC_FOUND_ROWS only counts.
+func (s *Statement) trackEmittedInsertID(emit func([]rowcodec.Value) error) (wrappedEmit func([]rowcodec.Value) error, restoreID func()) {
+	id, assignmentCount := uint64(0), 0
+	wrappedEmit = func(row []rowcodec.Value) error {
+		err := emit(row)
+		id, assignmentCount = s.Session.GetRepeatableInsertID()
+		return err
+	}
+	return wrappedEmit, func() {
+		if assignmentCount > 0 {
+			s.Session.SetLastInsertID(id)
+		}
+	}
+}
+
+// recordInsertID follows the evaluation of the conditions for a matching row of a write with a LIMIT.
+func (c *change) recordInsertID(row []rowcodec.Value) {
+	if id, count := c.Session.GetRepeatableInsertID(); count > 0 && c.insertIDs != nil {
+		c.insertIDs[string(c.targets[0].schema.AppendKey(nil, row))] = id
+	}
+}
+
+// restoreInsertID repeats the assignment of the last of rows, after the conditions were evaluated for other rows.
+func (c *change) restoreInsertID(rows [][]rowcodec.Value) error {
+	if len(c.matches.order) > 0 && c.Session.HasOrderDependentInsertID() {
+		return errOrderDependentInsertID
+	}
+	if len(rows) > 0 {
+		if id, found := c.insertIDs[string(c.targets[0].schema.AppendKey(nil, rows[len(rows)-1]))]; found {
+			c.Session.SetLastInsertID(id)
+		}
+	}
+	return nil
 }

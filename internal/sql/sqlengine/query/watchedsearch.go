@@ -129,6 +129,7 @@ func (s *watchedSearch) addChanges(changed []kvclient.Row) error {
 func (s *watchedSearch) tryRows(encodedRows [][]byte) (isAdded bool, err error) {
 	var candidates [][]rowcodec.Value
 	if err := consumeRows(encodedRows, s.table.newConsumer(s.conditions, func() error {
+		s.recordInsertID(s.table.source.Row)
 		candidates = append(candidates, slices.Clone(s.table.source.Row))
 		return nil
 	})); err != nil || candidates == nil {

@@ -96,7 +96,6 @@ func (p *parser) readTrailingArguments(call *ast.Call) {
 	switch call.Name {
 	case "last_insert_id":
 		p.statement.AssignsLastInsertID = true
-		p.insertIDAssignmentCount++
 	case "char":
 		if p.accept("USING") {
 			call.Keyword = strings.ToLower(p.readName())

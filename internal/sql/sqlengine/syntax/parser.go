@@ -20,8 +20,6 @@ type parser struct {
 	decoded []byte
 	// allowsInto is cleared inside a subquery.
 	allowsInto bool
-	// insertIDAssignmentCount counts the calls of LAST_INSERT_ID with an argument so far.
-	insertIDAssignmentCount int
 }
 
 // reservedWords are the keywords that cannot be names without quotes. MySQL reserves all of them, and more.

@@ -132,12 +132,7 @@ func (p *parser) readDelete(with []ast.CommonTable) *ast.Delete {
 }
 
 func (p *parser) readMatches(with []ast.CommonTable, tables ast.TableList) ast.Matches {
-	previousCount := p.insertIDAssignmentCount
 	matches := ast.Matches{From: tables, Where: p.readExpressionAfter("WHERE"), Clauses: p.readOrderAndLimit(with)}
-	if p.insertIDAssignmentCount > previousCount && matches.Clauses.OrderBy != nil {
-		// A sort at the router evaluates these clauses for all rows, in an order that depends on the partitioning.
-		p.fail(NewUnsupportedError("LAST_INSERT_ID(expression) outside SET in a write with ORDER BY"))
-	}
 	if matches.Clauses.Offset != nil {
 		p.failAtToken("a LIMIT without an offset in UPDATE or DELETE")
 	}
