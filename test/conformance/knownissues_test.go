@@ -28,7 +28,6 @@ func TestConstantWithMoreDigitsThanItsColumn(t *testing.T) {
 		"SELECT id FROM t WHERE opens = CONCAT('10:00:00', '.4')",
 		"SELECT id FROM t WHERE created = 20240101100000.4",
 		"SELECT '10:00:00.4' IN (SELECT opens FROM t)",
-		"SELECT latest = '10:00:00.4' FROM (SELECT MAX(opens) AS latest FROM t) AS derived",
 	} {
 		knownissue.Expect(t, "precise_constant_misses_time", func() error { return c.checkRows(t, query) })
 	}

@@ -155,7 +155,10 @@ func (s *scope) applyOrderAndLimit(relation *scalar.Relation, clauses *ast.Query
 	s.selectList = s.from.fields
 	result := s.compileOutput(clauses)
 	result.runInput = func(emit func() error) error { return s.from.tables[0].readRows(nil, false, emit) }
-	return &scalar.Relation{Fields: s.selectList, OuterSources: s.outerSources, Run: result.run}
+	return &scalar.Relation{
+		Fields: s.selectList, OuterSources: s.outerSources, Run: result.run,
+		WrapsMergeable: clauses.Limit == nil && (relation.IsMergeable || relation.WrapsMergeable),
+	}
 }
 
 // compareRelations emits the rows of left that are in right, or that are not.

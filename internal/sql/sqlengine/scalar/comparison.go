@@ -40,6 +40,7 @@ func (c Compiler) compileComparison(node *ast.Comparison) *Expression {
 	left, right := c.compileRow(node.Left), c.compileRow(node.Right)
 	if len(left) == 1 || isEquality(operator) {
 		c.roundTimeLiteralPairs(left, right)
+		c.convertMaterializedTimePairs(left, right)
 	}
 	return c.newRowComparison(operator, left, right)
 }
@@ -197,6 +198,7 @@ func (c Compiler) admitOrderedRow(columnCount int) error {
 
 func (c Compiler) newBetween(arguments []*Expression) *Expression {
 	c.roundTimeLiteralBounds(arguments)
+	c.convertMaterializedTimeOperands(arguments[0], arguments[1:])
 	c.convertRangeOperands(arguments)
 	return newWithSharedOperands(arguments, func(operands []*Expression) *Expression {
 		return newLogical(expression.And,
@@ -222,6 +224,7 @@ func (c Compiler) compileIn(node *ast.Comparison) *Expression {
 	if len(left) == 1 {
 		operands := slices.Concat(left, slices.Concat(candidates...))
 		c.roundTimeLiteralList(operands)
+		c.convertMaterializedTimeList(operands)
 		c.checkListTypes(operands)
 		c.convertListOperands(operands)
 		left, candidates = operands[:1:1], slices.Collect(slices.Chunk(operands[1:], 1))

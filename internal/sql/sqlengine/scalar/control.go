@@ -216,6 +216,7 @@ func newNullIf(c Compiler, arguments []*Expression) *Expression {
 	shared := shareOperands(arguments[:1])
 	operands := []*Expression{shared.references[0], arguments[1]}
 	c.roundTimeLiteralPairs(operands[:1], operands[1:])
+	c.convertMaterializedTimePairs(operands[:1], operands[1:])
 	c.convertListOperands(operands)
 	equality := c.NewComparison(expression.Equal, operands[0], operands[1])
 	result := c.newTypedBranch(arguments, shared.references, func() (int, error) {

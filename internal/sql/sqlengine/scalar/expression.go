@@ -70,6 +70,8 @@ type Expression struct {
 	ColumnIndex int
 	// isConverted marks a TIMESTAMP column read in a time zone other than UTC.
 	isConverted bool
+	// isMaterializedColumn marks a column of a derived table that MySQL reads from a temporary table.
+	isMaterializedColumn bool
 	// unrounded keeps the extra digits of a division, as MySQL does internally.
 	unrounded *Expression
 	// uncast is set if MySQL takes a number from the value before its conversion to Type,

@@ -25,6 +25,8 @@ type Relation struct {
 	Projections []*Expression
 	// IsMergeable says that MySQL would evaluate Fields in the enclosing query instead of storing rows.
 	IsMergeable bool
+	// WrapsMergeable says that the relation only adds ORDER BY to a mergeable one, so MySQL merges it too.
+	WrapsMergeable bool
 	// HasAtMostOneRow is set for a query without tables, with LIMIT 1 and no offset, or with aggregates and no GROUP BY.
 	HasAtMostOneRow bool
 	// OuterSources are the tables of enclosing queries that the rows depend on.
@@ -55,6 +57,7 @@ func (r *Relation) NewDerivedColumn(source *Source, index int) *Expression {
 		r.ReplaceField(index, (*Expression).GetUnrounded)
 	}
 	column := NewColumn(source, index, r.Fields[index].GetDerivedType())
+	column.isMaterializedColumn = !r.IsMergeable && !r.WrapsMergeable || r.Fields[index].isMaterializedColumn
 	if r.Resolvers[index] != nil {
 		column.Evaluate = func() (Value, error) { return r.resolveValue(index, source.Row[index]), nil }
 	}

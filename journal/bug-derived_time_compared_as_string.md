@@ -1,0 +1,18 @@
+# A computed TIME of a derived table was compared as a string (partly fixed)
+
+- **Found by:** A model that did not write the code, running generated `TIME` comparisons here and on MySQL 8.4.
+- **Symptom:** `SELECT id FROM (SELECT id, MAX(opens) x FROM t GROUP BY id) d WHERE x > '9:00:00'` missed 10:00:00, as did `x = '10:00'`. 55885d9 has the bug too.
+- **Cause:** MySQL compares a string literal as a time with a `TIME` column, and as a string with a `TIME` expression. It materializes some derived tables, which turns their expressions into columns. hotsplit counted only stored columns.
+- **Fix:** A derived table's column records whether MySQL materializes it. For such a `TIME`, comparisons, `BETWEEN`, `IN`, `NULLIF` and equalities of rows convert the other operands if all are string literals or bound strings with valid times. Literals are rounded to the column's digits, which also closes a case of `precise_constant_misses_time`.
+- **Failed attempt:** The first version also converted `x IN (?, ?)`. That changed 67 statements that had matched MySQL, which finds no row there even for `'10:00:00'`.
+- **Result:** Of 18,260 generated statements, 2,410 more match MySQL, and none stopped matching. In 163, MySQL's result depends on `derived_condition_pushdown`. 3,282 still differ or are refused; they include invalid times and the cases below.
+- **Open:** These are still compared as strings: a computed string, a string with a date, a form such as `'4 4:00'`, `BETWEEN` with a column as a bound, `IN` with several rows, a derived table that only a correlated subquery makes MySQL materialize, and a bound string beside a `TIME` expression. No fix was attempted for these.
+- **Tests:** `TestTimeOfMaterializedDerivedTableIsComparedAsTime` in `test/conformance`, and `TestComputedTimeIsComparedAsString` as a known issue.
+
+| Operands in MySQL 8.4 | With and without condition pushdown |
+|---|---|
+| A literal, and `x` from a derived table with `GROUP BY`, an aggregate, `DISTINCT`, `LIMIT`, a window, a set operation, a correlated subquery or no `FROM` | Times, rounded |
+| A literal, and `x` from a merged derived table, including `(SELECT ...) ORDER BY id` | Strings |
+| `COALESCE(x) = '10:00'`, `'10:00' IN (x, x)`, `(x, id) > ('10:00', 1)`, or `x` and a string column | Strings |
+| `x = ?` or `x > ?`, merged or not | Times. Whether `=` rounds depends on the plan |
+| `x = @variable` | Depends on the plan |

@@ -1,0 +1,63 @@
+package conformance
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+)
+
+const derivedTimeSetup = `CREATE DATABASE ~; USE ~;
+	CREATE TABLE t (id INT PRIMARY KEY, opens TIME, closes TIME(2));
+	INSERT INTO t VALUES (1, '10:00', '10:00:00.4'), (2, '8:00', '10:00'), (3, '100:00', '-1:00'), (4, NULL, NULL)`
+
+func TestTimeOfMaterializedDerivedTableIsComparedAsTime(t *testing.T) {
+	c := startFixture(t).startComparison(t, "derivedtime", derivedTimeSetup)
+	c.requireEqual(c.run("SELECT latest = '10:00:00.4' FROM (SELECT MAX(opens) AS latest FROM t WHERE id = 1) AS derived", false))
+	// MySQL merges the last two definitions, and compares their x with a literal as a string.
+	const materializedCount = 8
+	const definitions = `SELECT id, MAX(opens) x FROM t GROUP BY id; SELECT id, MAX(closes) x FROM t GROUP BY id;
+		SELECT DISTINCT id, COALESCE(opens) x FROM t; SELECT id, TIME(opens) x FROM t LIMIT 9;
+		SELECT id, opens x FROM t UNION SELECT 5, TIME '09:30:00'; SELECT id, MAX(opens) OVER (PARTITION BY id) x FROM t;
+		SELECT * FROM (SELECT id, MAX(opens) x FROM t GROUP BY id) nested_table; (SELECT id, TIME(opens) x FROM t) LIMIT 9;
+		SELECT id, TIME(opens) x FROM t; (SELECT id, TIME(opens) x FROM t) ORDER BY id`
+	const conditions = `x = @; x > @; @ >= x; x <=> @; x BETWEEN @ AND '48:00'; x IN (@); x IN (@, '8:00');
+		(x, id) = (@, 1); NULLIF(x, @) IS NULL`
+	const stringConditions = "(x, id) > (@, 1); @ IN (x, x); COALESCE(x) = @"
+	for index, definition := range strings.Split(definitions, ";") {
+		formatQuery := func(condition, operand string) string {
+			return "SELECT id FROM (" + definition + ") d WHERE " + strings.ReplaceAll(condition, "@", operand) + " ORDER BY id"
+		}
+		for condition := range strings.SplitSeq(conditions+";"+stringConditions, ";") {
+			for _, literal := range []string{"'10:00'", "'10:00'", "'9:00:00'", "'10:00:00.4'", "'9:59:59.996'", "'-2:00'"} {
+				c.requireEqual(c.run(formatQuery(condition, literal), false))
+			}
+		}
+		if index >= materializedCount {
+			continue
+		}
+		for condition := range strings.SplitSeq(conditions, ";") {
+			for _, parameter := range []string{"10:00", "9:00:00"} {
+				query := formatQuery(condition, "?")
+				assert.Empty(t, c.describeDifference(c.runWithParameters(query, parameter)), "%s with %s", query, parameter)
+			}
+		}
+	}
+}
+
+func TestComputedTimeIsComparedAsString(t *testing.T) {
+	c := startFixture(t).startComparison(t, "timeasstring", derivedTimeSetup)
+	const prefix = "SELECT id FROM (SELECT id, MAX(opens) x FROM t GROUP BY id) d WHERE "
+	for query, parameters := range map[string][]any{
+		prefix + "x > CONCAT('9:', '00')":                 nil,
+		prefix + "x BETWEEN '9:00' AND x":                 nil,
+		prefix + "x = '4 4:00'":                           nil,
+		prefix + "(x, id) IN (('10:00', 1), ('8:00', 2))": nil,
+		"SELECT id FROM (SELECT id, (SELECT MAX(opens) FROM t b WHERE b.id = a.id) x FROM t a) d WHERE x = '10:00'": nil,
+		"SELECT id FROM t WHERE TIME(opens) = ?": {"10:00"},
+	} {
+		knownissue.Expect(t, "derived_time_compared_as_string", func() error { return c.checkRows(t, query, parameters...) })
+	}
+}
