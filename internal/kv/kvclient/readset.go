@@ -47,6 +47,8 @@ type ReadSet struct {
 	// hasUpgradedLock marks an attempt that took a row from a lock response, which can be newer than its other reads.
 	// The next attempt finds that row locked.
 	hasUpgradedLock bool
+	// rangeCheckCount is the reads that are a transaction's range checks. Its own limits bound them, not maxRetainedReads.
+	rangeCheckCount int
 	largeQuery
 
 	mu        sync.Mutex
@@ -137,7 +139,7 @@ func (s *ReadSet) addReads(keyCount uint64, byteCount int, reads ...recordedRead
 		s.reads = append(s.reads, read)
 	}
 	s.keyCount, s.byteCount = s.keyCount+keyCount, s.byteCount+byteCount
-	if len(s.reads) > maxRetainedReads || !s.isRetained && (s.keyCount > maxQueryKeys && !s.hasNoKeyLimit || s.byteCount > maxQueryBytes) {
+	if len(s.reads)-s.rangeCheckCount > maxRetainedReads || !s.isRetained && (s.keyCount > maxQueryKeys && !s.hasNoKeyLimit || s.byteCount > maxQueryBytes) {
 		s.Abandon()
 	}
 	if s.IsAbandoned() {

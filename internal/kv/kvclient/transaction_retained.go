@@ -111,6 +111,7 @@ func (t *Transaction) retainRangeChecks(set *ReadSet) error {
 			return err
 		}
 		if !t.retained.ranges[string(encoded)] && t.outdated.duplicates[check] == nil {
+			set.rangeCheckCount++
 			set.addReads(0, 0, recordedRead{
 				schema: t.getSchema(check.Selection.TableId), selection: check.Selection,
 				digest: check.Digest.CloneVT(), hashKey: check.Digest.HashKey,
