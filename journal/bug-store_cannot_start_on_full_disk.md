@@ -16,3 +16,5 @@ one for the start. `EDQUOT` counts as a full disk, and a write to the MANIFEST w
 **Cost.** The ballasts take up to 164 MiB on a store and 53 MiB on a controller.
 
 **Tests.** `TestFollowerKeepsTheSpaceToDeleteItsReplica`, `TestMajorityWithoutAFreeByteRestartsAndServesReads` and `TestExceededQuotaStopsNoStore` in `store`.
+
+**Follow-up.** The floor was too small for [a store whose flushes lag](bug-slow_full_store_cannot_flush.md).

@@ -31,9 +31,10 @@ const (
 // With a floor of one flush, the free space is used in this order:
 //
 //   - Below Config.DiskReserveBytes the store is full, and refuses writes as a leader.
-//   - Below four floors it is exhausted. It deletes its ballast of two floors, which no other
-//     program could take, and leaders refuse the writes that they cannot commit without it.
-//   - Below one floor it drops the appends that add rows, so that those replicas fall behind. It saves all other entries and votes.
+//   - Below four floors, or two after the flush of its log, it is exhausted. It deletes its ballast of two floors,
+//     which no other program could take, and leaders refuse the writes that they cannot commit without it.
+//   - Below one floor, after the flush of its log, it drops the appends that add rows, so that those replicas fall behind.
+//     It saves all other entries and votes.
 type diskSpace struct {
 	lifecycle  *lifecycle
 	floorBytes uint64 // Zero without Config.KeepsBallast.
@@ -43,6 +44,8 @@ type diskSpace struct {
 	surplusBytes atomic.Uint64
 	// freeBytes is the free space at the last update, less the rows that were admitted since.
 	freeBytes atomic.Int64
+	// unflushedBytes estimates what flushes have yet to write: the log's entries at the last update, and the rows admitted since.
+	unflushedBytes atomic.Int64
 	// allowanceUsedBytes counts the rows that were admitted since the free space fell below the floor.
 	allowanceUsedBytes atomic.Int64
 	// failedUntil is the end of failedWriteTimeout, since lifecycle.start.
@@ -122,7 +125,7 @@ func (d *diskSpace) hasFailedWrite() bool {
 }
 
 // update adapts the ballasts to the free space of the tables' disk, and reports whether that is exhausted.
-func (d *diskSpace) update(availableBytes uint64) (isExhausted bool, err error) {
+func (d *diskSpace) update(availableBytes, unflushedBytes uint64) (isExhausted bool, err error) {
 	if d.floorBytes == 0 {
 		return false, nil
 	}
@@ -134,11 +137,13 @@ func (d *diskSpace) update(availableBytes uint64) (isExhausted bool, err error) 
 	}
 	totalBytes := availableBytes + d.ballast.sizeBytes
 	d.setFreeBytes(availableBytes)
-	d.surplusBytes.Store(totalBytes - min(totalBytes, 4*d.floorBytes))
-	isExhausted = totalBytes < 4*d.floorBytes || d.hasFailedWrite()
+	d.unflushedBytes.Store(int64(unflushedBytes))
+	requiredBytes := 2*d.floorBytes + max(2*d.floorBytes, unflushedBytes)
+	d.surplusBytes.Store(totalBytes - min(totalBytes, requiredBytes))
+	isExhausted = totalBytes < requiredBytes || d.hasFailedWrite()
 	if isExhausted && d.ballast.sizeBytes > 0 {
 		err = errors.Join(err, d.ballast.release())
-	} else if !isExhausted && d.ballast.sizeBytes == 0 && totalBytes >= 5*d.floorBytes {
+	} else if !isExhausted && d.ballast.sizeBytes == 0 && totalBytes >= requiredBytes+d.floorBytes {
 		err = errors.Join(err, d.ballast.allocate(2*d.floorBytes))
 	}
 	if isDiskFullError(err) {
@@ -158,13 +163,18 @@ func (d *diskSpace) setFreeBytes(freeBytes uint64) {
 // admitRows reports whether an exhausted follower may save rowBytes more. Leaders propose no rows that
 // need such a follower, so isNeededForQuorum covers the ones that were proposed before they knew.
 func (d *diskSpace) admitRows(rowBytes int64, isNeededForQuorum bool) bool {
-	if freeBytes := d.freeBytes.Load(); freeBytes-rowBytes < int64(d.floorBytes) {
-		if !isNeededForQuorum || d.allowanceUsedBytes.Load()+rowBytes > max(minAllowanceBytes, freeBytes/allowanceDivisor) {
+	freeBytes := d.freeBytes.Load()
+	if !isNeededForQuorum && freeBytes-d.unflushedBytes.Load()-rowBytes < int64(d.floorBytes) {
+		return false
+	}
+	if freeBytes-rowBytes < int64(d.floorBytes) {
+		if d.allowanceUsedBytes.Load()+rowBytes > max(minAllowanceBytes, freeBytes/allowanceDivisor) {
 			return false
 		}
 		d.allowanceUsedBytes.Add(rowBytes)
 	}
 	d.freeBytes.Add(-rowBytes)
+	d.unflushedBytes.Add(rowBytes)
 	return true
 }
 

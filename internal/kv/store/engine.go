@@ -72,7 +72,11 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 		EventListener: &pebble.EventListener{
 			WriteStallBegin: s.metrics.engine.beginStall,
 			WriteStallEnd:   s.metrics.engine.endStall,
-			FlushEnd:        func(pebble.FlushInfo) { wait.Notify(s.maintenanceWakeup) },
+			FlushEnd: func(info pebble.FlushInfo) {
+				s.compactions.recordFlush(info.Err)
+				wait.Notify(s.maintenanceWakeup)
+			},
+			CompactionEnd: func(info pebble.CompactionInfo) { s.compactions.recordCompaction(info.Err) },
 			BackgroundError: func(err error) {
 				if isDiskFullError(err) {
 					diskFullLog.Do(func() { s.logger.Error("the disk is full", "error", err) })
@@ -154,13 +158,14 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 // engine is the store's Pebble database. It shares flushes between callers, and paces scans.
 type engine struct {
 	*lifecycle
-	diskSpace diskSpace
-	excises   exciseGuard
-	db        *pebble.DB
-	flusher   flusher
-	soleVoter soleVoterFile
-	bursts    burstSizer
-	pacer     scanPacer
+	diskSpace   diskSpace
+	compactions compactionGate
+	excises     exciseGuard
+	db          *pebble.DB
+	flusher     flusher
+	soleVoter   soleVoterFile
+	bursts      burstSizer
+	pacer       scanPacer
 }
 
 // waitForShallowLevel0 precedes a flush that can be put off. Each flush adds a sublevel that every seek visits.

@@ -2,13 +2,45 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"strings"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 )
+
+const (
+	// compactionWriteCategory is Pebble's category for the output files of a compaction.
+	compactionWriteCategory vfs.DiskWriteCategory = "pebble-compaction"
+	// compactionBackoff is below failedWriteTimeout, so that the disk stays exhausted between the attempts.
+	compactionBackoff = failedWriteTimeout / 2
+)
+
+var errCompactionSuspended = fmt.Errorf("compactions are suspended after a failed write: %w", syscall.ENOSPC)
+
+// compactionGate suspends compactions on a full disk. Pebble repeats a failed compaction at once, so one that does
+// not fit would always occupy the free space that flushes and the Raft log need. It is safe for concurrent use.
+type compactionGate struct {
+	hasFlushFailed atomic.Bool
+	backoffEnd     atomic.Pointer[time.Time]
+}
+
+func (g *compactionGate) recordFlush(err error) { g.hasFlushFailed.Store(isDiskFullError(err)) }
+
+func (g *compactionGate) recordCompaction(err error) {
+	if isDiskFullError(err) && !errors.Is(err, errCompactionSuspended) {
+		g.backoffEnd.Store(new(time.Now().Add(compactionBackoff)))
+	}
+}
+
+func (g *compactionGate) isSuspended() bool {
+	backoffEnd := g.backoffEnd.Load()
+	return g.hasFlushFailed.Load() || (backoffEnd != nil && time.Now().Before(*backoffEnd))
+}
 
 func isDiskFullError(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
@@ -22,6 +54,11 @@ type fullDiskFS struct {
 }
 
 func (f fullDiskFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionWriteCategory && f.store.compactions.isSuspended() {
+		// The failure deletes the compaction's earlier files. The sleep limits the rate of attempts, and ends when the store stops.
+		_ = wait.Sleep(f.store.ctx, diskFullRetryInterval)
+		return nil, errCompactionSuspended
+	}
 	file, err := f.FS.Create(name, category)
 	for f.waitIfFull(err) && isManifest(f, name) {
 		file, err = f.FS.Create(name, category)

@@ -106,7 +106,11 @@ func (m *maintainer) checkDiskSpace() {
 	if m.node.IsLogFull() {
 		m.diskSpace.recordFailedWrite()
 	}
-	isExhausted, err := m.diskSpace.update(tableUsage.AvailBytes)
+	var unflushedBytes uint64
+	if m.diskFull.Load() { // Otherwise the log also keeps flushed entries for lagging members.
+		unflushedBytes, _ = m.log.GetUsage()
+	}
+	isExhausted, err := m.diskSpace.update(tableUsage.AvailBytes, unflushedBytes)
 	if err != nil {
 		m.ballastWarnings.Do(func() { m.logger.Warn("cannot keep disk space for deletions", "error", err) })
 	}

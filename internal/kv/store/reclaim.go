@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -32,7 +33,9 @@ func (s *Store) runReclaimer() {
 				continue
 			}
 			r.deletedBytes.Add(-deletedBytes)
-			if err := s.db.Compact(s.ctx, r.start, r.getPartition().End, false); err != nil && s.ctx.Err() == nil {
+			if err := s.db.Compact(s.ctx, r.start, r.getPartition().End, false); errors.Is(err, errCompactionSuspended) {
+				r.deletedBytes.Add(deletedBytes)
+			} else if err != nil && s.ctx.Err() == nil {
 				s.logger.Warn("cannot compact deleted rows", "partition", r.id, "error", err)
 			}
 		}
