@@ -134,3 +134,16 @@ func compareJoinedUpdates(t *testing.T, setup string, rules grammar) {
 		assert.Less(t, refusedCount, statementCount/10)
 	})
 }
+
+// TestJoinedUpdateOutsideAllowlist expects MySQL's result, or 1235 where the listed plans read new values of another table.
+func TestJoinedUpdateOutsideAllowlist(t *testing.T) {
+	setup := joinedUpdateSetup + "; ALTER TABLE a ADD updated_at DATETIME DEFAULT '2020-01-01' ON UPDATE CURRENT_TIMESTAMP"
+	c := startFixture(t).startComparison(t, "allowlist", setup)
+	for _, condition := range []string{"a.updated_at < NOW()", "a.updated_at < NOW() - INTERVAL 1 DAY", "DATE(a.updated_at) < CURDATE()"} {
+		const prefix = "UPDATE a JOIN b ON b.id = a.k JOIN c ON c.x > 0 SET "
+		where := " WHERE a.id = 2 AND " + condition
+		assert.Equal(t, "error 1235", c.connections[1].runAndRollBack(prefix+"b.x = b.x + a.x, a.x = 0"+where, (*connection).run), condition)
+		statement := prefix + "a.x = 0, a.y = a.x" + where
+		assert.Equal(t, c.connections[0].runAndRollBack(statement, (*connection).run), c.connections[1].runAndRollBack(statement, (*connection).run), statement)
+	}
+}

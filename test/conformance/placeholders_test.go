@@ -186,3 +186,12 @@ func TestQuotientOfPlaceholdersInIntegerColumn(t *testing.T) {
 	c.compareWithParameters("UPDATE t SET n = quantity * (? / ?)", "8", -2)
 	require.Equal(t, [3]string{"0", "1000000000", "1000000000"}, c.runWithParameters("SELECT CAST(3000000000 * (? / ?) AS SIGNED)", "1", "3"))
 }
+
+func TestQuotientOfSignedParametersBesideUnsignedColumn(t *testing.T) {
+	c := startFixture(t).startComparison(t, "unsignedquotient", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (id INT PRIMARY KEY, n INT, quantity INT UNSIGNED); INSERT INTO t VALUES (1, 0, 10)`)
+	for _, dividend := range []int{40, 41, 40} {
+		c.compareWithParameters("UPDATE t SET n = quantity - ? / ? WHERE id = 1", dividend, 2)
+		c.compareWithParameters("UPDATE t SET n = quantity * -(? / ?)", dividend, 2)
+	}
+}

@@ -23,6 +23,7 @@ type updatePlan struct {
 //
 // If MySQL's plans differ in that, it takes one in which each assignment reads the earlier ones of its
 // own table, and the old rows of the other tables. It refuses the statement if there is none.
+// Outside the allowlist of isCertain, those are the only two outcomes even if the listed plans agree.
 func (c *change) deferTargets(where ast.Expr) {
 	if !slices.ContainsFunc(c.targets, func(current *target) bool { return current.isReadBy(c.targets...) }) {
 		return
@@ -34,10 +35,11 @@ func (c *change) deferTargets(where ast.Expr) {
 		c.IsReusable = false // The plans depend on the derived table's LIMIT, which another execution can rebind.
 	}
 	var plans []updatePlan
+	isCertain := true
 	for _, analysis := range c.analyzeMySQLPlans(where) {
-		plans = append(plans, c.listUpdatePlans(analysis)...)
+		plans, isCertain = append(plans, c.listUpdatePlans(analysis)...), isCertain && analysis.isCertain()
 	}
-	if slices.ContainsFunc(plans, c.readsNewValueInSameRow) &&
+	if !isCertain || slices.ContainsFunc(plans, c.readsNewValueInSameRow) &&
 		slices.ContainsFunc(plans, func(plan updatePlan) bool { return plan.immediate != plans[0].immediate }) {
 		plans = slices.DeleteFunc(plans, func(plan updatePlan) bool { return !c.evaluatesTablesIndependently(plan) })
 	}
@@ -49,7 +51,7 @@ func (c *change) deferTargets(where ast.Expr) {
 	c.firstTable = chosen.first
 	for index, current := range c.targets {
 		current.isDeferred = current != chosen.immediate
-		current.isReadByOthers = !current.isDeferred && current.isReadBy(slices.Concat(c.targets[:index], c.targets[index+1:])...)
+		current.isReadByOthers = isCertain && !current.isDeferred && current.isReadBy(slices.Concat(c.targets[:index], c.targets[index+1:])...)
 	}
 }
 

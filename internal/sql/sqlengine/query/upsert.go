@@ -55,6 +55,7 @@ func (s *scope) compileUpsert(node *ast.Insert, schema *rowcodec.Schema) *upsert
 	existing := s.newStoredTable(node.Table.Name, schema)
 	s.from = newSingleTableClause(existing)
 	s.inserted = s.newStoredTable("", schema)
+	s.inserted.source.IsProposedRow = true
 	if node.RowAlias != "" {
 		s.declareRowAlias(node)
 	}

@@ -27,6 +27,8 @@ type Source struct {
 	Row   []Value
 	// IsOptional is set on the side of an outer join that can be all NULL.
 	IsOptional bool
+	// IsProposedRow is set for the row that VALUES() reads in ON DUPLICATE KEY UPDATE.
+	IsProposedRow bool
 }
 
 // NewSource returns a Source whose row is all NULL.

@@ -39,6 +39,8 @@ func (c Compiler) newInheritingQuotient(dividend, divisor *Expression) *Expressi
 	result.rebuild = func(siblingKind rowcodec.Kind) *Expression {
 		if siblingKind.IsInteger() && c.ParameterKinds != nil {
 			return nil // A driver would bind its doubles as integers, whose quotient has fewer digits.
+		} else if siblingKind == rowcodec.KindUint && (dividend.Kind == rowcodec.KindInt || divisor.Kind == rowcodec.KindInt) {
+			return nil // MySQL keeps the bound types, so a negative result does not overflow.
 		} else if siblingKind.IsInteger() {
 			siblingKind = rowcodec.KindInt // A negative quotient would overflow an unsigned type.
 		}

@@ -8,9 +8,9 @@ import (
 
 // roundTimeLiteral returns operand rounded to the scale of column, if they are a string literal and a
 // TIME column. MySQL does so in all plans of a comparison, BETWEEN, IN, NULLIF and an equality of rows.
-// It does not in CASE or other comparisons of rows, and rounds a bound string only in an index lookup.
+// It does not for VALUES(), in CASE or in other comparisons of rows, and rounds a bound string only in an index lookup.
 func (c Compiler) roundTimeLiteral(operand, column *Expression) *Expression {
-	if column.Kind != rowcodec.KindTime || !column.isColumn() {
+	if column.Kind != rowcodec.KindTime || !column.isColumn() || column.Source.IsProposedRow {
 		return operand
 	} else if c.isUntyped(operand) && !operand.isParameter {
 		return c.Fail(ErrNoTemplate) // Package expression compares every input exactly.
