@@ -49,8 +49,11 @@ func TestGetChecksumReportsUnappliedAndMissedEntries(t *testing.T) {
 func TestGetChecksumReportsTheErrorOfItsScan(t *testing.T) {
 	c := startTestCluster(t, 1, 1, func(config *Config) {
 		config.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			// A failure of any other read would stop the store.
-			if operation.Kind == errorfs.OpFileReadAt && strings.Contains(string(debug.Stack()), "computeChecksum") {
+			// A failure of any other read would stop the store. Concurrent readers of a file share the error of its opening.
+			if operation.Kind != errorfs.OpFileReadAt {
+				return nil
+			}
+			if stack := string(debug.Stack()); strings.Contains(stack, "computeChecksum") && !strings.Contains(stack, "sstable.NewReader") {
 				return syscall.ENOMEM
 			}
 			return nil
