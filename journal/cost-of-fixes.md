@@ -47,3 +47,6 @@ At 8b87a6a, again no run had a wrong answer or a failed request, and only the fi
 | Server CPU for a request, µs | 539, 529, 534 | 545, 543, 541 |
 | Write p99, ms | 43.5, 6.0, 6.3 | 6.5, 6.5, 6.4 |
 | Range read and list p99, ms | 14.6, 12.7, 13.2 | 14.0, 13.3, 13.4 |
+
+At 04d2a36 no run had a wrong answer. The host withheld most of the CPU in one run of 55885d9 and two of 04d2a36, which missed their gates.
+In the other runs, server CPU for a request was 543 and 539 µs at 55885d9, and 567 µs at 04d2a36, which held every gate.
