@@ -15,7 +15,7 @@ So a driver can still cancel its own query on an isolated router.
 **Rejected.** The catalog copies of a majority of the stores: a revocation need not reach stores without replicas, and the router's list of stores may be outdated.
 Always refusing without a controller would stop ORMs that read the schema when they connect.
 
-**Cost.** Without a controller, a router refuses these statements if it reaches no partition or knows none, as in a cluster without tables. It serves no rows then either.
+**Cost.** Without a controller, a router refuses these statements if it reaches no partition or can find none, as in a cluster without tables.
 With all stores paused, the refusal took 2.9 s. A success takes 1.0 s, as before.
 
 **Tests.** `TestIsolatedRouterRefusesLockedAccount` and `TestPartitionConfirmsAccountsWithoutController` in `sqlengine`.

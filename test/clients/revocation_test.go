@@ -122,8 +122,10 @@ func TestRepeatedRevocationReportsThatItIsUnconfirmed(t *testing.T) {
 		"CREATE USER clerk", "GRANT UPDATE ON shop.* TO clerk")
 	f.Stores[0].Kill()
 	f.Stores[1].Kill()
-	for range 2 {
-		requireErrorCode(t, getError(f.db.Exec(revocation)), sqlerror.OutcomeUnknown)
+	requireErrorCode(t, getError(f.db.Exec(revocation)), sqlerror.OutcomeUnknown)
+	// These apply nothing, so they must not get the error of a saved change.
+	for _, statement := range []string{revocation, "DROP USER clerk, missing", "REVOKE ALL ON *.* FROM missing"} {
+		requireErrorCode(t, getError(f.db.Exec(statement)), sqlerror.Retryable)
 	}
 	f.Restart(f.Stores[:2]...)
 	clustertest.WaitUntil(t, time.Minute, func() error { return checkErrorCode(getError(f.db.Exec(revocation)), sqlerror.NoSuchGrant) })

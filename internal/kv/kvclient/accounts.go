@@ -47,20 +47,34 @@ func (c *Client) ConfirmAccounts(ctx context.Context, snapshot *catalog.Snapshot
 	return err
 }
 
-// chooseAccountsProbes returns random ones of the cached partitions.
-func (c *Client) chooseAccountsProbes(snapshot *catalog.Snapshot) (probes []accountsProbe) {
-	isListed := map[uint32]bool{}
+// chooseAccountsProbes returns random ones of the cached partitions, and of the first partitions that need a lookup.
+// It uses all tables of a group, because the stores may have a later version of any one.
+func (c *Client) chooseAccountsProbes(snapshot *catalog.Snapshot) []accountsProbe {
+	schemasByGroup := map[uint32][]*rowcodec.Schema{}
 	for _, table := range snapshot.Catalog.Tables {
-		schema := snapshot.GetTableByID(table.Id)
-		if schema == nil || isListed[table.GroupId] {
-			continue
-		}
-		isListed[table.GroupId] = true
-		start, end := hashvector.GetGroupSpan(table.GroupId)
-		for entry := c.routes.Find(start); entry != nil && entry.Start < string(end); entry = c.routes.Find([]byte(entry.End)) {
-			probes = append(probes, accountsProbe{schema, entry.Start})
+		if schema := snapshot.GetTableByID(table.Id); schema != nil {
+			schemasByGroup[table.GroupId] = append(schemasByGroup[table.GroupId], schema)
 		}
 	}
+	var cached, uncached []accountsProbe
+	for groupID, schemas := range schemasByGroup {
+		var keys []string
+		start, end := hashvector.GetGroupSpan(groupID)
+		for entry := c.routes.Find(start); entry != nil && entry.Start < string(end); entry = c.routes.Find([]byte(entry.End)) {
+			keys = append(keys, entry.Start)
+		}
+		probes := &cached
+		if len(keys) == 0 {
+			probes, keys = &uncached, []string{string(start)}
+		}
+		for index := range max(len(keys), len(schemas)) {
+			*probes = append(*probes, accountsProbe{schemas[index%len(schemas)], keys[index%len(keys)]})
+		}
+	}
+	return slices.Concat(sampleProbes(cached), sampleProbes(uncached))
+}
+
+func sampleProbes(probes []accountsProbe) []accountsProbe {
 	rand.Shuffle(len(probes), func(left, right int) { probes[left], probes[right] = probes[right], probes[left] })
 	return probes[:min(len(probes), maxAccountsProbes)]
 }

@@ -98,7 +98,9 @@ func (x *execution) changeAccounts(statement syntax.AccountStatement) error {
 			// An earlier attempt may have saved the revocation without its confirmation.
 			isSwapped, swapErr := x.engine.swapAccounts(x.ctx, current.version, current.Accounts, true)
 			if swapErr != nil {
-				return sqlerror.New(sqlerror.From(swapErr).Code, "%v; cannot confirm that earlier revocations are enforced: %v", err, swapErr)
+				x.engine.logger.Warn("cannot confirm earlier revocations", "error", swapErr) // Its message describes a saved change.
+				return sqlerror.New(sqlerror.Retryable, "%v; cannot confirm that earlier revocations are enforced; "+
+					"not applied, retry when the controllers and all partitions are available and no upgrade is in progress", err)
 			} else if !isSwapped {
 				x.discardAttempt()
 				continue

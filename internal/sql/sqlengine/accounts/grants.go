@@ -90,7 +90,8 @@ func (g *Grants) Includes(other *Grants) bool {
 func ImpliesRevokedAccess(statement syntax.AccountStatement, applyErr error) bool {
 	switch statement.(type) {
 	case *syntax.ChangePrivileges:
-		return sqlerror.HasCode(applyErr, sqlerror.NoSuchGrant) || sqlerror.HasCode(applyErr, sqlerror.NoSuchTableGrant)
+		return sqlerror.HasCode(applyErr, sqlerror.NoSuchGrant) || sqlerror.HasCode(applyErr, sqlerror.NoSuchTableGrant) ||
+			sqlerror.HasCode(applyErr, sqlerror.CannotRevokeAll)
 	case *syntax.DropAccounts, *syntax.RenameAccounts:
 		return sqlerror.HasCode(applyErr, sqlerror.AccountOperationFailed)
 	}
