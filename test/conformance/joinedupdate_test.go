@@ -139,7 +139,9 @@ func compareJoinedUpdates(t *testing.T, setup string, rules grammar) {
 func TestJoinedUpdateOutsideAllowlist(t *testing.T) {
 	setup := joinedUpdateSetup + "; ALTER TABLE a ADD updated_at DATETIME DEFAULT '2020-01-01' ON UPDATE CURRENT_TIMESTAMP"
 	c := startFixture(t).startComparison(t, "allowlist", setup)
-	for _, condition := range []string{"a.updated_at < NOW()", "a.updated_at < NOW() - INTERVAL 1 DAY", "DATE(a.updated_at) < CURDATE()"} {
+	for _, condition := range []string{
+		"a.updated_at < NOW()", "a.updated_at < NOW() - INTERVAL 1 DAY", "DATE(a.updated_at) < CURDATE()", "(a.x > a.y OR a.k < UNIX_TIMESTAMP())",
+	} {
 		const prefix = "UPDATE a JOIN b ON b.id = a.k JOIN c ON c.x > 0 SET "
 		where := " WHERE a.id = 2 AND " + condition
 		assert.Equal(t, "error 1235", c.connections[1].runAndRollBack(prefix+"b.x = b.x + a.x, a.x = 0"+where, (*connection).run), condition)

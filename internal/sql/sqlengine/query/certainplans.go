@@ -34,14 +34,13 @@ func isPlainTerm(term *scalar.Expression) bool {
 		slices.Contains([]expression.Operator{expression.And, expression.Or, expression.Not, expression.NotEqual}, term.Operator)
 }
 
-// canDeferConstantTable reports whether predicate compares an assigned column of a constant table with a constant.
-// For some constants, such as NOW(), MySQL then defers that table if the join also has a non-constant one.
-func (p *mysqlPlans) canDeferConstantTable(predicate *scalar.Expression) bool {
-	if len(p.targets) == 1 || len(p.isConstant) == len(p.from.tables) || !slices.ContainsFunc(predicate.Operands, (*scalar.Expression).IsConstant) {
+// canDeferConstantTable reports whether term, which is in a condition, is an assigned column of a constant table.
+// Beside some constants, such as NOW(), MySQL then defers that table if the join also has a non-constant one.
+func (p *mysqlPlans) canDeferConstantTable(term *scalar.Expression) bool {
+	if len(p.targets) == 1 || len(p.isConstant) == len(p.from.tables) {
 		return false
 	}
 	return slices.ContainsFunc(p.targets, func(current *target) bool {
-		return p.isConstant[current.source] &&
-			slices.ContainsFunc(predicate.Operands, func(operand *scalar.Expression) bool { return current.assignsColumn(getTermID(operand)) })
+		return p.isConstant[current.source] && current.assignsColumn(getTermID(term))
 	})
 }
