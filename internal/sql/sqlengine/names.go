@@ -93,6 +93,11 @@ func (x *execution) ResolveSystemTable(name ast.TableName) (*scalar.Relation, er
 			return nil, err
 		}
 		x.invalidateShownDefinitions()
+		if strings.EqualFold(table, "columns") {
+			if err := x.checkLastShownTableExists(); err != nil {
+				return nil, err
+			}
+		}
 		if relation := view.GetTable(table); relation != nil {
 			return relation, nil
 		}

@@ -92,6 +92,8 @@ type sessionState struct {
 	// shownSchemas holds the results of SHOW CREATE TABLE under snapshotReads or tableLock, by qualified name.
 	// A nil value marks a table for which information_schema has since had an incompatible definition.
 	shownSchemas map[string]*rowcodec.Schema
+	// lastShownSchema is the latest addition to shownSchemas. It is obsolete if shownSchemas is nil.
+	lastShownSchema *rowcodec.Schema
 	// generatedKeys are the keys with a generated AUTO_INCREMENT value that the
 	// open transaction inserts.
 	generatedKeys []query.GeneratedKey

@@ -22,6 +22,19 @@ func (s *Session) recordShownDefinition(schema *rowcodec.Schema) {
 		s.shownSchemas = map[string]*rowcodec.Schema{}
 	}
 	s.shownSchemas[strings.ToLower(schema.Table.FormatName())] = schema
+	s.lastShownSchema = schema
+}
+
+// checkLastShownTableExists precedes a query of information_schema.columns. It returns error 1213 if the table of the
+// latest SHOW CREATE TABLE is missing, because a dump tool silently skips the rows of a table without columns.
+func (x *execution) checkLastShownTableExists() error {
+	if x.getRetainedReads() == nil || x.shownSchemas == nil {
+		return nil
+	}
+	if table := x.lastShownSchema.Table; x.snapshot.GetTable(table.Database, table.Name) == nil {
+		return newChangedDefinitionError(x.lastShownSchema)
+	}
+	return nil
 }
 
 // invalidateShownDefinitions precedes a query of information_schema, from which a dump tool takes its select list.
@@ -49,9 +62,13 @@ func (x *execution) checkShownDefinition(current *rowcodec.Schema) error {
 	if !found || shown != nil && canLoadRows(shown, current) {
 		return nil
 	}
+	return newChangedDefinitionError(current)
+}
+
+func newChangedDefinitionError(schema *rowcodec.Schema) error {
 	return sqlerror.New(sqlerror.Retryable,
 		"the definition of table %s has changed since SHOW CREATE TABLE, because neither LOCK TABLES nor WITH CONSISTENT SNAPSHOT blocks schema changes; retry",
-		current.Table.FormatName())
+		schema.Table.FormatName())
 }
 
 // canLoadRows reports whether target has the columns of source, and no constraint that source lacks.

@@ -74,3 +74,26 @@ func TestDumpAcceptsOnlyCompatibleDefinition(t *testing.T) {
 		c.mustRun("DROP TABLE t")
 	}
 }
+
+func TestDumpRefusesColumnsOfMissingTable(t *testing.T) {
+	f := startFixture(t)
+	c := f.connectToNewDatabase(t, "dump")
+	other := c.connectToOtherEngine(f)
+	const columnQuery = "SELECT column_name FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = "
+	c.mustRun("CREATE TABLE unchanged (id INT PRIMARY KEY)")
+	for _, start := range []string{"START TRANSACTION WITH CONSISTENT SNAPSHOT", "LOCK TABLES t READ, unchanged READ"} {
+		for _, change := range []string{"RENAME TABLE t TO renamed", "DROP TABLE t, renamed"} {
+			c.mustRun("CREATE TABLE t (id INT PRIMARY KEY)")
+			c.mustRun(start)
+			c.mustRun("SHOW CREATE TABLE t")
+			other.mustRun(change)
+			c.expect(columnQuery+"'t'", "error 1213")
+
+			// A missing table does not fail the dump of a later table.
+			c.mustRun("SHOW CREATE TABLE unchanged")
+			c.expect(columnQuery+"'unchanged'", "id")
+			c.mustRun("ROLLBACK")
+			c.mustRun("UNLOCK TABLES")
+		}
+	}
+}

@@ -1,6 +1,13 @@
 package sqlengine
 
-import "testing"
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+)
 
 func TestSortedWriteReportsOnlyChangedRow(t *testing.T) {
 	c := startFixture(t).connectToNewDatabase(t, "claims")
@@ -40,4 +47,47 @@ func TestSortedQueryAssignsIDOfLastRow(t *testing.T) {
 		c.mustRun(query)
 		c.expect("SELECT LAST_INSERT_ID() /* "+query+" */", expected)
 	}
+}
+
+func TestRepeatedSearchRefusesOrderDependentInsertID(t *testing.T) {
+	const batchRowCount = 1000
+	c := startFixture(t).connectToNewDatabase(t, "repeated")
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, state INT)")
+	for offset := 0; offset <= kvclient.MaxScannedKeys; offset += batchRowCount {
+		c.mustRun(fmt.Sprintf("INSERT INTO t %sSELECT i + %d, i + %[2]d <= 3 FROM n", formatSequence(batchRowCount), offset))
+	}
+	const update = "UPDATE t SET state = 2 WHERE state = 1 AND "
+	c.mustRun("DO LAST_INSERT_ID(0)")
+	c.expect(update+"id > LAST_INSERT_ID() AND LAST_INSERT_ID(id) LIMIT 10", "error 1235")
+	c.expect(update+"LAST_INSERT_ID(state) LIMIT 10", "affected 3, id 1")
+}
+
+func TestSetReadsInsertIDOfSameRow(t *testing.T) {
+	c := startFixture(t).connectToNewDatabase(t, "assigned")
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, v INT)")
+	c.mustRun("INSERT INTO t VALUES (1, 0), (2, 0), (3, 0)")
+	knownissue.Expect(t, "set_reads_final_insert_id", func() error {
+		c.mustRun("UPDATE t SET v = LAST_INSERT_ID() WHERE LAST_INSERT_ID(id)")
+		if actual, expected := c.mustRun("SELECT v FROM t ORDER BY id"), "1\n2\n3"; actual != expected {
+			return knownissue.NewViolation("got v = %q, expected %q", actual, expected)
+		}
+		return nil
+	})
+}
+
+func TestInsertIDRefusalIgnoresPartitioning(t *testing.T) {
+	c := startFixture(t).connectToNewDatabase(t, "partitioned")
+	for _, column := range []string{"seller", "id"} {
+		c.mustRun("CREATE TABLE by_" + column + " (seller INT, id INT, v INT, PRIMARY KEY (seller, id)) PARTITION BY KEY (" + column + ")")
+		c.mustRun("INSERT INTO by_" + column + " VALUES (1, 1, 0), (1, 2, 0)")
+	}
+	const clauses = " SET v = 1 WHERE seller = 1 AND id > LAST_INSERT_ID() AND LAST_INSERT_ID(id) ORDER BY id LIMIT 1"
+	c.expect("UPDATE by_seller"+clauses, "affected 1, id 1")
+	knownissue.Expect(t, "set_reads_final_insert_id", func() error {
+		_, err := c.run("UPDATE by_id" + clauses)
+		if err != nil && strings.Contains(err.Error(), "LAST_INSERT_ID()") {
+			return knownissue.NewViolation("only the table with PARTITION BY KEY (id) refused the UPDATE: %v", err)
+		}
+		return err
+	})
 }

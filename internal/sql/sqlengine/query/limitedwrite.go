@@ -41,11 +41,14 @@ func (c *change) findMatches() (rows [][]rowcodec.Value, err error) {
 			watch.Close()
 		}
 	}()
-	for range maxSearchAttempts {
+	for attempt := range maxSearchAttempts {
 		isValidated, err := c.Transaction.RunSearch(c.Context, func() (err error) {
 			rows, err = c.collectRows(c.matches, reservation)
 			return err
 		}, func() bool { return !c.isAnyChoiceCorrect(rows) && !c.targets[0].maySearchUnvalidated })
+		if err == nil && attempt > 0 && c.Session.HasOrderDependentInsertID() {
+			return nil, errOrderDependentInsertID // This attempt may have read the assignment of the previous one.
+		}
 		if err != nil || isValidated {
 			return rows, err
 		}

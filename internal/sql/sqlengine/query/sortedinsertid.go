@@ -8,7 +8,7 @@ import (
 )
 
 var errOrderDependentInsertID = syntax.NewUnsupportedError(
-	"assigning and reading LAST_INSERT_ID() outside SET in a write that sorts its rows")
+	"assigning and reading LAST_INSERT_ID() outside SET in a write that sorts its rows or repeats a large search")
 
 // carryInsertID wraps the input and the output of a sort. Each row's call of LAST_INSERT_ID(expression) is repeated
 // when the row is emitted, so that the last row of the result decides the value, and not the last one scanned.
@@ -56,7 +56,7 @@ func (c *change) recordInsertID(row []rowcodec.Value) {
 
 // restoreInsertID repeats the assignment of the last of rows, after the conditions were evaluated for other rows.
 func (c *change) restoreInsertID(rows [][]rowcodec.Value) error {
-	if len(c.matches.order) > 0 && c.Session.HasOrderDependentInsertID() {
+	if c.Session.HasOrderDependentInsertID() {
 		return errOrderDependentInsertID
 	}
 	if len(rows) > 0 {
