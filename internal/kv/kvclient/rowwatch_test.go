@@ -63,7 +63,12 @@ func testWatchReportsRows(f *shortcutFixture, runEvent func(), losesWatch bool) 
 		}
 	}
 	insertMatches(10)
-	runEvent()
+	func() {
+		// A background poll during the event would empty the watch, and make it the most recently read.
+		watch.mu.Lock()
+		defer watch.mu.Unlock()
+		runEvent()
+	}()
 	insertMatches(11)
 	changes, hasRescanned := f.collectChanges(watch)
 	require.Subset(f, changes, expected)
@@ -89,8 +94,12 @@ func TestWatchReportsEveryRow(t *testing.T) {
 		},
 		"TooManyWatches": func(f *shortcutFixture) {
 			testWatchReportsRows(f, func() {
+				var others []*RowWatch
 				for range 32 {
-					f.startWatch(f.beginTransaction(lockingOptions))
+					others = append(others, f.startWatch(f.beginTransaction(lockingOptions)))
+				}
+				for _, other := range others { // Their polls could evict the restarted watch.
+					other.Close()
 				}
 			}, true)
 		},
