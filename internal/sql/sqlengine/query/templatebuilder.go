@@ -246,8 +246,7 @@ func (b *templateBuilder) translateExpression(
 
 func (b *templateBuilder) translateAssignments(t *target, inserted *scalar.Source) (result []expression.Assignment) {
 	for _, current := range t.assignments {
-		value := b.translateExpression(current.value, t.source, inserted)
-		result = append(result, expression.Assignment{ColumnIndex: current.columnIndex, Value: value})
+		result = append(result, current.toStoreAssignment(b.translateExpression(current.value, t.source, inserted)))
 	}
 	return result
 }
