@@ -2,11 +2,9 @@ package sqlengine
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func TestSortedWriteReportsOnlyChangedRow(t *testing.T) {
@@ -60,34 +58,30 @@ func TestRepeatedSearchRefusesOrderDependentInsertID(t *testing.T) {
 	c.mustRun("DO LAST_INSERT_ID(0)")
 	c.expect(update+"id > LAST_INSERT_ID() AND LAST_INSERT_ID(id) LIMIT 10", "error 1235")
 	c.expect(update+"LAST_INSERT_ID(state) LIMIT 10", "affected 3, id 1")
+	c.expect("UPDATE t SET state = LAST_INSERT_ID(LAST_INSERT_ID() + 1) WHERE state = 2 LIMIT 10", "affected 2, id 4")
 }
 
-func TestSetReadsInsertIDOfSameRow(t *testing.T) {
-	c := startFixture(t).connectToNewDatabase(t, "assigned")
-	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, v INT)")
-	c.mustRun("INSERT INTO t VALUES (1, 0), (2, 0), (3, 0)")
-	knownissue.Expect(t, "set_reads_final_insert_id", func() error {
-		c.mustRun("UPDATE t SET v = LAST_INSERT_ID() WHERE LAST_INSERT_ID(id)")
-		if actual, expected := c.mustRun("SELECT v FROM t ORDER BY id"), "1\n2\n3"; actual != expected {
-			return knownissue.NewViolation("got v = %q, expected %q", actual, expected)
-		}
-		return nil
-	})
-}
-
-func TestInsertIDRefusalIgnoresPartitioning(t *testing.T) {
+func TestInsertIDRefusalDependsOnlyOnStatement(t *testing.T) {
 	c := startFixture(t).connectToNewDatabase(t, "partitioned")
 	for _, column := range []string{"seller", "id"} {
-		c.mustRun("CREATE TABLE by_" + column + " (seller INT, id INT, v INT, PRIMARY KEY (seller, id)) PARTITION BY KEY (" + column + ")")
-		c.mustRun("INSERT INTO by_" + column + " VALUES (1, 1, 0), (1, 2, 0)")
-	}
-	const clauses = " SET v = 1 WHERE seller = 1 AND id > LAST_INSERT_ID() AND LAST_INSERT_ID(id) ORDER BY id LIMIT 1"
-	c.expect("UPDATE by_seller"+clauses, "affected 1, id 1")
-	knownissue.Expect(t, "set_reads_final_insert_id", func() error {
-		_, err := c.run("UPDATE by_id" + clauses)
-		if err != nil && strings.Contains(err.Error(), "LAST_INSERT_ID()") {
-			return knownissue.NewViolation("only the table with PARTITION BY KEY (id) refused the UPDATE: %v", err)
+		c.mustRun("CREATE TABLE t (seller INT, id INT, v INT, PRIMARY KEY (seller, id)) PARTITION BY KEY (" + column + ")")
+		c.mustRun("INSERT INTO t VALUES (1, 1, 0), (1, 2, 0), (1, 3, 0)")
+		for _, write := range []string{
+			"UPDATE t SET v = LAST_INSERT_ID() WHERE LAST_INSERT_ID(id)",
+			"UPDATE t SET v = (SELECT LAST_INSERT_ID()) WHERE seller = 2 AND LAST_INSERT_ID(id)",
+			"UPDATE t SET v = LAST_INSERT_ID() ORDER BY LAST_INSERT_ID(id)",
+			"UPDATE t JOIN (SELECT 1 AS seller) s ON LAST_INSERT_ID(id) SET v = LAST_INSERT_ID(LAST_INSERT_ID())",
+			"WITH s AS (SELECT LAST_INSERT_ID(id) AS id FROM t) UPDATE t JOIN s USING (id) SET v = LAST_INSERT_ID()",
+			"UPDATE t SET v = 1 WHERE seller = 1 AND id > LAST_INSERT_ID() AND LAST_INSERT_ID(id) ORDER BY id LIMIT 1",
+			"UPDATE t SET v = 1 WHERE id > LAST_INSERT_ID() AND LAST_INSERT_ID(id) LIMIT 10",
+			"DELETE FROM t WHERE id > LAST_INSERT_ID() AND LAST_INSERT_ID(id)",
+		} {
+			c.expect(write, "error 1235")
 		}
-		return err
-	})
+		c.expect("UPDATE t SET v = 5 WHERE seller = 1 AND LAST_INSERT_ID(id) ORDER BY id LIMIT 1", "affected 1, id 1")
+		c.expect("UPDATE t SET v = LAST_INSERT_ID(v + 1) WHERE seller = 1 AND id = LAST_INSERT_ID()", "affected 1, id 6")
+		c.expect("UPDATE t SET v = LAST_INSERT_ID(LAST_INSERT_ID() + 1) ORDER BY id", "affected 3, id 9")
+		c.expect("SELECT v FROM t ORDER BY id", "7\n8\n9")
+		c.mustRun("DROP TABLE t")
+	}
 }

@@ -249,9 +249,6 @@ func (c *change) collectRows(matches *output, reservation *scalar.Reservation) (
 		rows, err = retainForWrite(reservation, rows, row)
 		return err
 	})
-	if err == nil && matches.needsSort() && c.Session.HasOrderDependentInsertID() {
-		return nil, errOrderDependentInsertID
-	}
 	if err == nil && len(c.matches.order) == 0 {
 		order := c.listPrimaryKeyOrder()
 		slices.SortStableFunc(rows, func(left, right []rowcodec.Value) int { return compareRows(order, left, right) })

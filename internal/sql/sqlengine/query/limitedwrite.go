@@ -41,14 +41,11 @@ func (c *change) findMatches() (rows [][]rowcodec.Value, err error) {
 			watch.Close()
 		}
 	}()
-	for attempt := range maxSearchAttempts {
+	for range maxSearchAttempts {
 		isValidated, err := c.Transaction.RunSearch(c.Context, func() (err error) {
 			rows, err = c.collectRows(c.matches, reservation)
 			return err
 		}, func() bool { return !c.isAnyChoiceCorrect(rows) && !c.targets[0].maySearchUnvalidated })
-		if err == nil && attempt > 0 && c.Session.HasOrderDependentInsertID() {
-			return nil, errOrderDependentInsertID // This attempt may have read the assignment of the previous one.
-		}
 		if err != nil || isValidated {
 			return rows, err
 		}
@@ -68,7 +65,8 @@ func (c *change) findMatches() (rows [][]rowcodec.Value, err error) {
 			if rows, err = c.completeMatches(watch, rows); err != nil {
 				return nil, err
 			}
-			return rows, c.restoreInsertID(rows)
+			c.restoreInsertID(rows)
+			return rows, nil
 		case isUnchanged:
 			c.Session.AddWarnings(1, warningUnvalidatedSearch)
 			return rows, nil

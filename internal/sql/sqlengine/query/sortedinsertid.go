@@ -4,11 +4,7 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
-
-var errOrderDependentInsertID = syntax.NewUnsupportedError(
-	"assigning and reading LAST_INSERT_ID() outside SET in a write that sorts its rows or repeats a large search")
 
 // carryInsertID wraps the input and the output of a sort. Each row's call of LAST_INSERT_ID(expression) is repeated
 // when the row is emitted, so that the last row of the result decides the value, and not the last one scanned.
@@ -55,14 +51,10 @@ func (c *change) recordInsertID(row []rowcodec.Value) {
 }
 
 // restoreInsertID repeats the assignment of the last of rows, after the conditions were evaluated for other rows.
-func (c *change) restoreInsertID(rows [][]rowcodec.Value) error {
-	if c.Session.HasOrderDependentInsertID() {
-		return errOrderDependentInsertID
-	}
+func (c *change) restoreInsertID(rows [][]rowcodec.Value) {
 	if len(rows) > 0 {
 		if id, found := c.insertIDs[string(c.targets[0].schema.AppendKey(nil, rows[len(rows)-1]))]; found {
 			c.Session.SetLastInsertID(id)
 		}
 	}
-	return nil
 }

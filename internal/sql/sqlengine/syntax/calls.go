@@ -54,6 +54,7 @@ func (p *parser) readArguments(name string) ast.Expr {
 		call.Arguments = readList(p, p.readExpression)
 		p.readTrailingArguments(call)
 	}
+	p.readsInsertID = p.readsInsertID || name == "last_insert_id" && len(call.Arguments) == 0
 	return call
 }
 
@@ -95,7 +96,7 @@ func (p *parser) readSpecialArguments(call *ast.Call) bool {
 func (p *parser) readTrailingArguments(call *ast.Call) {
 	switch call.Name {
 	case "last_insert_id":
-		p.statement.AssignsLastInsertID = true
+		p.statement.AssignsLastInsertID, p.searchAssignsInsertID = true, true
 	case "char":
 		if p.accept("USING") {
 			call.Keyword = strings.ToLower(p.readName())

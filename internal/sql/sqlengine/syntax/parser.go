@@ -20,6 +20,8 @@ type parser struct {
 	decoded []byte
 	// allowsInto is cleared inside a subquery.
 	allowsInto bool
+	// searchAssignsInsertID and readsInsertID are explained at refuseOrderDependentInsertID.
+	searchAssignsInsertID, readsInsertID bool
 }
 
 // reservedWords are the keywords that cannot be names without quotes. MySQL reserves all of them, and more.

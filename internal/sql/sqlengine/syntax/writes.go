@@ -108,7 +108,10 @@ func (p *parser) readUpdate(with []ast.CommonTable) *ast.Update {
 	p.refuse("UPDATE IGNORE", "IGNORE")
 	tables := p.readTables()
 	p.expect("SET")
-	return &ast.Update{Assignments: readList(p, p.readAssignment), Matches: p.readMatches(with, tables)}
+	searchAssignsInsertID := p.searchAssignsInsertID
+	assignments := readList(p, p.readAssignment)
+	p.searchAssignsInsertID = searchAssignsInsertID // SET is not part of the search.
+	return &ast.Update{Assignments: assignments, Matches: p.readMatches(with, tables)}
 }
 
 func (p *parser) readDelete(with []ast.CommonTable) *ast.Delete {
@@ -136,7 +139,16 @@ func (p *parser) readMatches(with []ast.CommonTable, tables ast.TableList) ast.M
 	if matches.Clauses.Offset != nil {
 		p.failAtToken("a LIMIT without an offset in UPDATE or DELETE")
 	}
+	p.refuseOrderDependentInsertID()
 	return matches
+}
+
+// refuseOrderDependentInsertID ends an UPDATE or DELETE. Its search precedes SET, visits the rows in an order that depends
+// on the partitioning, and can be repeated. So if the search calls LAST_INSERT_ID(expression), no clause may read the value.
+func (p *parser) refuseOrderDependentInsertID() {
+	if p.searchAssignsInsertID && p.readsInsertID {
+		p.fail(NewUnsupportedError("LAST_INSERT_ID() in an UPDATE or DELETE that calls LAST_INSERT_ID(expression) outside SET"))
+	}
 }
 
 func parseLoad(p *parser) any {
