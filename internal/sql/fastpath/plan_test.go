@@ -60,7 +60,7 @@ func describePlan(statement string, snapshot *catalog.Snapshot) string {
 			return fmt.Sprintf("get %v filter=%t", operation.columnIndexes, operation.Key.Filter != nil)
 		}
 		bound, ok := operation.PlanScan(e.values, 20)
-		if !ok || len(bound.Ranges) == 0 {
+		if !ok {
 			return "engine"
 		}
 		return fmt.Sprintf("scan index=%d ranges=%d filter=%t",
@@ -122,6 +122,7 @@ func TestBuildPlanLeavesOtherStatementsToTheEngine(t *testing.T) {
 		"SELECT * FROM orders WHERE seller = 1 ORDER BY created", // Its index is not public.
 		"SELECT * FROM orders WHERE seller = 1 ORDER BY status, created DESC", "SELECT * FROM orders WHERE seller = 1 ORDER BY 5",
 		"SELECT * FROM orders WHERE seller = 1 AND id IN (1, 2)",
+		"SELECT * FROM orders WHERE seller = 1 AND id BETWEEN 9 AND 2", // No scan would check the version.
 		"SELECT * FROM orders WHERE seller = 1 AND (id = 1 OR id = 2)",
 		"SELECT * FROM orders WHERE seller = 1 AND status = 1 + 1",
 		"SELECT created AS id FROM orders WHERE seller = 1 ORDER BY id",

@@ -171,7 +171,7 @@ func (x *execution) emitValidatedRows(node ast.Query, first *query.Statement, re
 			x.discardAttempt()
 			statement = x.newStatement()
 			statement.Parsed, statement.Transaction, statement.SkipsValidation = first.Parsed, first.Transaction, first.SkipsValidation
-			if relation, err = statement.CompileSelect(node); err != nil {
+			if relation, err = x.compileQuery(statement, node); err != nil {
 				return err
 			}
 		}

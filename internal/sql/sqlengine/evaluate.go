@@ -31,7 +31,7 @@ func (x *execution) evaluateAll(nodes ...ast.Expr) (values []rowcodec.Value, typ
 	}
 	return values, types, x.retryWithNewerCatalog(func() error {
 		statement := x.newStatement()
-		relation, err := statement.CompileSelect(wrapper)
+		relation, err := x.compileQuery(statement, wrapper)
 		if err != nil {
 			return err
 		}

@@ -33,7 +33,7 @@ func (x *execution) runSelectWithTimeout(node ast.Query) (err error) {
 func (x *execution) runSelect(node ast.Query) error {
 	x.applySelectLimit(node)
 	statement := x.acquireStatement()
-	relation, err := statement.CompileSelect(node)
+	relation, err := x.compileQuery(statement, node)
 	if err != nil {
 		return err
 	}
@@ -52,6 +52,25 @@ func (x *execution) runSelect(node ast.Query) error {
 	})
 }
 
+// compileQuery returns a relation that fails if its outcome follows from an outdated table definition.
+func (x *execution) compileQuery(statement *query.Statement, node ast.Query) (*scalar.Relation, error) {
+	relation, err := statement.CompileSelect(node)
+	if err != nil {
+		return nil, x.confirmCompilationError(statement, err)
+	}
+	return &scalar.Relation{Fields: relation.Fields, Run: func(emit func([]rowcodec.Value) error) error {
+		return statement.ConfirmOutcome(x.ctx, relation.Run(emit))
+	}}, nil
+}
+
+// confirmCompilationError returns err, unless a table that statement has resolved is outdated.
+func (x *execution) confirmCompilationError(statement *query.Statement, err error) error {
+	if mayBeStale(err) || x.ctx.Err() != nil { // retryWithNewerCatalog asks the controller about the former.
+		return err
+	}
+	return cmp.Or(statement.ConfirmVersions(x.ctx), err)
+}
+
 // readSerializably runs a locking read outside a transaction. It holds the rows
 // until they are validated, and reads them again after a conflict.
 func (x *execution) readSerializably(node ast.Query) (statement *query.Statement, result *scalar.Relation, err error) {
@@ -59,7 +78,7 @@ func (x *execution) readSerializably(node ast.Query) (statement *query.Statement
 		x.discardAttempt()
 		statement = x.newStatement()
 		statement.Transaction = transaction
-		relation, err := statement.CompileSelect(node)
+		relation, err := x.compileQuery(statement, node)
 		if err != nil {
 			return err
 		}
@@ -142,11 +161,11 @@ func (x *execution) runWrite(node ast.Write) error {
 		statement.InsertBatchRowCount = int(x.systemVariables["hotsplit_insert_batch_rows"].Uint())
 		write, err := statement.CompileWrite(node)
 		if err != nil {
-			return query.WriteResult{}, err
+			return query.WriteResult{}, x.confirmCompilationError(statement, err)
 		}
 		result, err := write()
-		if err != nil && (statement.InsertBatchRowCount == 0 || !isInsertFromQuery(node)) { // Batches may be committed.
-			err = statement.ConfirmError(err)
+		if statement.InsertBatchRowCount == 0 || !isInsertFromQuery(node) { // Batches may be committed.
+			err = statement.ConfirmOutcome(x.ctx, err)
 		}
 		return result, err
 	})

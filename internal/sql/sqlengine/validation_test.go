@@ -23,6 +23,7 @@ func TestValidation(t *testing.T) {
 	t.Run("SkipLockedBesideMovedRow", func(t *testing.T) { testSkipLockedBesideMovedRow(t, f, f.connectToNewDatabase(t, "moved")) })
 	t.Run("SkipLockedDescending", func(t *testing.T) { testSkipLockedDescending(f.connectToNewDatabase(t, "descending")) })
 	t.Run("WidenedColumn", func(t *testing.T) { testWidenedColumn(t, f, f.connectToNewDatabase(t, "widened")) })
+	t.Run("StatementWithoutRequest", func(t *testing.T) { testStatementWithoutRequest(t, f, f.connectToNewDatabase(t, "unsent")) })
 	t.Run("WideningKey", func(t *testing.T) { testWideningKey(t, f, f.connectToNewDatabase(t, "widening")) })
 	t.Run("EqualityAfterManyBounds", func(t *testing.T) { testEqualityAfterManyBounds(f.connectToNewDatabase(t, "bounds")) })
 	t.Run("ConstructedCollision", func(t *testing.T) { testConstructedCollision(t, f, f.connectToNewDatabase(t, "collision")) })
@@ -104,19 +105,47 @@ func testWidenedColumn(t *testing.T, f *fixture, c *client) {
 		"SELECT id FROM t WHERE status = 'refunded'", "DELETE FROM t WHERE id = 5000000000",
 		"INSERT INTO t VALUES (5000000000, 'paid', '')", "INSERT INTO t VALUES (1, 'refunded', '')", "INSERT INTO t VALUES (1, 'paid', 'ab')",
 	} {
-		var err error
-		x, finish := c.startExecution(c.StartStatement(t.Context(), time.Now()), text, new(error))
-		x.snapshot, x.sink = outdated, &textSink{}
-		x.parsed, err = x.parse(text, c.settings.mode)
-		require.NoError(t, err)
-		if write, isWrite := x.parsed.Node.(ast.Write); isWrite {
-			err = x.runWrite(write)
-		} else {
-			err = x.runSelect(x.parsed.Node.(ast.Query))
-		}
-		if finish(); !errors.Is(err, kvclient.ErrStaleSchema) {
-			t.Errorf("%s returned %v, expected ErrStaleSchema", text, err)
-		}
+		expectStaleSchema(t, c, outdated, text)
+	}
+}
+
+// expectStaleSchema runs text once with the outdated catalog.
+func expectStaleSchema(t *testing.T, c *client, outdated *catalog.Snapshot, text string) {
+	var err error
+	x, finish := c.startExecution(c.StartStatement(t.Context(), time.Now()), text, new(error))
+	x.snapshot, x.sink = outdated, &textSink{}
+	x.parsed, err = x.parse(text, c.settings.mode)
+	require.NoError(t, err)
+	if write, isWrite := x.parsed.Node.(ast.Write); isWrite {
+		err = x.runWrite(write)
+	} else {
+		err = x.runSelect(x.parsed.Node.(ast.Query))
+	}
+	if finish(); !errors.Is(err, kvclient.ErrStaleSchema) {
+		t.Errorf("%s returned %v, expected ErrStaleSchema", text, err)
+	}
+}
+
+func testStatementWithoutRequest(t *testing.T, f *fixture, c *client) {
+	c.mustRun("CREATE TABLE t (seller INT, id INT, v VARCHAR(9), day DATE, PRIMARY KEY (seller, id), KEY (seller, v))")
+	c.mustRun("CREATE TABLE unchanged (id INT PRIMARY KEY)")
+	c.mustRun("CREATE TABLE dropped (id INT PRIMARY KEY)")
+	c.mustRun("INSERT INTO unchanged VALUES (1)")
+	const emptyRange = " FROM t WHERE seller = 1 AND v BETWEEN '5' AND '100'"
+	c.expect("SELECT id"+emptyRange, "no rows")
+	outdated := f.engines[0].watcher.Get()
+	for _, statement := range []string{
+		"ALTER TABLE t MODIFY v INT", "ALTER TABLE t MODIFY day VARCHAR(9)", "CREATE INDEX added ON t (day)", "DROP TABLE dropped",
+	} {
+		c.mustRun(statement)
+	}
+	for _, text := range []string{
+		"SELECT id" + emptyRange, "SELECT COUNT(*)" + emptyRange, "SELECT id" + emptyRange + " FOR UPDATE", "DELETE" + emptyRange,
+		"SELECT id, (SELECT MAX(id)" + emptyRange + ") FROM unchanged", "INSERT INTO unchanged SELECT id" + emptyRange,
+		"SELECT id FROM t WHERE day = 'soon'", "DELETE FROM t WHERE day = 'soon'", "SELECT id FROM t FORCE INDEX (added)",
+		"SELECT * FROM t WHERE 1 = 0", "SELECT 1 FROM dropped LIMIT 0", "DELETE FROM dropped WHERE id = NULL", "DELETE FROM dropped WHERE id = 1 LIMIT 0",
+	} {
+		expectStaleSchema(t, c, outdated, text)
 	}
 }
 

@@ -49,6 +49,8 @@ type accessPath struct {
 	// isLookup says that every range has a rowKey.
 	isLookup          bool
 	estimatedRowCount float64
+	// hasEmptyInterval says that the bounds of an alternative contradict each other in the order of the column's type.
+	hasEmptyInterval bool
 	// hasFewBuckets says that each range covers few hash vectors.
 	hasFewBuckets bool
 	// isOrdered says that the rows come in the order of the table's hint.
@@ -65,6 +67,9 @@ func (t *table) planAccess(conditions []*scalar.Expression, usesHints bool) (*ac
 	path, err := t.choosePath(conditions, usesHints)
 	if err == nil && !path.index.Public { // The statement waits for the final definition.
 		return nil, fmt.Errorf("index '%s' is being replaced: %w", path.index.Name, kvclient.ErrStaleSchema)
+	}
+	if err == nil && path.hasEmptyInterval && len(path.ranges) == 0 && !t.binding.isTemplate() {
+		t.versionChecks.hasSkippedRead = true
 	}
 	if err == nil && t.hasUnstorableKey {
 		err = t.confirmVersion()
@@ -191,6 +196,7 @@ func (t *table) buildPath(index *rowcodec.Index, alternatives []alternative, hel
 		var span interval
 		if len(equalValues) < len(columns) {
 			if span = current.getInterval(t.schema, columns[len(equalValues)]); span.isEmpty {
+				path.hasEmptyInterval = true
 				continue
 			}
 		}

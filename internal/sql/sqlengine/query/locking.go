@@ -58,6 +58,7 @@ func (s *Statement) checkLockPrivilege(name ast.TableName) {
 
 // getExecutor returns what reads the table's rows.
 func (t *table) getExecutor() kvclient.Executor {
+	t.versionChecks.hasSentRequest = true
 	if t.Transaction == nil || t.isUnvalidated {
 		return t.Client
 	}

@@ -94,6 +94,7 @@ type Statement struct {
 	hasMatchedRow bool
 	// hasReadDerivedRow is set once a derived table has produced a row.
 	hasReadDerivedRow bool
+	versionChecks     versionChecks
 
 	compilation
 }
@@ -239,8 +240,10 @@ func (s *Statement) mutateBlindly(mutations []kvclient.Mutation) (kvclient.Resul
 	case len(mutations) == 0:
 		return kvclient.Result{}, nil
 	case s.IsAutocommit:
+		s.versionChecks.mayHaveCommitted = true
 		return s.Client.Mutate(s.Context, mutations...)
 	default:
+		s.versionChecks.hasSentRequest = true
 		return s.Transaction.Mutate(s.Context, mutations...)
 	}
 }

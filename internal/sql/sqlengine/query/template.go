@@ -103,12 +103,13 @@ type BoundScan struct {
 }
 
 // PlanScan chooses the access path that EXPLAIN shows for these values. limit includes the offset,
-// and is zero if there is none. ok is false if the rows need sorting or are a list of keys.
+// and is zero if there is none. ok is false if the rows need sorting or are a list of keys,
+// or if there is no range, whose scan would check the table's version.
 func (s *SelectTemplate) PlanScan(values []rowcodec.Value, limit int) (bound BoundScan, ok bool) {
 	t := s.table
 	t.limit, t.binding = limit, binding{s.valueIndexes, values}
 	path, err := t.planAccess(t.localConditions, true)
-	if err != nil || s.Key != nil || path.isLookup && len(path.ranges) > 0 || len(t.order) > 0 && !path.isOrdered {
+	if err != nil || s.Key != nil || path.isLookup || len(path.ranges) == 0 || len(t.order) > 0 && !path.isOrdered {
 		return bound, false
 	}
 	for _, current := range path.ranges {

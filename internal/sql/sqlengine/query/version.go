@@ -1,9 +1,12 @@
 package query
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -40,20 +43,41 @@ func (t *table) confirmVersion() error {
 	return err
 }
 
-// ConfirmError returns err, unless that refuses a value for its column and the statement's tables may have changed.
-func (s *Statement) ConfirmError(err error) error {
-	refusal, hasCode := errors.AsType[*sqlerror.Error](err)
-	if !hasCode {
-		return err
-	}
-	switch refusal.Code {
-	case sqlerror.NullNotAllowed, sqlerror.OutOfRange, sqlerror.DataTruncated, sqlerror.DataTooLong,
-		sqlerror.IncorrectTemporalValue, sqlerror.IncorrectValue, sqlerror.InvalidJSON, sqlerror.AutoIncrementExhausted, sqlerror.CheckViolated:
-		for _, schema := range s.resolvedSchemas {
-			if _, probeErr := s.Client.Get(s.Context, schema, buildProbeKey(schema)); probeErr != nil {
-				return probeErr
-			}
-		}
+// versionChecks records whether the requests of an execution have let the stores check the versions of its tables.
+type versionChecks struct {
+	hasSentRequest bool
+	// hasSkippedRead says that a table was not read because its key range is empty under its definition.
+	hasSkippedRead bool
+	// mayHaveCommitted forbids a later check, whose failure would repeat the write.
+	mayHaveCommitted bool
+}
+
+// ConfirmOutcome follows an execution that has ended with err. It returns err, unless the outcome may
+// follow from an outdated definition of the statement's tables. ctx must not record reads.
+func (s *Statement) ConfirmOutcome(ctx context.Context, err error) error {
+	checks := s.versionChecks
+	isUnchecked := s.ReadsStoredTables() && !checks.mayHaveCommitted && (!checks.hasSentRequest || checks.hasSkippedRead)
+	if err == nil && isUnchecked || isValueRefusal(err) {
+		return cmp.Or(s.ConfirmVersions(ctx), err)
 	}
 	return err
+}
+
+// ConfirmVersions returns kvclient.ErrStaleSchema if a table of the statement has changed.
+func (s *Statement) ConfirmVersions(ctx context.Context) error {
+	for _, schema := range s.resolvedSchemas {
+		if _, err := s.Client.Get(ctx, schema, buildProbeKey(schema)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isValueRefusal reports whether err refuses a value for its column.
+func isValueRefusal(err error) bool {
+	refusal, hasCode := errors.AsType[*sqlerror.Error](err)
+	return hasCode && slices.Contains([]sqlerror.Code{
+		sqlerror.NullNotAllowed, sqlerror.OutOfRange, sqlerror.DataTruncated, sqlerror.DataTooLong, sqlerror.IncorrectTemporalValue,
+		sqlerror.IncorrectValue, sqlerror.InvalidLiteral, sqlerror.InvalidJSON, sqlerror.AutoIncrementExhausted, sqlerror.CheckViolated,
+	}, refusal.Code)
 }
