@@ -17,7 +17,7 @@ type readGroupID struct {
 // those whose rows have not. It sends one small request for each partition, which
 // checks all its reads from the earliest of their cursors.
 func (c *Client) findChangedReads(ctx context.Context, reads []*recordedRead) (changed, unchanged []*recordedRead, err error) {
-	return c.checkReadGroups(ctx, reads, false)
+	return c.checkReadGroups(ctx, groupReads(reads, false), newChangeCheck)
 }
 
 // areReadsUnchanged is findChangedReads for a caller that cannot read again. It does not count a write that precedes
@@ -25,15 +25,20 @@ func (c *Client) findChangedReads(ctx context.Context, reads []*recordedRead) (c
 func (c *Client) areReadsUnchanged(ctx context.Context, reads []*recordedRead) (bool, error) {
 	changed, _, err := c.findChangedReads(ctx, reads)
 	if len(changed) > 1 {
-		changed, _, err = c.checkReadGroups(ctx, changed, true)
+		changed, _, err = c.checkReadGroups(ctx, groupReads(changed, true), newChangeCheck)
 	}
 	return err == nil && len(changed) == 0, err
 }
 
-func (c *Client) checkReadGroups(
-	ctx context.Context, reads []*recordedRead, groupsByCursor bool,
-) (changed, unchanged []*recordedRead, err error) {
+// readGroups are reads divided by readGroupID.
+type readGroups struct {
+	checkable [][]*recordedRead
+	unknown   []*recordedRead // These have neither a cursor nor a version.
+}
+
+func groupReads(reads []*recordedRead, groupsByCursor bool) readGroups {
 	var groups [][]*recordedRead
+	var unknown []*recordedRead
 	groupIndexes := map[readGroupID]int{}
 	for _, read := range reads {
 		id := readGroupID{logID: read.cursor.GetLogId()}
@@ -43,24 +48,42 @@ func (c *Client) checkReadGroups(
 			id.position = read.cursor.Position
 		}
 		if id == (readGroupID{}) {
-			changed = append(changed, read)
+			unknown = append(unknown, read)
 		} else if groupIndex, found := groupIndexes[id]; found {
 			groups[groupIndex] = append(groups[groupIndex], read)
 		} else {
 			groupIndexes[id], groups = len(groups), append(groups, []*recordedRead{read})
 		}
 	}
+	return readGroups{groups, unknown}
+}
+
+// groupRequestBuilder returns the request for one of readGroups.checkable.
+type groupRequestBuilder func(group []*recordedRead) *protocol.ReadRequest
+
+// sendGroupRequests returns a request and its response for each of groups.
+func (c *Client) sendGroupRequests(
+	ctx context.Context, groups [][]*recordedRead, newRequest groupRequestBuilder,
+) ([]*protocol.ReadRequest, []*protocol.ReadResponse, error) {
 	requests := make([]*protocol.ReadRequest, len(groups))
 	for index, group := range groups {
-		requests[index] = newChangeCheck(group)
+		requests[index] = newRequest(group)
 	}
 	responses, err := c.readAll(ctx, requests, nil, func(op operation, index int) (*protocol.ReadResponse, error) {
 		return c.readInto(op, groups[index][0].schema, requests[index], &protocol.ReadResponse{})
 	})
+	return requests, responses, err
+}
+
+func (c *Client) checkReadGroups(
+	ctx context.Context, groups readGroups, newCheck groupRequestBuilder,
+) (changed, unchanged []*recordedRead, err error) {
+	requests, responses, err := c.sendGroupRequests(ctx, groups.checkable, newCheck)
 	if err != nil {
 		return nil, nil, err
 	}
-	for index, group := range groups {
+	changed = groups.unknown
+	for index, group := range groups.checkable {
 		version := getVersion(requests[index], responses[index])
 		for _, read := range group {
 			if responses[index].IsUnchanged || read.version == version && version != (partitionVersion{}) {
@@ -73,12 +96,17 @@ func (c *Client) checkReadGroups(
 	return changed, unchanged, nil
 }
 
+// newVersionProbe returns a request that reads at most one key of the partition of read.
+func newVersionProbe(read *recordedRead) *protocol.ReadRequest {
+	probe := read.selection.WithSpan(read.selection.Start, read.selection.End)
+	probe.Filter = nil
+	return &protocol.ReadRequest{Key: probe.Start, Scan: &protocol.ScanRequest{Selection: probe, CountOnly: true, RowLimit: 1}}
+}
+
 // newChangeCheck returns a request whose response also has the partition's version.
 func newChangeCheck(group []*recordedRead) *protocol.ReadRequest {
 	first := group[0]
-	probe := first.selection.WithSpan(first.selection.Start, first.selection.End)
-	probe.Filter = nil
-	request := &protocol.ReadRequest{Key: probe.Start, Scan: &protocol.ScanRequest{Selection: probe, CountOnly: true, RowLimit: 1}}
+	request := newVersionProbe(first)
 	if first.cursor != nil {
 		check := &protocol.ChangeCheck{Cursor: first.cursor}
 		for _, read := range group {

@@ -11,7 +11,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
 // maxPartialCommits limits the commits that check only some reads of a query.
@@ -189,7 +188,11 @@ func (l *descendingList) takeRows(page *recordedRead) (taken []Row) {
 func buildWorkload(reads []*recordedRead) (work workload, schemas schemaSet) {
 	for _, read := range reads {
 		schemas = schemas.add(read.schema)
-		work.rangeChecks = append(work.rangeChecks, &protocol.RangeCheck{Selection: read.selection, Digest: read.getDigest()})
+		if read.rowCheck != nil {
+			work.rowChecks = append(work.rowChecks, read.rowCheck)
+		} else {
+			work.rangeChecks = append(work.rangeChecks, &protocol.RangeCheck{Selection: read.selection, Digest: read.getDigest()})
+		}
 	}
 	return work, schemas
 }
@@ -275,92 +278,4 @@ func (a *commitAttempt) acquireReadLocks(op *operation) error {
 			return err
 		}
 	}
-}
-
-// NewReadSet returns a set for the reads of several statements, of any size.
-func (c *Client) NewReadSet() *ReadSet {
-	return &ReadSet{client: c, isRetained: true}
-}
-
-// IsUnchanged reports whether every read of a set from NewReadSet would still
-// return the same rows. It writes and locks nothing, and reads again only from
-// the partitions that have applied something.
-func (s *ReadSet) IsUnchanged(ctx context.Context) (bool, error) {
-	if s.IsAbandoned() {
-		return false, sqlerror.New(sqlerror.TransactionTooLarge, "more than %d pages and keys were read under LOCK TABLES or WITH CONSISTENT SNAPSHOT; read fewer at a time", maxRetainedReads)
-	}
-	reads := make([]*recordedRead, len(s.reads))
-	for index := range reads {
-		reads[index] = &s.reads[index]
-	}
-	changed, _, err := s.client.findChangedReads(ctx, reads)
-	if err == nil {
-		err = s.compareReads(ctx, changed)
-	}
-	return convertValidationError(err)
-}
-
-// compareReads returns errConflict if the rows of one of reads have changed, and otherwise updates their versions.
-func (s *ReadSet) compareReads(ctx context.Context, reads []*recordedRead) error {
-	var scans []*recordedRead
-	rowReads := map[*rowcodec.Schema][]*recordedRead{}
-	for _, read := range reads {
-		if read.rowCheck == nil {
-			scans = append(scans, read)
-		} else {
-			rowReads[read.schema] = append(rowReads[read.schema], read)
-		}
-	}
-	for schema, tableReads := range rowReads {
-		if err := s.compareRows(ctx, schema, tableReads); err != nil {
-			return err
-		}
-	}
-	return runUntilError(len(scans), func(index int) error { return s.compareDigest(ctx, scans[index]) })
-}
-
-// compareRows is compareReads for row checks of schema. It keeps no row in memory after its comparison.
-func (s *ReadSet) compareRows(ctx context.Context, schema *rowcodec.Schema, reads []*recordedRead) error {
-	keys := make([][]byte, len(reads))
-	for index, read := range reads {
-		keys[index] = read.rowCheck.Key
-	}
-	return s.client.visitRows(ctx, schema, keys, nil, func(index int, row []byte, version partitionVersion) error {
-		if !matchesRowCheck(reads[index].rowCheck, schema, row) {
-			return errConflict
-		}
-		reads[index].version = version
-		return nil
-	})
-}
-
-// compareDigest returns errConflict if the rows of read have changed, and
-// otherwise updates its version.
-func (s *ReadSet) compareDigest(ctx context.Context, read *recordedRead) error {
-	var digest protocol.Digest
-	var version partitionVersion
-	for start := read.selection.Start; bytes.Compare(start, read.selection.End) < 0; {
-		scan := &protocol.ScanRequest{
-			Selection: read.selection.WithSpan(start, read.selection.End), CountOnly: true, ComputeDigest: true, DigestHashKey: read.hashKey,
-		}
-		request := &protocol.ReadRequest{Key: start, Scan: scan}
-		response, err := s.client.read(ctx, read.schema, request)
-		if err != nil {
-			return err
-		}
-		if bytes.Equal(start, read.selection.Start) {
-			version = getVersion(request, response)
-		} else if version != getVersion(request, response) {
-			version = partitionVersion{}
-		}
-		digest.Add(response.Digest)
-		if start, err = getResumeKey(start, response.ResumeKey); err != nil {
-			return err
-		}
-	}
-	if !digest.Equals(read.digest) {
-		return errConflict
-	}
-	read.version = version
-	return nil
 }

@@ -79,7 +79,7 @@ func (c *Client) getRow(op operation, schema *rowcodec.Schema, key []byte) ([]by
 func (c *Client) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]byte) ([][]byte, error) {
 	rows, meter := make([][]byte, len(keys)), c.newRowMeter(ctx)
 	defer meter.release()
-	err := c.visitRows(ctx, schema, keys, meter, func(index int, row []byte, _ partitionVersion) error {
+	err := c.visitRows(ctx, schema, keys, meter, findReadSet(ctx).tracksChanges(), func(index int, row []byte, _ partitionVersion, _ *protocol.ChangeCursor) error {
 		rows[index] = row
 		return nil
 	})
@@ -90,10 +90,10 @@ func (c *Client) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]
 }
 
 // rowVisitor receives the row at keys[index], or nil, and the state of its partition. Calls may be concurrent.
-type rowVisitor func(index int, row []byte, version partitionVersion) error
+type rowVisitor func(index int, row []byte, version partitionVersion, cursor *protocol.ChangeCursor) error
 
-// visitRows reads the rows at keys. meter is nil if visit keeps none of them.
-func (c *Client) visitRows(ctx context.Context, schema *rowcodec.Schema, keys [][]byte, meter *rowMeter, visit rowVisitor) error {
+// visitRows reads the rows at keys. meter is nil if visit keeps none of them. visit gets a cursor only with tracksChanges.
+func (c *Client) visitRows(ctx context.Context, schema *rowcodec.Schema, keys [][]byte, meter *rowMeter, tracksChanges bool, visit rowVisitor) error {
 	order := make([]int, len(keys)) // Indexes into keys, sorted by key.
 	for index := range order {
 		order[index] = index
@@ -112,14 +112,18 @@ func (c *Client) visitRows(ctx context.Context, schema *rowcodec.Schema, keys []
 		}
 		groups, order = append(groups, order[:count]), order[count:]
 	}
-	return runUntilError(len(groups), func(index int) error { return c.readGroup(ctx, schema, keys, groups[index], meter, visit) })
+	return runUntilError(len(groups), func(index int) error {
+		return c.readGroup(ctx, schema, keys, groups[index], meter, tracksChanges, visit)
+	})
 }
 
 // readGroup calls visit for each index in group, which is sorted by key.
-func (c *Client) readGroup(ctx context.Context, schema *rowcodec.Schema, keys [][]byte, group []int, meter *rowMeter, visit rowVisitor) error {
+func (c *Client) readGroup(
+	ctx context.Context, schema *rowcodec.Schema, keys [][]byte, group []int, meter *rowMeter, tracksChanges bool, visit rowVisitor,
+) error {
 	for len(group) > 0 {
 		reads := findReadSet(ctx)
-		request := &protocol.ReadRequest{Key: keys[group[0]], TableId: schema.Table.Id, TableVersion: schema.Table.Version, TracksChanges: reads.tracksChanges()}
+		request := &protocol.ReadRequest{Key: keys[group[0]], TableId: schema.Table.Id, TableVersion: schema.Table.Version, TracksChanges: tracksChanges}
 		for _, index := range group[1:] {
 			request.MoreKeys = append(request.MoreKeys, keys[index])
 		}
@@ -139,7 +143,7 @@ func (c *Client) readGroup(ctx context.Context, schema *rowcodec.Schema, keys []
 			if row, packed, err = protocol.ReadPackedRow(packed); err != nil {
 				return err
 			}
-			if err := visit(index, row.Value, getVersion(request, response)); err != nil {
+			if err := visit(index, row.Value, getVersion(request, response), response.ChangeCursor); err != nil {
 				return err
 			}
 			if reads != nil {

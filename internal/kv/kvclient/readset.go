@@ -77,6 +77,8 @@ type recordedRead struct {
 	list       *descendingList // Set for a page of a descending scan.
 	// rowCheck replaces digest in a read that a transaction has added to a set from NewReadSet.
 	rowCheck *protocol.RowCheck
+	// In a result of compareReads: the comparisons of these rows in this validation, and the keys that the last one visited.
+	comparisonCount, examinedCount uint32
 }
 
 // descendingList is the rows that a descending scan has returned.

@@ -57,6 +57,9 @@ func (t *Transaction) retainChecks(ctx context.Context, set *ReadSet) error {
 	if !t.retained.hasQueriedWrite {
 		return nil
 	}
+	if err := t.CheckInserts(ctx); err != nil { // A duplicate would hide the stored row from the query.
+		return err
+	}
 	for _, write := range t.writes.Writes {
 		if write.Annotation.isKnownAbsent {
 			check := newRowCheck(write.Annotation.schema, write.Key)

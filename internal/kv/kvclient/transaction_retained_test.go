@@ -1,7 +1,6 @@
 package kvclient
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"testing"
@@ -10,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
 
 func TestRetainedChecks(t *testing.T) {
@@ -31,46 +30,31 @@ func TestRetainedChecks(t *testing.T) {
 			f.readRow(set.Attach(f.Context()), transaction, secondRow)
 			require.True(f, set.IsAbandoned())
 		},
-		"a transfer is reverted during the validation": testRevertedTransfer,
-		"an unchecked insert hides a stored row":       testUncheckedDuplicate,
-	})
-}
-
-func testRevertedTransfer(f *shortcutFixture) {
-	knownissue.Expect(f, "dump_misses_reverted_transfer", func() error {
-		set := f.client.NewReadSet()
-		sum := f.readRow(set.Attach(f.Context()), f.client, firstRow)[columnAmount]
-		f.transferAmount(firstRow, secondRow)
-		sum += f.readRow(set.Attach(f.Context()), f.client, secondRow)[columnAmount]
-		require.EqualValues(f, 21, sum)
-		f.store.setReadHook(func(request *protocol.ReadRequest) {
-			amount := int64(1)
-			if bytes.HasPrefix(f.table.getKey(firstRow), request.Key) {
-				amount = 0
-			}
-			f.store.mutateLocked(f.table.newMutation(Put, firstRow.withColumn(columnAmount, 10-amount)))
-			f.store.mutateLocked(f.table.newMutation(Put, secondRow.withColumn(columnAmount, 10+amount)))
-		})
-		isUnchanged, err := set.IsUnchanged(f.Context())
-		if isUnchanged {
-			return knownissue.NewViolation("the validation accepted the sum %d, which was always 20", sum)
-		}
-		return err
+		"a row is stored under an unchecked insert": testLaterDuplicate,
+		"an unchecked insert hides a stored row":    testUncheckedDuplicate,
 	})
 }
 
 func testUncheckedDuplicate(f *shortcutFixture) {
-	knownissue.Expect(f, "unchecked_insert_hides_row_from_snapshot_query", func() error {
-		transaction, set := f.beginTransaction(TransactionOptions{}), f.client.NewReadSet()
-		duplicate := firstRow.withColumn(columnAmount, 0)
-		require.NoError(f, f.mutateRows(transaction, Insert, duplicate))
-		require.Equal(f, duplicate, f.readRow(set.Attach(f.Context()), transaction, firstRow))
-		isUnchanged, err := transaction.AreReadsUnchanged(f.Context(), set)
-		if isUnchanged {
-			return knownissue.NewViolation("the query returned %v instead of the stored %v", duplicate, firstRow)
-		}
-		return err
-	})
+	transaction, set := f.beginTransaction(TransactionOptions{}), f.client.NewReadSet()
+	duplicate := firstRow.withColumn(columnAmount, 0)
+	require.NoError(f, f.mutateRows(transaction, Insert, duplicate))
+	require.Equal(f, duplicate, f.readRow(set.Attach(f.Context()), transaction, firstRow))
+	_, err := transaction.AreReadsUnchanged(f.Context(), set)
+	expectCode(f, err, sqlerror.DuplicateKey)
+
+	transaction.RollbackStatementsTo(0)
+	require.Equal(f, firstRow, f.readRow(set.Attach(f.Context()), transaction, firstRow))
+	require.True(f, must(transaction.AreReadsUnchanged(f.Context(), set)))
+}
+
+func testLaterDuplicate(f *shortcutFixture) {
+	transaction, set := f.beginTransaction(TransactionOptions{}), f.client.NewReadSet()
+	require.NoError(f, f.mutateRows(transaction, Insert, absentRow))
+	require.Equal(f, absentRow, f.readRow(set.Attach(f.Context()), transaction, absentRow))
+	require.True(f, must(transaction.AreReadsUnchanged(f.Context(), set)))
+	f.writeRows(Insert, absentRow)
+	require.False(f, must(transaction.AreReadsUnchanged(f.Context(), set)))
 }
 
 // queryDeletedRow deletes firstRow, queries it, and reports whether the validation under ctx succeeds.

@@ -1,0 +1,184 @@
+package kvclient
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// manyPagesRowCount rows of one seller take several pages to scan and to compare.
+const manyPagesRowCount = 20_000
+
+// otherTable shares the partitions of a shortcutFixture's table.
+var otherTable = newTestTable(30, 1)
+
+// retainedFixture is a shortcutFixture with a set from NewReadSet, whose client has a given cluster version.
+type retainedFixture struct {
+	*shortcutFixture
+	set          *ReadSet
+	hasSnapshots bool
+}
+
+func TestRetainedValidation(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]func(retainedFixture){
+		"a transfer is reverted around each read":       func(f retainedFixture) { testRevertedTransfer(f, 0) },
+		"a transfer is reverted in a large table":       func(f retainedFixture) { testRevertedTransfer(f, manyPagesRowCount) },
+		"a transfer is reverted among many reads":       testRevertedTransferAmongKeys,
+		"a transfer is reverted under row checks":       testRevertedTransferOfCachedRows,
+		"a filter rejects the written rows":             func(f retainedFixture) { testRejectedWrites(f, 0) },
+		"a filter rejects the writes of a large table":  func(f retainedFixture) { testRejectedWrites(f, manyPagesRowCount) },
+		"an unused column keeps changing":               testUnusedColumnWrites,
+		"a comparison outlasts the log of changes":      testLongComparison,
+		"partitions split and merge during comparisons": testRepartitionedComparison,
+	} {
+		for _, version := range []clusterversion.Version{clusterversion.V1, clusterversion.V2, clusterversion.V3} {
+			t.Run(fmt.Sprintf("%s/version %d", name, version), func(t *testing.T) {
+				f := newShortcutFixture(t)
+				otherTable.insertOrders(t, f.client, 1, func(int64) order { return order{} })
+				f.client = f.store.newClient(Config{})
+				f.client.version.Raise(version)
+				test(retainedFixture{f, f.client.NewReadSet(), version >= clusterversion.V3})
+			})
+		}
+	}
+}
+
+// insertEmptyRows adds rowCount rows with the amount 0 to each of the two sellers.
+func (f retainedFixture) insertEmptyRows(rowCount int) {
+	for seller := int64(0); seller < 2 && rowCount > 0; seller++ {
+		f.table.insertOrders(f, f.client, rowCount, func(index int64) order { return order{seller, 100 + index} })
+	}
+}
+
+// sumAmounts scans the rows of seller whose amount is at least minAmount.
+func (f retainedFixture) sumAmounts(seller, minAmount int64) (sum int64) {
+	scan := f.table.newScan(f.table.Primary, seller)
+	scan.Filter = f.table.newFilter(columnAmount, minAmount)
+	for _, row := range must(f.table.collectOrders(f.client.Scan(f.set.Attach(f.Context()), scan))) {
+		sum += row[columnAmount]
+	}
+	return sum
+}
+
+// requireRevertedTransferDetected requires a set that has seen firstRow before a transfer and secondRow after it.
+// Each further read finds the state that it expects, but no state has both.
+func (f retainedFixture) requireRevertedTransferDetected() {
+	f.store.setReadHook(func(request *protocol.ReadRequest) {
+		if request.Pin != nil { // A snapshot holds the writes.
+			return
+		}
+		amount := int64(1)
+		if f.store.findPartition(request.Key) == f.store.findPartition(f.table.getKey(firstRow)) {
+			amount = 0
+		}
+		for _, transferred := range []int64{1 - amount, amount} {
+			f.store.mutateLocked(f.table.newMutation(Put, firstRow.withColumn(columnAmount, 10-transferred)))
+			f.store.mutateLocked(f.table.newMutation(Put, secondRow.withColumn(columnAmount, 10+transferred)))
+		}
+	})
+	require.False(f, must(f.set.IsUnchanged(f.Context())))
+}
+
+func testRevertedTransfer(f retainedFixture, emptyRowCount int) {
+	f.insertEmptyRows(emptyRowCount)
+	sum := f.sumAmounts(0, 0)
+	f.transferAmount(firstRow, secondRow)
+	require.EqualValues(f, 31, sum+f.sumAmounts(1, 0))
+	f.requireRevertedTransferDetected()
+}
+
+func testRevertedTransferAmongKeys(f retainedFixture) {
+	ctx := f.set.Attach(f.Context())
+	for index := range int64(4 * maxExactSelections) {
+		f.readRow(ctx, f.client, order{index % 2, 100 + index})
+	}
+	f.readRow(ctx, f.client, firstRow)
+	f.transferAmount(firstRow, secondRow)
+	f.readRow(ctx, f.client, secondRow)
+	f.requireRevertedTransferDetected()
+}
+
+func testRevertedTransferOfCachedRows(f retainedFixture) {
+	transaction := f.beginTransaction(TransactionOptions{})
+	f.readRow(f.Context(), transaction, firstRow)
+	f.transferAmount(firstRow, secondRow)
+	f.readRow(f.Context(), transaction, secondRow)
+	require.NoError(f, transaction.retainChecks(f.Context(), f.set))
+	f.requireRevertedTransferDetected()
+}
+
+// incrementBeforeReads adds 1 to the amounts of rows before each read of the current state.
+func (f retainedFixture) incrementBeforeReads(rows ...order) {
+	f.store.setReadHook(func(request *protocol.ReadRequest) {
+		for _, row := range rows {
+			if request.Pin == nil {
+				f.store.mutateLocked(f.table.newMutation(Update, row.withColumn(columnAmount, 1)))
+			}
+		}
+	})
+}
+
+func testRejectedWrites(f retainedFixture, emptyRowCount int) {
+	f.insertEmptyRows(emptyRowCount)
+	rejected := []order{{0, 50, 0, 0, -1_000_000}, {1, 50, 0, 0, -1_000_000}}
+	f.writeRows(Insert, rejected...)
+	require.EqualValues(f, 30, f.sumAmounts(0, 0)+f.sumAmounts(1, 0))
+	f.incrementBeforeReads(rejected...)
+	require.True(f, must(f.set.IsUnchanged(f.Context())))
+	require.Equal(f, f.hasSnapshots, f.store.countSnapshots() > 0)
+}
+
+func testUnusedColumnWrites(f retainedFixture) {
+	f.client.version.Raise(clusterversion.V2) // Version 1 validates whole rows.
+	transaction := f.beginTransaction(TransactionOptions{LocksRows: true})
+	for _, row := range []order{firstRow, secondRow} {
+		f.readRow(f.Context(), transaction.NewReader(unusedAmount), row)
+	}
+	f.incrementBeforeReads(firstRow, secondRow)
+	require.True(f, must(transaction.AreReadsUnchanged(f.Context(), f.set)))
+}
+
+// testLongComparison writes, during the comparisons, several times as many keys of another table as a log of changes holds.
+func testLongComparison(f retainedFixture) {
+	const readCount, writesPerComparison = 400, 16
+	for index := range int64(readCount) {
+		f.readRow(f.set.Attach(f.Context()), f.client, order{0, index})
+	}
+	comparisonCount := 0
+	f.store.setReadHook(func(request *protocol.ReadRequest) {
+		if request.Scan.GetComputeDigest() {
+			comparisonCount++
+			time.Sleep(minComparisonPeriod / 16)
+			for range writesPerComparison {
+				f.store.mutateLocked(otherTable.newMutation(Update, order{}.withColumn(columnAmount, 1)))
+			}
+		}
+	})
+	f.store.setFaults(func(request *protocol.WriteRequest) writeFault {
+		assert.Empty(f, request.RangeChecks, "the validation needed a commit")
+		return faultNone
+	})
+	require.True(f, must(f.set.IsUnchanged(f.Context())))
+	f.store.setReadHook(nil)
+	require.GreaterOrEqual(f, comparisonCount, readCount)
+	require.Zero(f, f.store.countSnapshots())
+}
+
+func testRepartitionedComparison(f retainedFixture) {
+	f.insertEmptyRows(500)
+	require.EqualValues(f, 30, f.sumAmounts(0, 0)+f.sumAmounts(1, 0))
+	f.store.split(append(getSellerPrefix(0), 128))
+	f.store.repartitionBetweenRequests(4)
+	for range 20 {
+		require.True(f, must(f.set.IsUnchanged(f.Context())))
+	}
+	f.writeRows(Update, firstRow)
+	require.False(f, must(f.set.IsUnchanged(f.Context())))
+}
