@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // The expected values in this file are those of MySQL 8.4.
@@ -22,10 +21,14 @@ func TestNodeMySQL2AfterSetNamesBinary(t *testing.T) {
 	output := runProgram(t, "", "node", "testdata/node/execute.js", f.host, f.port, `[
 		["CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9) CHARACTER SET latin1)"], ["SET NAMES binary"],
 		["INSERT INTO t VALUES (1, 'é')"], ["SELECT HEX(name) FROM t"]]`)
-	knownissue.Expect(t, "set_names_is_not_reported", func() error {
-		if output != "E9\n" {
-			return knownissue.NewViolation("stored %q, expected E9", output)
-		}
-		return nil
-	})
+	requireEqual(t, output, "E9\n")
+}
+
+// mysql2 would encode the emoji as two surrogates after a report of utf8mb3.
+func TestNodeMySQL2KeepsEmojiAfterSetNamesUTF8(t *testing.T) {
+	f := startShop(t, cluster.Options{})
+	output := runProgram(t, "", "node", "testdata/node/execute.js", f.host, f.port, `[
+		["CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9))"], ["SET NAMES binary"], ["SET NAMES utf8"],
+		["INSERT INTO t VALUES (1, '😀')"], ["SELECT HEX(name) FROM t"]]`)
+	requireEqual(t, output, "F09F9880\n")
 }

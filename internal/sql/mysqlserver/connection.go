@@ -67,6 +67,7 @@ type connection struct {
 	writer       ResultWriter
 	statements   statementTable
 	pending      pendingCommand
+	stateChanges stateChanges
 	// localFile is the LOAD DATA LOCAL transfer of the running statement, if any.
 	localFile     *localFile
 	isLastCommand bool
@@ -102,6 +103,7 @@ func (c *connection) interruptRead() {
 
 func (c *connection) closeSession() {
 	c.closeAllStatements()
+	c.stateChanges = stateChanges{}
 	if c.session != nil {
 		c.session.Close()
 		c.session = nil
@@ -280,6 +282,7 @@ func (c *connection) runCommand(command byte, payload []byte) error {
 		return c.acknowledgeCommand(c.session.UseDatabase(c.ctx, string(payload)))
 	case commandResetConnection:
 		c.closeAllStatements()
+		c.stateChanges.variables = nil
 		return c.acknowledgeCommand(c.session.Reset(c.ctx))
 	case commandChangeUser:
 		return c.changeUser(payload)
@@ -381,13 +384,20 @@ func (c *connection) writeOK(result Result, extraStatus Status) {
 }
 
 func (c *connection) writeResult(marker byte, result Result, extraStatus Status) {
+	hasStateChanges := marker == markerOK && !c.stateChanges.isEmpty()
+	if hasStateChanges {
+		extraStatus |= statusStateChanged
+	}
 	offset := c.beginPacket()
 	output := appendLength(append(c.output, marker), result.AffectedRowCount)
 	output = appendLength(output, result.LastInsertID)
 	output = binary.LittleEndian.AppendUint16(output, uint16(c.session.GetStatus()|extraStatus))
 	output = binary.LittleEndian.AppendUint16(output, result.WarningCount)
-	if result.Info != "" {
+	if result.Info != "" || hasStateChanges {
 		output = appendString(output, result.Info)
+	}
+	if hasStateChanges {
+		output, c.stateChanges = appendString(output, c.stateChanges.encode()), stateChanges{}
 	}
 	c.output = output
 	c.endPacket(offset)

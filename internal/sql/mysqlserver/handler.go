@@ -38,6 +38,10 @@ type Client struct {
 	// SetResultCharacterSet converts the text of later responses if name is "latin1" or "ascii".
 	// Only a method of the Handler or the Session may call it.
 	SetResultCharacterSet func(name string)
+	// ReportVariable and ReportDatabase add a change of the session's state to the next OK packet.
+	// They are nil without CLIENT_SESSION_TRACK. Only a method of the Session may call them.
+	ReportVariable func(name, value string)
+	ReportDatabase func(name string)
 	// Disconnect closes the connection. Any goroutine may call it.
 	Disconnect func()
 	// DisconnectAfterResponse closes the connection once the running command is answered.
@@ -93,5 +97,6 @@ const (
 	StatusInTransaction Status = 1 << 0
 	StatusAutocommit    Status = 1 << 1
 
-	statusMoreResults Status = 1 << 3
+	statusMoreResults  Status = 1 << 3
+	statusStateChanged Status = 1 << 14
 )

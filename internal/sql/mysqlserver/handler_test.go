@@ -56,6 +56,9 @@ func (s *testSession) UseDatabase(_ context.Context, name string) error {
 		return sqlerror.New(sqlerror.UnknownDatabase, "Unknown database")
 	}
 	s.database = name
+	if s.client.ReportDatabase != nil {
+		s.client.ReportDatabase(name)
+	}
 	return nil
 }
 

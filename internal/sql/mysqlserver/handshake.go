@@ -27,11 +27,12 @@ const (
 	clientPluginAuth          = 1 << 19
 	clientConnectAttributes   = 1 << 20
 	clientLongAuthData        = 1 << 21
+	clientSessionTrack        = 1 << 23
 	clientDeprecateEOF        = 1 << 24
 
 	serverCapabilities = clientLongPassword | clientFoundRows | clientLongFlag | clientConnectWithDatabase |
 		clientLocalFiles | clientProtocol41 | clientTransactions | clientSecureConnection | clientMultiStatements |
-		clientMultiResults | clientPluginAuth | clientConnectAttributes | clientLongAuthData | clientDeprecateEOF
+		clientMultiResults | clientPluginAuth | clientConnectAttributes | clientLongAuthData | clientSessionTrack | clientDeprecateEOF
 )
 
 const (
@@ -193,7 +194,7 @@ func (c *connection) logIn(request loginRequest) (err error) {
 	if isValid := verifyNativePassword(c.scramble, request.authResponse, hash); !isValid || !found {
 		return newAccessDeniedError(request.user, host, len(request.authResponse) > 0)
 	}
-	c.session, err = handler.OpenSession(c.ctx, Client{
+	client := Client{
 		ConnectionID:    c.id,
 		User:            request.user,
 		Host:            host,
@@ -206,7 +207,11 @@ func (c *connection) logIn(request loginRequest) (err error) {
 
 		DisconnectAfterResponse: func() { c.isLastCommand = true },
 		SetResultCharacterSet:   c.setResultCharacterSet,
-	})
+	}
+	if c.capabilities&clientSessionTrack != 0 {
+		client.ReportVariable, client.ReportDatabase = c.stateChanges.reportVariable, c.stateChanges.reportDatabase
+	}
+	c.session, err = handler.OpenSession(c.ctx, client)
 	// The account may have been replaced since its password was verified.
 	if current, found := handler.GetPasswordHash(request.user, host); !found || !bytes.Equal(current, hash) {
 		return newAccessDeniedError(request.user, host, len(request.authResponse) > 0)

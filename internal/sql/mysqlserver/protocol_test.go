@@ -229,3 +229,24 @@ func TestOversizedPacketIsRefusedAtItsHeader(t *testing.T) {
 func TestHandshakeTimeout(t *testing.T) {
 	startTestServer(t, Config{HandshakeTimeout: 200 * time.Millisecond}).dialRaw().requireClosed()
 }
+
+// The expected packets are those of MySQL 8.4.
+func TestSessionStateInOKPacket(t *testing.T) {
+	const plainOK, changedOK = "\x00\x00\x00\x02\x00\x00\x00", "\x00\x00\x00\x02\x40\x00\x00\x00"
+	server := startTestServer(t, Config{})
+	tracking, plain := server.logInRaw(clientSessionTrack), server.logInRaw(0)
+	for _, step := range []struct {
+		command           byte
+		payload, expected string
+	}{
+		{commandInitDatabase, "d2", changedOK + "\x05\x01\x03\x02d2"},
+		{commandPing, "", plainOK},
+		{commandChangeUser, "root\x00\x00d\x00", changedOK + "\x04\x01\x02\x01d"},
+		{commandResetConnection, "", plainOK},
+	} {
+		for client, expected := range map[*rawClient]string{tracking: step.expected, plain: plainOK} {
+			client.sendCommand(step.command, step.payload)
+			requireEqual(t, string(client.receive()), expected)
+		}
+	}
+}

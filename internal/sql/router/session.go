@@ -36,6 +36,8 @@ func (h *handler) OpenSession(_ context.Context, client mysqlserver.Client) (mys
 
 		CloseAfterResponse:    client.DisconnectAfterResponse,
 		SetResultCharacterSet: client.SetResultCharacterSet,
+		ReportVariable:        client.ReportVariable,
+		ReportDatabase:        client.ReportDatabase,
 	})
 	if err != nil {
 		return nil, err

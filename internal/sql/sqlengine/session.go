@@ -37,6 +37,9 @@ type SessionOptions struct {
 	CloseAfterResponse func()
 	// SetResultCharacterSet, if not nil, receives each value of @@character_set_results.
 	SetResultCharacterSet func(name string)
+	// ReportVariable and ReportDatabase, if not nil, receive the changes that the session_track_ variables select.
+	ReportVariable func(name, value string)
+	ReportDatabase func(name string)
 }
 
 // Session is the state of one connection. It is not safe for concurrent use.
@@ -162,8 +165,9 @@ func (s *Session) UseDatabase(ctx context.Context, name string) error {
 
 func (s *Session) setDatabase(name string) {
 	s.activity.mu.Lock()
-	defer s.activity.mu.Unlock()
 	s.database, s.activity.database = name, name
+	s.activity.mu.Unlock()
+	s.reportDatabase()
 }
 
 // AllowsPlanCache reports whether the session may run a Plan.

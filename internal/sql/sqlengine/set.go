@@ -45,8 +45,7 @@ func (x *execution) setVariables(statement *syntax.Set) error {
 		case scope == ast.ScopeGlobal:
 			err = syntax.NewUnsupportedError(
 				"SET GLOBAL or PERSIST, which would affect only one router; set the session's variable")
-		// Without SESSION, these mean the same as SET TRANSACTION.
-		case scope == ast.ScopeDefault && (name == "transaction_isolation" || name == "transaction_read_only"):
+		case isNextTransactionAssignment(assignment):
 			scratch := changed
 			err = x.setSystemVariable(&scratch, maps.Clone(overrides), name, values[index])
 			err = cmp.Or(err, x.checkNoTransaction())
@@ -82,9 +81,17 @@ func (x *execution) setVariables(statement *syntax.Set) error {
 	for _, assignment := range assignments {
 		if assignment.Scope != ast.ScopeUser {
 			delete(x.skippedVariables, systemVariablePrefix+assignment.Name)
+			if !isNextTransactionAssignment(assignment) {
+				x.reportVariable(assignment.Name)
+			}
 		}
 	}
 	return nil
+}
+
+// isNextTransactionAssignment reports whether assignment lacks SESSION, and so means the same as SET TRANSACTION.
+func isNextTransactionAssignment(assignment syntax.VariableAssignment) bool {
+	return assignment.Scope == ast.ScopeDefault && (assignment.Name == "transaction_isolation" || assignment.Name == "transaction_read_only")
 }
 
 func isAutocommitAssignment(assignment syntax.VariableAssignment) bool {

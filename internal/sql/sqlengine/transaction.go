@@ -188,6 +188,12 @@ func (s *Session) checkNoTransaction() error {
 func (x *execution) setTransaction(statement *syntax.SetTransaction) error {
 	if statement.IsSession {
 		x.settings.applyStatement(statement)
+		if statement.Isolation != "" {
+			x.reportVariable("transaction_isolation")
+		}
+		if statement.ReadOnly || statement.ReadWrite {
+			x.reportVariable("transaction_read_only")
+		}
 	} else if err := x.checkNoTransaction(); err != nil {
 		return err
 	} else {

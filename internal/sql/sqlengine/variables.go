@@ -76,13 +76,17 @@ func (s *Session) listVariables(isGlobal bool) [][]any {
 		if isGlobal {
 			native, _ = getDefaultVariable(name)
 		}
-		text := string(scalar.NewValue(native).AppendText(nil))
-		if isOn, isSwitch := native.(bool); isSwitch {
-			text = map[bool]string{false: "OFF", true: "ON"}[isOn]
-		}
-		rows = append(rows, []any{name, text})
+		rows = append(rows, []any{name, formatVariable(native)})
 	}
 	return rows
+}
+
+// formatVariable returns a result of getSystemVariable as SHOW VARIABLES has it.
+func formatVariable(native any) string {
+	if isOn, isSwitch := native.(bool); isSwitch {
+		return map[bool]string{false: "OFF", true: "ON"}[isOn]
+	}
+	return string(scalar.NewValue(native).AppendText(nil))
 }
 
 func (s expressionSession) GetUserVariable(name string) scalar.Variable {
