@@ -16,9 +16,9 @@
 
 Eleven more statements were tried after that fix, and two still ran 4 s after `KILL`. `ORDER BY` with one column 20,000 times
 examined 40,000 ranges for each repeat. Each of 80,000 `DROP INDEX IF EXISTS` clauses searched 12,000 constraints. Both now use a map.
-Neither has a test, because only their time differs.
+Only their time differs, so their tests have inputs that take under a second, and about 4e10 comparisons without the map.
 
 **Cost.** A plan with over 4,096 columns in its tables is compiled for each execution, because an idle plan is charged to no session.
 Joins of 61 tables of 1,001 columns, and 20,000 keys on a table with 11 indexes, still run on that router. Speed was not measured.
 
-**Tests.** `TestCompilationStaysWithinLimits` in `sqlengine`, and `TestManyClausesNeedLinearWork` in `ddl`.
+**Tests.** `TestCompilationStaysWithinLimits` in `sqlengine`, `TestRepeatedSortKeyNeedsLinearWork` in `query`, and `TestManyClausesNeedLinearWork` and `TestManyDropClausesNeedLinearWork` in `ddl`.

@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -44,4 +46,21 @@ func TestManyClausesNeedLinearWork(t *testing.T) {
 			require.Less(t, int(allocationCount), clauseCount*maxAllocationsPerClause)
 		})
 	}
+}
+
+// KILL cannot interrupt dropConstraints. If it searches all constraints for each
+// clause, it makes 4e10 comparisons, and the test exceeds the timeout of go test.
+func TestManyDropClausesNeedLinearWork(t *testing.T) {
+	const checkCount, clauseCount = 100_000, 400_000
+	prefix := strings.Repeat("c", 50)
+	column := &protocol.Column{Id: 1, Name: "a"}
+	for index := range checkCount {
+		column.Checks = append(column.Checks, &protocol.ColumnCheck{Name: prefix + strconv.Itoa(index)})
+	}
+	clauses := slices.Repeat([]any{&syntax.DropIndex{Kind: syntax.AnyIndex, Name: prefix + "absent", IfExists: true}}, clauseCount)
+	clauses = append(clauses, &syntax.DropIndex{Kind: syntax.CheckConstraint, Name: strings.ToUpper(prefix) + "0"})
+	a := &alteration{final: &protocol.Table{Columns: []*protocol.Column{column}}, clauses: clauses}
+	require.NoError(t, a.dropConstraints())
+	require.Equal(t, checkCount-1, len(column.Checks))
+	require.Equal(t, prefix+"1", column.Checks[0].Name)
 }
