@@ -10,7 +10,7 @@
 hotsplit does not, because a subquery there could take the same locks. `FOR SHARE` needs only `SELECT`, as in MySQL.
 
 `SET DEFAULT ROLE ALL TO` another account now needs `CREATE USER`. It had no effect, because all granted roles are active.
-[The other differences](bug-statements_need_fewer_privileges.md) of that comparison remain.
+[The other differences](bug-statements_need_fewer_privileges.md) of that comparison have their own fix.
 
 **Cost.** An account that relied on this needs a grant before the upgrade. Without `UPDATE`, its locking reads use no template.
 

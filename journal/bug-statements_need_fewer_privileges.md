@@ -1,16 +1,21 @@
-# Some statements need fewer privileges than in MySQL
+# Some statements needed fewer privileges than in MySQL
 
 **Found by** a model that did not write the code, by comparing statements and sets of grants with MySQL 8.4.
 
-**Symptom and cause.**
+**Symptom, cause and fix.** These statements accepted any privilege on the table, or skipped a check where they read nothing.
 
-| Statement | hotsplit requires |
+| Statement | Now needs, as in MySQL |
 |---|---|
-| `ANALYZE TABLE`, `ALTER TABLE ... DISABLE KEYS` | Any privilege on the table. They change nothing |
-| `CREATE TABLE IF NOT EXISTS existing LIKE source` | Nothing on `source`, which it does not read |
-| `information_schema.columns` and `key_column_usage` | Any privilege on the table. MySQL hides the columns from an account with only `DELETE` or DDL privileges |
-| `ON DUPLICATE KEY UPDATE v = VALUES(v)` | `INSERT` and `UPDATE`, but not `SELECT`. The assignment reads no stored value |
+| `ANALYZE TABLE` | `SELECT` and `INSERT` |
+| `ALTER TABLE ... DISABLE KEYS` and `ENABLE KEYS` | `ALTER` |
+| `CREATE TABLE IF NOT EXISTS existing LIKE source` | `SELECT` on `source`, which must exist |
+| `ON DUPLICATE KEY UPDATE v = VALUES(v)`, or with a row alias | Also `SELECT` |
+| Rows of `information_schema.columns`, `key_column_usage` and `SHOW COLUMNS` | `SELECT`, `INSERT`, `UPDATE` or `REFERENCES`. `PRIVILEGES` lists those that the account has, instead of all four |
+| `SHOW COLUMNS`, `SHOW INDEX` | `SELECT`, or any grant on the table itself |
 
-**Open.** No fix was attempted. None of them lets an account affect other users beyond its grants, and stricter checks would break accounts that work today.
+After the fix, 29 statements were compared with MySQL under 28 sets of grants. None succeeded that MySQL refuses, and none showed more rows.
+A missing `SELECT` is error 1142, where MySQL has 1143. As in MySQL, any privilege still permits `SHOW CREATE TABLE`, which names the columns.
 
-**Test.** `TestStatementsNeedMySQLPrivileges/known_issue` in `sqlengine`, which is expected to fail.
+**Cost.** An account that relied on this needs a grant before the upgrade, above all one that upserts without `SELECT`.
+
+**Test.** `TestStatementsNeedMySQLPrivileges` in `sqlengine`.

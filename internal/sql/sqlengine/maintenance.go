@@ -6,6 +6,11 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
+// maintenancePrivileges holds what MySQL requires on each table of a statement.
+var maintenancePrivileges = map[syntax.MaintenanceKind]Privilege{
+	syntax.LockTables: PrivilegeSelect, syntax.Analyze: PrivilegeSelect | PrivilegeInsert, syntax.ToggleKeys: accounts.PrivilegeAlter,
+}
+
 // runMaintenance accepts the statements that dumps and tools send and that
 // change nothing on the stores. They keep MySQL's implicit commit.
 func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
@@ -29,7 +34,7 @@ func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
 	}
 	var rows [][]any
 	for _, name := range statement.Tables {
-		schema, err := x.ResolveTable(name, 0)
+		schema, err := x.ResolveTable(name, maintenancePrivileges[statement.Kind])
 		if err != nil {
 			return err
 		}

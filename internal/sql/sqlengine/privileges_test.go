@@ -1,10 +1,10 @@
 package sqlengine
 
 import (
+	"fmt"
 	"testing"
 
-	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+	"github.com/stretchr/testify/assert"
 )
 
 func TestStatementsNeedMySQLPrivileges(t *testing.T) {
@@ -45,24 +45,27 @@ func TestStatementsNeedMySQLPrivileges(t *testing.T) {
 		clerk.mustRun("SET DEFAULT ROLE ALL TO clerk, reader")
 	})
 
-	t.Run("known issue", func(t *testing.T) {
-		writer := connectWithGrants(t, "writer", "DELETE ON t", "CREATE, INSERT, UPDATE ON other")
-		for _, statement := range []string{
-			"ANALYZE TABLE d.t",
-			"ALTER TABLE d.t DISABLE KEYS",
-			"CREATE TABLE IF NOT EXISTS d.other LIKE d.t",
-			"SELECT column_name FROM information_schema.columns WHERE table_name = 't'",
-			"INSERT INTO d.other VALUES (1, 1) ON DUPLICATE KEY UPDATE v = VALUES(v)",
-		} {
-			knownissue.Expect(t, "statements_need_fewer_privileges", func() error {
-				switch output, err := writer.run(statement); {
-				case output == "no rows" || sqlerror.HasCode(err, sqlerror.TableAccessDenied):
-					return nil
-				case err != nil:
-					return err
-				}
-				return knownissue.NewViolation("%s succeeded without the privilege that MySQL requires", statement)
-			})
-		}
-	})
+	for index, test := range []struct{ statement, insufficientGrant, addedGrant, refusal, result string }{
+		{"ANALYZE TABLE d.t", "SELECT ON t", "INSERT ON t", "error 1142", "d.t | analyze | status | OK"},
+		{"ANALYZE TABLE d.t", "INSERT ON t", "SELECT ON t", "error 1142", "d.t | analyze | status | OK"},
+		{"ALTER TABLE d.t DISABLE KEYS", "INSERT, INDEX ON t", "ALTER ON t", "error 1142", ""},
+		{"CREATE TABLE IF NOT EXISTS d.other LIKE d.t", "CREATE ON d.*", "SELECT ON t", "error 1142", ""},
+		{"INSERT INTO d.other VALUES (1, 1) ON DUPLICATE KEY UPDATE v = VALUES(v)", "INSERT, UPDATE ON other", "SELECT ON other", "error 1142", ""},
+		{"INSERT INTO d.other VALUES (1, 1) AS new ON DUPLICATE KEY UPDATE v = new.v", "INSERT, UPDATE ON other", "SELECT ON other", "error 1142", ""},
+		{"SELECT DISTINCT privileges FROM information_schema.columns WHERE table_name = 't'", "DELETE, ALTER ON d.*", "INSERT, UPDATE ON t", "no rows", "insert,update"},
+		{"SELECT column_name FROM information_schema.key_column_usage WHERE table_name = 't'", "DELETE ON t", "REFERENCES ON t", "no rows", "id"},
+		{"SHOW COLUMNS FROM d.t LIKE 'id'", "DELETE ON t", "INSERT ON t", "no rows", ""},
+		{"SHOW COLUMNS FROM d.t", "INSERT ON d.*", "SELECT ON d.*", "error 1142", ""},
+		{"SHOW INDEX FROM d.t", "INSERT ON d.*", "DELETE ON t", "error 1142", ""},
+	} {
+		t.Run(test.statement, func(t *testing.T) {
+			user := fmt.Sprint("user", index)
+			c := connectWithGrants(t, user, test.insufficientGrant)
+			c.expect(test.statement, test.refusal)
+			root.mustRun("GRANT " + test.addedGrant + " TO " + user)
+			output := c.mustRun(test.statement)
+			assert.NotEqual(t, test.refusal, output)
+			assert.Contains(t, output, test.result)
+		})
+	}
 }

@@ -148,6 +148,11 @@ func (x *execution) createTable(node *syntax.CreateTable) error {
 		return err
 	}
 	if database, name := x.qualifyName(node.Table); x.snapshot.GetTable(database, name) != nil {
+		if !node.Like.IsEmpty() {
+			if _, err := x.ResolveTable(node.Like, PrivilegeSelect); err != nil {
+				return err
+			}
+		}
 		if err := x.waitForFreeName(database, name); err != nil {
 			return x.tolerateError(err, node.IfNotExists && sqlerror.HasCode(err, sqlerror.TableExists))
 		}

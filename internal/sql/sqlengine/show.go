@@ -64,6 +64,9 @@ func (x *execution) buildShowResult(node *syntax.Show, database string) (*scalar
 			text := ddl.FormatCreateTable(schema, x.snapshot.GetGroupByID(table.GroupId), nextValue, x.settings.location)
 			return scalar.NewTable([]string{"Table", "Create Table"}, [][]any{{table.Name, text}}), nil
 		}
+		if err := view.Grants.CheckShowColumns(database, node.Table.Name); err != nil {
+			return nil, err
+		}
 	}
 	if relation := view.Show(kind, node.IsFull, database, node.Table.Name); relation != nil {
 		return relation, nil

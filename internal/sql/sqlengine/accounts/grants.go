@@ -129,6 +129,19 @@ func (g *Grants) CanSee(database, table string) bool {
 	return g.getEffective(target)&databasePrivileges != 0
 }
 
+// GetColumnPrivileges returns the privileges on a table that apply to its columns. Without any, they are hidden.
+func (g *Grants) GetColumnPrivileges(database, table string) Privilege {
+	return g.getEffective(newObject(database, table)) & (PrivilegeSelect | PrivilegeInsert | PrivilegeUpdate | privilegeReferences)
+}
+
+// CheckShowColumns requires what MySQL does for SHOW COLUMNS and SHOW INDEX: SELECT, or a grant on the table itself.
+func (g *Grants) CheckShowColumns(database, table string) error {
+	if g.privileges[newObject(database, table)]&tablePrivileges != 0 {
+		return nil
+	}
+	return g.Check(database, table, PrivilegeSelect)
+}
+
 // NewDatabaseError returns error 1044.
 func (g *Grants) NewDatabaseError(database string) error {
 	return sqlerror.New(sqlerror.DatabaseAccessDenied, "Access denied for user %s to database '%s'", g.name, database)

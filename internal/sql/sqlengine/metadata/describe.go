@@ -22,7 +22,12 @@ func (v *View) getTableDescriber(tableName string) func(*rowcodec.Schema) []Row 
 	case "statistics":
 		return describeIndexColumns
 	case "key_column_usage":
-		return describeKeyColumns
+		return func(schema *rowcodec.Schema) []Row {
+			if v.Grants.GetColumnPrivileges(schema.Table.Database, schema.Table.Name) == 0 {
+				return nil
+			}
+			return describeKeyColumns(schema)
+		}
 	case "check_constraints":
 		return describeChecks
 	case "table_constraints":
@@ -63,13 +68,18 @@ func describeTable(schema *rowcodec.Schema) []Row {
 }
 
 func (v *View) describeColumns(schema *rowcodec.Schema) []Row {
+	privileges := v.Grants.GetColumnPrivileges(schema.Table.Database, schema.Table.Name)
+	if privileges == 0 {
+		return nil
+	}
+	privilegesText := strings.ToLower(strings.ReplaceAll(privileges.String(), " ", ""))
 	rows := make([]Row, schema.Table.CountVisibleColumns())
 	for index, column := range schema.GetVisibleColumns() {
 		row := Row{
 			"COLUMN_NAME": column.Name, "ORDINAL_POSITION": index + 1,
 			"IS_NULLABLE": chooseText(column.Nullable, "YES", "NO"), "DATA_TYPE": ddl.FormatTypeName(column.Type),
 			"COLUMN_TYPE": ddl.FormatType(column.Type), "COLUMN_KEY": describeColumnKey(schema, index),
-			"PRIVILEGES": "select,insert,update,references", "COLUMN_COMMENT": column.Definition.Comment, "GENERATION_EXPRESSION": "",
+			"PRIVILEGES": privilegesText, "COLUMN_COMMENT": column.Definition.Comment, "GENERATION_EXPRESSION": "",
 		}
 		v.describeDefault(row, column.Definition)
 		describeSize(row, column)

@@ -68,9 +68,9 @@ func (s *scope) compileUpsert(node *ast.Insert, schema *rowcodec.Schema) *upsert
 		return nil
 	}
 	if slices.ContainsFunc(targets[0].assignments, func(current assignment) bool {
-		return slices.Contains(current.value.Sources, existing.source)
+		return slices.Contains(current.value.Sources, existing.source) || slices.Contains(current.value.Sources, s.inserted.source)
 	}) {
-		// An error message, or the count of affected rows, would reveal the value.
+		// An error message, or the count of affected rows, would reveal a stored value. MySQL treats a proposed one alike.
 		if _, err := s.resolveTable(node.Table, accounts.PrivilegeSelect); err != nil {
 			s.Fail(err)
 		}
