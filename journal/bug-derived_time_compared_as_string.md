@@ -6,8 +6,11 @@
 - **Fix:** A derived table's column records whether MySQL materializes it. For such a `TIME`, comparisons, `BETWEEN`, `IN`, `NULLIF` and equalities of rows convert the other operands if all are string literals or bound strings with valid times. Literals are rounded to the column's digits, which also closes a case of `precise_constant_misses_time`.
 - **Failed attempt:** The first version also converted `x IN (?, ?)`. That changed 67 statements that had matched MySQL, which finds no row there even for `'10:00:00'`.
 - **Result:** Of 18,260 generated statements, 2,410 more match MySQL, and none stopped matching. In 163, MySQL's result depends on `derived_condition_pushdown`. 3,282 still differ or are refused; they include invalid times and the cases below.
-- **Open:** These are still compared as strings: a computed string, a string with a date, a form such as `'4 4:00'`, `BETWEEN` with a column as a bound, `IN` with several rows, a derived table that only a correlated subquery makes MySQL materialize, and a bound string beside a `TIME` expression. No fix was attempted for these.
-- **Tests:** `TestTimeOfMaterializedDerivedTableIsComparedAsTime` in `test/conformance`, and `TestComputedTimeIsComparedAsString` as a known issue.
+- **Second fix:** MySQL gives a placeholder the type of its sibling. A bound string or `DATETIME` with a valid time is now converted beside any `TIME` in comparisons, `BETWEEN`, rows, `NULLIF`, `CASE`, `ANY` and `ALL`, also through `COALESCE`, `IFNULL` and `IF`. For a materialized `TIME`, so are constants computed from literals, numbers, strings with a date or days, and the cases with a column as a bound, a list of rows or a correlated subquery.
+- **Failed attempts:** Each of these changed statements that had matched MySQL, and was undone. Reading an invalid string as NULL made `TIME(x) <=> 'x'` match NULL. Converting before `IN (subquery)` differed in `NOT IN` and with `UNION`, `HAVING` or an aggregate: MySQL compares times only in a semijoin, so `? IN` and `? NOT IN` can both be true there. Converting in a `BETWEEN` that also has a string literal or column differed for strings with a date.
+- **Second result:** Of 26,496 generated statements, 3,245 more match MySQL, and none stopped matching. 3,325 are refused as before, and 2,291 differ. Those include results that depend on MySQL's plan, and lists such as `opens IN (?, ?)`, in which MySQL finds no row. In 876 further statements, 4 stopped matching: a placeholder that `HAVING` reads through an alias, and a bound `DATETIME` in a statement whose other placeholders have no type. These are now compared as times.
+- **Open:** Beside a computed `TIME`, these are still compared as strings: a bound string that is no valid time, one in a `BETWEEN` whose other bound is a string literal or column, one in `LEAST` or `GREATEST` or before `IN (subquery)`, and a user variable. No fix was attempted for `LEAST`, `GREATEST` or variables.
+- **Tests:** `TestTimeOfMaterializedDerivedTableIsComparedAsTime`, `TestComputedConstantBesideMaterializedTime`, `TestBoundStringBesideTimeIsComparedAsTime` and `TestMySQLComparesBoundTimeInSubqueryByPlan` in `test/conformance`, and `TestComputedTimeIsComparedAsString` as a known issue.
 
 | Operands in MySQL 8.4 | With and without condition pushdown |
 |---|---|

@@ -8,4 +8,5 @@
 - **Cost:** Such a decimal has the 9 fractional digits of `1 / 3`, where the double had 16 significant ones.
 - **Failed attempts:** An exact quotient of strings [failed `test/valuesweep`](bug-nested_placeholder_rounds_bigint.md). Truncating it, as MySQL does beside an integer, was undone: another model showed that `ROUND(? / ?, 2) * 100` with `'7'` and `'2'` became 300, not 350, and that `SET n = FLOOR(? / ?)` got 1292.
 - **Partly undone:** The decimal [changed ordinary results](bug-placeholder_quotient_rounds_up.md). The bug is open for a remainder and for JavaScript numbers, and `TestQuotientOfPlaceholdersBesideBigint` is expected to fail.
+- **MySQL contradicts itself:** It keeps the placeholder types of an earlier execution. One prepared `9007199254740993 + ? / ?` with `'9'` and `'4'` gives 9007199254740995 at first, and hotsplit's rounded 9007199254740994 after an execution with doubles. So numbers followed by strings can differ between the two. hotsplit's result depends only on the current values, and was left: the decimal and the truncation above both change ordinary results. `TestMySQLTypesPlaceholdersByEarlierExecution` shows it.
 - **Tests:** `TestBoundStringIsRoundedToInteger`, `TestRoundedQuotientOfPlaceholdersKeepsItsFraction`, `TestQuotientOfBoundStringsIsExact` and `TestMySQLTruncatesQuotientOfPlaceholders`.

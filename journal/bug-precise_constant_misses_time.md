@@ -6,8 +6,9 @@
 - **Failed attempt:** Rounding them at the router was undone. Another model showed that MySQL stays exact in row comparisons, in `'10:00:00.4' IN (a, b)` and for computed constants, so a `DELETE` removed a row that MySQL keeps. For a `DATETIME` and a string, MySQL rounds only in an index lookup.
 - **Fix:** The router rounds a string literal to a `TIME` column's digits in comparisons, `BETWEEN`, `IN` with constant strings, `NULLIF` and equalities of rows. All measured plans of MySQL do so. The rounding happens where each form is compiled, so other forms that share the comparison stay exact.
 - **Cost:** A statement that compares a `TIME` column with a literal has no template. As in MySQL without an index, the result depends on whether a driver binds or interpolates the string.
-- **Open:** MySQL also rounds a computed string, a number, and a literal before `IN (subquery)` or beside `(SELECT column)`. No second attempt was made for these. [Derived tables](bug-derived_time_compared_as_string.md) were fixed later.
-- **Tests:** `TestStringLiteralIsRoundedToTimeColumn` in `test/conformance`, `TestConstantWithMoreDigitsThanItsColumn` as a known issue, and `TestMySQLRoundsPreciseConstantInconsistently` for the rows below that have a "No".
+- **Second fix:** MySQL rounds a constant that it can evaluate when it resolves the statement: one of literals only, without a placeholder, variable or `NOW()`. The compiler marks these as folded. The router rounds a folded string for a `TIME` and a folded number for a `DATETIME` or `TIMESTAMP`. It reads a literal before `IN (SELECT column)` as a rounded time; `'10:00'` had missed 10:00:00 there. The [generated statements](bug-derived_time_compared_as_string.md) cover this.
+- **Open:** MySQL also rounds `(SELECT constant)`, for which no fix was attempted. A computed string before `IN (subquery)` stays a string: converting it differed from MySQL's `NOT IN`.
+- **Tests:** `TestStringLiteralIsRoundedToTimeColumn` and `TestFoldedConstantIsRoundedToColumn` in `test/conformance`, `TestConstantWithMoreDigitsThanItsColumn` as a known issue, and `TestMySQLRoundsPreciseConstantInconsistently` for the rows below that have a "No".
 
 | Does a stored 10:00:00 match in MySQL? | No index | Index | Unique index |
 |---|---|---|---|

@@ -47,17 +47,31 @@ func TestTimeOfMaterializedDerivedTableIsComparedAsTime(t *testing.T) {
 	}
 }
 
+func TestComputedConstantBesideMaterializedTime(t *testing.T) {
+	c := startFixture(t).startComparison(t, "computedconstant", derivedTimeSetup)
+	const definitions = `SELECT id, MAX(opens) x FROM t GROUP BY id; SELECT id, TIME(opens) x FROM t;
+		SELECT id, (SELECT MAX(opens) FROM t b WHERE b.id = a.id) x FROM t a;
+		SELECT id, TIME(opens) x, id + (SELECT MAX(id) FROM t b) y FROM t a`
+	const conditions = "x = @; x > @; x BETWEEN @ AND x; @ IN (x); x IN (@, '8:00'); (x, id) IN ((@, 1), ('8:00', 2))"
+	for definition := range strings.SplitSeq(definitions, ";") {
+		for condition := range strings.SplitSeq(conditions, ";") {
+			for _, constant := range []string{"'10:00'", "CONCAT('9:', '00')", "CONCAT('10:00:00', '.4')", "'4 4:00'", "'2024-01-01 10:00:00'"} {
+				c.requireEqual(c.run("SELECT id FROM ("+definition+") d WHERE "+strings.ReplaceAll(condition, "@", constant)+" ORDER BY id", false))
+			}
+		}
+	}
+}
+
 func TestComputedTimeIsComparedAsString(t *testing.T) {
 	c := startFixture(t).startComparison(t, "timeasstring", derivedTimeSetup)
-	const prefix = "SELECT id FROM (SELECT id, MAX(opens) x FROM t GROUP BY id) d WHERE "
-	for query, parameters := range map[string][]any{
-		prefix + "x > CONCAT('9:', '00')":                 nil,
-		prefix + "x BETWEEN '9:00' AND x":                 nil,
-		prefix + "x = '4 4:00'":                           nil,
-		prefix + "(x, id) IN (('10:00', 1), ('8:00', 2))": nil,
-		"SELECT id FROM (SELECT id, (SELECT MAX(opens) FROM t b WHERE b.id = a.id) x FROM t a) d WHERE x = '10:00'": nil,
-		"SELECT id FROM t WHERE TIME(opens) = ?": {"10:00"},
+	for condition, parameter := range map[string]string{
+		"TIME(opens) > ?":                   "",
+		"TIME(opens) BETWEEN ? AND '11:00'": "9:00",
+		"opens <= LEAST(?, closes)":         "9:00",
+		"? IN (SELECT opens FROM t)":        "10:00",
 	} {
-		knownissue.Expect(t, "derived_time_compared_as_string", func() error { return c.checkRows(t, query, parameters...) })
+		knownissue.Expect(t, "derived_time_compared_as_string", func() error {
+			return c.checkRows(t, "SELECT id FROM t WHERE "+condition+" ORDER BY id", parameter)
+		})
 	}
 }

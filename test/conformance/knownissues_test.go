@@ -25,9 +25,8 @@ func TestConstantWithMoreDigitsThanItsColumn(t *testing.T) {
 	c := startFixture(t).startComparison(t, "unrounded", `CREATE DATABASE ~; USE ~;
 		CREATE TABLE t (id INT PRIMARY KEY, opens TIME, created DATETIME); INSERT INTO t VALUES (1, 100000, 20240101100000)`)
 	for _, query := range []string{
-		"SELECT id FROM t WHERE opens = CONCAT('10:00:00', '.4')",
-		"SELECT id FROM t WHERE created = 20240101100000.4",
-		"SELECT '10:00:00.4' IN (SELECT opens FROM t)",
+		"SELECT id FROM t WHERE opens = (SELECT '10:00:00.4')",
+		"SELECT id FROM t WHERE created = (SELECT 20240101100000.4)",
 	} {
 		knownissue.Expect(t, "precise_constant_misses_time", func() error { return c.checkRows(t, query) })
 	}

@@ -38,6 +38,7 @@ func (c Compiler) compileComparison(node *ast.Comparison) *Expression {
 		return c.compileQuantifiedComparison(operator, node.Left, unwrapSubquery(node.Right), node.Quantifier == "all")
 	}
 	left, right := c.compileRow(node.Left), c.compileRow(node.Right)
+	c.convertBoundTimePairs(left, right)
 	if len(left) == 1 || isEquality(operator) {
 		c.roundTimeLiteralPairs(left, right)
 		c.convertMaterializedTimePairs(left, right)
@@ -197,6 +198,7 @@ func (c Compiler) admitOrderedRow(columnCount int) error {
 }
 
 func (c Compiler) newBetween(arguments []*Expression) *Expression {
+	c.convertBoundTimeOperands(arguments)
 	c.roundTimeLiteralBounds(arguments)
 	c.convertMaterializedTimeOperands(arguments[0], arguments[1:])
 	c.convertRangeOperands(arguments)
@@ -219,10 +221,15 @@ func (c Compiler) compileIn(node *ast.Comparison) *Expression {
 	for index, item := range list {
 		if candidates[index] = c.compileRow(item); len(candidates[index]) != len(left) || c.err != nil {
 			return c.failColumnCount(len(left))
+		} else if len(left) > 1 {
+			c.convertBoundTimePairs(left, candidates[index])
 		}
 	}
-	if len(left) == 1 {
+	if len(left) > 1 {
+		c.convertTimeRowList(left, candidates)
+	} else {
 		operands := slices.Concat(left, slices.Concat(candidates...))
+		c.convertBoundTimeList(operands)
 		c.roundTimeLiteralList(operands)
 		c.convertMaterializedTimeList(operands)
 		c.checkListTypes(operands)

@@ -68,7 +68,11 @@ func (c Compiler) Compile(node ast.Expr) *Expression {
 	if c.Inputs != nil {
 		compile = c.compileForTemplate
 	}
+	previousCount := c.nonLiteralCount
 	compiled := compile(node)
+	if c.nonLiteralCount == previousCount && compiled.isKnown() {
+		compiled.isFolded = true
+	}
 	if compiled.IsVolatile {
 		c.VolatileNodeCount++
 	}
@@ -132,6 +136,7 @@ func (c Compiler) compileByNodeType(node ast.Expr) *Expression {
 	case *ast.Variable:
 		return c.compileVariable(node)
 	case *ast.Column:
+		c.nonLiteralCount++
 		return c.Scope.ResolveColumn(node)
 	case *ast.Inserted:
 		return c.Scope.ResolveInserted(node.Column)
@@ -205,5 +210,8 @@ func (c Compiler) getParameter(node *ast.Parameter) (Value, error) {
 func (c Compiler) compileParameter(node *ast.Parameter) *Expression {
 	parameter := c.newInput(func() (Value, error) { return c.getParameter(node) })
 	parameter.isParameter, parameter.parameterIndex = !node.IsLiteral, node.Index
+	if node.IsLiteral {
+		c.nonLiteralCount--
+	}
 	return c.applySessionCollation(parameter)
 }

@@ -62,6 +62,7 @@ func (c Compiler) newChoice(
 		}
 		return resultType.Cast(value)
 	})
+	result.selectsBoundTime = resultType.Kind.IsString() && c.hasOnlyTimeBranches(branches)
 	switch isDecimal := resultType.Kind == rowcodec.KindDecimal; {
 	case isDecimal && !slices.Equal(unrounded, branches):
 		for index, branch := range branches {
@@ -176,6 +177,7 @@ func (c Compiler) compileCase(node *ast.Case) *Expression {
 // newCaseEquality differs from "=" in that it compares JSON as a number or as text,
 // and that only the type of subject can make it compare dates or times.
 func (c Compiler) newCaseEquality(subject, candidate *Expression) *Expression {
+	subject = c.convertBoundTime(subject, candidate)
 	hasJSON, hasNumber := subject.IsJSON || candidate.IsJSON, subject.Kind.IsNumber() || candidate.Kind.IsNumber()
 	if hasNumber && (hasJSON || subject.isTemporal() || candidate.isTemporal()) {
 		subject, candidate = c.toDouble(subject), c.toDouble(candidate)
@@ -215,6 +217,7 @@ func newNullIf(c Compiler, arguments []*Expression) *Expression {
 	}
 	shared := shareOperands(arguments[:1])
 	operands := []*Expression{shared.references[0], arguments[1]}
+	c.convertBoundTimeOperands(operands)
 	c.roundTimeLiteralPairs(operands[:1], operands[1:])
 	c.convertMaterializedTimePairs(operands[:1], operands[1:])
 	c.convertListOperands(operands)
@@ -228,6 +231,7 @@ func newNullIf(c Compiler, arguments []*Expression) *Expression {
 		}
 		return 0, nil
 	})
+	result.selectsBoundTime = false // In MySQL, NULLIF of a time is a string.
 	if result.isTemporal() {
 		return c.newTextBranch(result)
 	}

@@ -53,6 +53,8 @@ type Environment struct {
 	IsLoad bool
 	// VolatileNodeCount counts the volatile expressions compiled so far.
 	VolatileNodeCount int
+	// nonLiteralCount counts the columns, placeholders, variables and clock or session values compiled so far.
+	nonLiteralCount int
 	// AnyValueDepth counts the calls of ANY_VALUE around the expression being compiled.
 	AnyValueDepth int
 	// Inputs is nil unless a template is compiled.

@@ -84,6 +84,10 @@ type Expression struct {
 	// isParameter marks a placeholder, whose value is Parameters[parameterIndex].
 	isParameter    bool
 	parameterIndex int
+	// selectsBoundTime marks a conditional that is a string only because of bound strings with valid times.
+	selectsBoundTime bool
+	// isFolded marks a constant that only literals determine. MySQL evaluates it when it resolves the statement.
+	isFolded bool
 	// isTextBranch is set by newTextBranch.
 	isTextBranch bool
 	// rebuild is set by newInheritingOperation. It returns nil if siblingKind converts no placeholder.

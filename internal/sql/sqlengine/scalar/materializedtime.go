@@ -3,33 +3,46 @@ package scalar
 import (
 	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/data/temporal"
 )
 
-var timeColumn = &rowcodec.Column{Type: &rowcodec.Type{Kind: protocol.TypeKind_TYPE_TIME, ValueKind: rowcodec.KindTime}}
+// isMaterializedTime reports whether e is a computed TIME column of a derived table that MySQL materializes.
+func (e *Expression) isMaterializedTime() bool {
+	return e.Kind == rowcodec.KindTime && e.isMaterializedColumn && !e.isColumn()
+}
 
-// convertMaterializedTimeOperands converts operands to TIME, in place, if subject is a computed TIME column of a
-// materialized derived table and each operand is a string literal or bound string with a valid time.
-// MySQL treats subject as a stored column, so it also rounds a literal, but not a bound string, to its scale.
+// convertMaterializedTimeOperands converts operands to TIME, in place, if subject isMaterializedTime and each operand
+// is a TIME, or a folded or bound constant with a valid time. MySQL treats subject as a stored column, so it rounds
+// a folded constant to its scale.
 func (c Compiler) convertMaterializedTimeOperands(subject *Expression, operands []*Expression) {
-	if subject.Kind != rowcodec.KindTime || !subject.isMaterializedColumn || subject.isColumn() {
+	if !subject.isMaterializedTime() {
 		return
 	}
 	converted := make([]*Expression, len(operands))
 	for index, operand := range operands {
-		if isBoundString := operand.isParameter && operand.Kind == rowcodec.KindString; !isBoundString && !operand.isStringLiteral() {
+		converted[index] = c.readFoldedTime(c.convertBoundTime(operand, subject), subject.Scale)
+		if converted[index].Kind != rowcodec.KindTime {
 			return
 		}
-		value, isValid := timeColumn.ConvertComparand(c.getConstantValue(operand))
-		if !isValid || value.IsNull() {
-			return
-		} else if !operand.isParameter {
-			value = rowcodec.NewTime(value.Duration().Round(getScaleUnit(subject.Scale)), subject.Scale)
-		}
-		converted[index] = NewConstant(value)
 	}
 	copy(operands, converted)
+}
+
+// readFoldedTime returns operand as a TIME rounded to scale, if it is a folded string or number with a valid time.
+func (c Compiler) readFoldedTime(operand *Expression, scale int) *Expression {
+	if !operand.isFolded || operand.IsJSON || operand.Kind == rowcodec.KindHex || !operand.Kind.IsString() && !operand.Kind.IsNumber() {
+		return operand
+	}
+	value := c.getConstantValue(operand)
+	if value.IsNull() {
+		return operand
+	}
+	value, status := value.ReadTime(c.Location)
+	if status != temporal.Valid {
+		return operand
+	}
+	return NewConstant(rowcodec.NewTime(value.Duration().Round(getScaleUnit(scale)), scale))
 }
 
 // convertMaterializedTimePairs applies convertMaterializedTimeOperands to both sides of each pair of two rows.
@@ -40,10 +53,30 @@ func (c Compiler) convertMaterializedTimePairs(left, right []*Expression) {
 	}
 }
 
-// convertMaterializedTimeList applies convertMaterializedTimeOperands to the operands of IN,
-// unless a parameter is one of several candidates. MySQL does not compare such a list as times.
+// convertMaterializedTimeList applies convertMaterializedTimeOperands to the operands of IN. MySQL compares
+// a single candidate as "=" does, and converts a longer list only if all are folded strings.
 func (c Compiler) convertMaterializedTimeList(operands []*Expression) {
-	if len(operands) == 2 || !slices.ContainsFunc(operands[1:], func(candidate *Expression) bool { return candidate.isParameter }) {
+	if len(operands) == 2 {
+		c.convertMaterializedTimePairs(operands[:1], operands[1:])
+	} else if !slices.ContainsFunc(operands[1:], func(candidate *Expression) bool {
+		return !candidate.isFolded || !candidate.Kind.IsString()
+	}) {
 		c.convertMaterializedTimeOperands(operands[0], operands[1:])
+	}
+}
+
+// convertTimeRowList converts, in place, the folded strings that IN compares with a computed TIME of the row subject.
+// In a list of several constant rows MySQL does so for any TIME, and does not round.
+func (c Compiler) convertTimeRowList(subject []*Expression, candidates [][]*Expression) {
+	if len(candidates) == 1 || slices.ContainsFunc(candidates, func(row []*Expression) bool { return !areConstant(row) }) {
+		return
+	}
+	for _, row := range candidates {
+		for index, candidate := range row {
+			if subject[index].Kind == rowcodec.KindTime && !subject[index].isColumn() &&
+				candidate.isFolded && candidate.Kind.IsString() && c.isValidTime(candidate) {
+				row[index] = newUnaryFunction(fullTimeType, candidate, c.readTimeCandidate)
+			}
+		}
 	}
 }

@@ -2,6 +2,7 @@ package scalar
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -17,6 +18,9 @@ type Field struct {
 func NewField(name string, fieldType Type) Field {
 	return Field{name, &Expression{Type: fieldType}}
 }
+
+// hasCorrelatedSubquery reports whether f keeps MySQL from merging its derived table.
+func (f Field) hasCorrelatedSubquery() bool { return f.hasSubquery && len(f.Sources) > 0 }
 
 // Relation is a compiled query.
 type Relation struct {
@@ -57,7 +61,8 @@ func (r *Relation) NewDerivedColumn(source *Source, index int) *Expression {
 		r.ReplaceField(index, (*Expression).GetUnrounded)
 	}
 	column := NewColumn(source, index, r.Fields[index].GetDerivedType())
-	column.isMaterializedColumn = !r.IsMergeable && !r.WrapsMergeable || r.Fields[index].isMaterializedColumn
+	column.isMaterializedColumn = !r.IsMergeable && !r.WrapsMergeable || r.Fields[index].isMaterializedColumn ||
+		column.isTemporal() && slices.ContainsFunc(r.Fields, Field.hasCorrelatedSubquery)
 	if r.Resolvers[index] != nil {
 		column.Evaluate = func() (Value, error) { return r.resolveValue(index, source.Row[index]), nil }
 	}

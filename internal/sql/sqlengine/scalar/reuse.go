@@ -69,6 +69,7 @@ func (e *Environment) Rebind(next *Environment) bool {
 
 // newInput returns a constant that each execution reads again. The plan depends on its type.
 func (c Compiler) newInput(read func() (Value, error)) *Expression {
+	c.nonLiteralCount++
 	value, err := read()
 	if err != nil {
 		return c.Fail(err)

@@ -141,6 +141,7 @@ func (c Compiler) compileCandidates(subquery *ast.Subquery, operator expression.
 }
 
 func (c Compiler) newAnyComparison(operator expression.Operator, left *Expression, relation *Relation) *Expression {
+	left = c.convertBoundTime(left, relation.Fields[0].Expression)
 	pair, rightType := NewSource("", 2), relation.Fields[0].Type
 	comparison := c.NewComparison(operator, NewColumn(pair, 0, left.Type), NewColumn(pair, 1, rightType))
 	// If left is compared in the order of the subquery's own type, only the extremes decide.
@@ -222,6 +223,10 @@ func (c Compiler) newInSubquery(left []*Expression, relation *Relation) *Express
 	}
 	rightTypes := make([]Type, len(left))
 	for index, field := range relation.Fields {
+		// For a placeholder or a computed string, MySQL's plans disagree.
+		if field.Kind == rowcodec.KindTime && (field.isColumn() || field.isMaterializedColumn) && len(left[index].Operands) == 0 {
+			left[index] = c.readFoldedTime(left[index], field.Scale)
+		}
 		if rightTypes[index] = field.Type; field.Kind.HasDate() && left[index].Kind.IsString() && !left[index].IsJSON {
 			left[index] = c.toDateComparand(left[index])
 		}

@@ -1,0 +1,67 @@
+package conformance
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestBoundStringBesideTimeIsComparedAsTime(t *testing.T) {
+	c := startFixture(t).startComparison(t, "boundtime", derivedTimeSetup)
+	const conditions = `@ = ?; @ > ?; ? >= @; @ <=> ?; @ BETWEEN ? AND ?; @ BETWEEN ? AND closes; ? BETWEEN @ AND closes;
+		@ IN (?); ? IN (@, closes); (@, id) > (?, 0); (@, id) IN ((?, 1), (?, 2)); NULLIF(@, ?) IS NULL;
+		CASE ? WHEN @ THEN 1 END; @ = COALESCE(?, @); @ >= IF(id < 3, ?, @);
+		? > ALL (SELECT @ FROM t WHERE id < 3); ? = (SELECT @ FROM t WHERE id = 1)`
+	for _, subject := range []string{"opens", "TIME(opens)", "COALESCE(closes)"} {
+		for condition := range strings.SplitSeq(conditions, ";") {
+			query := "SELECT id FROM t WHERE " + strings.ReplaceAll(condition, "@", subject) + " ORDER BY id"
+			for _, value := range []any{"10:00", "9:00", "10:00:00.4", nil} {
+				parameters := slices.Repeat([]any{value}, strings.Count(query, "?"))
+				assert.Empty(t, c.describeDifference(c.runWithParameters(query, parameters...)), "%s with %v", query, value)
+			}
+		}
+	}
+	// An invalid time neither equals NULL nor fails a write that does not evaluate it.
+	assert.Empty(t, c.describeDifference(c.runWithParameters("SELECT id FROM t WHERE TIME(opens) <=> ?", "x")))
+	assert.Empty(t, c.describeDifference(c.runWithParameters("UPDATE t SET closes = 1 WHERE ? = '' OR TIME(opens) > ?", "", "")))
+	assert.Empty(t, c.describeDifference(c.runWithParameters("DELETE FROM t WHERE TIME(opens) < ?", "9:00")))
+	c.requireEqual(c.run("SELECT * FROM t ORDER BY id", false))
+}
+
+func TestFoldedConstantIsRoundedToColumn(t *testing.T) {
+	c := startFixture(t).startComparison(t, "folded", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (id INT PRIMARY KEY, opens TIME, created DATETIME, changed TIMESTAMP(2) NULL, KEY (changed));
+		INSERT INTO t VALUES (1, 100000, 20240101100000, 20240101100000.4), (2, 100001, 20240101100001, 20240101100001)`)
+	c.requireEqual(c.run("SET @fraction = '.4'", false))
+	numbers := []string{"20240101100000.404", "20240101100000.996", "20240101100000 + 0.6"}
+	for column, constants := range map[string][]string{
+		"opens": {
+			"CONCAT('10:00:00', '.4')", "CAST('10:00:00.6' AS CHAR)",
+			// MySQL does not fold these, so they stay exact.
+			"CONCAT('10:00:00', @fraction)", "CONCAT('10:00:00.4', LEFT(NOW(), 0))",
+		},
+		"created": numbers,
+		"changed": numbers,
+	} {
+		for condition := range strings.SplitSeq("$ = #; $ >= #; # > $; $ BETWEEN # AND #; $ IN (#, #); ($, id) = (#, 1)", ";") {
+			for _, constant := range constants {
+				c.requireEqual(c.run("SELECT id FROM t WHERE "+strings.NewReplacer("$", column, "#", constant).Replace(condition)+" ORDER BY id", false))
+			}
+		}
+	}
+	for _, literal := range []string{"'10:00'", "'10:00:00.4'", "'9:00'"} {
+		c.requireEqual(c.run("SELECT "+literal+" IN (SELECT opens FROM t), "+literal+" IN (SELECT MAX(opens) FROM t GROUP BY id)", false))
+		c.requireEqual(c.run("SELECT id FROM t WHERE "+literal+" NOT IN (SELECT opens FROM t) ORDER BY id", false))
+	}
+}
+
+// TestMySQLComparesBoundTimeInSubqueryByPlan shows that only MySQL's semijoin reads the bound string as a time.
+func TestMySQLComparesBoundTimeInSubqueryByPlan(t *testing.T) {
+	c := startFixture(t).startComparison(t, "boundsubquery", derivedTimeSetup)
+	for hint, expectedInMySQL := range map[string]string{"SEMIJOIN()": "4", "NO_SEMIJOIN()": "0"} {
+		query := "SELECT COUNT(*) FROM t WHERE ? IN (SELECT /*+ " + hint + " */ opens FROM t)"
+		assert.Equal(t, [3]string{expectedInMySQL, "0", "0"}, c.runWithParameters(query, "10:00"), hint)
+	}
+}
