@@ -10,5 +10,5 @@
   561 random transactions without a concurrent writer returned the same as after `BEGIN`.
 - **Cost:** A transaction whose `COMMIT` would fail gets 1213 earlier. After it has used a write, the ranges that its queries scan are validated twice.
   After 20,000 inserts, a point query of another table took about 18 ms. In single runs on shared CPUs, 4,000 distinct scans took 22.2 s instead of 7.7, and 4,000 pairs of an insert and a query 17.1 s instead of 4.3.
-  A query also gets 1213 if an earlier write found no row and another session has inserted one since, even under `READ COMMITTED` after error 1062. 55885d9 let that transaction commit.
+  A query also gets 1213 if an earlier write found no row and another session has inserted one since, unless that row [gave error 1062](bug-snapshot_query_retains_outdated_scan.md).
 - **Test:** `consistent_snapshot_derived_writes.txt` in `test/rowlocks/testdata/hotsplit`.

@@ -235,16 +235,22 @@ func (t *Transaction) dropOutdatedChecks() {
 	if t.options.IsReadCommitted || len(t.writes.Writes) == 0 {
 		t.outdated.rowChecks = slices.DeleteFunc(t.outdated.rowChecks, func(check *protocol.RowCheck) bool { return t.outdated.requiredRows[check] })
 		t.rowChecks = deleteElements(t.rowChecks, t.outdated.rowChecks)
-		for check, rows := range t.outdated.duplicates {
-			if t.outdated.requiredRanges[check] {
-				continue
-			}
-			check.Digest = &protocol.Digest{HashKey: check.Digest.HashKey}
-			for key, value := range rows {
-				check.Digest.AddRow([]byte(key), value)
-			}
+		for check := range t.outdated.duplicates {
+			check.Digest = t.outdated.getExpectedDigest(check)
 		}
 	}
+}
+
+// getExpectedDigest returns the digest of the duplicates that have outdated check, or its own if there are none or it is required.
+func (o *outdatedChecks) getExpectedDigest(check *protocol.RangeCheck) *protocol.Digest {
+	if o.duplicates[check] == nil || o.requiredRanges[check] {
+		return check.Digest
+	}
+	digest := &protocol.Digest{HashKey: check.Digest.HashKey}
+	for key, value := range o.duplicates[check] {
+		digest.AddRow([]byte(key), value)
+	}
+	return digest
 }
 
 func deleteElements[Element comparable](elements, deleted []Element) []Element {

@@ -24,7 +24,13 @@ type retainedRowCheck struct {
 type retainedChecks struct {
 	hasQueriedWrite bool
 	rows            map[retainedRowCheck]bool
-	ranges          map[string]bool // By encoded check.
+	ranges          map[retainedRangeCheck]int // Indexes into ReadSet.reads.
+}
+
+// retainedRangeCheck is the value of a range check. isRequired is its entry in outdatedChecks.requiredRanges.
+type retainedRangeCheck struct {
+	encoded    string
+	isRequired bool
 }
 
 // AreReadsUnchanged is set.IsUnchanged for the queries of t, which may be nil. set is the same in all calls.
@@ -76,8 +82,10 @@ func (t *Transaction) retainChecks(ctx context.Context, set *ReadSet) error {
 func (t *Transaction) needsRetention(check *protocol.RowCheck) bool {
 	read, undone := t.reads[string(check.Key)], t.undoneIncrements[string(check.Key)].replay
 	switch {
-	case read.isRetained && read.check == check, slices.Contains(t.outdated.rowChecks, check):
+	case read.isRetained && read.check == check:
 		return false
+	case slices.Contains(t.outdated.rowChecks, check):
+		return t.retained.hasQueriedWrite && t.outdated.requiredRows[check]
 	case undone != nil && undone.check == check: // upgradeIncrement replaces it before any use of the row.
 		return false
 	}
@@ -106,20 +114,28 @@ func (t *Transaction) retainRowCheck(ctx context.Context, set *ReadSet, check *p
 	return nil
 }
 
-// retainRangeChecks adds to set the range checks that it lacks, except the empty scans that error 1062 has outdated.
+// retainRangeChecks adds to set the range checks that it lacks. An empty scan that error 1062 has outdated expects its duplicates.
 func (t *Transaction) retainRangeChecks(set *ReadSet) error {
+	if t.retained.ranges == nil {
+		t.retained.ranges = map[retainedRangeCheck]int{}
+	}
 	for _, check := range t.rangeChecks {
 		encoded, err := check.MarshalVT()
 		if err != nil {
 			return err
 		}
-		if !t.retained.ranges[string(encoded)] && t.outdated.duplicates[check] == nil {
+		value, digest := retainedRangeCheck{string(encoded), t.outdated.requiredRanges[check]}, t.outdated.getExpectedDigest(check)
+		switch index, isRetained := t.retained.ranges[value]; {
+		case set.IsAbandoned():
+		case !isRetained:
+			t.retained.ranges[value] = len(set.reads)
 			set.rangeCheckCount++
 			set.addReads(0, 0, recordedRead{
 				schema: t.getSchema(check.Selection.TableId), selection: check.Selection,
-				digest: check.Digest.CloneVT(), hashKey: check.Digest.HashKey,
+				digest: digest.CloneVT(), hashKey: digest.HashKey,
 			})
-			t.retained.ranges = addToSet(t.retained.ranges, string(encoded))
+		case !set.reads[index].digest.Equals(digest):
+			set.reads[index].digest, set.reads[index].version = digest.CloneVT(), partitionVersion{}
 		}
 	}
 	return nil
