@@ -268,10 +268,6 @@ func (s expressionSession) GetRepeatableInsertID() (id uint64, assignmentCount i
 	return *s.assignedID, s.idAssignmentCount
 }
 
-func (s expressionSession) HasOrderDependentInsertID() bool {
-	return s.assignedID != nil && s.hasReadInsertID
-}
-
 func (s expressionSession) AssignsLastInsertID() bool {
 	return s.parsed != nil && s.parsed.AssignsLastInsertID
 }

@@ -46,8 +46,6 @@ func (memorySession) GetNamedLocks() (*namedlock.Set, error) {
 
 func (memorySession) AssignsLastInsertID() bool { return false }
 
-func (memorySession) HasOrderDependentInsertID() bool { return false }
-
 func (memorySession) GetRepeatableInsertID() (uint64, int) { return 0, 0 }
 
 func (memorySession) SetLastInsertID(uint64)           {}

@@ -25,8 +25,6 @@ type Session interface {
 	// GetRepeatableInsertID returns the argument of the latest SetLastInsertID, and the number of those calls.
 	// Both are zero once the statement has read LAST_INSERT_ID(), because the arguments may then depend on their order.
 	GetRepeatableInsertID() (id uint64, assignmentCount int)
-	// HasOrderDependentInsertID reports whether the statement has both assigned and read LAST_INSERT_ID().
-	HasOrderDependentInsertID() bool
 	GetNamedLocks() (*namedlock.Set, error)
 	// AddWarnings records count warnings, all described by warning.
 	AddWarnings(count int, warning *sqlerror.Error)
