@@ -22,8 +22,8 @@
 | Refresh the catalog before every controller call | It adds a round trip to each `GET_LOCK` and each explicit id above the counter. |
 | Refuse a local `KILL` without a controller | Drivers cancel queries with it, and queries run without the controllers. |
 
-**Limits.** A router that gets no answer from a controller or three random stores within 1 s allows the third row by its old accounts. It knows only the stores of the routes that it has used or received.
-With paused controllers, a local `KILL` passed in the first round on each new cluster, and in no later one. Until a router learns of the change,
+**Limits.** At first, a router that got no answer from a controller or three random stores within 1 s allowed the third row by its old accounts. It knew only the stores of the routes that it had used or received.
+With paused controllers, a local `KILL` passed in the first round on each new cluster, and in no later one. That was [fixed later](bug-isolated_router_uses_old_accounts.md). Until a router learns of the change,
 a revoked insert can also use up the block of values that the router already has.
 
 **Cost.** A local `KILL` and a query of `mysql` read the catalog version from the controller. Such a `KILL` took 1.0 s with all controllers down, and under 0.01 s before.

@@ -1,0 +1,41 @@
+package sqlengine
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+)
+
+func TestSellerRangeBesideLongKeyList(t *testing.T) {
+	c := startFixture(t).connectToNewDatabase(t, "seller_range")
+	c.mustRun("CREATE TABLE items (seller BIGINT, sku VARCHAR(64), PRIMARY KEY (seller, sku))")
+	c.mustRun("INSERT INTO items VALUES (7, REPEAT('0', 36))")
+	query := "SELECT seller FROM items WHERE sku IN (" + joinNumbered("'%036d'", 1000, ",") + ") AND "
+	c.expect(query+"seller + 0 BETWEEN 1 AND 30", "7")
+	knownissue.Expect(t, "key_product_exceeds_router_memory", func() error {
+		output, err := c.run(query + "seller BETWEEN 1 AND 30")
+		if output == "error 3170" {
+			return knownissue.NewViolation("%v", err)
+		}
+		return err
+	})
+}
+
+func TestTwoTablesJoinedToOptionalSideFormNoCrossProduct(t *testing.T) {
+	c := startFixture(t).connectToNewDatabase(t, "optional_chain")
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, x INT)")
+	countLookups := func(join string) int {
+		plan := c.mustRun("EXPLAIN SELECT * FROM t a " + join + " t b ON b.id = a.x JOIN t c ON c.id = b.x JOIN t d ON d.id = c.x")
+		return strings.Count(plan, "| lookup |")
+	}
+	if count := countLookups("JOIN"); count != 3 {
+		t.Fatalf("the inner join looks up %d tables, expected 3", count)
+	}
+	knownissue.Expect(t, "left_join_plans_cross_product", func() error {
+		if count := countLookups("LEFT JOIN"); count != 3 {
+			return knownissue.NewViolation("the join looks up %d tables, expected 3", count)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,66 @@
+package conformance
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+)
+
+const decimalTextSetup = `CREATE DATABASE ~; USE ~;
+	CREATE TABLE t (id INT PRIMARY KEY, price DECIMAL(5,2), total DECIMAL(30,2), label VARCHAR(40));
+	INSERT INTO t VALUES (1, 1.50, 12345678901234567890.01, NULL)`
+
+func TestDecimalOfSubqueryInTextColumn(t *testing.T) {
+	c := startFixture(t).startComparison(t, "padding", decimalTextSetup)
+	for _, value := range []string{"(SELECT price * 0)", "NULLIF(COALESCE(2.5, price), 1)"} {
+		c.requireEqual(c.run("UPDATE t SET label = CAST("+value+" AS DECIMAL(5,1))", false))
+		c.requireEqual(c.run("SELECT label FROM t", false))
+		c.requireEqual(c.run("UPDATE t SET label = ''", false))
+		c.requireEqual(c.run("UPDATE t SET label = "+value, false))
+		knownissue.Expect(t, "subquery_pads_decimal_in_text_column", func() error { return c.checkRows(t, "SELECT label FROM t") })
+	}
+}
+
+func TestDecimalBetweenBoundsOfDifferentTypes(t *testing.T) {
+	c := startFixture(t).startComparison(t, "mixedbounds", decimalTextSetup)
+	for _, condition := range []string{
+		"total BETWEEN 1 AND '12345678901234567890.00'",
+		"total NOT BETWEEN 1 AND '12345678901234567890.00'",
+		"total BETWEEN 12345678901234567890.02 AND '12345678901234567890.03'",
+		"price BETWEEN TRUE AND '1.4999999999999999999'",
+		"price BETWEEN 1.50000000000000000001 AND 2e0",
+		"price BETWEEN 1 AND '1.49'",
+		"price BETWEEN 1 AND '1.5'",
+	} {
+		for _, statement := range []string{
+			"SELECT id FROM t WHERE %s",
+			"UPDATE t SET label = 'matched' WHERE id = 1 AND %s",
+			"UPDATE t SET label = IF(%s, 'inside', 'outside') WHERE id = 1",
+			"INSERT INTO t (id) VALUES (1) ON DUPLICATE KEY UPDATE label = IF(%s, 'yes', 'no')",
+			"DELETE FROM t WHERE id = 1 AND %s",
+		} {
+			c.requireEqual(c.run(fmt.Sprintf(statement, condition), false))
+			c.requireEqual(c.run("SELECT * FROM t", false))
+		}
+		c.requireEqual(c.run("INSERT IGNORE INTO t VALUES (1, 1.50, 12345678901234567890.01, NULL)", false))
+	}
+}
+
+// With two strings as bounds, MySQL's BETWEEN compares doubles and contradicts its own ">=" and "<=".
+func TestWideDecimalBetweenStringsIsExact(t *testing.T) {
+	c := startFixture(t).startComparison(t, "widebounds", decimalTextSetup)
+	const query, lower, upper = "SELECT id FROM t WHERE total ", "'12345678901234567890.02'", "'12345678901234567890.03'"
+	require.Equal(t, [3]string{"", "", ""}, c.run(query+">= "+lower+" AND total <= "+upper, false))
+	require.Equal(t, [3]string{"1", "", ""}, c.run(query+"BETWEEN "+lower+" AND "+upper, false))
+}
+
+func TestWideDecimalBetweenNumberAndBoundString(t *testing.T) {
+	c := startFixture(t).startComparison(t, "boundstring", decimalTextSetup)
+	const query, upper = "SELECT id FROM t WHERE total BETWEEN 1 AND ?", "12345678901234567890.00"
+	outcomes := c.runWithParameters(query, upper)
+	require.Equal(t, outcomes[0], outcomes[1], "the template differs from MySQL")
+	knownissue.Expect(t, "between_rounds_bound_decimal", func() error { return c.checkRows(t, query, upper) })
+}
