@@ -115,7 +115,7 @@ func IsLiteral(node ast.Expr) bool {
 func (c Compiler) compileNode(node ast.Expr) *Expression {
 	compiled := c.compileByNodeType(node)
 	if c.Collation == rowcodec.BinaryCollation && ast.IsNationalString(node) {
-		return c.newCharacterSetCast(compiled, "utf8mb4", coercibilityLiteral)
+		compiled.Collation, _ = rowcodec.LookupCharacterSet("utf8mb4") // A cast would turn invalid bytes into NULL.
 	}
 	return compiled
 }

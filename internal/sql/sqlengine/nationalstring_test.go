@@ -1,0 +1,28 @@
+package sqlengine
+
+import (
+	"testing"
+
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+)
+
+// The expected values are those of MySQL 8.4.
+func TestNationalString(t *testing.T) {
+	t.Parallel()
+	c := startFixture(t).connectToNewDatabase(t, "national")
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, bytes VARBINARY(9))")
+	for _, characterSet := range []string{"utf8mb4", "binary"} {
+		c.mustRun("SET NAMES " + characterSet)
+		c.expect("SELECT CHAR_LENGTH(N'é'), CHAR_LENGTH(N'\xff'), HEX(N'\xff')", "1 | 1 | FF")
+		c.mustRun("REPLACE INTO t SELECT 1, N'\xfe'")
+		c.mustRun("UPDATE t SET bytes = N'\xff' WHERE id = 1")
+		c.expect("SELECT HEX(bytes) FROM t", "FF")
+		length := c.mustRun("SELECT CHAR_LENGTH(N'😀')")
+		knownissue.Expect(t, "national_string_is_utf8mb4", func() error {
+			if length != "4" {
+				return knownissue.NewViolation("the length in a %s session is %s, expected 4", characterSet, length)
+			}
+			return nil
+		})
+	}
+}
