@@ -9,6 +9,6 @@
 **Fix.** A transaction keeps that scan only if it visits at most ten keys for each lookup so far, and never under a lock. A long filter for many ranges is evaluated at the router.
 `forgetScans` restores all that scans have counted.
 
-**Cost.** A large join in a transaction does more lookups.
+**Cost.** A large join in a transaction does more lookups, which [made others fail](bug-indexed_join_of_3000_rows_gets_1197.md).
 
 **Test.** `TestValidation/SmallStatements` in `internal/sql/sqlengine`.

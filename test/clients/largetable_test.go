@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // executeAndDescribe returns the affected rows and the number of warnings. db must have one connection.
@@ -200,4 +201,30 @@ func TestOrderedQueryAboveTransactionLimits(t *testing.T) {
 		requireEqual(t, rows, strings.Join(expected, "\n"))
 		f.Execute(db, fmt.Sprint("UPDATE tasks SET status = 9 WHERE seller = 1 AND id = ", 400000+index), "COMMIT")
 	}
+}
+
+// Each lookup in items counts as three keys, so the join stays within kvclient.MaxScannedKeys only by scanning that table early.
+func TestJoinNearLimitOfScannedKeys(t *testing.T) {
+	f := startShop(t, cluster.Options{})
+	f.Execute(f.db, "CREATE TABLE numbers (n INT PRIMARY KEY)", "CREATE TABLE carts (seller INT, id INT, PRIMARY KEY (seller, id))",
+		"CREATE TABLE cart_items (seller INT, id INT, line INT, PRIMARY KEY (seller, id, line)) PARTITION BY KEY (seller, id)",
+		"INSERT INTO numbers WITH RECURSIVE s (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM s WHERE n < 99) SELECT n FROM s")
+	insertRows := func(firstID, endID int) {
+		for ; firstID < endID; firstID += 2000 {
+			source := fmt.Sprintf("a.n, %d + 100 * a.n + b.n %%s FROM numbers a, numbers b WHERE a.n < 20", firstID)
+			f.Execute(f.db, "INSERT INTO carts SELECT "+fmt.Sprintf(source, ""), "INSERT INTO cart_items SELECT "+fmt.Sprintf(source, ", 1"))
+		}
+	}
+	const statement = "DELETE c FROM carts c LEFT JOIN cart_items i ON i.seller = c.seller AND i.id = c.id WHERE i.id IS NULL"
+	insertRows(0, 106_000)
+	f.Execute(f.db, statement)
+
+	insertRows(106_000, 122_000)
+	knownissue.Expect(t, "join_counts_lookups_and_scan_twice", func() error {
+		_, err := f.db.Exec(statement)
+		if checkErrorCode(err, sqlerror.TransactionTooLarge) == nil {
+			return knownissue.NewViolation("a join of 244,000 keys returned %v", err)
+		}
+		return err
+	})
 }

@@ -43,6 +43,8 @@ type scanSize struct {
 	hasFailedCount bool
 	// hasGroupedChecks says that scannedKeyCount has counted a checkGroup once, so the commit must merge its checks.
 	hasGroupedChecks bool
+	// groupsDisjointChecks says that grouping only the overlapping checks has not sufficed; see canJoinGroup.
+	groupsDisjointChecks bool
 }
 
 func (s *transactionSize) addRange(byteCount int) {

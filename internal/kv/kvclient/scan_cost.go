@@ -56,10 +56,19 @@ func (t *Transaction) addScannedKeys(ctx context.Context, scanned *orderedRange,
 }
 
 func (t *Transaction) groupChecksAtLimit(ctx context.Context) error {
-	if t.size.scannedKeyCount > MaxScannedKeys && !t.size.hasUnrecordedRanges && !t.skipsGrouping {
-		return t.countGroupedKeys(ctx, t.groupRangeChecks(), maxGroupedKeys)
+	if t.size.scannedKeyCount <= MaxScannedKeys || t.size.hasUnrecordedRanges || t.skipsGrouping {
+		return nil
 	}
-	return nil
+	err := t.countGroupedKeys(ctx, t.groupRangeChecks(), maxGroupedKeys)
+	if err != nil || t.size.scannedKeyCount <= MaxScannedKeys || t.size.groupsDisjointChecks {
+		return err
+	}
+	previousSize := t.size
+	t.size.groupsDisjointChecks = true
+	if err = t.countGroupedKeys(ctx, t.groupRangeChecks(), maxGroupedKeys); t.size.scannedKeyCount > MaxScannedKeys {
+		t.size = previousSize
+	}
+	return err
 }
 
 // readValidationCost may return any cost above maxCost once it has exceeded that.

@@ -19,7 +19,7 @@ const maxGroupedKeys = 200_000
 // maxMergeComparisons limits the sum, over all groups, of their keys times their checks.
 const maxMergeComparisons = 50_000_000
 
-// checkGroup is range checks that overlap. A transaction that would otherwise exceed MaxScannedKeys
+// checkGroup is range checks that canJoinGroup puts together. A transaction that would otherwise exceed MaxScannedKeys
 // counts and validates each group as one range. That range has no filter, so any change in it is a conflict.
 type checkGroup struct {
 	schema    *rowcodec.Schema
@@ -39,6 +39,16 @@ func selectsOneKey(selection *protocol.Selection) bool {
 		bytes.Equal(selection.Upper, protocol.GetNextKey(selection.Lower))
 }
 
+// canJoinGroup reports whether next, which sorts after grouped, overlaps it. With groupsDisjointChecks, it suffices
+// that both pass the same hash vectors in one index, because each check pays for those vectors however few keys it selects.
+func (t *Transaction) canJoinGroup(grouped, next *protocol.Selection) bool {
+	if compareSpanStarts(grouped, next) != 0 {
+		return false
+	}
+	return bytes.Compare(next.Lower, grouped.Upper) < 0 || t.size.groupsDisjointChecks &&
+		len(next.Start) < int(next.VectorLength) && bytes.HasPrefix(grouped.Lower, next.Lower[:min(len(next.Lower), rowcodec.IndexIDLength)])
+}
+
 // groupRangeChecks puts each element of t.rangeChecks into exactly one group.
 func (t *Transaction) groupRangeChecks() (groups []*checkGroup) {
 	var group *checkGroup
@@ -46,7 +56,7 @@ func (t *Transaction) groupRangeChecks() (groups []*checkGroup) {
 		return cmp.Or(compareSpanStarts(left.Selection, right.Selection), bytes.Compare(left.Selection.Lower, right.Selection.Lower))
 	}) {
 		next := check.Selection
-		if group == nil || compareSpanStarts(group.selection, next) != 0 || bytes.Compare(next.Lower, group.selection.Upper) >= 0 {
+		if group == nil || !t.canJoinGroup(group.selection, next) {
 			index := slices.IndexFunc(t.schemas, func(schema *rowcodec.Schema) bool { return schema.Table.Id == next.TableId })
 			group = &checkGroup{schema: t.schemas[index], selection: next.WithRange(&protocol.ListRange{Lower: next.Lower, Upper: next.Upper})}
 			groups = append(groups, group)
@@ -62,7 +72,7 @@ func (t *Transaction) groupRangeChecks() (groups []*checkGroup) {
 	return groups
 }
 
-// countGroupedKeys replaces t.size.scannedKeyCount by the validation cost of groups, unless no checks overlap.
+// countGroupedKeys replaces t.size.scannedKeyCount by the validation cost of groups, unless each has one check.
 // A cost above maxKeyCount counts as exceeding MaxScannedKeys.
 func (t *Transaction) countGroupedKeys(ctx context.Context, groups []*checkGroup, maxKeyCount uint64) error {
 	if len(groups) == len(t.rangeChecks) {

@@ -47,3 +47,28 @@ func testRepeatedScans(t *testing.T, f *fixture, c *client) {
 	c.expect("COMMIT", "affected 0")
 	c.expect("SELECT COUNT(*) FROM products WHERE seller_id = 0", "100")
 }
+
+// Each lookup selects one row, but passes all hash vectors of its seller, in total more than kvclient.MaxScannedKeys.
+func testDisjointLookups(t *testing.T, f *fixture, c *client) {
+	rows := formatList(1200, func(index int) string { return fmt.Sprintf("(%d, %d, %d, 0)", index%2, index, 2*index) })
+	for _, table := range []string{"feed", "products"} {
+		c.mustRun("CREATE TABLE " + table + " (seller_id INT, id INT, sku INT, price INT, PRIMARY KEY (seller_id, id), KEY (seller_id, sku))")
+		c.mustRun("INSERT INTO " + table + " VALUES " + rows)
+	}
+	const join = "feed f STRAIGHT_JOIN products p ON p.seller_id = f.seller_id AND p.sku = f.sku"
+	c.expect("UPDATE "+join+" SET p.price = f.price + 1", "affected 1200")
+
+	// The commit validates the rows that the lookups select, and no others.
+	other := f.connect(t, 0, "root")
+	for _, testCase := range []struct{ concurrentWrite, expected string }{
+		{"INSERT INTO disjoint.products VALUES (0, 5000, 7, 0)", "affected 0"},
+		{"UPDATE disjoint.products SET sku = 8 WHERE seller_id = 0 AND id = 5000", "error 1213"},
+		{"DELETE FROM disjoint.products WHERE seller_id = 0 AND id = 5000", "error 1213"},
+	} {
+		c.mustRun("BEGIN")
+		c.mustRun("UPDATE feed SET price = price + 1 WHERE seller_id = 0 AND id = 0")
+		c.expect("SELECT SUM(p.price) FROM "+join+" WHERE f.id < 900", "900")
+		other.mustRun(testCase.concurrentWrite)
+		c.expect("COMMIT", testCase.expected)
+	}
+}

@@ -29,6 +29,7 @@ func TestValidation(t *testing.T) {
 	t.Run("ConstructedCollision", func(t *testing.T) { testConstructedCollision(t, f, f.connectToNewDatabase(t, "collision")) })
 	t.Run("SmallStatements", func(t *testing.T) { testSmallStatements(t, f.connectToNewDatabase(t, "small")) })
 	t.Run("RepeatedScans", func(t *testing.T) { testRepeatedScans(t, f, f.connectToNewDatabase(t, "repeated")) })
+	t.Run("DisjointLookups", func(t *testing.T) { testDisjointLookups(t, f, f.connectToNewDatabase(t, "disjoint")) })
 	t.Run("OrderedScanFallback", func(t *testing.T) { testOrderedScanFallback(t, f, f.connectToNewDatabase(t, "fallback")) })
 }
 

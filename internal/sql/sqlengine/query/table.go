@@ -17,8 +17,8 @@ const (
 	// table, and keeps looking up if that needs more than maxOptionalCacheBytes.
 	lookupsBeforeCaching  = 1000
 	maxOptionalCacheBytes = 64 << 20
-	// A transaction validates that scan, so it may visit only cachedKeysPerLookup keys for each
-	// lookup so far. It is tried again whenever the lookups have grown by that factor.
+	// A transaction validates that scan, so at first it may visit only cachedKeysPerLookup keys for each lookup.
+	// The lookups count against the transaction's limit too, so both numbers double for each further attempt.
 	cachedKeysPerLookup = 10
 )
 
@@ -207,8 +207,11 @@ func (t *table) fillOptionalCache() error {
 	case t.readOptions.Lock != kvclient.NoLock || slices.ContainsFunc(t.localConditions, (*scalar.Expression).HasSubquery):
 		return nil // A subquery would keep rows whose validation TryScans has dropped.
 	}
-	t.nextCachingRun = cachedKeysPerLookup * t.runCount
-	isKept, err := t.Transaction.TryScans(t.nextCachingRun, func() error { return t.fillCache(maxOptionalCacheBytes, t.nextCachingRun) })
+	maxKeyCount := min(kvclient.MaxScannedKeys, t.runCount*cachedKeysPerLookup*(t.runCount/lookupsBeforeCaching))
+	if maxKeyCount < kvclient.MaxScannedKeys {
+		t.nextCachingRun = 2 * t.runCount
+	}
+	isKept, err := t.Transaction.TryScans(maxKeyCount, func() error { return t.fillCache(maxOptionalCacheBytes, maxKeyCount) })
 	if !isKept {
 		t.cache = nil
 	}
