@@ -20,7 +20,7 @@ func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
 	case statement.HasWriteLock && !x.isLoadingDump():
 		return errExclusiveTableLock
 	case kind == syntax.UnlockTables || kind == syntax.LockTables:
-		x.tableLock = nil
+		x.tableLock, x.initialCatalog = nil, nil
 	}
 	x.acknowledgeAbort()
 	if err := x.commitImplicitly(); err != nil {
@@ -42,7 +42,7 @@ func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
 	}
 	switch statement.Kind {
 	case syntax.LockTables:
-		x.tableLock, x.shownSchemas = &tableLock{reads: x.engine.kv.NewReadSet()}, nil
+		x.tableLock, x.shownSchemas, x.initialCatalog = &tableLock{reads: x.engine.kv.NewReadSet()}, nil, x.snapshot
 	case syntax.Analyze:
 		return x.sendRelation(scalar.NewTable([]string{"Table", "Op", "Msg_type", "Msg_text"}, rows))
 	}

@@ -94,7 +94,7 @@ func (x *execution) ResolveSystemTable(name ast.TableName) (*scalar.Relation, er
 		}
 		x.invalidateShownDefinitions()
 		if strings.EqualFold(table, "columns") {
-			if err := x.checkLastShownTableExists(); err != nil {
+			if err := cmp.Or(x.checkLastShownTableExists(), x.checkNamedTablesExist()); err != nil {
 				return nil, err
 			}
 		}

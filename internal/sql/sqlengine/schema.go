@@ -56,7 +56,7 @@ func (x *execution) runSchemaChange(change func() error) error {
 	if err := x.confirmAccess(); err != nil {
 		return err
 	}
-	x.shownSchemas = nil // LOCK TABLES permits the session's own changes.
+	x.shownSchemas, x.initialCatalog = nil, nil // LOCK TABLES permits the session's own changes.
 	return convertChangeError(change())
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
@@ -97,6 +98,8 @@ type sessionState struct {
 	shownSchemas map[string]*rowcodec.Schema
 	// lastShownSchema is the latest addition to shownSchemas. It is obsolete if shownSchemas is nil.
 	lastShownSchema *rowcodec.Schema
+	// initialCatalog is the one at which snapshotReads or tableLock began, or nil.
+	initialCatalog *catalog.Snapshot
 	// generatedKeys are the keys with a generated AUTO_INCREMENT value that the
 	// open transaction inserts.
 	generatedKeys []query.GeneratedKey

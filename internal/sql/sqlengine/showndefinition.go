@@ -37,6 +37,34 @@ func (x *execution) checkLastShownTableExists() error {
 	return nil
 }
 
+// checkNamedTablesExist is checkLastShownTableExists for a dump without definitions. It covers the tables
+// of the current database that were in initialCatalog, and whose names are constants of the query's WHERE.
+func (x *execution) checkNamedTablesExist() (err error) {
+	if x.getRetainedReads() == nil || x.initialCatalog == nil || x.parsed == nil {
+		return nil
+	}
+	block, isSelect := x.parsed.Node.(*ast.Select)
+	if !isSelect {
+		return nil
+	}
+	ast.Walk(block.Where, func(node ast.Expr) {
+		var name rowcodec.Value
+		switch constant := node.(type) {
+		case *ast.Literal:
+			name = constant.Value
+		case *ast.Parameter:
+			name = x.parameters[constant.Index]
+		}
+		if !name.Kind().IsString() {
+			return
+		}
+		if initial := x.initialCatalog.GetTable(x.database, name.Text()); initial != nil && x.snapshot.GetTable(x.database, name.Text()) == nil {
+			err = newChangedDefinitionError(initial)
+		}
+	})
+	return err
+}
+
 // invalidateShownDefinitions precedes a query of information_schema, from which a dump tool takes its select list.
 // A table that differs there must fail checkShownDefinition even if the change is reverted.
 func (x *execution) invalidateShownDefinitions() {
@@ -67,7 +95,7 @@ func (x *execution) checkShownDefinition(current *rowcodec.Schema) error {
 
 func newChangedDefinitionError(schema *rowcodec.Schema) error {
 	return sqlerror.New(sqlerror.Retryable,
-		"the definition of table %s has changed since SHOW CREATE TABLE, because neither LOCK TABLES nor WITH CONSISTENT SNAPSHOT blocks schema changes; retry",
+		"the definition of table %s has changed during the dump or snapshot, because neither LOCK TABLES nor WITH CONSISTENT SNAPSHOT blocks schema changes; retry",
 		schema.Table.FormatName())
 }
 

@@ -97,3 +97,29 @@ func TestDumpRefusesColumnsOfMissingTable(t *testing.T) {
 		}
 	}
 }
+
+// mariadb-dump --no-create-info sends no SHOW CREATE TABLE.
+func TestDumpWithoutDefinitionsRefusesColumnsOfMissingTable(t *testing.T) {
+	f := startFixture(t)
+	c := f.connectToNewDatabase(t, "dump")
+	other := c.connectToOtherEngine(f)
+	const columnQuery = "SELECT column_name FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = "
+	c.mustRun("CREATE TABLE unchanged (id INT PRIMARY KEY)")
+	for _, start := range []string{"START TRANSACTION WITH CONSISTENT SNAPSHOT", "LOCK TABLES t READ, unchanged READ"} {
+		for _, change := range []string{"RENAME TABLE t TO renamed", "DROP TABLE t, renamed"} {
+			c.mustRun("CREATE TABLE t (id INT PRIMARY KEY)")
+			c.mustRun(start)
+			other.mustRun(change)
+			c.expect(columnQuery+"'unchanged'", "id")
+			c.expect(columnQuery+"'absent'", "no rows")
+			c.expect(columnQuery+"'t'", "error 1213")
+			c.mustRun("ROLLBACK")
+			c.mustRun("UNLOCK TABLES")
+			c.expect(columnQuery+"'t'", "no rows")
+		}
+	}
+	for _, statement := range []string{"SET foreign_key_checks = 0", "LOCK TABLES unchanged WRITE", "DROP TABLE unchanged"} {
+		c.mustRun(statement)
+	}
+	c.expect(columnQuery+"'unchanged'", "no rows")
+}

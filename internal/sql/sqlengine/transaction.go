@@ -146,12 +146,15 @@ func (s *Session) discardTransaction() {
 		s.transaction.Rollback()
 	}
 	s.transaction, s.savepoints, s.snapshotReads, s.generatedKeys = nil, nil, nil, nil
+	if s.tableLock == nil {
+		s.initialCatalog = nil
+	}
 }
 
 func (x *execution) begin(statement *syntax.Begin) error {
 	err := x.Begin(x.ctx)
 	if err == nil && statement.ConsistentSnapshot {
-		x.snapshotReads, x.shownSchemas = x.engine.kv.NewReadSet(), nil
+		x.snapshotReads, x.shownSchemas, x.initialCatalog = x.engine.kv.NewReadSet(), nil, x.engine.watcher.Get()
 	}
 	if statement.ReadOnly || statement.ReadWrite {
 		x.current.isReadOnly = statement.ReadOnly
