@@ -283,7 +283,8 @@ func TestScannedKeyLimitIgnoresBoundaries(t *testing.T) {
 	// countPages returns how many pages a transaction can read before it is too large.
 	countPages := func(scanOrder protocol.ScanOrder) int {
 		transaction := store.newClient(Config{}).Begin()
-		transaction.size.scannedKeyCount = MaxScannedKeys * 7 / 8
+		// Grouping would count the checks again, without these initial keys.
+		transaction.size.scannedKeyCount, transaction.skipsGrouping = MaxScannedKeys*7/8, true
 		for pageCount := 0; ; pageCount++ {
 			upper := rowcodec.Bound{Value: rowcodec.NewInt(int64(orderCount - pageCount*pageSize))}
 			scan := Scan{Schema: listedTable.Schema, Order: scanOrder, Limit: pageSize}
