@@ -204,13 +204,9 @@ type ColumnIncrement struct {
 	NegativeSum int64                  `protobuf:"zigzag64,2,opt,name=negative_sum,json=negativeSum,proto3" json:"negative_sum,omitempty"`
 	PositiveSum int64                  `protobuf:"zigzag64,3,opt,name=positive_sum,json=positiveSum,proto3" json:"positive_sum,omitempty"`
 	// Replaces the sums for an assignment of a constant, such as the time of the update. From rowcodec.AppendValue.
-	Constant []byte `protobuf:"bytes,4,opt,name=constant,proto3" json:"constant,omitempty"`
-	// The constant is the time of the update, and does not replace a later time other than replaced_time,
-	// which is empty or encoded alike. Updates with equal constants still commute. Requires cluster version 3.
-	KeepsLaterTime bool   `protobuf:"varint,5,opt,name=keeps_later_time,json=keepsLaterTime,proto3" json:"keeps_later_time,omitempty"`
-	ReplacedTime   []byte `protobuf:"bytes,6,opt,name=replaced_time,json=replacedTime,proto3" json:"replaced_time,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Constant      []byte `protobuf:"bytes,4,opt,name=constant,proto3" json:"constant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ColumnIncrement) Reset() {
@@ -267,20 +263,6 @@ func (x *ColumnIncrement) GetPositiveSum() int64 {
 func (x *ColumnIncrement) GetConstant() []byte {
 	if x != nil {
 		return x.Constant
-	}
-	return nil
-}
-
-func (x *ColumnIncrement) GetKeepsLaterTime() bool {
-	if x != nil {
-		return x.KeepsLaterTime
-	}
-	return false
-}
-
-func (x *ColumnIncrement) GetReplacedTime() []byte {
-	if x != nil {
-		return x.ReplacedTime
 	}
 	return nil
 }
@@ -982,14 +964,12 @@ var File_rowlock_proto protoreflect.FileDescriptor
 
 const file_rowlock_proto_rawDesc = "" +
 	"\n" +
-	"\rrowlock.proto\x12\bhotsplit\x1a\x0fpartition.proto\"\xdf\x01\n" +
+	"\rrowlock.proto\x12\bhotsplit\x1a\x0fpartition.proto\"\x90\x01\n" +
 	"\x0fColumnIncrement\x12\x1b\n" +
 	"\tcolumn_id\x18\x01 \x01(\rR\bcolumnId\x12!\n" +
 	"\fnegative_sum\x18\x02 \x01(\x12R\vnegativeSum\x12!\n" +
 	"\fpositive_sum\x18\x03 \x01(\x12R\vpositiveSum\x12\x1a\n" +
-	"\bconstant\x18\x04 \x01(\fR\bconstant\x12(\n" +
-	"\x10keeps_later_time\x18\x05 \x01(\bR\x0ekeepsLaterTime\x12#\n" +
-	"\rreplaced_time\x18\x06 \x01(\fR\freplacedTime\"\xde\x06\n" +
+	"\bconstant\x18\x04 \x01(\fR\bconstant\"\xde\x06\n" +
 	"\vLockRequest\x124\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1c.hotsplit.LockRequest.ActionR\x06action\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +

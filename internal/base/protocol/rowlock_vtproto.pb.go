@@ -28,16 +28,10 @@ func (m *ColumnIncrement) CloneVT() *ColumnIncrement {
 	r.ColumnId = m.ColumnId
 	r.NegativeSum = m.NegativeSum
 	r.PositiveSum = m.PositiveSum
-	r.KeepsLaterTime = m.KeepsLaterTime
 	if rhs := m.Constant; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Constant = tmpBytes
-	}
-	if rhs := m.ReplacedTime; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.ReplacedTime = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -320,12 +314,6 @@ func (this *ColumnIncrement) EqualVT(that *ColumnIncrement) bool {
 		return false
 	}
 	if string(this.Constant) != string(that.Constant) {
-		return false
-	}
-	if this.KeepsLaterTime != that.KeepsLaterTime {
-		return false
-	}
-	if string(this.ReplacedTime) != string(that.ReplacedTime) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -741,23 +729,6 @@ func (m *ColumnIncrement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.ReplacedTime) > 0 {
-		i -= len(m.ReplacedTime)
-		copy(dAtA[i:], m.ReplacedTime)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReplacedTime)))
-		i--
-		dAtA[i] = 0x32
-	}
-	if m.KeepsLaterTime {
-		i--
-		if m.KeepsLaterTime {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
 	}
 	if len(m.Constant) > 0 {
 		i -= len(m.Constant)
@@ -1453,13 +1424,6 @@ func (m *ColumnIncrement) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.KeepsLaterTime {
-		n += 2
-	}
-	l = len(m.ReplacedTime)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1834,60 +1798,6 @@ func (m *ColumnIncrement) UnmarshalVT(dAtA []byte) error {
 			m.Constant = append(m.Constant[:0], dAtA[iNdEx:postIndex]...)
 			if m.Constant == nil {
 				m.Constant = []byte{}
-			}
-			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsLaterTime", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeepsLaterTime = bool(v != 0)
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedTime", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ReplacedTime = append(m.ReplacedTime[:0], dAtA[iNdEx:postIndex]...)
-			if m.ReplacedTime == nil {
-				m.ReplacedTime = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -3642,57 +3552,6 @@ func (m *ColumnIncrement) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Constant = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsLaterTime", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeepsLaterTime = bool(v != 0)
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedTime", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ReplacedTime = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -17,7 +17,6 @@ import (
 // The attribute is the index of a comparison's collation in
 // rowcodec.ListCollations, or the scale of opRescale. An assignment list is a
 // sequence of (column index << 1 | isOnUpdate as a uvarint, expression).
-// Such an expression is an opRescale only if it marks a constant as NOW().
 const (
 	callHeaderLength = 4
 	// MaxCodeBytes limits the operands of one operator.
@@ -149,14 +148,6 @@ func (c *compiler) compileConstant(value rowcodec.Value) resultType {
 		result.integerDigits = max(value.CountDigits()-value.Scale(), 0)
 	}
 	return result
-}
-
-// compileWrapped encloses node in an opRescale that has no effect.
-func (c *compiler) compileWrapped(node *Node) {
-	start := c.beginCall(opRescale)
-	c.setAttribute(start, keepScale)
-	c.compile(node)
-	c.endCall(start)
 }
 
 func (c *compiler) beginCall(operator Operator) (start int) {

@@ -37,7 +37,6 @@ func (e *Evaluator) AnalyzeAssignments(schema *rowcodec.Schema, assignments []by
 		}
 		hasOtherForm = hasOtherForm || analysis.Assigned.With(int(columnIndex)) == analysis.Assigned
 		analysis.Assigned = analysis.Assigned.With(int(columnIndex))
-		skipTimeMark(&assignments)
 		switch operator := Operator(assignments[0]); operator {
 		case opConstant:
 			column := schema.Columns[columnIndex]
@@ -118,7 +117,7 @@ func ApplyIncrementsInPlace(schema *rowcodec.Schema, row []byte, increments []*p
 		}
 		value, err := schema.DecodeColumn(row, index)
 		if err == nil {
-			err = addSum(&value, schema.Columns[index], increment, getWholeSum(increment))
+			err = addSum(&value, schema.Columns[index], increment.Constant, getWholeSum(increment))
 		}
 		if err == nil {
 			row, err = schema.ReplaceColumn(row, index, value)
@@ -152,16 +151,6 @@ func HasNullOperand(schema *rowcodec.Schema, row []byte, increments []*protocol.
 	return false
 }
 
-// HasOnlyNullOperands is HasNullOperand for all columns that increments add to. Only constants then change row.
-func HasOnlyNullOperands(schema *rowcodec.Schema, row []byte, increments []*protocol.ColumnIncrement) bool {
-	for index, increment := range increments {
-		if len(increment.Constant) == 0 && !HasNullOperand(schema, row, increments[index:index+1]) {
-			return false
-		}
-	}
-	return true
-}
-
 // RowBounds is a row after all negative, and after all positive, amounts of some increments. Any subset
 // of those, in any order, stays between the two. A bound that is out of a column's range is nil.
 type RowBounds struct{ lower, upper []byte }
@@ -193,7 +182,7 @@ func (e *Evaluator) addSums(
 	}
 	for index, column := range schema.Columns {
 		for _, sum := range sums {
-			if sum.ColumnId == column.Definition.Id && addSum(&values[index], column, sum, getSum(sum)) != nil {
+			if sum.ColumnId == column.Definition.Id && addSum(&values[index], column, sum.Constant, getSum(sum)) != nil {
 				return nil
 			}
 		}
@@ -202,16 +191,12 @@ func (e *Evaluator) addSums(
 	return row
 }
 
-// addSum assigns the constant of sum to value, or if that is empty adds amount units of the column's last digit.
-func addSum(value *rowcodec.Value, column *rowcodec.Column, sum *protocol.ColumnIncrement, amount int64) (err error) {
+// addSum sets value to the encoded constant, or if that is empty adds amount units of the column's last digit.
+func addSum(value *rowcodec.Value, column *rowcodec.Column, constant []byte, amount int64) (err error) {
 	switch {
-	case len(sum.Constant) > 0:
-		stored := *value
-		if _, isValid := rowcodec.ReadValue(value, sum.Constant); !isValid {
-			return fmt.Errorf("the constant %x for column %s is malformed", sum.Constant, column.Name)
-		}
-		if keepsStoredTime(sum, stored, *value) {
-			*value = stored
+	case len(constant) > 0:
+		if _, isValid := rowcodec.ReadValue(value, constant); !isValid {
+			return fmt.Errorf("the constant %x for column %s is malformed", constant, column.Name)
 		}
 	case amount != 0 && !value.IsNull():
 		if *value, err = rowcodec.Add(*value, rowcodec.NewDecimal(amount, column.Scale)); err == nil {

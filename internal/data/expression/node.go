@@ -60,7 +60,6 @@ type Node struct {
 	operands []*Node
 	// isPlaceholder tells a bound parameter from one that stands for a literal.
 	isPlaceholder bool
-	isCurrentTime bool // See MarkCurrentTime.
 }
 
 // NewConstant returns a literal. The Node retains the bytes that value aliases.

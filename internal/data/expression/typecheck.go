@@ -43,11 +43,7 @@ func (c *compiler) compileAssignedValue(column *rowcodec.Column, node *Node) {
 			converted = rowcodec.NewUint(converted.Uint())
 		}
 		c.require(column.Kind != protocol.TypeKind_TYPE_JSON || !jsondoc.HasTypeMarks(converted.Text()))
-		if node.isCurrentTime && converted.Kind() == rowcodec.KindDateTime {
-			c.compileWrapped(NewConstant(converted))
-		} else {
-			c.compileConstant(converted)
-		}
+		c.compileConstant(converted)
 		return
 	}
 	switch result, target := c.compile(node), getColumnType(column); {

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
@@ -38,8 +37,7 @@ func hasAnyColumn(index *rowcodec.Index, columns rowcodec.ColumnSet) bool {
 }
 
 // markForReplay applies to a mutation that has made the last write and the last read.
-// sharedRow is the result of lockIncrement.
-func (t *Transaction) markForReplay(m *Mutation, readColumns rowcodec.ColumnSet, sharedRow []byte) {
+func (t *Transaction) markForReplay(m *Mutation, readColumns rowcodec.ColumnSet) {
 	if m.Kind != Update {
 		return
 	}
@@ -48,15 +46,11 @@ func (t *Transaction) markForReplay(m *Mutation, readColumns rowcodec.ColumnSet,
 		return
 	}
 	last := len(t.rowChecks) - 1
+	t.size.byteCount += len(m.Filter) + len(m.Assignments)
 	replayed := &replay{
-		filter: bytes.Clone(m.Filter), assigned: analysis.Assigned, check: t.rowChecks[last], readColumns: readColumns,
+		filter: bytes.Clone(m.Filter), assignments: bytes.Clone(m.Assignments),
+		assigned: analysis.Assigned, check: t.rowChecks[last], readColumns: readColumns,
 	}
-	if sharedRow != nil {
-		replayed.assignments = t.expressions.KeepLaterTimes(m.Schema, m.Assignments, sharedRow, analysis.Increments)
-	} else {
-		replayed.assignments = bytes.Clone(m.Assignments)
-	}
-	t.size.byteCount += len(replayed.filter) + len(replayed.assignments)
 	isChanged := func(index *rowcodec.Index) bool { return hasAnyColumn(index, analysis.Assigned) }
 	// Without a budget, a store skips a committed increment if the row has grown too large by its resolution.
 	if t.client.getBudget() != nil && analysis.IsExact && t.locks.findLock(m.Key).mode == rowlock.Increment &&
@@ -101,26 +95,24 @@ func (t *Transaction) getReadColumns(key []byte) rowcodec.ColumnSet {
 
 // lockIncrement takes a lock that other increments share, if m increments columns that the
 // transaction has not touched, and changes the row whichever of the others commit.
-// It returns the row if that lock suffices, or else nil.
-func (t *Transaction) lockIncrement(ctx context.Context, m *Mutation) (sharedRow []byte, err error) {
+func (t *Transaction) lockIncrement(ctx context.Context, m *Mutation) (isLocked bool, err error) {
 	if m.Kind != Update || t.writes.Find(m.Key) >= 0 || t.locks.findLock(m.Key).isHeld {
-		return nil, nil
+		return false, nil
 	}
 	analysis, readColumns := t.expressions.AnalyzeAssignments(m.Schema, m.Assignments), t.getReadColumns(m.Key)
 	if analysis.Increments == nil || readColumns&analysis.Assigned != 0 || changesIndexEntries(m.Schema, analysis.Assigned) {
-		return nil, nil
+		return false, nil
 	}
 	request := newLockRequest(m.Schema, rowlock.Increment, forRead)
 	request.Increments, request.ConfirmsLeadership = analysis.Increments, false // The client does not see the row.
 	rows, err := t.acquireRows(ctx, m.Schema, request, Wait, m.Key)
 	if err != nil || len(rows) == 0 {
-		return nil, err
+		return false, err
 	}
 	lock := t.locks.findLock(m.Key)
 	bounds := t.expressions.ComputeBounds(m.Schema, rows[0].Value, lock.otherIncrements)
-	if !t.expressions.ChangesBothBounds(m.Schema, m.Filter, m.Assignments, bounds) ||
-		expression.HasOnlyNullOperands(m.Schema, rows[0].Value, analysis.Increments) {
-		return nil, nil
+	if !t.expressions.ChangesBothBounds(m.Schema, m.Filter, m.Assignments, bounds) {
+		return false, nil
 	}
 	if lock.contention > 0 {
 		lock.prepareKey = replaceIndexID(m.Schema.Table, m.Key, ^m.Schema.Table.Id)
@@ -128,11 +120,11 @@ func (t *Transaction) lockIncrement(ctx context.Context, m *Mutation) (sharedRow
 	}
 	if _, wasRead := t.reads[string(m.Key)]; wasRead {
 		if t.recordRead(m.Schema, rows[0], readColumns, false) != nil {
-			return nil, nil //nolint:nilerr // The isolation level decides under the exclusive lock.
+			return false, nil //nolint:nilerr // The isolation level decides under the exclusive lock.
 		}
 		delete(t.reads, string(m.Key)) // Its check stays, and must not be widened.
 	}
-	return rows[0].Value, t.recordRead(m.Schema, rows[0], rowcodec.AllColumns, true)
+	return true, t.recordRead(m.Schema, rows[0], rowcodec.AllColumns, true)
 }
 
 // upgradeIncrement precedes a read of columns at key. If the transaction has incremented one of

@@ -31,14 +31,14 @@ func canInsertUnchecked(m *Mutation) bool {
 func (t *Transaction) Mutate(ctx context.Context, mutations ...Mutation) (total Result, err error) {
 	savepoint, readCount := t.GetSavepoint(), len(t.reads)
 	t.firstRead.disprove()
-	sharedRow, readColumns := []byte(nil), rowcodec.ColumnSet(0)
+	isIncrement, readColumns := false, rowcodec.ColumnSet(0)
 	if t.options.LocksRows && len(mutations) == 1 {
 		readColumns = t.getReadColumns(mutations[0].Key)
-		if sharedRow, err = t.lockIncrement(ctx, &mutations[0]); err != nil {
+		if isIncrement, err = t.lockIncrement(ctx, &mutations[0]); err != nil {
 			return Result{}, err
 		}
 	}
-	if t.options.LocksRows && len(mutations) > 0 && sharedRow == nil {
+	if t.options.LocksRows && len(mutations) > 0 && !isIncrement {
 		if err := t.lockMutations(ctx, mutations); err != nil {
 			return Result{}, err
 		}
@@ -64,8 +64,8 @@ func (t *Transaction) Mutate(ctx context.Context, mutations ...Mutation) (total 
 		}
 		total.Add(result)
 	}
-	if len(mutations) == 1 && (sharedRow != nil || len(t.reads) == readCount+1) && total.AffectedRows == 1 {
-		t.markForReplay(&mutations[0], readColumns, sharedRow)
+	if len(mutations) == 1 && (isIncrement || len(t.reads) == readCount+1) && total.AffectedRows == 1 {
+		t.markForReplay(&mutations[0], readColumns)
 	}
 	if t.options.ChecksInserts {
 		if err := t.checkInsertsSince(ctx, savepoint); err != nil {

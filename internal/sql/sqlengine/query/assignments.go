@@ -18,21 +18,6 @@ type assignment struct {
 	value       *scalar.Expression
 	// readColumns are the columns of the statement's tables that value refers to, also in subqueries.
 	readColumns []termID
-	// isCurrentTime says that value is a call of NOW or a synonym.
-	isCurrentTime bool
-}
-
-// toStoreAssignment takes the stores' form of a.value, which is nil if there is none.
-func (a assignment) toStoreAssignment(node *expression.Node) expression.Assignment {
-	if a.isCurrentTime && node != nil {
-		node = expression.MarkCurrentTime(node)
-	}
-	return expression.Assignment{ColumnIndex: a.columnIndex, Value: node}
-}
-
-func isCurrentTimeCall(node ast.Expr) bool {
-	call, isCall := node.(*ast.Call)
-	return isCall && slices.Contains([]string{"now", "current_timestamp", "localtime", "localtimestamp", "sysdate", "utc_timestamp"}, call.Name)
 }
 
 // target is a table whose rows a statement updates or deletes.
@@ -61,7 +46,7 @@ func (s *scope) compileAssignments(nodes []ast.Assignment, candidates []*table) 
 		if targetIndex < 0 {
 			targetIndex, targets = len(targets), append(targets, &target{table: owner})
 		}
-		added := assignment{columnIndex: column.ColumnIndex, isCurrentTime: isCurrentTimeCall(node.Value)}
+		added := assignment{columnIndex: column.ColumnIndex}
 		s.observeColumn = func(read termID, _ bool) { added.readColumns = append(added.readColumns, read) }
 		if isDefaultKeyword(node.Value) {
 			added.value = s.compileDefault(owner.schema.Columns[column.ColumnIndex])
@@ -99,7 +84,7 @@ func (t *target) compileStoreAssignments(inserted *scalar.Source) []byte {
 		if err != nil || node == nil || dependsOnZone || !column.IsStoredColumnOf(t.source) {
 			return nil
 		}
-		nodes[index] = current.toStoreAssignment(node)
+		nodes[index] = expression.Assignment{ColumnIndex: current.columnIndex, Value: node}
 	}
 	if !t.IsUTC() && slices.ContainsFunc(t.schema.Columns, hasOnUpdate) {
 		return nil

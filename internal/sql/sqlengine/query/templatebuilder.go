@@ -246,7 +246,8 @@ func (b *templateBuilder) translateExpression(
 
 func (b *templateBuilder) translateAssignments(t *target, inserted *scalar.Source) (result []expression.Assignment) {
 	for _, current := range t.assignments {
-		result = append(result, current.toStoreAssignment(b.translateExpression(current.value, t.source, inserted)))
+		value := b.translateExpression(current.value, t.source, inserted)
+		result = append(result, expression.Assignment{ColumnIndex: current.columnIndex, Value: value})
 	}
 	return result
 }
