@@ -59,8 +59,10 @@ func TestWideDecimalBetweenStringsIsExact(t *testing.T) {
 
 func TestWideDecimalBetweenNumberAndBoundString(t *testing.T) {
 	c := startFixture(t).startComparison(t, "boundstring", decimalTextSetup)
-	const query, upper = "SELECT id FROM t WHERE total BETWEEN 1 AND ?", "12345678901234567890.00"
-	outcomes := c.runWithParameters(query, upper)
-	require.Equal(t, outcomes[0], outcomes[1], "the template differs from MySQL")
-	knownissue.Expect(t, "between_rounds_bound_decimal", func() error { return c.checkRows(t, query, upper) })
+	for _, upper := range []string{"12345678901234567890.00", "12345678901234567890.01", "1.4999999999999999999", "2abc"} {
+		c.compareWithParameter("SELECT id FROM t WHERE total BETWEEN 1 AND ?", upper)
+		c.compareWithParameter("SELECT COUNT(*) FROM t WHERE price NOT BETWEEN 0.5 AND ?", upper)
+		c.compareWithParameters("SELECT id FROM t WHERE total BETWEEN ? AND ?", 1, upper)
+	}
+	c.compareWithParameter("SELECT id FROM t WHERE total BETWEEN ? AND 12345678901234567890.00", "1")
 }

@@ -199,6 +199,7 @@ func (c Compiler) admitOrderedRow(columnCount int) error {
 
 func (c Compiler) newBetween(arguments []*Expression) *Expression {
 	c.convertBoundTimeOperands(arguments)
+	c.convertDecimalBounds(arguments)
 	c.roundTimeLiteralBounds(arguments)
 	c.convertMaterializedTimeOperands(arguments[0], arguments[1:])
 	c.convertRangeOperands(arguments)

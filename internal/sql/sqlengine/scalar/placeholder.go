@@ -142,6 +142,20 @@ func (c Compiler) propagateKind(operands []*Expression, siblingKind rowcodec.Kin
 	return converted
 }
 
+// convertDecimalBounds reads, in place, a bound string of BETWEEN as a decimal if operands[0] is a DECIMAL column
+// and the other bound is an exact number. A string literal there makes all three operands doubles.
+func (c Compiler) convertDecimalBounds(operands []*Expression) {
+	if !operands[0].isColumn() || operands[0].Kind != rowcodec.KindDecimal {
+		return
+	}
+	bounds := operands[1:]
+	for index, bound := range bounds {
+		if bound.isParameter && bound.Kind == rowcodec.KindString && bounds[1-index].Kind.IsExact() {
+			bounds[index] = c.convertBoundString(bound, rowcodec.KindDecimal)
+		}
+	}
+}
+
 func (c Compiler) convertBoundString(placeholder *Expression, siblingKind rowcodec.Kind) *Expression {
 	number := c.newInput(func() (Value, error) {
 		value, err := placeholder.Evaluate()
