@@ -239,3 +239,21 @@ func TestRestoreOfWideGlobalIndexes(t *testing.T) {
 	output, err = runCommand(t, target, "restore", directory) // It verifies every row and index.
 	require.NoError(t, err, output)
 }
+
+// Each build of an index is its own transaction, so one row and its entries can exceed the limit together.
+func TestRestoreOfRowWithOversizedIndexEntries(t *testing.T) {
+	options := cluster.Options{ControllerCount: 1, StoreCount: 1, ReplicationFactor: 1}
+	source, target := clustertest.Start(t, options), clustertest.Start(t, options)
+	db := source.OpenDatabase(0, "shop")
+	source.Execute(db,
+		"CREATE TABLE large (id INT PRIMARY KEY, k INT, code INT, body LONGBLOB, UNIQUE (code), LOCAL INDEX (k)) PARTITION BY KEY (id) PARTITIONS 1",
+		"INSERT INTO large VALUES (1, 1, 1, REPEAT('x', 1000000)), (2, 1, 2, 'small'), (3, 2, NULL, REPEAT('y', 1000000))")
+	for index := range 17 {
+		source.Execute(db, fmt.Sprintf("ALTER TABLE large ADD GLOBAL INDEX g%d (k) COVERING (body)", index))
+	}
+	directory := filepath.Join(t.TempDir(), "backup")
+	output, err := runCommand(t, source, "backup", directory)
+	require.NoError(t, err, output)
+	output, err = runCommand(t, target, "restore", directory) // It verifies every row and index.
+	require.NoError(t, err, output)
+}

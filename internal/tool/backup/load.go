@@ -85,11 +85,35 @@ func retryWhileUnavailable(ctx context.Context, attempt func() error) error {
 // loadBatch halves a batch whose index entries exceed the limits of a transaction.
 func (s *session) loadBatch(ctx context.Context, batch []kvclient.Mutation) error {
 	_, err := s.rows.Mutate(ctx, batch...)
-	if half := len(batch) / 2; half > 0 && sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {
-		if err = s.loadBatch(ctx, batch[:half]); err == nil {
-			err = s.loadBatch(ctx, batch[half:])
+	if !sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {
+		return err
+	}
+	half := len(batch) / 2
+	if half == 0 {
+		return s.loadEntriesAndRow(ctx, batch[0])
+	}
+	if err := s.loadBatch(ctx, batch[:half]); err != nil {
+		return err
+	}
+	return s.loadBatch(ctx, batch[half:])
+}
+
+// loadEntriesAndRow commits each global index entry of put by itself, as the builds of the indexes did, and then
+// the row. No application uses the table during a restore, and verifyRowCount compares each index with it afterwards.
+func (s *session) loadEntriesAndRow(ctx context.Context, put kvclient.Mutation) error {
+	for _, index := range put.Schema.GlobalIndexes {
+		key, entry, err := put.Schema.DeriveEntry(index, put.Row)
+		if err == nil && key != nil {
+			_, err = s.rows.Mutate(ctx, kvclient.Mutation{Kind: kvclient.Put, Schema: index.Global.Entries, Key: key, Row: entry})
+		}
+		if err != nil {
+			return err
 		}
 	}
+	localSchema := *put.Schema
+	localSchema.GlobalIndexes, localSchema.AllIndexes = nil, localSchema.Indexes
+	put.Schema = &localSchema
+	_, err := s.rows.Mutate(ctx, put)
 	return err
 }
 
