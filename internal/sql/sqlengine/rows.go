@@ -229,7 +229,7 @@ func (x *execution) writeAtomically(isRepeatable bool, write func(*query.Stateme
 		x.RecordGeneratedKeys(statement.GeneratedKeys)
 	}
 	x.result, x.generatedID = Result{AffectedRows: result.AffectedRows, LastInsertID: result.InsertID, Info: result.Info}, result.GeneratedID
-	if x.assignedID != nil && x.generatedID == 0 {
+	if _, isDelete := x.parsed.Node.(*ast.Delete); x.assignedID != nil && x.generatedID == 0 && !isDelete {
 		x.result.LastInsertID = *x.assignedID
 	}
 	if x.options.FoundRows {

@@ -69,6 +69,8 @@ func TestInsertIDRefusalDependsOnlyOnStatement(t *testing.T) {
 		for _, write := range []string{
 			"UPDATE t SET v = LAST_INSERT_ID() WHERE LAST_INSERT_ID(id)",
 			"UPDATE t SET v = (SELECT LAST_INSERT_ID()) WHERE seller = 2 AND LAST_INSERT_ID(id)",
+			"UPDATE t SET v = @@last_insert_id WHERE LAST_INSERT_ID(id)",
+			"UPDATE t SET v = LAST_INSERT_ID(5) + @@session.identity",
 			"UPDATE t SET v = LAST_INSERT_ID() ORDER BY LAST_INSERT_ID(id)",
 			"UPDATE t JOIN (SELECT 1 AS seller) s ON LAST_INSERT_ID(id) SET v = LAST_INSERT_ID(LAST_INSERT_ID())",
 			"WITH s AS (SELECT LAST_INSERT_ID(id) AS id FROM t) UPDATE t JOIN s USING (id) SET v = LAST_INSERT_ID()",
@@ -84,4 +86,50 @@ func TestInsertIDRefusalDependsOnlyOnStatement(t *testing.T) {
 		c.expect("SELECT v FROM t ORDER BY id", "7\n8\n9")
 		c.mustRun("DROP TABLE t")
 	}
+}
+
+// The expected rows and values are those of MySQL 8.4.
+func TestUpsertEvaluatesInsertIDInRowOrder(t *testing.T) {
+	c := startFixture(t).connectToNewDatabase(t, "upserted")
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, v INT)")
+	c.mustRun("CREATE TABLE u (id INT PRIMARY KEY)")
+	c.mustRun("INSERT INTO u VALUES (1), (2)")
+	format := func(source, value string) string {
+		return "INSERT INTO t " + source + " ON DUPLICATE KEY UPDATE v = " + value
+	}
+	for _, test := range []struct{ source, value, expectedValues, expectedID string }{
+		{"VALUES (1, LAST_INSERT_ID(7)), (2, LAST_INSERT_ID(8))", "LAST_INSERT_ID()", "7\n8", "8"},
+		{"VALUES (1, 0), (20, LAST_INSERT_ID())", "LAST_INSERT_ID(t.id + 50)", "51\n0\n51", "51"},
+		{"VALUES (1, LAST_INSERT_ID(7)), (20, LAST_INSERT_ID(8))", "LAST_INSERT_ID(v + 1)", "1\n0\n8", "8"},
+		{"SELECT 1, LAST_INSERT_ID(7)", "LAST_INSERT_ID() + 1", "8\n0", "7"},
+		{"SELECT id, LAST_INSERT_ID() FROM u", "LAST_INSERT_ID()", "3\n3", "3"},
+		{"SELECT id, 0 FROM u ORDER BY id", "LAST_INSERT_ID(LAST_INSERT_ID() + 1)", "4\n5", "5"},
+	} {
+		c.mustRun("DELETE FROM t")
+		c.mustRun("INSERT INTO t VALUES (1, 0), (2, 0)")
+		c.mustRun("DO LAST_INSERT_ID(3)")
+		c.mustRun(format(test.source, test.value))
+		c.expect("SELECT v FROM t ORDER BY id", test.expectedValues)
+		c.expect("SELECT LAST_INSERT_ID()", test.expectedID)
+	}
+	c.expect(format("SELECT id, LAST_INSERT_ID(id) FROM u", "LAST_INSERT_ID()"), "error 1235")
+	c.expect(format("SELECT 1, 0 UNION ALL SELECT 20, LAST_INSERT_ID()", "LAST_INSERT_ID(v + 1)"), "error 1235")
+}
+
+// The upsert is applied twice, because its duplicates leave AUTO_INCREMENT values unused.
+func TestRepeatedUpsertRestoresInsertID(t *testing.T) {
+	c := startFixture(t).connectToNewDatabase(t, "repeated")
+	c.mustRun("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, k INT UNIQUE, v INT)")
+	c.mustRun("INSERT INTO t (k, v) VALUES (1, 0), (2, 0)")
+	c.mustRun("DO LAST_INSERT_ID(3)")
+	c.mustRun("INSERT INTO t (k, v) VALUES (1, 0), (2, 0), (3, 0) ON DUPLICATE KEY UPDATE v = LAST_INSERT_ID(LAST_INSERT_ID() + 1)")
+	c.expect("SELECT v FROM t ORDER BY k", "4\n5\n0")
+}
+
+func TestDeleteReportsNoInsertID(t *testing.T) {
+	c := startFixture(t).connectToNewDatabase(t, "deleted")
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY)")
+	c.mustRun("INSERT INTO t VALUES (7)")
+	c.expect("DELETE FROM t WHERE LAST_INSERT_ID(id)", "affected 1")
+	c.expect("SELECT LAST_INSERT_ID()", "7")
 }

@@ -132,6 +132,10 @@ type Insert struct {
 	RowAlias            string
 	Query               Query
 	OnDuplicate         []Assignment
+	// SharesInsertID says that both Rows and OnDuplicate call LAST_INSERT_ID, and at least one of them with an argument.
+	SharesInsertID bool
+	// ReadsAssignedInsertID says that an upsert calls LAST_INSERT_ID both with and without an argument.
+	ReadsAssignedInsertID bool
 }
 
 // Matches selects the rows of UPDATE or DELETE.

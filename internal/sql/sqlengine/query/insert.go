@@ -45,8 +45,8 @@ func (s *scope) compileInsert(node *ast.Insert) Write {
 		onDuplicate = s.compileUpsert(node, schema)
 	}
 	builder.markSourceTables()
-	// As in MySQL, a subquery of VALUES sees the earlier rows of the statement.
-	readsEarlierRows := hasValues && len(node.Rows) > 1 && slices.ContainsFunc(s.storedTables, builder.isTarget)
+	// As in MySQL, a subquery of VALUES sees the earlier rows of the statement, and LAST_INSERT_ID follows their updates.
+	readsEarlierRows := hasValues && len(node.Rows) > 1 && (node.SharesInsertID || slices.ContainsFunc(s.storedTables, builder.isTarget))
 	if hasValues {
 		s.buildTemplate = func(b *templateBuilder) {
 			b.buildInsert(kind, builder, columnIndexes, node.Rows, onDuplicate)
@@ -219,7 +219,11 @@ func (b *rowBuilder) applyRows(kind protocol.MutationKind, onDuplicate *upsert, 
 			return counts, err
 		}
 	}
-	start := b.Transaction.GetSavepoint()
+	start, restoresInsertID := b.Transaction.GetSavepoint(), onDuplicate != nil && onDuplicate.readsAssignedInsertID
+	var startInsertID rowcodec.Value
+	if restoresInsertID {
+		startInsertID, _ = b.Session.GetInformation("last_insert_id")
+	}
 	counts, err := apply(mutations)
 	if err != nil {
 		return counts, err
@@ -228,7 +232,9 @@ func (b *rowBuilder) applyRows(kind protocol.MutationKind, onDuplicate *upsert, 
 	if b.result.GeneratedID = cmp.Or(previousID, firstID); err != nil || !isChanged {
 		return counts, err
 	}
-	b.Transaction.RollbackTo(start)
+	if b.Transaction.RollbackTo(start); restoresInsertID {
+		b.Session.SetLastInsertID(startInsertID.Uint())
+	}
 	b.GeneratedKeys = b.GeneratedKeys[:keyCount]
 	if mutations, err = b.encodeRows(kind, assignments); err != nil {
 		return counts, err

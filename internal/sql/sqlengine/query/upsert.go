@@ -22,6 +22,8 @@ type upsert struct {
 	selected *insertSource
 	// ignoresDuplicates is set for INSERT IGNORE, which skips an update that would cause a duplicate.
 	ignoresDuplicates bool
+	// readsAssignedInsertID is ast.Insert.ReadsAssignedInsertID.
+	readsAssignedInsertID bool
 }
 
 // listUniqueIndexes returns the public keys in the order in which MySQL searches them for a duplicate:
@@ -75,7 +77,7 @@ func (s *scope) compileUpsert(node *ast.Insert, schema *rowcodec.Schema) *upsert
 			s.Fail(err)
 		}
 	}
-	compiled := &upsert{target: targets[0], inserted: s.inserted, ignoresDuplicates: node.IsIgnore}
+	compiled := &upsert{target: targets[0], inserted: s.inserted, ignoresDuplicates: node.IsIgnore, readsAssignedInsertID: node.ReadsAssignedInsertID}
 	if s.insertSource != nil && s.insertSource.block.output.carriedCount > 0 {
 		compiled.selected = s.insertSource
 	}

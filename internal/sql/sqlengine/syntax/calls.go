@@ -54,7 +54,10 @@ func (p *parser) readArguments(name string) ast.Expr {
 		call.Arguments = readList(p, p.readExpression)
 		p.readTrailingArguments(call)
 	}
-	p.readsInsertID = p.readsInsertID || name == "last_insert_id" && len(call.Arguments) == 0
+	if name == "last_insert_id" {
+		p.insertIDCallCount++
+		p.readsInsertID = p.readsInsertID || len(call.Arguments) == 0
+	}
 	return call
 }
 

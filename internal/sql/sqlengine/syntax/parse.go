@@ -82,6 +82,9 @@ func Parse(text string, options Options) (*Statement, error) {
 	if p.Kind != lexer.End && !p.Is(";") {
 		p.statement.Node = p.readStatement()
 	}
+	if p.readsInsertIDVariable && p.statement.AssignsLastInsertID { // Variables are read before the statement runs, unlike in MySQL.
+		p.fail(NewUnsupportedError("@@last_insert_id or @@identity in a statement that calls LAST_INSERT_ID(expression); write LAST_INSERT_ID()"))
+	}
 	for p.Is(";") {
 		p.skipToken()
 	}

@@ -22,6 +22,10 @@ type parser struct {
 	allowsInto bool
 	// searchAssignsInsertID and readsInsertID are explained at refuseOrderDependentInsertID.
 	searchAssignsInsertID, readsInsertID bool
+	// insertIDCallCount counts the calls of LAST_INSERT_ID, with or without an argument.
+	insertIDCallCount int
+	// readsInsertIDVariable says that the statement reads @@last_insert_id or @@identity.
+	readsInsertIDVariable bool
 }
 
 // reservedWords are the keywords that cannot be names without quotes. MySQL reserves all of them, and more.

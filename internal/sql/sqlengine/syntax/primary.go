@@ -30,6 +30,9 @@ func (p *parser) readPrimary() ast.Expr {
 	case p.Kind == lexer.Variable:
 		variable := p.readVariable()
 		p.refuse("assigning a variable inside an expression; use SET or SELECT ... INTO", ":=")
+		if variable.Scope != ast.ScopeUser && (variable.Name == "last_insert_id" || variable.Name == "identity") {
+			p.readsInsertIDVariable = true
+		}
 		return variable
 	case p.Is("("):
 		return p.readParenthesized()

@@ -71,9 +71,23 @@ func (p *parser) readInsert() *ast.Insert {
 		p.refuse("column aliases for the inserted row; write "+insert.RowAlias+".column", "(")
 	}
 	if !insert.IsReplace && p.accept("ON DUPLICATE KEY UPDATE") {
-		insert.OnDuplicate = readList(p, p.readAssignment)
+		p.readOnDuplicate(insert)
 	}
 	return insert
+}
+
+// readOnDuplicate refuses a query whose rows could depend on the update of an earlier row through LAST_INSERT_ID, or
+// the reverse. The query ends before the first update, and the order of its rows depends on the partitioning.
+func (p *parser) readOnDuplicate(insert *ast.Insert) {
+	sourceCallCount := p.insertIDCallCount
+	insert.OnDuplicate = readList(p, p.readAssignment)
+	insert.ReadsAssignedInsertID = p.statement.AssignsLastInsertID && p.readsInsertID
+	isShared := p.statement.AssignsLastInsertID && sourceCallCount > 0 && p.insertIDCallCount > sourceCallCount
+	if query, isSelect := insert.Query.(*ast.Select); insert.Query == nil {
+		insert.SharesInsertID = isShared
+	} else if isShared && (!isSelect || len(query.From) > 0) {
+		p.fail(NewUnsupportedError("LAST_INSERT_ID in both the query and ON DUPLICATE KEY UPDATE of an INSERT that calls LAST_INSERT_ID(expression)"))
+	}
 }
 
 func (p *parser) readRow() ast.Tuple {
