@@ -93,6 +93,9 @@ func unifyCandidateCollations(operands []*Expression) {
 
 // convertListOperands applies the rule that one date makes IN and CASE compare all strings as dates.
 func (c Compiler) convertListOperands(operands []*Expression) {
+	if len(operands) == 2 || !areConstant(operands[1:]) { // In a list of constants, MySQL keeps a bound date.
+		copy(operands, c.convertBoundDateTimes(operands))
+	}
 	types := newTypeSet(operands)
 	// A list that is not constant is also compared as times.
 	comparesTimes := operands[0].Kind == rowcodec.KindTime && len(operands) > 2 &&
@@ -167,7 +170,7 @@ func (c Compiler) hasNonNumericBound(operands []*Expression) bool {
 
 // convertRangeOperands applies the rule that BETWEEN compares its three operands in one type.
 func (c Compiler) convertRangeOperands(operands []*Expression) {
-	for index, operand := range operands {
+	for index, operand := range c.convertBoundDateTimes(operands) {
 		operands[index] = operand.GetUnrounded()
 	}
 	subject, types := operands[0], newTypeSet(operands)
