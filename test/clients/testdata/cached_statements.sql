@@ -31,7 +31,7 @@ SELECT item_id FROM order_items WHERE seller_id = 7 AND order_id = 1 AND item_id
 SELECT order_id FROM orders WHERE seller_id = 7 ORDER BY order_id DESC LIMIT 2;
 /* engine */ SELECT order_id FROM orders WHERE seller_id = 7 ORDER BY order_id FOR UPDATE;
 SELECT order_id FROM orders WHERE seller_id = 7 AND order_id < 2.5 ORDER BY seller_id, order_id LIMIT 1, 5;
-SELECT order_id FROM orders WHERE seller_id = 7 AND order_id > 3 AND order_id < 2 ORDER BY order_id;
+/* engine */ SELECT order_id FROM orders WHERE seller_id = 7 AND order_id > 3 AND order_id < 2 ORDER BY order_id;
 SELECT order_id FROM orders WHERE seller_id = 7 AND status = 'new' ORDER BY created_at DESC LIMIT 5;
 SELECT order_id FROM orders WHERE seller_id = 7 AND status = 'new' AND (created_at, order_id) < ('2024-01-02 03:04:05.678', 3) ORDER BY created_at DESC, order_id DESC LIMIT 5;
 SELECT order_id FROM orders WHERE seller_id = 7 AND (total NOT IN (1.5, 4) OR NOT note <=> NULL) ORDER BY order_id;
