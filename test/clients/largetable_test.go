@@ -218,6 +218,26 @@ func TestJoinNearLimitOfScannedKeys(t *testing.T) {
 	const statement = "DELETE c FROM carts c LEFT JOIN cart_items i ON i.seller = c.seller AND i.id = c.id WHERE i.id IS NULL"
 	insertRows(0, 106_000)
 	f.Execute(f.db, statement)
+	// The scan is final if it locks rows or runs a subquery.
+	f.Execute(f.db, "DELETE i FROM carts c STRAIGHT_JOIN cart_items i ON i.seller = c.seller AND i.id = c.id WHERE i.line > c.id + 1",
+		"DELETE FROM carts WHERE NOT EXISTS (SELECT 1 FROM cart_items i WHERE i.seller = carts.seller AND i.id = carts.id"+
+			" AND i.line + 0 IN (SELECT n FROM numbers))")
+	requireEqual(t, queryText(t, f.db, "SELECT (SELECT COUNT(*) FROM carts), COUNT(*) FROM cart_items"), "106000|106000")
+
+	// Lookups by a whole key count as no scanned keys, so a scan of 24 keys for each must not replace them.
+	transaction, err := f.db.Begin()
+	requireNoError(t, err)
+	for _, text := range []string{
+		"SELECT SUM(i.line) FROM numbers a STRAIGHT_JOIN numbers b STRAIGHT_JOIN cart_items i" +
+			" ON i.seller = a.n AND i.id = 100 * a.n + b.n AND i.line = 1 WHERE a.n < 45",
+		"INSERT INTO numbers VALUES (100)",
+	} {
+		_, err = transaction.Exec(text)
+		requireNoError(t, err)
+	}
+	f.Execute(f.OpenDatabase(0, "shop"), "INSERT INTO cart_items VALUES (99, 0, 1)")
+	requireNoError(t, transaction.Commit())
+	f.Execute(f.db, "DELETE FROM numbers WHERE n = 100")
 
 	insertRows(106_000, 122_000)
 	knownissue.Expect(t, "join_counts_lookups_and_scan_twice", func() error {

@@ -18,8 +18,11 @@ const (
 	lookupsBeforeCaching  = 1000
 	maxOptionalCacheBytes = 64 << 20
 	// A transaction validates that scan, so at first it may visit only cachedKeysPerLookup keys for each lookup.
-	// The lookups count against the transaction's limit too, so both numbers double for each further attempt.
+	// It is tried again whenever the lookups have grown by that factor. Lookups that are scans count
+	// against the transaction's limit too, so for them both numbers double for each further attempt.
 	cachedKeysPerLookup = 10
+	// lookupsBeforeFinalScan precede a scan that locks rows or runs a subquery.
+	lookupsBeforeFinalScan = 4 * lookupsBeforeCaching
 )
 
 var errCacheTooLarge = errors.New("table exceeds the optional join cache")
@@ -201,14 +204,21 @@ func (t *table) considerCaching() error {
 
 // fillOptionalCache replaces the lookups of a join by one scan, unless that would lock or validate far more rows.
 func (t *table) fillOptionalCache() error {
-	switch {
-	case !t.isValidated():
+	if !t.isValidated() {
 		return t.fillCache(maxOptionalCacheBytes, math.MaxInt)
-	case t.readOptions.Lock != kvclient.NoLock || slices.ContainsFunc(t.localConditions, (*scalar.Expression).HasSubquery):
-		return nil // A subquery would keep rows whose validation TryScans has dropped.
 	}
-	maxKeyCount := min(kvclient.MaxScannedKeys, t.runCount*cachedKeysPerLookup*(t.runCount/lookupsBeforeCaching))
-	if maxKeyCount < kvclient.MaxScannedKeys {
+	areLookupsScans := t.scoreKeyAccess(slices.Concat(t.localConditions, t.joinConditions)) != wholeKeyScore
+	// A subquery would keep rows whose validation TryScans has dropped.
+	if t.readOptions.Lock != kvclient.NoLock || slices.ContainsFunc(t.localConditions, (*scalar.Expression).HasSubquery) {
+		if !areLookupsScans || t.readOptions.Policy != kvclient.Wait {
+			return nil
+		}
+		return t.fillCountedCache()
+	}
+	maxKeyCount := cachedKeysPerLookup * t.runCount
+	if !areLookupsScans {
+		t.nextCachingRun = maxKeyCount
+	} else if maxKeyCount *= t.runCount / lookupsBeforeCaching; maxKeyCount < kvclient.MaxScannedKeys {
 		t.nextCachingRun = 2 * t.runCount
 	}
 	isKept, err := t.Transaction.TryScans(maxKeyCount, func() error { return t.fillCache(maxOptionalCacheBytes, maxKeyCount) })
@@ -216,6 +226,23 @@ func (t *table) fillOptionalCache() error {
 		t.cache = nil
 	}
 	return err
+}
+
+// fillCountedCache is fillOptionalCache for a scan that cannot be discarded. It first counts the keys.
+func (t *table) fillCountedCache() error {
+	if t.runCount < lookupsBeforeFinalScan {
+		t.nextCachingRun = lookupsBeforeFinalScan
+		return nil
+	}
+	path, err := t.planAccess(t.localConditions, false)
+	if err != nil || len(path.ranges) > lookupsBeforeCaching { // Each range takes a request.
+		return err
+	}
+	attempt, _ := t.Transaction.StartScanAttempt(t.Context)
+	if canScan, err := t.canScanWhole(path, attempt); !canScan {
+		return err
+	}
+	return t.fillCache(maxOptionalCacheBytes, math.MaxInt)
 }
 
 // fillCache fails with errCacheTooLarge above maxRowCount, or above maxBytes unless that is zero.
