@@ -1,0 +1,7 @@
+# A join of 4,500 rows by primary key validated 130,000
+
+- **Found by:** A model that did not write the code, reading [the earlier scan of a join's inner table](bug-join_counts_lookups_and_scan_twice.md).
+- **Symptom:** The transaction got 1197 with one more scan, and 1213 if an unrelated product changed. 55885d9 does the same.
+- **Cause:** That fix also replaced lookups by a whole key, which count as no scanned keys.
+- **Fix:** Those keep the limit of ten keys for each lookup.
+- **Test:** `TestJoinNearLimitOfScannedKeys` in `test/clients`.
