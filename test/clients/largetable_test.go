@@ -228,8 +228,8 @@ func TestJoinNearLimitOfScannedKeys(t *testing.T) {
 	transaction, err := f.db.Begin()
 	requireNoError(t, err)
 	for _, text := range []string{
-		"SELECT SUM(i.line) FROM numbers a STRAIGHT_JOIN numbers b STRAIGHT_JOIN cart_items i" +
-			" ON i.seller = a.n AND i.id = 100 * a.n + b.n AND i.line = 1 WHERE a.n < 45",
+		"SELECT SUM(i.line) FROM (SELECT seller, id FROM carts WHERE seller = 0 LIMIT 4500) c" +
+			" LEFT JOIN cart_items i ON i.seller = c.seller AND i.id = c.id AND i.line = 1",
 		"INSERT INTO numbers VALUES (100)",
 	} {
 		_, err = transaction.Exec(text)
