@@ -191,6 +191,8 @@ func (s *Scanner) copyWrites(base *scanContext) error {
 		write := &base.transaction.writes.Writes[position]
 		if !base.affectsScan(write) {
 			continue
+		} else if hasOtherTypes(write.Annotation.schema, schema) {
+			return errConflict
 		}
 		base.transaction.recordQueriedKey(base.ctx, write.Key)
 		if base.transaction.locks.findLock(write.Key).mode == rowlock.Increment { // See prepareScan.

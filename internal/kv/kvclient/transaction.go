@@ -209,6 +209,9 @@ func (t *Transaction) getColumns(
 	if isUpgraded, err := t.upgradeIncrement(ctx, key, columns, getScanPolicy(ctx)); !isUpgraded {
 		return nil, err
 	}
+	if t.isWrittenWithOtherTypes(schema, key) {
+		return nil, errConflict
+	}
 	t.recordQueriedKey(ctx, key)
 	if value, found := t.findLocal(schema, key, columns); found {
 		return value, nil
@@ -241,6 +244,8 @@ func (t *Transaction) getManyColumns(
 	for index, key := range keys {
 		if _, err := t.upgradeIncrement(ctx, key, columns, Wait); err != nil {
 			return nil, err
+		} else if t.isWrittenWithOtherTypes(schema, key) {
+			return nil, errConflict
 		}
 		t.recordQueriedKey(ctx, key)
 		var found bool

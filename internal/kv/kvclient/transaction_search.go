@@ -66,16 +66,22 @@ func (a ScanAttempt) HasExceededLimit() bool {
 func (a ScanAttempt) CanScanInstead(
 	ctx context.Context, schema *rowcodec.Schema, index *rowcodec.Index, ranges []rowcodec.Range,
 ) (bool, error) {
+	return a.transaction.client.CanScanWithin(ctx, schema, index, ranges, MaxScannedKeys-min(a.mark.size.scannedKeyCount, MaxScannedKeys))
+}
+
+// CanScanWithin reports whether scans of ranges, of index, would count as at most remainingCount keys in a transaction.
+func (c *Client) CanScanWithin(
+	ctx context.Context, schema *rowcodec.Schema, index *rowcodec.Index, ranges []rowcodec.Range, remainingCount uint64,
+) (bool, error) {
 	if index.Global != nil {
 		schema = index.Global.Entries
 	}
-	remainingCount := MaxScannedKeys - min(a.mark.size.scannedKeyCount, MaxScannedKeys)
 	for _, keys := range ranges {
 		if bytes.Compare(keys.Lower, keys.Upper) >= 0 {
 			continue
 		}
 		selection := newSelection(Scan{Schema: schema, Range: keys})
-		cost, err := a.transaction.client.readValidationCost(ctx, schema, selection, remainingCount)
+		cost, err := c.readValidationCost(ctx, schema, selection, remainingCount)
 		if err != nil || cost > remainingCount {
 			return false, err
 		}

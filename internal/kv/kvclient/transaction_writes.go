@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
@@ -169,6 +170,22 @@ func (t *Transaction) checkInsertsSince(ctx context.Context, savepoint Savepoint
 		unchecked = unchecked[len(keys):]
 	}
 	return nil
+}
+
+// isWrittenWithOtherTypes reports whether schema may be unable to decode the buffered write of key.
+func (t *Transaction) isWrittenWithOtherTypes(schema *rowcodec.Schema, key []byte) bool {
+	index := t.writes.Find(key)
+	return index >= 0 && hasOtherTypes(t.writes.Writes[index].Annotation.schema, schema)
+}
+
+// hasOtherTypes reports whether a column has different types in two versions of a table. No write of the older one can commit.
+func hasOtherTypes(written, current *rowcodec.Schema) bool {
+	return written.Table.Id == current.Table.Id && written.Table.Version < current.Table.Version &&
+		slices.ContainsFunc(written.Table.Columns, func(old *protocol.Column) bool {
+			return slices.ContainsFunc(current.Table.Columns, func(column *protocol.Column) bool {
+				return column.Id == old.Id && !column.Type.EqualVT(old.Type)
+			})
+		})
 }
 
 // checkTableVersions returns ErrStaleSchema if a row was read or written with two versions of its

@@ -24,6 +24,8 @@ func TestValidation(t *testing.T) {
 	t.Run("SkipLockedDescending", func(t *testing.T) { testSkipLockedDescending(f.connectToNewDatabase(t, "descending")) })
 	t.Run("WidenedColumn", func(t *testing.T) { testWidenedColumn(t, f, f.connectToNewDatabase(t, "widened")) })
 	t.Run("StatementWithoutRequest", func(t *testing.T) { testStatementWithoutRequest(t, f, f.connectToNewDatabase(t, "unsent")) })
+	t.Run("OwnWriteAfterTypeChange", func(t *testing.T) { testOwnWriteAfterTypeChange(t, f, f.connectToNewDatabase(t, "retyped")) })
+	t.Run("JoinThroughLocalIndex", func(t *testing.T) { testJoinThroughLocalIndex(t, f, f.connectToNewDatabase(t, "narrowed")) })
 	t.Run("WideningKey", func(t *testing.T) { testWideningKey(t, f, f.connectToNewDatabase(t, "widening")) })
 	t.Run("EqualityAfterManyBounds", func(t *testing.T) { testEqualityAfterManyBounds(f.connectToNewDatabase(t, "bounds")) })
 	t.Run("ConstructedCollision", func(t *testing.T) { testConstructedCollision(t, f, f.connectToNewDatabase(t, "collision")) })
@@ -216,4 +218,34 @@ func testSmallStatements(t *testing.T, c *client) {
 		}
 		return err
 	})
+}
+
+func testOwnWriteAfterTypeChange(t *testing.T, f *fixture, c *client) {
+	other := f.connect(t, 0, "root")
+	for _, statement := range []string{
+		"SELECT b FROM t", "SELECT b FROM t WHERE id = 1", "SELECT b FROM t WHERE id IN (1, 2) FOR UPDATE", "UPDATE t SET b = CONCAT(b, 'x') WHERE id = 1",
+	} {
+		c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, b INT)")
+		c.mustRun("BEGIN")
+		c.mustRun("INSERT INTO t VALUES (1, 5)")
+		other.mustRun("ALTER TABLE retyped.t MODIFY b VARCHAR(5)")
+		c.expect(statement, "error 1213")
+		c.mustRun("ROLLBACK")
+		c.mustRun("DROP TABLE t")
+	}
+}
+
+// The index narrows the larger table, so the join must not look up and lock each row that the smaller one names.
+func testJoinThroughLocalIndex(t *testing.T, f *fixture, c *client) {
+	c.mustRun("CREATE TABLE products (id INT PRIMARY KEY, seller INT, price INT, LOCAL INDEX (seller))")
+	c.mustRun("CREATE TABLE promotions (product_id INT PRIMARY KEY)")
+	c.mustRun("INSERT INTO products VALUES " + formatList(1200, func(index int) string { return fmt.Sprintf("(%d, %d, 0)", index, index/100) }))
+	c.mustRun("INSERT INTO promotions VALUES (1), (101), (201)")
+	c.mustRun("BEGIN")
+	c.expect("UPDATE products JOIN promotions ON product_id = id SET price = 1 WHERE seller = 1", "affected 1")
+	other := f.connect(t, 0, "root")
+	other.mustRun("BEGIN")
+	other.expect("SELECT id FROM narrowed.products WHERE id = 201 FOR UPDATE NOWAIT", "201")
+	other.mustRun("ROLLBACK")
+	c.expect("COMMIT", "affected 0")
 }

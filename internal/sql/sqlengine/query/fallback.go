@@ -91,9 +91,13 @@ func (t *table) findFallbackForUnordered(path *accessPath, attempt kvclient.Scan
 }
 
 func (t *table) canScanWhole(path *accessPath, attempt kvclient.ScanAttempt) (bool, error) {
-	ranges := make([]rowcodec.Range, len(path.ranges))
-	for index, current := range path.ranges {
+	return attempt.CanScanInstead(t.Context, t.schema, path.index, path.listRanges())
+}
+
+func (p *accessPath) listRanges() []rowcodec.Range {
+	ranges := make([]rowcodec.Range, len(p.ranges))
+	for index, current := range p.ranges {
 		ranges[index] = current.Range
 	}
-	return attempt.CanScanInstead(t.Context, t.schema, path.index, ranges)
+	return ranges
 }

@@ -1,6 +1,14 @@
 package query
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+)
+
+// maxCountedRanges limits the requests of isNarrowedBy.
+const maxCountedRanges = 64
 
 // chooseOuterTable returns the index of the member of pending to read first, given the best one by scoreMember.
 //
@@ -33,10 +41,30 @@ func (g *joinGroup) chooseOuterTable(pending []*joinMember, bestIndex int) int {
 	}
 	for _, member := range candidates {
 		if best.Err() == nil && member.table.isSmall() {
+			if best.isNarrowedBy(g.conditions) {
+				break
+			}
 			return slices.Index(pending, member)
 		}
 	}
 	return bestIndex
+}
+
+// isNarrowedBy reports whether conditions limit t to ranges that take at most half of a transaction's scanned keys.
+// Scanning them locks and validates only rows that match, whereas a lookup by key does so for any row.
+func (t *table) isNarrowedBy(conditions []*scalar.Expression) bool {
+	path, err := t.choosePath(slices.DeleteFunc(slices.Clone(conditions), func(condition *scalar.Expression) bool {
+		return condition.IsConstant() || !condition.ReadsOnly(t.source) || condition.HasSubquery()
+	}), false)
+	// A run of t reports an error of its conditions.
+	if err != nil || path.estimatedRowCount >= assumedRowCount || len(path.ranges) > maxCountedRanges {
+		return false
+	}
+	canScan, err := t.Client.CanScanWithin(t.Context, t.schema, path.index, path.listRanges(), kvclient.MaxScannedKeys/2)
+	if err != nil {
+		t.Fail(err)
+	}
+	return canScan
 }
 
 // isSmall reports whether a join would look up the keys of all committed rows of t, instead of scanning.
