@@ -36,18 +36,21 @@ func TestCompilationStaysWithinLimits(t *testing.T) {
 	})
 
 	t.Run("memory", func(t *testing.T) {
+		expectWithinMemory := func(statement, expected string) {
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			c.expect(statement, expected)
+			runtime.ReadMemStats(&after)
+			assert.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(16*testStatementMemoryBytes), "%.60s", statement)
+		}
 		for _, statement := range []string{
 			"SELECT " + repeatList("(SELECT id FROM wide LIMIT 1)", 400),
 			"SELECT * FROM wide WHERE 0" + strings.Repeat(" UNION ALL SELECT * FROM wide WHERE 0", 200),
 			"SELECT * FROM keyed WHERE name = REPEAT('x', 700) AND " + keyLists,
-			"EXPLAIN SELECT * FROM keyed WHERE b BETWEEN 1 AND 1000 AND a IN (" + joinNumbered("%d", 90, ",") + ")",
 		} {
-			var before, after runtime.MemStats
-			runtime.ReadMemStats(&before)
-			c.expect(statement, "error 3170")
-			runtime.ReadMemStats(&after)
-			assert.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(16*testStatementMemoryBytes), "%.60s", statement)
+			expectWithinMemory(statement, "error 3170")
 		}
+		expectWithinMemory("SELECT * FROM keyed WHERE b BETWEEN 1 AND 1000 AND a IN ("+joinNumbered("%d", 90, ",")+")", "no rows")
 	})
 
 	// The unknown column gives another error if the compilation reaches it.

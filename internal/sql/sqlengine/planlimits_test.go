@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -13,13 +14,15 @@ func TestSellerRangeBesideLongKeyList(t *testing.T) {
 	c.mustRun("INSERT INTO items VALUES (7, REPEAT('0', 36))")
 	query := "SELECT seller FROM items WHERE sku IN (" + joinNumbered("'%036d'", 1000, ",") + ") AND "
 	c.expect(query+"seller + 0 BETWEEN 1 AND 30", "7")
-	knownissue.Expect(t, "key_product_exceeds_router_memory", func() error {
-		output, err := c.run(query + "seller BETWEEN 1 AND 30")
-		if output == "error 3170" {
-			return knownissue.NewViolation("%v", err)
-		}
-		return err
-	})
+	// With more sellers, the memory is exhausted by the string, then by the keys, then by the expansion itself.
+	stringQuery := strings.Replace(query, "seller", "LENGTH(REPEAT(sku, 20000))", 1)
+	for lastSeller := 7; lastSeller <= 20; lastSeller++ {
+		c.expect(fmt.Sprintf("%sseller BETWEEN 7 AND %d", stringQuery, lastSeller), "720000")
+	}
+	c.expect(query+"seller BETWEEN 1 AND 30", "7")
+	c.mustRun("INSERT INTO items VALUES (31, REPEAT('0', 36)), (8, 'unlisted')")
+	c.mustRun("DELETE" + strings.TrimPrefix(query, "SELECT seller") + "seller BETWEEN 1 AND 30")
+	c.expect("SELECT GROUP_CONCAT(seller ORDER BY seller) FROM items", "8,31")
 }
 
 func TestTwoTablesJoinedToOptionalSideFormNoCrossProduct(t *testing.T) {

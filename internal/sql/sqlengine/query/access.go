@@ -7,6 +7,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
@@ -82,10 +83,22 @@ func (t *table) choosePath(conditions []*scalar.Expression, usesHints bool) (*ac
 	if err != nil {
 		return nil, err
 	}
-	alternatives, expandedBytes, err := t.expandIntegerRanges(alternatives)
-	if err != nil {
-		return nil, err
+	var path *accessPath
+	expanded, expandedBytes, err := t.expandIntegerRanges(alternatives)
+	if err == nil {
+		path, err = t.chooseIndex(conditions, expanded, expandedBytes, usesHints)
 	}
+	if sqlerror.HasCode(err, sqlerror.CapacityExceeded) { // The whole ranges need less memory, but read more partitions.
+		return t.chooseIndex(conditions, alternatives, 0, usesHints)
+	} else if err == nil && expandedBytes > 0 && t.pathReservation != nil { // Only the ranges outlive the planning.
+		t.pathReservation.Release()
+		err = t.reservePathBytes(path.rangeBytes + sumRangeBytes(path.otherPaths))
+	}
+	return path, err
+}
+
+// chooseIndex returns the cheapest path for alternatives, of which expandIntegerRanges has added expandedBytes.
+func (t *table) chooseIndex(conditions []*scalar.Expression, alternatives []alternative, expandedBytes int, usesHints bool) (*accessPath, error) {
 	var paths []*accessPath
 	matchingRowCount := math.Inf(1)
 	for _, index := range t.listIndexes() {

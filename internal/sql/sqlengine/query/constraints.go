@@ -91,7 +91,7 @@ func (t *table) reserveAlternatives(count int) error {
 }
 
 // reservePathBytes charges the largest byteCount that choosePath has held for the table, less
-// the share of key ranges in reserveAlternatives. It also checks for an interrupt.
+// the share of key ranges in reserveAlternatives. A failed charge releases all of it. It also checks for an interrupt.
 func (t *table) reservePathBytes(byteCount int) error {
 	const stepBytes, maxTemplateBytes, rangeBytesPerAlternative = 64 << 10, 1 << 20, 512
 	if t.binding.isTemplate() {
@@ -100,9 +100,12 @@ func (t *table) reservePathBytes(byteCount int) error {
 		}
 		return nil
 	}
-	if growth := byteCount - t.reservedAlternativeCount*rangeBytesPerAlternative - t.reservedPathBytes; growth >= stepBytes {
-		t.reservedPathBytes += growth
-		if err := t.NewReservation("the list of keys to read").AddEntry(growth); err != nil {
+	if t.pathReservation == nil {
+		t.pathReservation = t.NewReservation("the list of keys to read")
+	}
+	if growth := byteCount - t.reservedAlternativeCount*rangeBytesPerAlternative - t.pathReservation.GetByteCount(); growth >= stepBytes {
+		if err := t.pathReservation.AddEntry(growth); err != nil {
+			t.pathReservation.Release()
 			return err
 		}
 	}

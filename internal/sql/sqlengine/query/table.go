@@ -89,7 +89,9 @@ type tableState struct {
 	// prefetched, if set, holds the rows of the next run.
 	prefetched *prefetchedRows
 
-	reservedAlternativeCount, reservedPathBytes int
+	reservedAlternativeCount int
+	// pathReservation is nil before the first charge of reservePathBytes.
+	pathReservation *scalar.Reservation
 }
 
 func (s *Statement) newTable(alias string, columnCount int) *table {
