@@ -65,13 +65,33 @@ func TestComputedConstantBesideMaterializedTime(t *testing.T) {
 func TestComputedTimeIsComparedAsString(t *testing.T) {
 	c := startFixture(t).startComparison(t, "timeasstring", derivedTimeSetup)
 	for condition, parameter := range map[string]string{
-		"TIME(opens) > ?":                   "",
-		"TIME(opens) BETWEEN ? AND '11:00'": "9:00",
-		"opens <= LEAST(?, closes)":         "9:00",
-		"? IN (SELECT opens FROM t)":        "10:00",
+		"TIME(opens) > ?":                    "",
+		"TIME(opens) BETWEEN ? AND '11:00'":  "9:00",
+		"opens <= LEAST(?, closes, '11:00')": "9:00",
+		"? IN (SELECT opens FROM t)":         "10:00",
 	} {
 		knownissue.Expect(t, "derived_time_compared_as_string", func() error {
 			return c.checkRows(t, "SELECT id FROM t WHERE "+condition+" ORDER BY id", parameter)
 		})
 	}
+}
+
+func TestBoundStringInExtremeOfTimes(t *testing.T) {
+	c := startFixture(t).startComparison(t, "extreme", derivedTimeSetup)
+	for _, extreme := range []string{"LEAST(?, closes)", "GREATEST(opens, ?)", "LEAST(TIME(opens), ?, closes)"} {
+		for _, parameter := range []string{"9:00", "10:00:00.4", "100:00", "-2:00"} {
+			assert.NoError(t, c.checkRows(t, "SELECT CONCAT("+extreme+"), opens <= "+extreme+" FROM t ORDER BY id", parameter, parameter))
+		}
+	}
+	assert.Equal(t, [3]string{"error 1265", "error 1265", "error 1265"},
+		c.runWithParameters("UPDATE t SET id = LEAST(opens, ?) WHERE id = 1", "9:00"))
+}
+
+// TestMySQLComparesVariableWithTimeByPlan shows that MySQL compares a string variable as a time only in an index lookup.
+func TestMySQLComparesVariableWithTimeByPlan(t *testing.T) {
+	c := startFixture(t).startComparison(t, "variable", derivedTimeSetup+"; SET @opens = '10:00'")
+	const query = "SELECT id FROM (SELECT id, MAX(opens) x FROM t GROUP BY id) d WHERE x = @opens"
+	assert.Equal(t, [3]string{"", "", ""}, c.run(query, false))
+	c.connections[0].mustRun("SET optimizer_switch = 'derived_condition_pushdown=off'")
+	assert.Equal(t, [3]string{"1", "", ""}, c.run(query, false))
 }

@@ -1,7 +1,11 @@
 package conformance
 
 import (
+	"fmt"
 	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
@@ -16,6 +20,11 @@ func TestCopiedTimestampsOfRepeatedHour(t *testing.T) {
 	knownissue.Expect(t, "repeated_hour_keeps_instants", func() error {
 		return c.checkRows(t, "SELECT MIN(id), COUNT(*) FROM (SELECT * FROM t LIMIT 9) d GROUP BY at ORDER BY at")
 	})
+	// MySQL's own groups depend on its plan.
+	c.requireEqual(c.run("CREATE INDEX by_time ON t (at)", false))
+	const countGroups = "SELECT COUNT(*) FROM (SELECT MIN(id) FROM t %s INDEX (by_time) GROUP BY at) d"
+	assert.Equal(t, [3]string{"3", "3", "3"}, c.run(fmt.Sprintf(countGroups, "FORCE"), false))
+	assert.Equal(t, [3]string{"2", "3", "3"}, c.run(fmt.Sprintf(countGroups, "IGNORE"), false))
 }
 
 func TestStringWithTimeInSubqueryOfDates(t *testing.T) {
@@ -52,8 +61,19 @@ func TestUpdateJoinedToRewrittenEquality(t *testing.T) {
 }
 
 func TestQuotientOfPlaceholdersBesideBigint(t *testing.T) {
-	c := startFixture(t).startComparison(t, "quotient", "CREATE DATABASE ~; USE ~")
-	knownissue.Expect(t, "placeholder_quotient_rounds_bigint", func() error {
-		return c.checkRows(t, "SELECT CAST(9007199254740993 + ? / ? AS SIGNED)", "9", "4")
-	})
+	c := startFixture(t).startComparison(t, "quotient", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (id INT PRIMARY KEY, big BIGINT, huge BIGINT UNSIGNED, total BIGINT);
+		INSERT INTO t VALUES (1, 9007199254740995, 18446744073709551001, 0), (2, -9007199254740999, 9007199254740997, 0), (3, NULL, NULL, 0)`)
+	for _, parameters := range [][]any{{"9", "4"}, {"11", "4"}, {"8", "4"}, {"1", "3"}} {
+		for _, sum := range []string{"big + ? / ?", "? / ? - big", "big - ? / ? + id"} {
+			require.NoError(t, c.checkRows(t, "SELECT CAST("+sum+" AS SIGNED) FROM t ORDER BY id", parameters...))
+			require.NoError(t, c.checkRows(t, "UPDATE t SET total = "+sum, parameters...))
+			c.requireEqual(c.run("SELECT total FROM t ORDER BY id", false))
+		}
+		require.NoError(t, c.checkRows(t, "UPDATE t SET huge = huge + ? / ?", parameters...))
+		c.requireEqual(c.run("SELECT huge FROM t ORDER BY id", false))
+	}
+	for _, query := range []string{"SELECT 9007199254740993 + ? / ?", "SELECT CAST(9007199254740993 + ? / ? + 0.0 AS SIGNED)"} {
+		knownissue.Expect(t, "placeholder_quotient_rounds_bigint", func() error { return c.checkRows(t, query, "9", "4") })
+	}
 }

@@ -24,9 +24,15 @@ func (c *comparison) checkRows(t *testing.T, query string, parameters ...any) er
 func TestConstantWithMoreDigitsThanItsColumn(t *testing.T) {
 	c := startFixture(t).startComparison(t, "unrounded", `CREATE DATABASE ~; USE ~;
 		CREATE TABLE t (id INT PRIMARY KEY, opens TIME, created DATETIME); INSERT INTO t VALUES (1, 100000, 20240101100000)`)
+	for _, condition := range []string{
+		"opens = (SELECT '10:00:00.4')", "(SELECT '10:00:00.4') <= opens", "opens BETWEEN (SELECT CONCAT('10:00:00', '.4')) AND '11:00'",
+		"created = (SELECT 20240101100000.4)", "opens = (SELECT 'invalid')", "opens = (SELECT '10:00:00.4' FROM t WHERE id = 2)",
+	} {
+		c.requireEqual(c.run("SELECT id FROM t WHERE "+condition, false))
+	}
 	for _, query := range []string{
-		"SELECT id FROM t WHERE opens = (SELECT '10:00:00.4')",
-		"SELECT id FROM t WHERE created = (SELECT 20240101100000.4)",
+		"SELECT id FROM t WHERE opens = (SELECT '10:00:00.4' FROM DUAL WHERE 1)",
+		"SELECT id FROM t WHERE opens IN ((SELECT '10:00:00.4'), '8:00')",
 	} {
 		knownissue.Expect(t, "precise_constant_misses_time", func() error { return c.checkRows(t, query) })
 	}

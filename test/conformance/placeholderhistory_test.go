@@ -17,7 +17,7 @@ func TestMySQLTypesPlaceholdersByEarlierExecution(t *testing.T) {
 		expectedFirstInMySQL, expected string
 	}{
 		{"SELECT GREATEST(?, ?, 2)", []any{"7", "10"}, []any{7, 10}, "7", "10"},
-		{"SELECT CAST(9007199254740993 + ? / ? AS SIGNED)", []any{"9", "4"}, []any{9.0, 4.0}, "9007199254740995", "9007199254740994"},
+		{"SELECT CAST(9007199254740993 + ? / ? + 0.0 AS SIGNED)", []any{"9", "4"}, []any{9.0, 4.0}, "9007199254740995", "9007199254740994"},
 	} {
 		var first, last [3]string
 		for index, current := range c.connections {

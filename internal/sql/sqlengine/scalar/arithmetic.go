@@ -137,6 +137,7 @@ func (c Compiler) newTypedArithmetic(operatorText string, left, right *Expressio
 			return value, checkDigitCount(value)
 		}
 	})
+	result.asInteger = c.newIntegerSum(operatorText, operands)
 	leftKind, rightKind := left.getDerivedKind(), right.getDerivedKind()
 	if c.ParameterKinds != nil && operatorText != "/" && leftKind.IsInteger() && rightKind.IsInteger() {
 		result.derivedKind = getArithmeticType(operatorText, Type{Kind: leftKind}, Type{Kind: rightKind}).Kind

@@ -66,6 +66,24 @@ func (c Compiler) convertBoundTimeOperands(operands []*Expression) {
 	}
 }
 
+// convertBoundTimeArguments returns the arguments of LEAST or GREATEST as times, if each is a TIME or a placeholder with a valid time.
+func (c Compiler) convertBoundTimeArguments(arguments []*Expression) []*Expression {
+	if !slices.ContainsFunc(arguments, func(argument *Expression) bool { return !argument.isParameter && argument.Kind == rowcodec.KindTime }) {
+		return arguments
+	}
+	converted := make([]*Expression, len(arguments))
+	for index, argument := range arguments {
+		if argument.Kind == rowcodec.KindTime {
+			converted[index] = argument
+		} else if argument.isParameter && argument.Kind.IsString() && c.isValidTime(argument) {
+			converted[index] = c.newTemporalCast(c.toTime(argument), fullTimeType)
+		} else {
+			return arguments
+		}
+	}
+	return converted
+}
+
 // convertBoundTimePairs applies convertBoundTimeOperands to each pair of two rows.
 func (c Compiler) convertBoundTimePairs(left, right []*Expression) {
 	for index := range min(len(left), len(right)) {

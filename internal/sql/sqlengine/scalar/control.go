@@ -242,6 +242,8 @@ func newNullIf(c Compiler, arguments []*Expression) *Expression {
 func newExtreme(direction int) callBuilder {
 	return func(c Compiler, arguments []*Expression) *Expression {
 		arguments = c.convertPlaceholders(arguments)
+		hasString := MergeTypes(ListTypes(arguments)...).Kind.IsString()
+		arguments = c.convertBoundTimeArguments(arguments)
 		resultType := MergeTypes(ListTypes(arguments)...)
 		dates := slices.DeleteFunc(ListTypes(arguments), func(t Type) bool { return !t.Kind.HasDate() })
 		var collation *rowcodec.Collation
@@ -273,6 +275,8 @@ func newExtreme(direction int) callBuilder {
 			}
 			return extreme, nil
 		})
+		result.isAssignedAsText = result.Kind == rowcodec.KindTime &&
+			(hasString || slices.ContainsFunc(arguments, func(argument *Expression) bool { return argument.isAssignedAsText }))
 		if hasTime {
 			result.uncast = newRefusal(result, "converting LEAST or GREATEST of a time and a string")
 		} else if result.Kind == rowcodec.KindDateTime || result.isFloating() {

@@ -138,7 +138,12 @@ func (e *Expression) getBranchValue() *Expression {
 }
 
 // getIntegerSource returns the expression from which MySQL reads e as an integer.
-func (e *Expression) getIntegerSource() *Expression { return cmp.Or(e.integer, e.getBranchValue()) }
+func (e *Expression) getIntegerSource() *Expression {
+	if e.asInteger != nil {
+		return e.selectIntegerIfRounded()
+	}
+	return cmp.Or(e.integer, e.getBranchValue())
+}
 
 // truncateForIntegers makes a number lose its fraction, instead of being rounded, where it is read as an integer.
 func (c Compiler) truncateForIntegers(number *Expression) *Expression {

@@ -81,6 +81,9 @@ type Expression struct {
 	uncast *Expression
 	// integer is set if MySQL reads an integer otherwise than by rounding that number.
 	integer *Expression
+	// asInteger is set for a double that MySQL computes with integers: a quotient of bound strings that
+	// it truncates, or a sum with one.
+	asInteger *Expression
 	// isParameter marks a placeholder, whose value is Parameters[parameterIndex].
 	isParameter    bool
 	parameterIndex int
@@ -88,6 +91,10 @@ type Expression struct {
 	selectsBoundTime bool
 	// isFolded marks a constant that only literals determine. MySQL evaluates it when it resolves the statement.
 	isFolded bool
+	// foldedField is the constant of a subquery that only selects a folded constant.
+	foldedField *Expression
+	// isAssignedAsText marks LEAST or GREATEST of a TIME and a bound string, whose text MySQL assigns to a column.
+	isAssignedAsText bool
 	// isTextBranch is set by newTextBranch.
 	isTextBranch bool
 	// rebuild is set by newInheritingOperation. It returns nil if siblingKind converts no placeholder.
@@ -260,6 +267,10 @@ func (e *Expression) PrepareForColumn(column *rowcodec.Column) *Expression {
 	case e.Kind == rowcodec.KindDate && e.isColumn() && column.ValueKind.IsInteger():
 		// MySQL appends the digits of midnight in some plans.
 		return newRefusal(e, "assigning a DATE column to an integer column; add + 0")
+	case e.isAssignedAsText && column.ValueKind != rowcodec.KindTime:
+		return newUnaryFunction(textType, e, textType.Cast)
+	case e.asInteger != nil && column.ValueKind.IsInteger():
+		return e.selectIntegerIfRounded()
 	}
 	return e.GetUnrounded()
 }

@@ -48,7 +48,10 @@ func (c Compiler) newInheritingQuotient(dividend, divisor *Expression) *Expressi
 		isTruncatedByMySQL := siblingKind.IsInteger() && c.isNonNegativeInteger(converted[0]) && c.isNonNegativeInteger(converted[1])
 		if isTruncatedByMySQL && !c.hasRemainder(converted) {
 			return c.newTypedArithmetic("div", converted[0], converted[1])
-		} else if isTruncatedByMySQL || slices.Equal(converted, operands) {
+		} else if isTruncatedByMySQL && result.Kind == rowcodec.KindDouble {
+			result.asInteger = c.newTypedArithmetic("div", converted[0], converted[1])
+		}
+		if isTruncatedByMySQL || slices.Equal(converted, operands) {
 			return nil
 		}
 		return c.newTypedArithmetic("/", converted[0], converted[1])

@@ -72,6 +72,9 @@ func (c Compiler) compileRowSubquery(node *ast.Subquery) []*Expression {
 		})
 		columns[index] = newRoundedIf(field.unrounded != nil, columns[index])
 	}
+	if isReplaced && block.Limit == nil && relation.Fields[0].isFolded {
+		columns[0].foldedField = relation.Fields[0].Expression
+	}
 	return columns
 }
 

@@ -11,7 +11,12 @@ import (
 // TIME column. MySQL does so in all plans of a comparison, BETWEEN, IN, NULLIF and an equality of rows.
 // It does not for VALUES(), in CASE or in other comparisons of rows, and rounds a bound string only in an index lookup.
 func (c Compiler) roundTimeLiteral(operand, column *Expression) *Expression {
-	if column.Kind == rowcodec.KindDateTime {
+	if field := operand.foldedField; field != nil {
+		if rounded := c.roundTimeLiteral(field, column); rounded != field {
+			return rounded
+		}
+		return operand // Unlike an invalid literal, an invalid value of a subquery is no error.
+	} else if column.Kind == rowcodec.KindDateTime {
 		return c.roundDateTimeNumber(operand, column)
 	} else if column.Kind != rowcodec.KindTime || !column.isColumn() || column.Source.IsProposedRow {
 		return operand
