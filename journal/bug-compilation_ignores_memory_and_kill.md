@@ -19,6 +19,6 @@ examined 40,000 ranges for each repeat. Each of 80,000 `DROP INDEX IF EXISTS` cl
 Only their time differs, so their tests have inputs that take under a second, and about 4e10 comparisons without the map.
 
 **Cost.** A plan with over 4,096 columns in its tables is compiled for each execution, because an idle plan is charged to no session.
-Joins of 61 tables of 1,001 columns, and 20,000 keys on a table with 11 indexes, still run on that router. A range of sellers beside 20,000 long keys [no longer does](bug-key_product_exceeds_router_memory.md). Speed was not measured.
+Joins of 61 tables of 1,001 columns, and 20,000 keys on a table with 11 indexes, still run on that router. A range of sellers beside 20,000 long keys [needed a further fix](bug-key_product_exceeds_router_memory.md). Speed was not measured.
 
 **Tests.** `TestCompilationStaysWithinLimits` in `sqlengine`, `TestRepeatedSortKeyNeedsLinearWork` in `query`, and `TestManyClausesNeedLinearWork` and `TestManyDropClausesNeedLinearWork` in `ddl`.

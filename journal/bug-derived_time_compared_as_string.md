@@ -9,8 +9,10 @@
 - **Second fix:** MySQL gives a placeholder the type of its sibling. A bound string or `DATETIME` with a valid time is now converted beside any `TIME` in comparisons, `BETWEEN`, rows, `NULLIF`, `CASE`, `ANY` and `ALL`, also through `COALESCE`, `IFNULL` and `IF`. For a materialized `TIME`, so are constants computed from literals, numbers, strings with a date or days, and the cases with a column as a bound, a list of rows or a correlated subquery.
 - **Failed attempts:** Each of these changed statements that had matched MySQL, and was undone. Reading an invalid string as NULL made `TIME(x) <=> 'x'` match NULL. Converting before `IN (subquery)` differed in `NOT IN` and with `UNION`, `HAVING` or an aggregate: MySQL compares times only in a semijoin, so `? IN` and `? NOT IN` can both be true there. Converting in a `BETWEEN` that also has a string literal or column differed for strings with a date.
 - **Second result:** Of 26,496 generated statements, 3,245 more match MySQL, and none stopped matching. 3,325 are refused as before, and 2,291 differ. Those include results that depend on MySQL's plan, and lists such as `opens IN (?, ?)`, in which MySQL finds no row. In 876 further statements, 4 stopped matching: a placeholder that `HAVING` reads through an alias, and a bound `DATETIME` in a statement whose other placeholders have no type. These are now compared as times.
-- **Open:** Beside a computed `TIME`, these are still compared as strings: a bound string that is no valid time, one in a `BETWEEN` whose other bound is a string literal or column, one in `LEAST` or `GREATEST` or before `IN (subquery)`, and a user variable. No fix was attempted for `LEAST`, `GREATEST` or variables.
-- **Tests:** `TestTimeOfMaterializedDerivedTableIsComparedAsTime`, `TestComputedConstantBesideMaterializedTime`, `TestBoundStringBesideTimeIsComparedAsTime` and `TestMySQLComparesBoundTimeInSubqueryByPlan` in `test/conformance`, and `TestComputedTimeIsComparedAsString` as a known issue.
+- **Third fix:** `LEAST` and `GREATEST` of times and bound strings with valid times return a `TIME(6)`. Of 3,024 generated statements, 429 more match MySQL, none stopped matching, and 595 differ or are refused as before. Taking the string's own scale was tried first: 18 stopped matching, because MySQL compares the result with a literal as text with six digits. In 1,320 assignments and function calls none stopped matching either, once a column of another type was assigned the text, as in MySQL.
+- **User variables:** MySQL compares a string variable with a `TIME` as a string, except in an index lookup. So `x = @opens` with `'10:00'` matches a grouped 10:00:00 only with `derived_condition_pushdown=off`, and a stored one only with an index. No rule matches all plans. hotsplit compares strings for a computed `TIME`, and times for a stored one. `TestMySQLComparesVariableWithTimeByPlan` shows it.
+- **Open:** Beside a computed `TIME`, these are still compared as strings: a bound string that is no valid time, one in a `BETWEEN`, `LEAST` or `GREATEST` that also has a string literal or column, and one before `IN (subquery)`.
+- **Tests:** `TestTimeOfMaterializedDerivedTableIsComparedAsTime`, `TestComputedConstantBesideMaterializedTime`, `TestBoundStringBesideTimeIsComparedAsTime`, `TestBoundStringInExtremeOfTimes` and `TestMySQLComparesBoundTimeInSubqueryByPlan` in `test/conformance`, and `TestComputedTimeIsComparedAsString` as a known issue.
 
 | Operands in MySQL 8.4 | With and without condition pushdown |
 |---|---|

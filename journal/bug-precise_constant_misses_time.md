@@ -7,7 +7,9 @@
 - **Fix:** The router rounds a string literal to a `TIME` column's digits in comparisons, `BETWEEN`, `IN` with constant strings, `NULLIF` and equalities of rows. All measured plans of MySQL do so. The rounding happens where each form is compiled, so other forms that share the comparison stay exact.
 - **Cost:** A statement that compares a `TIME` column with a literal has no template. As in MySQL without an index, the result depends on whether a driver binds or interpolates the string.
 - **Second fix:** MySQL rounds a constant that it can evaluate when it resolves the statement: one of literals only, without a placeholder, variable or `NOW()`. The compiler marks these as folded. The router rounds a folded string for a `TIME` and a folded number for a `DATETIME` or `TIMESTAMP`. It reads a literal before `IN (SELECT column)` as a rounded time; `'10:00'` had missed 10:00:00 there. The [generated statements](bug-derived_time_compared_as_string.md) cover this.
-- **Open:** MySQL also rounds `(SELECT constant)`, for which no fix was attempted. A computed string before `IN (subquery)` stays a string: converting it differed from MySQL's `NOT IN`.
+- **Third fix:** A subquery that only selects a folded constant is rounded like that constant, except in a list or beside a computed column. Of 5,290 generated statements, 139 more match MySQL, none stopped matching, and 1,820 differ or are refused as before.
+- **Failed attempts:** Replacing the subquery by its constant gave 1525 for invalid values, and 218 statements stopped matching. Rounding a list of `IN` with such a subquery made 17 stop matching, because MySQL rounds no candidate if that one is invalid.
+- **Open:** MySQL also rounds the result of other subqueries, such as one with `WHERE` or `LIMIT`, whose value is unknown when hotsplit compiles the comparison. A computed string before `IN (subquery)` stays a string: converting it differed from MySQL's `NOT IN`.
 - **Tests:** `TestStringLiteralIsRoundedToTimeColumn` and `TestFoldedConstantIsRoundedToColumn` in `test/conformance`, `TestConstantWithMoreDigitsThanItsColumn` as a known issue, and `TestMySQLRoundsPreciseConstantInconsistently` for the rows below that have a "No".
 
 | Does a stored 10:00:00 match in MySQL? | No index | Index | Unique index |
