@@ -66,7 +66,7 @@ func (x *execution) ResolveTable(name ast.TableName, privilege Privilege) (*rowc
 	if schema == nil {
 		return nil, x.newUnknownTableError(name)
 	}
-	if err := x.checkShownDefinition(schema); err != nil {
+	if err := cmp.Or(x.checkShownDefinition(schema), x.checkNameNotReassigned(schema)); err != nil {
 		return nil, err
 	}
 	return schema, nil

@@ -93,6 +93,19 @@ func (x *execution) checkShownDefinition(current *rowcodec.Schema) error {
 	return newChangedDefinitionError(current)
 }
 
+// checkNameNotReassigned returns error 1213 if the name of current belonged, in initialCatalog, to a table that now has
+// another name. A dump tool lists the names first, so it would omit the rows of that table.
+func (x *execution) checkNameNotReassigned(current *rowcodec.Schema) error {
+	if x.getRetainedReads() == nil || x.initialCatalog == nil {
+		return nil
+	}
+	initial := x.initialCatalog.GetTable(current.Table.Database, current.Table.Name)
+	if initial == nil || initial.Table.Id == current.Table.Id || x.snapshot.GetTableByID(initial.Table.Id) == nil {
+		return nil
+	}
+	return newChangedDefinitionError(current)
+}
+
 func newChangedDefinitionError(schema *rowcodec.Schema) error {
 	return sqlerror.New(sqlerror.Retryable,
 		"the definition of table %s has changed during the dump or snapshot, because neither LOCK TABLES nor WITH CONSISTENT SNAPSHOT blocks schema changes; retry",

@@ -1,6 +1,10 @@
 package sqlengine
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+)
 
 func TestDumpRefusesChangedDefinition(t *testing.T) {
 	f := startFixture(t)
@@ -122,4 +126,82 @@ func TestDumpWithoutDefinitionsRefusesColumnsOfMissingTable(t *testing.T) {
 		c.mustRun(statement)
 	}
 	c.expect(columnQuery+"'unchanged'", "no rows")
+}
+
+func TestDumpRefusesRotatedTable(t *testing.T) {
+	f := startFixture(t)
+	c := f.connectToNewDatabase(t, "dump")
+	other := c.connectToOtherEngine(f)
+	for _, start := range []string{"START TRANSACTION WITH CONSISTENT SNAPSHOT", "LOCK TABLES t READ"} {
+		for _, query := range []string{"SHOW CREATE TABLE t", "SELECT id FROM t", "SELECT id FROM t WHERE id = 1"} {
+			for _, rotation := range [][]string{
+				{"RENAME TABLE t TO t_old", "CREATE TABLE t LIKE t_old"},
+				{"CREATE TABLE t_new LIKE t", "RENAME TABLE t TO t_old", "RENAME TABLE t_new TO t"},
+			} {
+				c.mustRun("CREATE TABLE t (id INT PRIMARY KEY)")
+				c.mustRun("INSERT INTO t VALUES (1)")
+				c.mustRun(start)
+				for _, statement := range rotation {
+					other.mustRun(statement)
+				}
+				c.expect(query, "error 1213")
+				c.mustRun("ROLLBACK")
+
+				c.mustRun(start)
+				c.expect("SELECT id FROM t", "no rows")
+				c.mustRun("UNLOCK TABLES")
+				c.mustRun("DROP TABLE t, t_old")
+			}
+		}
+	}
+}
+
+// No other table has the former rows of t after these changes.
+func TestDumpAcceptsEmptiedTableAndUnrelatedChanges(t *testing.T) {
+	f := startFixture(t)
+	c := f.connectToNewDatabase(t, "dump")
+	other := c.connectToOtherEngine(f)
+	for _, start := range []string{"START TRANSACTION WITH CONSISTENT SNAPSHOT", "LOCK TABLES t READ"} {
+		for _, test := range []struct {
+			changes  []string
+			expected string
+		}{
+			{[]string{"TRUNCATE t"}, "no rows"},
+			{[]string{"DROP TABLE t", "CREATE TABLE t (id INT PRIMARY KEY)"}, "no rows"},
+			{[]string{"RENAME TABLE t TO u", "RENAME TABLE u TO t"}, "1"},
+			{[]string{"CREATE TABLE u LIKE t", "INSERT INTO u VALUES (2)"}, "1"},
+		} {
+			c.mustRun("CREATE TABLE t (id INT PRIMARY KEY)")
+			c.mustRun("INSERT INTO t VALUES (1)")
+			c.mustRun(start)
+			c.expect("SHOW TABLES", "t")
+			for _, statement := range test.changes {
+				other.mustRun(statement)
+			}
+			c.mustRun("SHOW CREATE TABLE t")
+			c.expect("SELECT id FROM t", test.expected)
+			c.mustRun("UNLOCK TABLES")
+			c.mustRun("DROP TABLE IF EXISTS t, u")
+		}
+	}
+}
+
+func TestDumpHasRowsMovedToNewTable(t *testing.T) {
+	f := startFixture(t)
+	c := f.connectToNewDatabase(t, "dump")
+	other := c.connectToOtherEngine(f)
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY)")
+	c.mustRun("INSERT INTO t VALUES (1)")
+	c.mustRun("START TRANSACTION WITH CONSISTENT SNAPSHOT")
+	c.expect("SHOW TABLES", "t")
+	for _, statement := range []string{"CREATE TABLE archive LIKE t", "BEGIN", "INSERT INTO archive SELECT * FROM t", "DELETE FROM t", "COMMIT"} {
+		other.mustRun(statement)
+	}
+	knownissue.Expect(t, "dump_omits_rows_moved_to_new_table", func() error {
+		result, err := c.run("SELECT id FROM t")
+		if result == "no rows" {
+			return knownissue.NewViolation("the only listed table has no rows, expected the row with id 1 or error 1213")
+		}
+		return err
+	})
 }
