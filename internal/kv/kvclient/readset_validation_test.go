@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // manyPagesRowCount rows of one seller take several pages to scan and to compare.
@@ -181,4 +183,38 @@ func testRepartitionedComparison(f retainedFixture) {
 	}
 	f.writeRows(Update, firstRow)
 	require.False(f, must(f.set.IsUnchanged(f.Context())))
+}
+
+// The log of changes expires before each check, because of writes to otherTable alone.
+func TestRetainedValidationOfLargeUnwrittenTable(t *testing.T) {
+	t.Parallel()
+	base := newShortcutFixture(t)
+	otherTable.insertOrders(t, base.client, 1, func(int64) order { return order{} })
+	base.client = base.store.newClient(Config{})
+	base.client.version.Raise(clusterversion.V2)
+	f := retainedFixture{shortcutFixture: base, set: base.client.NewReadSet()}
+	f.insertEmptyRows(manyPagesRowCount)
+	// Scans with different filters visit over MaxScannedKeys keys in total, as one scan of a large table does.
+	for index := range int64(MaxScannedKeys/manyPagesRowCount + 1) {
+		require.Zero(t, f.sumAmounts(0, 100+index))
+	}
+	f.store.setReadHook(func(request *protocol.ReadRequest) {
+		if request.ChangeCheck == nil {
+			return
+		}
+		// Each write starts a segment of the log. Its age limit stands in for its size limit, which takes thousands of writes.
+		for range 3 {
+			f.store.clockOffset.Add(int64(6 * time.Second))
+			f.store.mutateLocked(otherTable.newMutation(Update, order{}.withColumn(columnAmount, 1)))
+		}
+	})
+	knownissue.Expect(t, "large_dump_fails_during_upgrade", func() error {
+		_, err := f.set.IsUnchanged(t.Context())
+		if errors.Is(err, errTooManyVolatileKeys) {
+			return knownissue.NewViolation("no key of the scanned table was written, but its validation returned: %v", err)
+		}
+		return err
+	})
+	f.client.version.Raise(clusterversion.V3)
+	require.True(t, must(f.set.IsUnchanged(t.Context())))
 }
