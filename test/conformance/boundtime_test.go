@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func TestBoundStringBesideTimeIsComparedAsTime(t *testing.T) {
@@ -63,5 +65,28 @@ func TestMySQLComparesBoundTimeInSubqueryByPlan(t *testing.T) {
 	for hint, expectedInMySQL := range map[string]string{"SEMIJOIN()": "4", "NO_SEMIJOIN()": "0"} {
 		query := "SELECT COUNT(*) FROM t WHERE ? IN (SELECT /*+ " + hint + " */ opens FROM t)"
 		assert.Equal(t, [3]string{expectedInMySQL, "0", "0"}, c.runWithParameters(query, "10:00"), hint)
+	}
+}
+
+func TestBoundStringTakesTypeOfFirstRow(t *testing.T) {
+	c := startFixture(t).startComparison(t, "firstrow", derivedTimeSetup)
+	for _, rows := range []string{"('9:00', 1), (TIME(opens), 1)", "(NULL, 1), (TIME(opens), 1)", "(TIME(opens), 1), (closes, 1)"} {
+		for _, value := range []string{"9:00", "10:00"} {
+			query := "SELECT id FROM t WHERE (?, 1) IN (" + rows + ") ORDER BY id"
+			assert.Empty(t, c.describeDifference(c.runWithParameters(query, value)), "%s with %v", query, value)
+		}
+	}
+}
+
+func TestBoundStringIsComparedAsTimeUnlikeMySQL(t *testing.T) {
+	c := startFixture(t).startComparison(t, "stringastime", derivedTimeSetup)
+	for condition, parameters := range map[string][]any{
+		"TIME(opens) BETWEEN ? AND TIME(?)":               {"09:00:00", "11:00:00"},
+		"TIME(opens) = ?":                                 {"2024-01-01T10:00:00Z"},
+		"(SELECT ? p HAVING p > TIME '09:30:00') IS NULL": {"9:00"},
+	} {
+		knownissue.Expect(t, "bound_value_compared_as_time", func() error {
+			return c.checkRows(t, "SELECT id FROM t WHERE "+condition+" ORDER BY id", parameters...)
+		})
 	}
 }

@@ -222,11 +222,10 @@ func (c Compiler) compileIn(node *ast.Comparison) *Expression {
 	for index, item := range list {
 		if candidates[index] = c.compileRow(item); len(candidates[index]) != len(left) || c.err != nil {
 			return c.failColumnCount(len(left))
-		} else if len(left) > 1 {
-			c.convertBoundTimePairs(left, candidates[index])
 		}
 	}
 	if len(left) > 1 {
+		c.convertBoundTimeRows(left, candidates)
 		c.convertTimeRowList(left, candidates)
 	} else {
 		operands := slices.Concat(left, slices.Concat(candidates...))
@@ -259,6 +258,19 @@ func (c Compiler) compileIn(node *ast.Comparison) *Expression {
 		c.hashCandidates(result, left, candidates)
 	}
 	return result
+}
+
+// convertBoundTimeRows applies convertBoundTimePairs to subject and each row of IN.
+// A bound string in subject stays one if the first candidate with a type of its own is no TIME.
+func (c Compiler) convertBoundTimeRows(subject []*Expression, candidates [][]*Expression) {
+	for index := range subject {
+		for _, row := range candidates {
+			c.convertBoundTimePairs(subject[index:index+1], row[index:index+1])
+			if subject[index].hasBoundType() && subject[index].Kind.IsString() && !row[index].hasBoundType() {
+				break
+			}
+		}
+	}
 }
 
 // hashCandidates gives in a hash lookup if its candidates are constants of one kind of type.
