@@ -82,11 +82,21 @@ func TestBoundStringIsComparedAsTimeUnlikeMySQL(t *testing.T) {
 	c := startFixture(t).startComparison(t, "stringastime", derivedTimeSetup)
 	for condition, parameters := range map[string][]any{
 		"TIME(opens) BETWEEN ? AND TIME(?)":               {"09:00:00", "11:00:00"},
+		"TIME(opens) > COALESCE(?, NULL)":                 {"9:00"},
 		"TIME(opens) = ?":                                 {"2024-01-01T10:00:00Z"},
 		"(SELECT ? p HAVING p > TIME '09:30:00') IS NULL": {"9:00"},
 	} {
 		knownissue.Expect(t, "bound_value_compared_as_time", func() error {
 			return c.checkRows(t, "SELECT id FROM t WHERE "+condition+" ORDER BY id", parameters...)
 		})
+	}
+}
+
+func TestStringBeforeCorrelatedAnyOfTimes(t *testing.T) {
+	c := startFixture(t).startComparison(t, "correlatedany", derivedTimeSetup)
+	for _, field := range []string{"opens", "TIME(opens)"} {
+		query := "SELECT id FROM t WHERE ? < ANY (SELECT " + field + " FROM t b WHERE b.id = t.id) ORDER BY id"
+		assert.Empty(t, c.describeDifference(c.runWithParameters(query, "9:30")), query)
+		c.requireEqual(c.run(strings.Replace(query, "?", "'9:30'", 1), false))
 	}
 }

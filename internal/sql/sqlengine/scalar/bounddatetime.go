@@ -17,7 +17,9 @@ func (c Compiler) convertBoundDateTimes(operands []*Expression) []*Expression {
 	}
 	converted := slices.Clone(operands)
 	for index, operand := range operands {
-		if operand.isBoundDateTime() {
+		if operand.Kind == rowcodec.KindDate {
+			return operands // A bound DATE makes MySQL keep all bound types.
+		} else if operand.isBoundDateTime() {
 			converted[index] = newUnaryFunction(fullTimeType, operand, c.readTime)
 		}
 	}

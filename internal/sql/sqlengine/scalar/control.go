@@ -33,6 +33,7 @@ var controlFunctions = map[string]builtin{
 func (c Compiler) newChoice(
 	conditions, branches []*Expression, choose func([]*Expression) (Value, error),
 ) (result *Expression) {
+	branches = c.convertBoundDateTimes(branches)
 	resultType := MergeTypes(ListTypes(branches)...)
 	if resultType.Kind.IsString() && resultType.coercibility == coercibilityNumber {
 		resultType = c.getTextType()

@@ -144,7 +144,12 @@ func (c Compiler) compileCandidates(subquery *ast.Subquery, operator expression.
 }
 
 func (c Compiler) newAnyComparison(operator expression.Operator, left *Expression, relation *Relation) *Expression {
-	left = c.convertBoundTime(left, relation.Fields[0].Expression)
+	// MySQL gives a placeholder the type of an uncorrelated subquery, and converts a literal for a correlated column.
+	if field := relation.Fields[0]; relation.isConstant() {
+		left = c.convertBoundTime(left, field.Expression)
+	} else if field.Kind == rowcodec.KindTime && (field.isColumn() || field.isMaterializedColumn) && len(left.Operands) == 0 {
+		left = c.readFoldedTime(left, field.Scale)
+	}
 	pair, rightType := NewSource("", 2), relation.Fields[0].Type
 	comparison := c.NewComparison(operator, NewColumn(pair, 0, left.Type), NewColumn(pair, 1, rightType))
 	// If left is compared in the order of the subquery's own type, only the extremes decide.
