@@ -29,14 +29,41 @@ type changePlan struct {
 // committed and visible in other partitions.
 func (s *State) planChangeCheck(check *protocol.ChangeCheck) *changePlan {
 	plan := &changePlan{selections: check.Selections}
-	addKey := func(changed change) { plan.keys = append(plan.keys, changed.key) }
-	plan.isKnown = s.changes.visitChanges(check.Cursor.GetLogId(), check.Cursor.GetPosition(), addKey)
-	s.visitPreparedWrites(addKey)
 	for _, selection := range check.Selections {
 		schema, _ := s.getSchemaForSelection(selection)
-		plan.schemas, plan.isKnown = append(plan.schemas, schema), plan.isKnown && schema != nil
+		if schema == nil {
+			return &changePlan{}
+		}
+		plan.schemas = append(plan.schemas, schema)
 	}
+	position, tables := check.Cursor.GetPosition(), plan.listRowTables()
+	if len(tables) > 0 {
+		positions := make([]uint64, len(tables))
+		for index, table := range tables {
+			positions[index] = s.skipDiscardedChanges(table, position)
+		}
+		position = slices.Min(positions)
+	}
+	addKey := func(changed change) {
+		if tables == nil || slices.ContainsFunc(tables, func(table *protocol.Table) bool { return isRowKey(table, changed.key) }) {
+			plan.keys = append(plan.keys, changed.key)
+		}
+	}
+	plan.isKnown = s.changes.visitChanges(check.Cursor.GetLogId(), position, addKey)
+	s.visitPreparedWrites(addKey)
 	return plan
+}
+
+// listRowTables returns the tables whose rows are all that the selections contain, or nil if one selects an index.
+func (p *changePlan) listRowTables() (tables []*protocol.Table) {
+	for index, selection := range p.selections {
+		if getScannedID(selection) != selection.TableId {
+			return nil
+		} else if table := p.schemas[index].Table; !slices.Contains(tables, table) {
+			tables = append(tables, table)
+		}
+	}
+	return tables
 }
 
 // answerFromMemory returns nil if the check is large or may have to read rows.

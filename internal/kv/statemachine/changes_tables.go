@@ -8,7 +8,7 @@ import (
 )
 
 // listedTable locates the row writes of one table in a changeLog, so that its
-// lists keep their cursors while the writes of other tables fill the log.
+// lists and change checks keep their cursors while the writes of other tables fill the log.
 //
 // Invariant: the log has discarded no write of a row of the table at or after
 // discardedEnd. Otherwise a list would return an old row.

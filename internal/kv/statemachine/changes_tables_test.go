@@ -54,3 +54,38 @@ func TestListStepLosesCursorOnlyByWritesOfItsTable(t *testing.T) {
 		require.True(t, f.read(request).List.IsCursorLost)
 	}
 }
+
+func TestChangeCheckLosesCursorOnlyByWritesOfItsTable(t *testing.T) {
+	f := newFixture(t, smallMemTable)
+	f.write(newRequest(newInsert(f.orders, 1, 1, 0)))
+	request := f.newSellerScan(1, protocol.ScanOrder_ORDER_STORAGE, 0)
+	isUnchanged := func(cursor *protocol.ChangeCursor) bool {
+		request.ChangeCheck = &protocol.ChangeCheck{Cursor: cursor, Selections: []*protocol.Selection{request.Scan.Selection}}
+		return f.read(request).IsUnchanged
+	}
+	itemCount := int64(0)
+	startSegments := func(count int) {
+		for range count {
+			f.timestamp, itemCount = f.timestamp+int64(maxChangeSegmentAge)+1, itemCount+1
+			require.Nil(t, f.write(newRequest(newInsert(f.items, 1, 1, itemCount))).Failure)
+		}
+	}
+
+	// The log has not located the writes that precede the first check of a table.
+	cursor := f.state.changes.getCursor()
+	f.write(newRequest(f.newIncrement(1, 1)))
+	startSegments(3)
+	require.False(t, isUnchanged(cursor))
+	require.False(t, isUnchanged(cursor))
+
+	for segmentsBefore := range 5 {
+		for segmentsAfter := range 5 {
+			cursor = f.state.changes.getCursor()
+			startSegments(segmentsBefore)
+			require.True(t, isUnchanged(cursor), "%d segments", segmentsBefore)
+			require.Nil(t, f.write(newRequest(f.newIncrement(1, 1))).Failure)
+			startSegments(segmentsAfter)
+			require.False(t, isUnchanged(cursor), "%d segments before the write, %d after", segmentsBefore, segmentsAfter)
+		}
+	}
+}
