@@ -224,7 +224,14 @@ func TestJoinNearLimitOfScannedKeys(t *testing.T) {
 			" AND i.line + 0 IN (SELECT n FROM numbers))")
 	requireEqual(t, queryText(t, f.db, "SELECT (SELECT COUNT(*) FROM carts), COUNT(*) FROM cart_items"), "106000|106000")
 
-	// Lookups by a whole key count as no scanned keys, so a scan of 24 keys for each must not replace them.
+	// Each lookup in a unique index records two keys, in total more than kvclient.MaxTransactionBytes.
+	f.Execute(f.db, "CREATE TABLE articles (id INT PRIMARY KEY, sku VARCHAR(70), price INT, UNIQUE (sku))")
+	for seller := range 20 {
+		f.Execute(f.db, fmt.Sprint("INSERT INTO articles SELECT id, LPAD(id, 70, '0'), 1 FROM carts WHERE id < 70000 AND seller = ", seller))
+	}
+	f.Execute(f.db, "UPDATE carts c JOIN articles a ON a.sku = LPAD(c.id, 70, '0') SET price = 2 WHERE price > c.seller + 1")
+
+	// Lookups by a whole primary key count as no scanned keys, so a scan of 24 keys for each must not replace them.
 	transaction, err := f.db.Begin()
 	requireNoError(t, err)
 	for _, text := range []string{

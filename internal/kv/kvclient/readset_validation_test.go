@@ -3,6 +3,7 @@ package kvclient
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -198,9 +199,12 @@ func TestRetainedValidationOfLargeUnwrittenTable(t *testing.T) {
 	for index := range int64(MaxScannedKeys/manyPagesRowCount + 1) {
 		require.Zero(t, f.sumAmounts(0, 100+index))
 	}
+	var isOldStore atomic.Bool
 	f.store.setReadHook(func(request *protocol.ReadRequest) {
 		if request.ChangeCheck == nil {
 			return
+		} else if isOldStore.Load() { // Stores of earlier releases lose the cursor by the writes below.
+			request.ChangeCheck.Cursor = &protocol.ChangeCursor{}
 		}
 		// Each write starts a segment of the log. Its age limit stands in for its size limit, which takes thousands of writes.
 		for range 3 {
@@ -208,6 +212,8 @@ func TestRetainedValidationOfLargeUnwrittenTable(t *testing.T) {
 			f.store.mutateLocked(otherTable.newMutation(Update, order{}.withColumn(columnAmount, 1)))
 		}
 	})
+	require.True(t, must(f.set.IsUnchanged(t.Context())))
+	isOldStore.Store(true)
 	knownissue.Expect(t, "large_dump_fails_during_upgrade", func() error {
 		_, err := f.set.IsUnchanged(t.Context())
 		if errors.Is(err, errTooManyVolatileKeys) {

@@ -285,12 +285,8 @@ func (a alternative) listFixedValues(schema *rowcodec.Schema, columnIndexes []in
 // wholeKeyScore is the result of scoreKeyAccess for a whole unique key.
 const wholeKeyScore = 100
 
-// scoreKeyAccess rates, without evaluating anything, how far the equalities
-// among conditions narrow the keys to read. Zero means every partition.
-func (t *table) scoreKeyAccess(conditions []*scalar.Expression) int {
-	if t.schema == nil {
-		return 0
-	}
+// findKeyableColumns reports for each column whether an equality among conditions can fix it in a key.
+func (t *table) findKeyableColumns(conditions []*scalar.Expression) []bool {
 	isFixed := make([]bool, len(t.fields))
 	for _, condition := range conditions {
 		if condition.Operator != expression.Equal && condition.Operator != expression.In {
@@ -305,6 +301,16 @@ func (t *table) scoreKeyAccess(conditions []*scalar.Expression) int {
 			isFixed[column.ColumnIndex] = true
 		}
 	}
+	return isFixed
+}
+
+// scoreKeyAccess rates, without evaluating anything, how far the equalities
+// among conditions narrow the keys to read. Zero means every partition.
+func (t *table) scoreKeyAccess(conditions []*scalar.Expression) int {
+	if t.schema == nil {
+		return 0
+	}
+	isFixed := t.findKeyableColumns(conditions)
 	countFixed := func(columnIndexes []int) int {
 		if count := slices.IndexFunc(columnIndexes, func(index int) bool { return !isFixed[index] }); count >= 0 {
 			return count

@@ -18,7 +18,7 @@ const (
 	lookupsBeforeCaching  = 1000
 	maxOptionalCacheBytes = 64 << 20
 	// A transaction validates that scan, so at first it may visit only cachedKeysPerLookup keys for each lookup.
-	// It is tried again whenever the lookups have grown by that factor. Lookups that are scans count
+	// It is tried again whenever the lookups have grown by that factor. Lookups by anything but the primary key count
 	// against the transaction's limit too, so for them both numbers double for each further attempt.
 	cachedKeysPerLookup = 10
 	// lookupsBeforeFinalScan precede a scan that locks rows or runs a subquery.
@@ -209,7 +209,8 @@ func (t *table) fillOptionalCache() error {
 	if !t.isValidated() {
 		return t.fillCache(maxOptionalCacheBytes, math.MaxInt)
 	}
-	areLookupsScans := t.scoreKeyAccess(slices.Concat(t.localConditions, t.joinConditions)) != wholeKeyScore
+	isFixed := t.findKeyableColumns(slices.Concat(t.localConditions, t.joinConditions))
+	areLookupsScans := slices.ContainsFunc(t.schema.Primary.Columns, func(columnIndex int) bool { return !isFixed[columnIndex] })
 	// A subquery would keep rows whose validation TryScans has dropped.
 	if t.readOptions.Lock != kvclient.NoLock || slices.ContainsFunc(t.localConditions, (*scalar.Expression).HasSubquery) {
 		if !areLookupsScans || t.readOptions.Policy != kvclient.Wait {
