@@ -3,9 +3,8 @@
 - **Found by:** A model that did not write the code, running a difference from [value conversions](value-conversions.md) again, with and without `hotsplit_plan_cache`.
 - **Symptom:** For 12345678901234567890.01, `SELECT id ... WHERE total BETWEEN 1 AND '12345678901234567890.00'` found no row. `COUNT(*)`, the uncached statement and MySQL 8.4 found it. 55885d9 does the same.
 - **Cause:** If the bounds differ in type and one is a string or a double, MySQL and the engine compare all three operands as doubles. A template compares each bound by itself.
-- **Fix:** The fast path leaves such an execution to the engine, unless both bounds have at most 15 digits at the column's scale, where the two methods agree.
-- **Failed attempt:** Doing so for a bound string too. MySQL reads that as a decimal, so there the template was right and [the engine was not](bug-between_rounds_bound_decimal.md).
-- **Result:** Of 8,800 `BETWEEN` and `IN` conditions with literals on 11 column types, 57 depended on the cache before, all `BETWEEN` on a `DECIMAL`, and none after.
-- **Not copied:** With two strings as bounds MySQL compares doubles too, unlike its own `>=` and `<=`. hotsplit stays exact, which keeps the key range.
-- **Cost:** Such an execution reads no index range of that column. With a scale of 15 or more, that applies to every bound.
+- **Failed attempt:** The fast path left such an execution to the engine, unless both bounds had at most 15 digits. The cache no longer mattered, but MySQL compares doubles only as a filter, not in an index range. So an indexed column [matched outside rows](bug-decimal_key_between_matches_outside_rows.md) and [lost its range](bug-decimal_between_loses_index_range.md). It was reverted, and its test now takes MySQL's `>=` and `<=` on decimals as the reference.
+- **Fix:** The engine, like a template, compares a `DECIMAL` column with each constant bound by itself.
+- **Result:** Of 1,452 conditions with constant bounds on three indexed `DECIMAL` columns, 51 depended on the cache at 3f2b554, and none do now. Differences from MySQL with the index fell from 194 to 124. In 20 conditions the engine had matched one of MySQL's plans and now matches neither: 15 have the bound `'1.4999999999999999999'`, which MySQL rounds, and 5 have one double beside a `DECIMAL(36,18)`.
+- **Not copied:** MySQL's comparison as doubles without an index, which the symptom shows, and with two strings as bounds. A bound that is a double is still compared as one with a column of over 15 digits.
 - **Tests:** `TestDecimalBetweenBoundsOfDifferentTypes` and `TestWideDecimalBetweenStringsIsExact` in `test/conformance`.

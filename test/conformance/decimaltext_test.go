@@ -24,28 +24,58 @@ func TestDecimalOfSubqueryInTextColumn(t *testing.T) {
 	}
 }
 
+// MySQL's BETWEEN is exact in an index range, but compares doubles as a filter. So the reference is its ">=" and "<=" on decimals.
 func TestDecimalBetweenBoundsOfDifferentTypes(t *testing.T) {
 	c := startFixture(t).startComparison(t, "mixedbounds", decimalTextSetup)
-	for _, condition := range []string{
-		"total BETWEEN 1 AND '12345678901234567890.00'",
-		"total NOT BETWEEN 1 AND '12345678901234567890.00'",
-		"total BETWEEN 12345678901234567890.02 AND '12345678901234567890.03'",
-		"price BETWEEN TRUE AND '1.4999999999999999999'",
-		"price BETWEEN 1.50000000000000000001 AND 2e0",
-		"price BETWEEN 1 AND '1.49'",
-		"price BETWEEN 1 AND '1.5'",
+	for _, test := range []struct{ condition, exactCondition string }{
+		{"total BETWEEN 1 AND '12345678901234567890.00'", "total >= 1 AND total <= 12345678901234567890.00"},
+		{"total NOT BETWEEN 1 AND '12345678901234567890.00'", "total < 1 OR total > 12345678901234567890.00"},
+		{"total BETWEEN 12345678901234567890.02 AND '12345678901234567890.03'", "total >= 12345678901234567890.02"},
+		{"price BETWEEN TRUE AND '1.4999999999999999999'", "price >= 1 AND price <= 1.4999999999999999999"},
+		{"price BETWEEN 1.50000000000000000001 AND 2e0", "price >= 1.50000000000000000001 AND price <= 2"},
+		{"price BETWEEN 1 AND '1.49'", "price >= 1 AND price <= 1.49"},
+		{"price BETWEEN 1 AND '1.5'", "price >= 1 AND price <= 1.5"},
 	} {
 		for _, statement := range []string{
 			"SELECT id FROM t WHERE %s",
-			"UPDATE t SET label = 'matched' WHERE id = 1 AND %s",
+			"UPDATE t SET label = 'matched' WHERE id = 1 AND (%s)",
 			"UPDATE t SET label = IF(%s, 'inside', 'outside') WHERE id = 1",
 			"INSERT INTO t (id) VALUES (1) ON DUPLICATE KEY UPDATE label = IF(%s, 'yes', 'no')",
-			"DELETE FROM t WHERE id = 1 AND %s",
+			"DELETE FROM t WHERE id = 1 AND (%s)",
 		} {
-			c.requireEqual(c.run(fmt.Sprintf(statement, condition), false))
+			var outcomes [3]string
+			for index, condition := range []string{test.exactCondition, test.condition, test.condition} {
+				outcomes[index] = c.connections[index].run(fmt.Sprintf(statement, condition))
+			}
+			require.Empty(t, c.describeDifference(outcomes), fmt.Sprintf(statement, test.condition))
 			c.requireEqual(c.run("SELECT * FROM t", false))
 		}
 		c.requireEqual(c.run("INSERT IGNORE INTO t VALUES (1, 1.50, 12345678901234567890.01, NULL)", false))
+	}
+}
+
+func TestDecimalKeyBetweenExcludesOutsideRows(t *testing.T) {
+	c := startFixture(t).startComparison(t, "keybounds", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (seller INT, amount DECIMAL(36,18), ratio DECIMAL(14,6), PRIMARY KEY (seller, amount));
+		INSERT INTO t VALUES (1, 0.999999999999999999, 3.141592), (1, 1, 3.141593), (1, 20, 0), (1, 20.000000000000000001, 0)`)
+	for _, statement := range []string{
+		"SELECT amount FROM t WHERE ratio BETWEEN 1 AND PI()",
+		"SELECT amount FROM t WHERE seller = 1 AND amount BETWEEN 1 AND '20' ORDER BY amount",
+		"DELETE FROM t WHERE seller = 1 AND amount BETWEEN '1' AND 20",
+		"SELECT amount FROM t ORDER BY amount",
+	} {
+		c.requireEqual(c.run(statement, false))
+	}
+}
+
+func TestDecimalBetweenKeepsIndexRange(t *testing.T) {
+	c := startFixture(t).startComparison(t, "indexrange", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (seller INT, id INT, price DECIMAL(10,2), PRIMARY KEY (seller, id), KEY (seller, price))`)
+	const query = "EXPLAIN SELECT * FROM t WHERE seller = 1 AND price BETWEEN 10 AND "
+	expectedPlan := c.connections[1].run(query + "33")
+	require.NotEqual(t, expectedPlan, c.connections[1].run(query+"id"))
+	for _, upper := range []string{"33.333333333333336e0", "19.99e0", "'19.99'"} {
+		require.Equal(t, expectedPlan, c.connections[1].run(query+upper), upper)
 	}
 }
 

@@ -26,8 +26,6 @@ type plan struct {
 	operation operation
 	// columns describes the result of an operation.
 	columns []mysqlserver.Column
-	// decimalRanges are the conditions of the template that need the engine for some values.
-	decimalRanges []decimalRange
 	// general is nil if the engine must parse the statement at each execution.
 	general *sqlengine.Plan
 }
@@ -77,7 +75,6 @@ func (p *plan) compileTemplate(snapshot *catalog.Snapshot, database string, memo
 	if err != nil || template.Insert == nil && template.EstimatedBytes+len(p.parsed.Text) > maxPlanBytes/2 {
 		return
 	}
-	p.decimalRanges = findDecimalRanges(p.parsed.Node, template.Schema)
 	switch p.Template = *template; {
 	case p.Insert != nil:
 		p.operation = &insertOperation{*p.Insert}

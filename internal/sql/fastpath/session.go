@@ -166,11 +166,6 @@ func (s *Session) runTemplate(
 	if !s.canRunTemplate(plan) {
 		return mysqlserver.Result{}, ErrUnsupported
 	}
-	for _, condition := range plan.decimalRanges {
-		if condition.needsEngine(e.values) {
-			return mysqlserver.Result{}, ErrUnsupported
-		}
-	}
 	e.appendDerivedValues(plan)
 	if timeout := s.session.GetQueryTimeout(); timeout > 0 && plan.columns != nil {
 		var cancel context.CancelFunc

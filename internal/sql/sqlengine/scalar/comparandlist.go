@@ -189,8 +189,7 @@ func (c Compiler) convertRangeOperands(operands []*Expression) {
 	case !types.hasNumber:
 		c.checkCollations(operands)
 	}
-	keepsColumn = keepsColumn && (subject.Kind != rowcodec.KindDecimal || operands[1].Kind == operands[2].Kind) &&
-		!c.hasNonNumericBound(operands)
+	keepsColumn = keepsColumn && !c.hasNonNumericBound(operands)
 	comparesTimes := subject.isColumn() && !slices.ContainsFunc(operands, func(operand *Expression) bool {
 		return operand.Kind != rowcodec.KindTime && !operand.IsConstant()
 	})
@@ -200,6 +199,8 @@ func (c Compiler) convertRangeOperands(operands []*Expression) {
 			if operands[index] = c.toDouble(operand); operand.IsJSON {
 				c.checkConstant(operands[index]) // MySQL converts the upper bound even if the lower one decides.
 			}
+		case subject.Kind == rowcodec.KindDecimal && getTolerance(subject.Type, operand.Type) > 0:
+			operands[index] = c.toDouble(operand) // Unlike "<=", BETWEEN has no tolerance for a double with a fixed scale.
 		case types.hasDate && !types.hasNumber:
 			operands[index] = c.toDateComparand(operand)
 		case operand.IsJSON || operand.Kind == rowcodec.KindTime && types.hasString && !keepsColumn && !comparesTimes:
