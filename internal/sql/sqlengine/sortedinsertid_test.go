@@ -102,6 +102,10 @@ func TestUpsertEvaluatesInsertIDInRowOrder(t *testing.T) {
 		{"VALUES (1, 0), (20, LAST_INSERT_ID())", "LAST_INSERT_ID(t.id + 50)", "51\n0\n51", "51"},
 		{"VALUES (1, LAST_INSERT_ID(7)), (20, LAST_INSERT_ID(8))", "LAST_INSERT_ID(v + 1)", "1\n0\n8", "8"},
 		{"SELECT 1, LAST_INSERT_ID(7)", "LAST_INSERT_ID() + 1", "8\n0", "7"},
+		{"SELECT 1, LAST_INSERT_ID(7) FROM DUAL", "LAST_INSERT_ID(v + 1)", "1\n0", "1"},
+		{"SELECT 20, LAST_INSERT_ID(MAX(id) + 1) FROM u", "LAST_INSERT_ID(v + 1)", "0\n0\n3", "3"},
+		{"SELECT * FROM (SELECT 1, LAST_INSERT_ID(7)) n", "LAST_INSERT_ID(v + 1)", "1\n0", "1"},
+		{"SELECT id, LAST_INSERT_ID(id) FROM u WHERE id = 1", "LAST_INSERT_ID() + 1", "2\n0", "1"},
 		{"SELECT id, LAST_INSERT_ID() FROM u", "LAST_INSERT_ID()", "3\n3", "3"},
 		{"SELECT id, 0 FROM u ORDER BY id", "LAST_INSERT_ID(LAST_INSERT_ID() + 1)", "4\n5", "5"},
 	} {
@@ -114,6 +118,12 @@ func TestUpsertEvaluatesInsertIDInRowOrder(t *testing.T) {
 	}
 	c.expect(format("SELECT id, LAST_INSERT_ID(id) FROM u", "LAST_INSERT_ID()"), "error 1235")
 	c.expect(format("SELECT 1, 0 UNION ALL SELECT 20, LAST_INSERT_ID()", "LAST_INSERT_ID(v + 1)"), "error 1235")
+	c.expect(format("SELECT 1, 0 FROM u WHERE LAST_INSERT_ID(id) = 1", "LAST_INSERT_ID()"), "error 1235")
+	c.expect(format("SELECT 1, LAST_INSERT_ID(id) AS n FROM u HAVING n = 1", "LAST_INSERT_ID()"), "error 1235")
+	c.expect(format("SELECT 1, LAST_INSERT_ID(LAST_INSERT_ID() + 1) FROM u LIMIT 1, 1", "LAST_INSERT_ID()"), "error 1235")
+	c.mustRun("SET hotsplit_load_batch_rows = 1")
+	c.expect(format("SELECT id, LAST_INSERT_ID(id) FROM u", "LAST_INSERT_ID()"), "error 1235")
+	c.expect("SELECT v FROM t ORDER BY id", "4\n5")
 }
 
 // The upsert is applied twice, because its duplicates leave AUTO_INCREMENT values unused.

@@ -132,7 +132,7 @@ type Insert struct {
 	RowAlias            string
 	Query               Query
 	OnDuplicate         []Assignment
-	// SharesInsertID says that both Rows and OnDuplicate call LAST_INSERT_ID, and at least one of them with an argument.
+	// SharesInsertID says that OnDuplicate and either Rows or Query call LAST_INSERT_ID, at least once with an argument.
 	SharesInsertID bool
 	// ReadsAssignedInsertID says that an upsert calls LAST_INSERT_ID both with and without an argument.
 	ReadsAssignedInsertID bool

@@ -13,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 func (s *scope) compileInsert(node *ast.Insert) Write {
@@ -38,7 +39,7 @@ func (s *scope) compileInsert(node *ast.Insert) Write {
 	if hasValues {
 		addRows = s.compileValues(builder, columnIndexes, node.Rows, len(node.Columns) == 0)
 	} else {
-		addRows = s.compileInsertSelect(builder, columnIndexes, node.Query)
+		addRows = s.compileInsertSelect(builder, columnIndexes, node)
 	}
 	var onDuplicate *upsert
 	if kind == kvclient.Upsert {
@@ -54,7 +55,8 @@ func (s *scope) compileInsert(node *ast.Insert) Write {
 	}
 
 	return func() (WriteResult, error) {
-		if !hasValues && s.IsAutocommit && s.InsertBatchRowCount > 0 {
+		// With SharesInsertID, the first row must not be committed before a second one is refused.
+		if !hasValues && !node.SharesInsertID && s.IsAutocommit && s.InsertBatchRowCount > 0 {
 			return (&batchWriter{rowBuilder: builder, kind: kind, onDuplicate: onDuplicate}).insertInBatches(addRows)
 		}
 		var counts kvclient.Result
@@ -131,10 +133,10 @@ func newValueCountError(rowNumber int) error {
 	return sqlerror.New(sqlerror.ValueCountMismatch, "Column count doesn't match value count at row %d", rowNumber)
 }
 
-func (s *scope) compileInsertSelect(builder *rowBuilder, columnIndexes []int, query ast.Query) func() error {
+func (s *scope) compileInsertSelect(builder *rowBuilder, columnIndexes []int, node *ast.Insert) func() error {
 	block := s.newScope()
 	block.commonTables = s.commonTables
-	relation := block.compileQuery(query)
+	relation := block.compileQuery(node.Query)
 	source := &insertSource{block: block, carried: scalar.NewSource("", 0)}
 	s.AddReset(func() { source.rows = nil })
 	if block.output != nil && !block.grouping.isNeeded() {
@@ -152,6 +154,9 @@ func (s *scope) compileInsertSelect(builder *rowBuilder, columnIndexes []int, qu
 	values, isSet := make([]rowcodec.Value, len(builder.defaults)), make([]bool, len(builder.defaults))
 	return func() error {
 		return relation.Run(func(row []rowcodec.Value) error {
+			if node.SharesInsertID && builder.rowCount > 0 {
+				return syntax.ErrSharedInsertID
+			}
 			for position, index := range columnIndexes {
 				values[index], isSet[index] = row[position], true
 			}

@@ -76,18 +76,47 @@ func (p *parser) readInsert() *ast.Insert {
 	return insert
 }
 
-// readOnDuplicate refuses a query whose rows could depend on the update of an earlier row through LAST_INSERT_ID, or
+// ErrSharedInsertID refuses a query whose rows could depend on the update of an earlier row through LAST_INSERT_ID, or
 // the reverse. The query ends before the first update, and the order of its rows depends on the partitioning.
+var ErrSharedInsertID = NewUnsupportedError("LAST_INSERT_ID in both the query and ON DUPLICATE KEY UPDATE of an INSERT that calls " +
+	"LAST_INSERT_ID(expression); use a query of one row that calls it only in its select list, without DISTINCT, HAVING or LIMIT")
+
 func (p *parser) readOnDuplicate(insert *ast.Insert) {
-	sourceCallCount := p.insertIDCallCount
+	sourceCallCount, sourceReadsInsertID := p.insertIDCallCount, p.readsInsertID
 	insert.OnDuplicate = readList(p, p.readAssignment)
 	insert.ReadsAssignedInsertID = p.statement.AssignsLastInsertID && p.readsInsertID
-	isShared := p.statement.AssignsLastInsertID && sourceCallCount > 0 && p.insertIDCallCount > sourceCallCount
-	if query, isSelect := insert.Query.(*ast.Select); insert.Query == nil {
-		insert.SharesInsertID = isShared
-	} else if isShared && (!isSelect || len(query.From) > 0) {
-		p.fail(NewUnsupportedError("LAST_INSERT_ID in both the query and ON DUPLICATE KEY UPDATE of an INSERT that calls LAST_INSERT_ID(expression)"))
+	insert.SharesInsertID = p.statement.AssignsLastInsertID && sourceCallCount > 0 && p.insertIDCallCount > sourceCallCount
+	if !insert.SharesInsertID || insert.Query == nil || p.err != nil {
+		return
 	}
+	// Rows that LIMIT drops can evaluate the select list too, which matters if it reads the value.
+	block, isSelect := insert.Query.(*ast.Select)
+	if !isSelect || len(block.From) > 0 && (countSelectedInsertIDCalls(block) < sourceCallCount || block.Limit != nil && sourceReadsInsertID) {
+		p.fail(ErrSharedInsertID)
+	}
+}
+
+// countSelectedInsertIDCalls counts the calls of LAST_INSERT_ID that only the result rows of block evaluate: those of its
+// select list, and of a derived table without FROM that is its only table.
+func countSelectedInsertIDCalls(block *ast.Select) (callCount int) {
+	if block.IsDistinct || block.Having != nil {
+		return 0
+	}
+	for _, item := range block.Items {
+		ast.Walk(item.Expr, func(node ast.Expr) {
+			if call, isCall := node.(*ast.Call); isCall && call.Name == "last_insert_id" {
+				callCount++
+			}
+		})
+	}
+	if len(block.From) == 1 {
+		if table, isTable := block.From[0].(*ast.Table); isTable {
+			if derived, isSelect := table.Query.(*ast.Select); isSelect && len(derived.From) == 0 {
+				callCount += countSelectedInsertIDCalls(derived)
+			}
+		}
+	}
+	return callCount
 }
 
 func (p *parser) readRow() ast.Tuple {
