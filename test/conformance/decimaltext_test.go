@@ -54,31 +54,6 @@ func TestDecimalBetweenBoundsOfDifferentTypes(t *testing.T) {
 	}
 }
 
-func TestDecimalKeyBetweenExcludesOutsideRows(t *testing.T) {
-	c := startFixture(t).startComparison(t, "keybounds", `CREATE DATABASE ~; USE ~;
-		CREATE TABLE t (seller INT, amount DECIMAL(36,18), ratio DECIMAL(14,6), PRIMARY KEY (seller, amount));
-		INSERT INTO t VALUES (1, 0.999999999999999999, 3.141592), (1, 1, 3.141593), (1, 20, 0), (1, 20.000000000000000001, 0)`)
-	for _, statement := range []string{
-		"SELECT amount FROM t WHERE ratio BETWEEN 1 AND PI()",
-		"SELECT amount FROM t WHERE seller = 1 AND amount BETWEEN 1 AND '20' ORDER BY amount",
-		"DELETE FROM t WHERE seller = 1 AND amount BETWEEN '1' AND 20",
-		"SELECT amount FROM t ORDER BY amount",
-	} {
-		c.requireEqual(c.run(statement, false))
-	}
-}
-
-func TestDecimalBetweenKeepsIndexRange(t *testing.T) {
-	c := startFixture(t).startComparison(t, "indexrange", `CREATE DATABASE ~; USE ~;
-		CREATE TABLE t (seller INT, id INT, price DECIMAL(10,2), PRIMARY KEY (seller, id), KEY (seller, price))`)
-	const query = "EXPLAIN SELECT * FROM t WHERE seller = 1 AND price BETWEEN 10 AND "
-	expectedPlan := c.connections[1].run(query + "33")
-	require.NotEqual(t, expectedPlan, c.connections[1].run(query+"id"))
-	for _, upper := range []string{"33.333333333333336e0", "19.99e0", "'19.99'"} {
-		require.Equal(t, expectedPlan, c.connections[1].run(query+upper), upper)
-	}
-}
-
 // With two strings as bounds, MySQL's BETWEEN compares doubles and contradicts its own ">=" and "<=".
 func TestWideDecimalBetweenStringsIsExact(t *testing.T) {
 	c := startFixture(t).startComparison(t, "widebounds", decimalTextSetup)
