@@ -50,3 +50,6 @@ At 8b87a6a, again no run had a wrong answer or a failed request, and only the fi
 
 At 04d2a36 no run had a wrong answer. The host withheld most of the CPU in one run of 55885d9 and two of 04d2a36, which missed their gates.
 In the other runs, server CPU for a request was 543 and 539 µs at 55885d9, and 567 µs at 04d2a36, which held every gate.
+
+At 485f2be6 no run had a wrong answer or a failed request, and only the first run of 55885d9 missed a gate. Server CPU for a request was
+562, 549 and 550 µs at 55885d9, and 560, 557 and 542 µs at 485f2be6.
