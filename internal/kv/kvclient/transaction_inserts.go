@@ -130,7 +130,9 @@ func (t *Transaction) confirmDuplicates(ctx context.Context, table, schema *rowc
 	if err != nil || !slices.ContainsFunc(t.rangeChecks, func(check *protocol.RangeCheck) bool { return check.Digest.Equals(nil) }) {
 		return err
 	}
-	duplicates, err := t.client.readReferencedRows(ctx, table, schema, rows)
+	// The insert meets the transaction's own write of a key, not the stored value.
+	unwritten := slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return t.writes.Find(row.Key) >= 0 })
+	duplicates, err := t.client.readReferencedRows(ctx, table, schema, unwritten)
 	for _, duplicate := range duplicates {
 		t.markEmptyScansOutdated(table, duplicate)
 	}

@@ -26,6 +26,7 @@ func TestValidation(t *testing.T) {
 	t.Run("StatementWithoutRequest", func(t *testing.T) { testStatementWithoutRequest(t, f, f.connectToNewDatabase(t, "unsent")) })
 	t.Run("OwnWriteAfterTypeChange", func(t *testing.T) { testOwnWriteAfterTypeChange(t, f, f.connectToNewDatabase(t, "retyped")) })
 	t.Run("JoinThroughLocalIndex", func(t *testing.T) { testJoinThroughLocalIndex(t, f, f.connectToNewDatabase(t, "narrowed")) })
+	t.Run("InsertOfFreedValue", func(t *testing.T) { testInsertOfFreedValueKeepsEmptyScan(t, f, f.connectToNewDatabase(t, "freed")) })
 	t.Run("WideningKey", func(t *testing.T) { testWideningKey(t, f, f.connectToNewDatabase(t, "widening")) })
 	t.Run("EqualityAfterManyBounds", func(t *testing.T) { testEqualityAfterManyBounds(f.connectToNewDatabase(t, "bounds")) })
 	t.Run("ConstructedCollision", func(t *testing.T) { testConstructedCollision(t, f, f.connectToNewDatabase(t, "collision")) })
@@ -248,4 +249,17 @@ func testJoinThroughLocalIndex(t *testing.T, f *fixture, c *client) {
 	other.expect("SELECT id FROM narrowed.products WHERE id = 201 FOR UPDATE NOWAIT", "201")
 	other.mustRun("ROLLBACK")
 	c.expect("COMMIT", "affected 0")
+}
+
+// Only error 1062 exempts an empty scan from validation, and an entry that the transaction has deleted causes none.
+func testInsertOfFreedValueKeepsEmptyScan(t *testing.T, f *fixture, c *client) {
+	other := f.connect(t, 0, "root")
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, u INT, c INT, UNIQUE (u))")
+	c.mustRun("SET TRANSACTION ISOLATION LEVEL READ COMMITTED")
+	c.mustRun("BEGIN")
+	c.expect("DELETE FROM t WHERE c = 5", "affected 0")
+	other.mustRun("INSERT INTO freed.t VALUES (2, 0, 5)")
+	c.expect("UPDATE t SET u = 9 WHERE id = 2", "affected 1")
+	c.expect("INSERT INTO t VALUES (1, 0, 0)", "affected 1")
+	c.expect("COMMIT", "error 1213")
 }
