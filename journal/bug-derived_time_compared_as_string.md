@@ -21,3 +21,5 @@
 | `COALESCE(x) = '10:00'`, `'10:00' IN (x, x)`, `(x, id) > ('10:00', 1)`, or `x` and a string column | Strings |
 | `x = ?` or `x > ?`, merged or not | Times. Whether `=` rounds depends on the plan |
 | `x = @variable` | Depends on the plan |
+
+Also open, with no fix tried: `COALESCE(?, opens)` with a bound string is a string. Adding an `INTERVAL` gives NULL, and `SET opens = GREATEST(COALESCE(opens, ?), ?)` with `'9:30'` replaces 12:00:00.

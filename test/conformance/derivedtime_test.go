@@ -65,10 +65,11 @@ func TestComputedConstantBesideMaterializedTime(t *testing.T) {
 func TestComputedTimeIsComparedAsString(t *testing.T) {
 	c := startFixture(t).startComparison(t, "timeasstring", derivedTimeSetup)
 	for condition, parameter := range map[string]string{
-		"TIME(opens) > ?":                    "",
-		"TIME(opens) BETWEEN ? AND '11:00'":  "9:00",
-		"opens <= LEAST(?, closes, '11:00')": "9:00",
-		"? IN (SELECT opens FROM t)":         "10:00",
+		"TIME(opens) > ?":                              "",
+		"TIME(opens) BETWEEN ? AND '11:00'":            "9:00",
+		"opens <= LEAST(?, closes, '11:00')":           "9:00",
+		"? IN (SELECT opens FROM t)":                   "10:00",
+		"COALESCE(?, opens) + INTERVAL 1 HOUR IS NULL": "09:30",
 	} {
 		knownissue.Expect(t, "derived_time_compared_as_string", func() error {
 			return c.checkRows(t, "SELECT id FROM t WHERE "+condition+" ORDER BY id", parameter)
