@@ -4,4 +4,4 @@
 - **Symptom:** Above 4,000 outer rows, the statement gets 1365, 1690, 1242 or 1292 and changes nothing. 55885d9 does the same.
 - **Cause:** The scan that replaces the lookups evaluates the table's own conditions on every row.
 - **Open:** No fix was tried. Without that scan, larger joins get 1197.
-- **Test:** `TestLargeJoinIgnoresErrorOfUnjoinedRow` in `sqlengine`, as a known issue.
+- **Test:** `TestLargeJoinIgnoresUnjoinedRows` in `sqlengine`, as a known issue.

@@ -27,9 +27,10 @@ func TestJoinThroughUnselectiveIndexLocksOnlyJoinedRows(t *testing.T) {
 	})
 }
 
-func TestLargeJoinIgnoresErrorOfUnjoinedRow(t *testing.T) {
+func TestLargeJoinIgnoresUnjoinedRows(t *testing.T) {
 	const rowCount = 4100
-	c := startFixture(t).connectToNewDatabase(t, "shop")
+	f := startFixture(t)
+	c, other := f.connectToNewDatabase(t, "shop"), f.connect(t, 0, "root")
 	c.mustRun("CREATE TABLE orders (id INT PRIMARY KEY)")
 	c.mustRun("CREATE TABLE items (order_id INT, line INT, quantity INT, PRIMARY KEY (order_id, line)) PARTITION BY KEY (order_id)")
 	c.mustRun("INSERT INTO orders VALUES " + formatList(rowCount, func(index int) string { return fmt.Sprintf("(%d)", index) }))
@@ -39,6 +40,17 @@ func TestLargeJoinIgnoresErrorOfUnjoinedRow(t *testing.T) {
 		_, err := c.run("UPDATE orders LEFT JOIN items ON order_id = id AND 1 / quantity > 1 SET quantity = 2")
 		if sqlerror.HasCode(err, sqlerror.DivisionByZero) {
 			return knownissue.NewViolation("an item without an order was evaluated: %v", err)
+		}
+		return err
+	})
+
+	c.mustRun("BEGIN")
+	c.expect("UPDATE orders LEFT JOIN items ON order_id = id SET quantity = IF(id = 0, 2, 1)", "affected 1")
+	other.mustRun("INSERT INTO shop.items VALUES (-2, 1, 1)")
+	knownissue.Expect(t, "prefix_join_of_4500_rows_scans_inner_table", func() error {
+		_, err := c.run("COMMIT")
+		if sqlerror.HasCode(err, sqlerror.Retryable) {
+			return knownissue.NewViolation("the insert of an item without an order failed the commit: %v", err)
 		}
 		return err
 	})
