@@ -134,7 +134,7 @@ func (t *Transaction) confirmDuplicates(ctx context.Context, table, schema *rowc
 	unwritten := slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return t.writes.Find(row.Key) >= 0 })
 	duplicates, err := t.client.readReferencedRows(ctx, table, schema, unwritten)
 	for _, duplicate := range duplicates {
-		t.markEmptyScansOutdated(table, duplicate)
+		t.outdated.candidates = append(t.outdated.candidates, tableRow{table, duplicate})
 	}
 	return err
 }

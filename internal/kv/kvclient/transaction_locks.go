@@ -199,6 +199,23 @@ type outdatedChecks struct {
 	// requiredRows and requiredRanges found no row, but their statement did. They stay checked; see EndStatement.
 	requiredRows   map[*protocol.RowCheck]bool
 	requiredRanges map[*protocol.RangeCheck]bool
+	// candidates are the stored rows that the inserts of the running Mutate have met.
+	candidates []tableRow
+}
+
+type tableRow struct {
+	schema *rowcodec.Schema
+	row    Row
+}
+
+// resolveDuplicateCandidates follows a Mutate that has returned err. Only error 1062 shows the client a duplicate.
+func (t *Transaction) resolveDuplicateCandidates(err error) {
+	for _, candidate := range t.outdated.candidates {
+		if sqlerror.HasCode(err, sqlerror.DuplicateKey) {
+			t.markEmptyScansOutdated(candidate.schema, candidate.row)
+		}
+	}
+	t.outdated.candidates = nil
 }
 
 func (o *outdatedChecks) addDuplicate(check *protocol.RangeCheck, row Row) {
