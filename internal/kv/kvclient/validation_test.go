@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -117,9 +118,17 @@ func TestDuplicateOfStaleScanIsAConflict(t *testing.T) {
 // abandonWrite applies mutations through a router that dies after its step lastAction.
 func (f *fakeStore) abandonWrite(lastAction protocol.TransactionStep_Action, mutations ...Mutation) {
 	dead, isDying := f.newClient(Config{}), make(chan struct{}, 1)
+	var preparedIDs sync.Map
 	f.setFaults(func(request *protocol.WriteRequest) writeFault {
-		if request.GetStep().GetAction() <= lastAction {
+		step := request.GetStep()
+		id := string(step.GetTransaction().GetId())
+		if step.GetAction() == protocol.TransactionStep_PREPARE {
+			preparedIDs.Store(id, true)
+		}
+		if step.GetAction() <= lastAction {
 			return faultNone
+		} else if _, isPrepared := preparedIDs.Load(id); !isPrepared { // A late cleanup of an earlier transaction.
+			return faultDropRequest
 		}
 		select {
 		case isDying <- struct{}{}:
