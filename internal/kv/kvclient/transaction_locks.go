@@ -208,10 +208,15 @@ type tableRow struct {
 	row    Row
 }
 
-// resolveDuplicateCandidates follows a Mutate that has returned err. Only error 1062 shows the client a duplicate.
-func (t *Transaction) resolveDuplicateCandidates(err error) {
+// resolveDuplicateCandidates follows a Mutate that has returned err. Only error 1062 for inserts shows the client
+// a duplicate. A change of a primary key also deletes a row, whose own index entries are among the candidates.
+func (t *Transaction) resolveDuplicateCandidates(mutations []Mutation, err error) {
+	if len(t.outdated.candidates) == 0 {
+		return
+	}
+	isShown := sqlerror.HasCode(err, sqlerror.DuplicateKey) && !slices.ContainsFunc(mutations, func(m Mutation) bool { return m.Kind != Insert })
 	for _, candidate := range t.outdated.candidates {
-		if sqlerror.HasCode(err, sqlerror.DuplicateKey) {
+		if isShown {
 			t.markEmptyScansOutdated(candidate.schema, candidate.row)
 		}
 	}

@@ -31,7 +31,7 @@ func canInsertUnchecked(m *Mutation) bool {
 // Without ChecksInserts, an insert of a key that is already stored may fail only in Commit.
 func (t *Transaction) Mutate(ctx context.Context, mutations ...Mutation) (total Result, err error) {
 	savepoint, readCount := t.GetSavepoint(), len(t.reads)
-	defer func() { t.resolveDuplicateCandidates(err) }()
+	defer func() { t.resolveDuplicateCandidates(mutations, err) }()
 	t.firstRead.disprove()
 	isIncrement, readColumns := false, rowcodec.ColumnSet(0)
 	if t.options.LocksRows && len(mutations) == 1 {

@@ -42,6 +42,12 @@ func TestEmptyScanBeforeInsert(t *testing.T) {
 	c.expect("UPDATE t SET u = 9"+row, "affected 1")
 	c.expect("COMMIT", "error 1213")
 
+	// IGNORE hides this error 1062, whose duplicate is row 4.
+	outdateScan()
+	other.mustRun("INSERT INTO t VALUES (1, 4, 4, 4, 0)")
+	c.mustRun("INSERT IGNORE INTO t VALUES (1, 2, 0, 0, 0) ON DUPLICATE KEY UPDATE id = 4")
+	c.expect("COMMIT", "error 1213")
+
 	checkCommit := func() error {
 		c.expect("UPDATE t SET u = 9"+row, "affected 1")
 		_, err := c.run("COMMIT")
