@@ -65,4 +65,9 @@ func TestEmptyScanBeforeInsert(t *testing.T) {
 	c.mustRun("SELECT * FROM t" + row + " FOR UPDATE")
 	c.expect("INSERT INTO t VALUES (1, 2, 7, 7, 0)", "error 1062")
 	knownissue.Expect(t, "duplicate_of_locked_key_exempts_no_scan", checkCommit)
+
+	outdateScan()
+	c.mustRun("INSERT INTO t VALUES (1, 4, 4, 4, 0)")
+	c.expect("UPDATE t SET id = 2 WHERE seller = 1 AND id = 4", "error 1062")
+	knownissue.Expect(t, "primary_key_update_1062_exempts_no_scan", checkCommit)
 }
