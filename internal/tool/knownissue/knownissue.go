@@ -9,7 +9,7 @@
 //	})
 //
 // The check always runs. It must force its interleaving, because a run in which the bug
-// does not show fails the test. The README lists each name under "Known issues".
+// does not show fails the test. docs/known-issues.md lists each name.
 package knownissue
 
 import (
@@ -30,7 +30,7 @@ func Expect(t testing.TB, name string, check func() error) {
 	t.Helper()
 	switch err := check(); {
 	case err == nil:
-		t.Errorf("known issue %s did not show; if it is fixed, remove its marker and its line in the README", name)
+		t.Errorf("known issue %s did not show; if it is fixed, remove its marker and its row in docs/known-issues.md", name)
 	case !errors.Is(err, errViolation):
 		t.Errorf("the check of known issue %s failed for another reason: %v", name, err)
 	default:

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestReadmeListsTheMarkedIssues(t *testing.T) {
+func TestManualListsTheMarkedIssues(t *testing.T) {
 	root := os.DirFS("../../..")
 	findNames := func(pattern, path string) (names []string) {
 		text, err := fs.ReadFile(root, path)
@@ -33,7 +33,7 @@ func TestReadmeListsTheMarkedIssues(t *testing.T) {
 			return err
 		}))
 	}
-	for _, name := range findNames("(?m)^\\| `(\\w+)` \\|", "README.md") {
+	for _, name := range findNames("(?m)^\\| `(\\w+)` \\|", "docs/known-issues.md") {
 		listedNames[name] = true
 	}
 	require.Equal(t, markedNames, listedNames)
