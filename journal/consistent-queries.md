@@ -20,7 +20,7 @@ The last three in sequence: indexes, then a commit, then locks on what the faile
 rests on the commit protocol that transactions already use.
 
 A list of the newest rows cannot pass any of these during a sale: at 10,000 inserts/s, about ten rows enter its range while it runs.
-It gives up only those rows, [by whole transactions](bug-list_shows_half_a_transaction.md), and reads the ones that it returns again.
+It gives up only those rows, [by whole transactions](bugs/list_shows_half_a_transaction.md), and reads the ones that it returns again.
 
 The first version had no limit on partitions. On saturated cores, `COUNT(*)` of a few hundred rows beside a stream of inserts took 0.5 s
 on 256 partitions. On 4,096 it failed with 1213 and held up an insert for 4.6 s. Queries over more than 512 partitions now count as large.

@@ -30,7 +30,7 @@ No run had a wrong answer or a failed request.
 | Write p99, ms | 116, 54, 21 | 20, 30, 24 |
 | Range read and list p99, ms | 56, 57, 40 | 37, 47, 39 |
 
-Its lists use a local index. Those with a join or a global index [are slower](bug-global_list_shows_half_an_update.md).
+Its lists use a local index. Those with a join or a global index [are slower](bugs/global_list_shows_half_an_update.md).
 
 It was repeated again at ef363d9. No run had a wrong answer or a failed request, and only the first run of 55885d9 missed a gate.
 

@@ -6,10 +6,10 @@ A model that did not write the code compared the brief, the README and the docs 
 
 | Disagreement | Now |
 |---|---|
-| The snapshot of a query ended at 10,000 keys on one page and also at 4 MiB on another | Both only select the method. [Every query is a snapshot](bug-large_query_shows_half_a_transaction.md) |
-| Unsupported SQL was said to be refused, but `ONLY_FULL_GROUP_BY`, `LOCK TABLES ... WRITE` and two privileges did nothing | [Enforced](bug-ungrouped_column_accepted.md), [refused](bug-lock_tables_blocks_nobody.md) and [checked](bug-unchecked_privileges.md) |
+| The snapshot of a query ended at 10,000 keys on one page and also at 4 MiB on another | Both only select the method. [Every query is a snapshot](bugs/large_query_shows_half_a_transaction.md) |
+| Unsupported SQL was said to be refused, but `ONLY_FULL_GROUP_BY`, `LOCK TABLES ... WRITE` and two privileges did nothing | [Enforced](bugs/ungrouped_column_accepted.md), [refused](bugs/lock_tables_blocks_nobody.md) and [checked](bugs/unchecked_privileges.md) |
 | The 2 s covered a one-way cut, but chaos exempted `cut-one-way` from its delay check | The exemption is gone. In 21 such cuts (`--seed 3 --duration 120s`, on a busy machine) no request failed, and the longest took 1.34 s |
-| The README said serializable, and the guarantees had six exceptions | A [write with a `LIMIT`](bug-limited_write_misses_row.md) and [forged digests](bug-forged_digest_passes_validation.md) are fixed. The README names the lists, and the levels that a client asks for |
+| The README said serializable, and the guarantees had six exceptions | A [write with a `LIMIT`](bugs/limited_write_misses_row.md) and [forged digests](bugs/forged_digest_passes_validation.md) are fixed. The README names the lists, and the levels that a client asks for |
 
 ## One page was wrong or incomplete
 

@@ -252,7 +252,7 @@ clear a delay. Most of those delays were the generator's backlog after an outage
 None of the runs at 12de930 takes a disk back to the cluster's first moments, which is what [seed 604403](simulation.md) did.
 
 By reading, c304517 leaves a liveness gap, which was not reproduced. A group remembers one sender that its descriptor does not name. If a second
-replaces the leader there before that leader is declared dead, the follower may still ignore pre-votes. That was [shown and fixed later](bug-follower_forgets_unknown_leader.md).
+replaces the leader there before that leader is declared dead, the follower may still ignore pre-votes. That was [shown and fixed later](bugs/follower_forgets_unknown_leader.md).
 
 ## The changes since `f897b38`
 
@@ -407,7 +407,7 @@ are the same, with three additions:
 | **The new parser gave wrong results** for `ORDER BY +1` and `GROUP BY +1`, for `_binary'a' 'b'`, and for an `ORDER BY` expression after a parenthesized `SELECT` | `ec876fe` |
 | It refused `TABLE t`, three type names and `ALTER INDEX`, which had worked | `ec876fe` |
 | `DELETE ... LIMIT 1, 2` deleted rows, also before; MySQL refuses it | `ec876fe` |
-| `hotsplit check` reports keys without a partition if a global index is dropped while it runs. `0679c1e` does too | [Later](bug-check_reports_dropped_group.md) |
+| `hotsplit check` reports keys without a partition if a global index is dropped while it runs. `0679c1e` does too | [Later](bugs/check_reports_dropped_group.md) |
 | If a store loses only its links to the other stores during merges and moves, lists in progress get 1213 after 1.9 s: 22 in 16 cuts, and 24 in 13 at `0679c1e` | None; promise 5 excludes such cuts |
 
 Reading found nothing in skipped range checks, copied key runs, read queues, repeated large reads, learner changes, segment summaries, plan guards or the account codec.

@@ -101,7 +101,7 @@ Now each later prepare renews the timeout. On one busy machine, with 24 stores o
 | Also wait for the locks' release after a slow commit | 96 | 1 of 2, in 23 s | 134 |
 | Also double each prepare's timeout | 96 | 0 of 2 | 308, 45 |
 
-So that only made the collapse start later; [a throttle](bug-wide_commits_collapse.md) ends it. In the failed runs with a renewed timeout the stores were so starved that they logged 200 to 500 changes of a
+So that only made the collapse start later; [a throttle](bugs/wide_commits_collapse.md) ends it. In the failed runs with a renewed timeout the stores were so starved that they logged 200 to 500 changes of a
 peer's liveness. With four CPUs both builds take 4 to 6 s, where the second release took 20 s; that gain is not from this change.
 The 96 machines were not measured again.
 

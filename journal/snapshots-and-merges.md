@@ -50,7 +50,7 @@ did. There were three separate waits. Times are simulated, from the disk loss to
 
 Ending the wait when a member's store falls silent was the other option. It takes up to 800 ms, and misses a member that is live but stuck.
 
-A demotion also [cancels a move or a size split's scan](bug-demotion_waits_for_a_move.md). It still waits for an aborted merge's unfreeze, which needs a leader of the right partition.
+A demotion also [cancels a move or a size split's scan](bugs/demotion_waits_for_a_move.md). It still waits for an aborted merge's unfreeze, which needs a leader of the right partition.
 
 ## A child's log waits for its parent
 

@@ -1,7 +1,7 @@
 # Shortcuts that skip a validation or a lock
 
 A model that did not write the code read `internal/kv/kvclient` for the places where it omits a read, a lock, a check or a commit. It disabled the guards
-below one at a time, and ran the package's tests. One wrong result was found: [an error after lost range locks](bug-error_after_lost_range_locks.md).
+below one at a time, and ran the package's tests. One wrong result was found: [an error after lost range locks](bugs/error_after_lost_range_locks.md).
 
 The new tests are in `shortcuts_*_test.go` and `rowwatch_test.go`. Their store grants every row lock and enforces none, as after a leader's crash,
 so only validation can keep a transaction serializable. A name without `Test` is a subtest there.

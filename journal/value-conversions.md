@@ -79,7 +79,7 @@ Manual queries on MySQL showed two related rules that are not implemented:
 
 - Without an index, `BETWEEN` compares doubles even if a string bound is a valid number, for a `DECIMAL` column or beside an integer
   bound. hotsplit can compare such a bound exactly, which keeps the key range; the results differ only beyond 15 digits.
-  For a non-numeric bound it now compares doubles, without a key range. See also [the plan cache](bug-between_depends_on_plan_cache.md).
+  For a non-numeric bound it now compares doubles, without a key range. See also [the plan cache](bugs/between_depends_on_plan_cache.md).
 - `JSON_ARRAY(-IFNULL(int_column, decimal_column))` keeps the scale of the selected operand. A later comparison of that query showed no difference any more.
 
 ## Decisions

@@ -16,7 +16,7 @@ Later runs on fresh seeds:
 | Grammar | Seeds | Statements | Differences |
 |---|---|---|---|
 | Writes | 16 of 71000 to 71019, which ended before the run's timeout; 73000 to 73007 | 80,000; 20,000 | None |
-| Queries (`-run QueryStructures`) | 72000 to 72199 | 100,000 | 3, of [one kind](bug-group_by_ignores_alias_of_using_column.md) |
+| Queries (`-run QueryStructures`) | 72000 to 72199 | 100,000 | 3, of [one kind](bugs/group_by_ignores_alias_of_using_column.md) |
 | Queries, after that fix | 74000 to 74199 | 100,000 | None |
 | Writes, at c930540 | 91000 to 91039, with `-writes 2500` | 100,000 | None |
 | Queries, at c930540 | 92000 to 92199 | 100,000 | None |
@@ -25,4 +25,4 @@ Later runs on fresh seeds:
 | Joined updates (`-run JoinedUpdates`), after that fix | 20 to 69, of which those up to 50 had guided it | 10,000 | None, apart from refusals with 1235 |
 
 The grammar has no `LOAD DATA` and no volatile function; the scripts in `test/conformance/testdata` cover those.
-Nor do its joined updates read an assigned column, so it could not find [that bug](bug-joined_update_reads_assigned_value.md). `TestJoinedUpdatesMatchAPlanOfMySQL` generates them.
+Nor do its joined updates read an assigned column, so it could not find [that bug](bugs/joined_update_reads_assigned_value.md). `TestJoinedUpdatesMatchAPlanOfMySQL` generates them.

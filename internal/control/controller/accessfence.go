@@ -19,7 +19,7 @@ const fenceSurveyTimeout = 900 * time.Millisecond
 const routerReconnectTimeout = 2 * time.Second
 
 // setPrivileges changes the accounts. A revocation also returns the stores that may still serve
-// a router without it. See journal/bug-revoked_access_continues.md.
+// a router without it. See journal/bugs/revoked_access_continues.md.
 func (s *service) setPrivileges(
 	ctx context.Context, request *protocol.SetPrivilegesRequest,
 ) (*protocol.SetPrivilegesResponse, error) {

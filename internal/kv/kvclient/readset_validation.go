@@ -13,7 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
-// This file validates a set from NewReadSet. See journal/bug-dump_misses_reverted_transfer.md.
+// This file validates a set from NewReadSet. See journal/bugs/dump_misses_reverted_transfer.md.
 //
 // Invariant: the version and the cursor of a read name a past state in which it returned its rows. So if a round of
 // checks finds no write after them, all reads were current at the start of that round. Equal rows alone would

@@ -25,7 +25,7 @@ const (
 	// baseWatchRowLimit is the rows that a watch may report beyond the keys that its transaction has searched.
 	baseWatchRowLimit = 1_000_000
 	// maxRescanCount is how often the spans of lost watches may repeat that search in full. A rolling
-	// restart alone ends a watch at each change of leader. See journal/bug-large_write_refused_after_two_rescans.md.
+	// restart alone ends a watch at each change of leader. See journal/bugs/large_write_refused_after_two_rescans.md.
 	maxRescanCount = 10
 )
 

@@ -17,7 +17,7 @@ const salvageBatchBytes = 1 << 20
 //
 // The store keeps its identity and its Raft log, so it forgets no vote and no acknowledgement. A
 // replica is copied whole or not at all, and a missing one receives a snapshot like any other.
-// See journal/bug-two_damaged_files_discard_majority.md.
+// See journal/bugs/two_damaged_files_discard_majority.md.
 type salvager struct {
 	*Store
 	target *pebble.DB
