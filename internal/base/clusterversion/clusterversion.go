@@ -23,9 +23,11 @@ const (
 	// V3 bounds the work of an entry, fences tables before their names change, and
 	// names the cluster in every connection.
 	V3 Version = 3
+	// V4 gives each commit a timestamp.
+	V4 Version = 4
 
 	// Latest is the newest version that this binary supports. A new cluster starts at it.
-	Latest = V3
+	Latest = V4
 )
 
 // Decode converts a protobuf field, which V1 leaves at zero.
