@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
@@ -27,14 +26,6 @@ const (
 
 // maxCost is the budget of a whole commit. It is immutable.
 var maxCost = &protocol.WriteCost{RowBytes: MaxTransactionBytes, IndexBytes: MaxIndexBytes, ReadBytes: MaxReadBytes}
-
-// getBudget returns the budget of a commit that has spent nothing, or nil if the stores may not know budgets.
-func (c *Client) getBudget() *protocol.WriteCost {
-	if c.GetClusterVersion() < clusterversion.V3 {
-		return nil
-	}
-	return maxCost
-}
 
 // newBudgetError returns error 1197 for a part that reached cost, with all that remained of maxCost as its budget.
 func newBudgetError(cost, budget *protocol.WriteCost) error {
@@ -75,12 +66,9 @@ type prepareBudget struct {
 	reservedBytes int64 // Of Client.preparedBytes.
 }
 
-// newPrepareBudget returns nil if the stores may not know budgets. knownRowBytes
+// newPrepareBudget starts with an allowance near the estimate. knownRowBytes
 // is the size that the router has counted, which includes the rows of repeated updates.
 func (c *Client) newPrepareBudget(work *workload, schemas schemaSet, knownRowBytes int) *prepareBudget {
-	if c.getBudget() == nil {
-		return nil
-	}
 	estimate := work.estimateCost(schemas)
 	return &prepareBudget{client: c, allowance: &protocol.WriteCost{
 		RowBytes:   min(max(estimate.RowBytes, uint64(knownRowBytes))+allowanceSlackBytes, maxCost.RowBytes),
@@ -98,12 +86,9 @@ func (b *prepareBudget) subtractSpent(limit *protocol.WriteCost) *protocol.Write
 	}
 }
 
-// divideAllowance returns a budget for each part, in proportion to their estimates. All are nil if b is.
+// divideAllowance returns a budget for each part, in proportion to their estimates.
 func (b *prepareBudget) divideAllowance(op *operation, parts []*workload, schemas schemaSet) ([]*protocol.WriteCost, error) {
 	shares := make([]*protocol.WriteCost, len(parts))
-	if b == nil {
-		return shares, nil
-	}
 	var totalWeight protocol.WriteCost
 	for index, part := range parts {
 		shares[index] = part.estimateCost(schemas)
@@ -169,7 +154,7 @@ func (b *prepareBudget) raiseAllowance(parts []oversizedPart) (isRaised bool) {
 // getPrimaryBudget returns all that the prepares have left. The primary keeps nothing prepared.
 func (a *commitAttempt) getPrimaryBudget() *protocol.WriteCost {
 	if a.budget == nil {
-		return a.client.getBudget()
+		return maxCost
 	}
 	return a.budget.subtractSpent(maxCost)
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -53,7 +52,6 @@ func forEachLayout(t *testing.T, test func(*testing.T, *fakeStore, *Client)) {
 				}
 			}
 			client := store.newClient(Config{})
-			client.version.Raise(clusterversion.V3)
 			test(t, store, client)
 		})
 	}
@@ -101,7 +99,6 @@ func TestLargeCommitsWaitForPreparedBytes(t *testing.T) {
 		store.split(getSellerPrefix(seller))
 	}
 	client := store.newClient(Config{})
-	client.version.Raise(clusterversion.V3)
 	require.NoError(t, client.preparedBytes.Acquire(t.Context(), maxPreparedBytes))
 	must(client.Mutate(t.Context(), table.buildMutations(Insert, 200)...))
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
@@ -33,9 +32,9 @@ func (c *Client) commit(op operation, buffers *commitBuffers) (Result, error) {
 	for {
 		attempt := commitAttempt{
 			client: c, buffers: buffers, locks: buffers.locks, schemas: buffers.schemas, work: buffers.work,
-			blockedKey: blockedKey, confirmsError: confirmsError, checksReservations: c.GetClusterVersion() >= clusterversion.V3,
+			blockedKey: blockedKey, confirmsError: confirmsError, checksReservations: true,
 		}
-		if attempt.checksReservations && !op.lockedSince.IsZero() && time.Since(op.lockedSince) >= reservationDelay {
+		if !op.lockedSince.IsZero() && time.Since(op.lockedSince) >= reservationDelay {
 			attempt.blockedSince = op.lockedSince.UnixNano()
 		}
 		err := attempt.run(&op)
@@ -311,7 +310,7 @@ func (a *commitAttempt) prepareParts(op *operation, parts []*workload) (result e
 		}
 	}
 	for _, response := range responses { // Before recordPrepare divides the allowance again.
-		if a.budget != nil && response.GetFailure() == nil {
+		if response.GetFailure() == nil {
 			a.budget.spent.Add(response.GetCost())
 		}
 	}

@@ -23,7 +23,7 @@ type partitionSample struct {
 
 // EstimateSizes divides the reported sizes of partitions among table and index ids, in the proportions
 // of the first page of some of them. It is exact if those pages hold all keys. schema is any table in
-// the partitions. It requires cluster version 2.
+// the partitions.
 func (c *Client) EstimateSizes(
 	ctx context.Context, schema *rowcodec.Schema, partitions []*protocol.PartitionStatus,
 ) (map[uint32]SizeEstimate, error) {

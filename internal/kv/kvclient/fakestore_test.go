@@ -100,6 +100,7 @@ func newFakeStore(t testing.TB, seed uint64) *fakeStore {
 	f.replicas[0].states[1].UseRowCache(statemachine.NewRowCache(1 << 20))
 	server.Handle(protocol.MethodWrite, f.handleWrite)
 	server.Handle(protocol.MethodRead, f.handleRead)
+	server.Handle(protocol.MethodLock, grantLocks)
 	return f
 }
 

@@ -71,8 +71,6 @@ func (c *Client) waitForTableLocks(ctx context.Context, schema *rowcodec.Schema,
 		return end, nil // A later step has begun, and either follows this wait or repeats it.
 	case err != nil:
 		return nil, err
-	case response.RowCount > 0:
-		return end, nil // An older store has run the scan, which waits only for prepared writes.
 	}
 	return response.ResumeKey, nil
 }

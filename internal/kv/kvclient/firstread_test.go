@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
@@ -17,7 +16,6 @@ import (
 func TestReadOnlyTransactionIsSerializedAtItsFirstRead(t *testing.T) {
 	store, table := newFakeStore(t, 1), newTestTable(20, 1, newAmountIndex(21))
 	client, random := store.newClient(Config{}), rand.New(rand.NewPCG(1, 0))
-	client.version.Raise(clusterversion.V2)
 	getAccount := func(seller, amount int64) order { return order{seller, 0, 0, 0, amount} }
 	table.insertOrders(t, client, 3, func(seller int64) order { return getAccount(seller, 100) })
 	var writeCount atomic.Int64
@@ -56,7 +54,6 @@ func TestReadOnlyTransactionIsSerializedAtItsFirstRead(t *testing.T) {
 func TestScanOfSplitSellerIsValidatedAfterPointRead(t *testing.T) {
 	store, table := newFakeStore(t, 1), newTestTable(20, 1, newAmountIndex(21))
 	client := store.newClient(Config{})
-	client.version.Raise(clusterversion.V2)
 	getAccount := func(id, amount int64) order { return order{1, id, 0, 0, amount} }
 	store.split(append(table.newScan(table.Primary, 1).Range.Prefix, 0x80))
 	table.insertOrders(t, client, 8, func(id int64) order { return getAccount(id, 100) })

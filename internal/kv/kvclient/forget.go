@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
@@ -17,9 +16,6 @@ const forgetDelay = 50 * time.Millisecond
 // forgetTransaction deletes a commit record soon. The first caller of an interval
 // deletes those of the others too, and gets their error.
 func (c *Client) forgetTransaction(transaction *protocol.TransactionRef) error {
-	if c.GetClusterVersion() < clusterversion.V2 {
-		return c.deleteRecords([]*protocol.TransactionRef{transaction})
-	}
 	transactions := c.resolvedTransactions.addItem(c.background, transaction, forgetDelay)
 	if transactions == nil {
 		return nil

@@ -32,7 +32,7 @@ func TestListEndsAtItsTimeout(t *testing.T) {
 					store.mutateLocked(listedTable.newMutation(Update, order{0, id, 0, 0, 1}))
 				}
 			})
-			_, err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+			err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 				_, err := listedTable.collectOrders(client.Scan(ctx, newList(listedTable.Primary, 10)))
 				return err
 			})

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
@@ -65,7 +64,7 @@ func TestJoinedListOfBusyRowsLocksNothing(t *testing.T) {
 	f := newJoinFixture(t)
 	var newest, product order
 	writeCount := f.store.writeCount.Load()
-	must(f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+	require.NoError(t, f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 		newest = f.listOrders(ctx)[0]
 		f.commitMutations(f.newOrderInsert(), newProductUpdate(1))
 		product = f.readProduct(ctx)
@@ -85,7 +84,7 @@ func TestJoinedListOfManyPartitionsTakesNoSnapshot(t *testing.T) {
 	scan := listedTable.newScan(listedTable.Primary)
 	scan.Order, scan.Limit = Descending, 5
 	var newest, product order
-	must(f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+	require.NoError(t, f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 		newest = must(listedTable.collectOrders(f.client.Scan(ctx, scan)))[1]
 		if f.lastID < 102 {
 			f.commitMutations(f.newOrderInsert(), newProductUpdate(1))
@@ -115,7 +114,7 @@ func TestCommittedListShowsNoWriteOfOmittedTransaction(t *testing.T) {
 			f := newJoinFixture(t)
 			var newest, product order
 			attemptCount := 0
-			must(f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+			require.NoError(t, f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 				newest = f.listOrders(ctx)[0]
 				if attemptCount++; attemptCount == 2 {
 					writeAfterList(f)
@@ -137,13 +136,13 @@ func TestListWithLookupsShowsWholeUpdates(t *testing.T) {
 	t.Parallel()
 	f := newJoinFixture(t)
 	must(f.client.Mutate(t.Context(), listedTable.newMutation(Insert, order{1, 99})))
-	must(f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error { // Starts the partitions' logs of changes.
+	require.NoError(t, f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error { // Starts the partitions' logs of changes.
 		f.listOrders(ctx)
 		f.readRow(ctx, 99)
 		return nil
 	}))
 	var newest, row order
-	must(f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+	require.NoError(t, f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 		if newest = f.listOrders(ctx)[0]; f.lastID == 99 {
 			f.commitMutations(f.newOrderInsert(), listedTable.newMutation(Insert, order{1, 100}))
 			f.commitMutations(listedTable.newMutation(Update, order{1, 100, 0, 0, 1}), listedTable.newMutation(Update, order{1, 99, 0, 0, 1}))
@@ -187,7 +186,7 @@ func TestListJoinedInItsPiecesShowsWholeUpdates(t *testing.T) {
 			}
 		})
 		var newest, item order
-		must(runQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+		require.NoError(t, runQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 			newest = must(listedTable.collectOrders(executor.Scan(ctx, newList(listedTable.Primary, 5))))[0]
 			item = listedTable.decodeOrder(must(executor.GetMany(ctx, listedTable.Schema, [][]byte{listedTable.getKey(order{0, itemID})}))[0])
 			return nil
@@ -241,7 +240,7 @@ func TestReadOnlyTransactionCommitsQueryOfBusyRows(t *testing.T) {
 			f := newJoinFixture(t)
 			transaction := f.client.Begin()
 			transaction.SetReadOnly()
-			must(transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+			require.NoError(t, transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 				must(listedTable.collectOrders(transaction.Scan(ctx, scan)))
 				must(transaction.Get(ctx, listedTable.Schema, listedTable.getKey(order{1, 1})))
 				if f.store.countMetadata("p") == 0 { // Otherwise the query has locked its rows.
@@ -272,7 +271,7 @@ func TestReadAfterFirstQueryIsValidatedAtItsSnapshot(t *testing.T) {
 			f := newJoinFixture(t)
 			transaction := f.client.Begin()
 			transaction.SetReadOnly()
-			must(transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+			require.NoError(t, transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 				must(listedTable.collectOrders(transaction.Scan(ctx, newList(listedTable.Primary, 5))))
 				f.commitMutations(f.newOrderInsert())
 				_, err := transaction.Get(ctx, listedTable.Schema, listedTable.getKey(order{1, 1}))
@@ -291,32 +290,13 @@ func TestReadAfterFirstQueryIsValidatedAtItsSnapshot(t *testing.T) {
 	}
 }
 
-// No query validates the range of a list before cluster version 3, so the commit must.
-func TestJoinedListOfTwoStatesDoesNotCommitDuringUpgrade(t *testing.T) {
-	t.Parallel()
-	f := newJoinFixture(t)
-	client := f.store.newClient(Config{})
-	client.version.Raise(clusterversion.V2)
-	transaction := client.Begin()
-	transaction.SetReadOnly()
-	var newest, product order
-	runReadOnlyQuery(t, transaction, func(ctx context.Context) {
-		if newest = must(listedTable.collectOrders(transaction.Scan(ctx, newList(listedTable.Primary, 5))))[0]; f.lastID == 99 {
-			f.commitMutations(f.newOrderInsert(), newProductUpdate(1))
-		}
-		product = listedTable.decodeOrder(must(transaction.Get(ctx, listedTable.Schema, listedTable.getKey(order{1, 1}))))
-	})
-	require.Equal(t, []int64{99, 1}, []int64{newest[columnID], product[columnAmount]})
-	require.ErrorIs(t, transaction.Commit(t.Context()), errConflict)
-}
-
 // runReadOnlyQuery runs body as a router runs a query of transaction.
 func runReadOnlyQuery(t *testing.T, transaction *Transaction, body func(context.Context)) {
 	if !transaction.IsBeforeReadOnlyInstant() {
 		body(t.Context())
 		return
 	}
-	must(transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+	require.NoError(t, transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 		body(ctx)
 		return nil
 	}))

@@ -50,13 +50,13 @@ func newList(index *rowcodec.Index, limit int) Scan {
 // runList fails the test unless the first attempt of the query is its result.
 func runList(t *testing.T, client *Client, scan Scan) (orders []order) {
 	attemptCount := 0
-	isSnapshot, err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) (err error) {
+	err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) (err error) {
 		attemptCount++
 		orders, err = listedTable.collectOrders(client.Scan(ctx, scan))
 		return err
 	})
-	if err != nil || !isSnapshot || attemptCount != 1 {
-		t.Errorf("list returned error %v after %d attempts, with isSnapshot %v", err, attemptCount, isSnapshot)
+	if err != nil || attemptCount != 1 {
+		t.Errorf("list returned error %v after %d attempts", err, attemptCount)
 	}
 	return orders
 }
@@ -315,7 +315,7 @@ func TestDescendingScanWithoutLimit(t *testing.T) {
 		for rowCount, expectedAttempts := range map[int]int{20: 1, firstRoundRows + 1: 2, orderCount + 1: 2} {
 			var orders []order
 			attemptCount := 0
-			_, err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+			err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 				scanner := client.Scan(ctx, newList(listedTable.Primary, 0))
 				defer scanner.Close()
 				for orders = nil; len(orders) < rowCount; {

@@ -219,7 +219,7 @@ func (f *fakeStore) commitLocked(number uint64, mutations ...Mutation) {
 
 // runQueryUntil returns the first rowCount orders of scan that isSelected accepts, and the number of attempts.
 func runQueryUntil(t *testing.T, client *Client, scan Scan, rowCount int, isSelected func(order) bool) (orders []order, attemptCount int) {
-	_, err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+	err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 		scanner := client.Scan(ctx, scan)
 		defer scanner.Close()
 		for orders, attemptCount = nil, attemptCount+1; len(orders) < rowCount; {
@@ -278,7 +278,7 @@ func TestQueryShowsNoWriteOfTransactionThatItsListOmits(t *testing.T) {
 		waitUntil(t, "all locks are released", func() bool { return store.countMetadata("pr") == 0 })
 		writtenID, lastID, attemptCount := map[bool]int64{true: 1, false: 2}[writesReadRow], int64(99), 0
 		var newest, counter order
-		must(client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+		require.NoError(t, client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 			scanner := client.Scan(ctx, newList(listedTable.Primary, 5))
 			defer scanner.Close()
 			newest, attemptCount = must(listedTable.collectOrders(scanner))[0], attemptCount+1
@@ -335,7 +335,7 @@ func TestFirstReadOnlyQueryIsRepeatedUntilConsistent(t *testing.T) {
 	transaction.SetReadOnly()
 	require.True(t, transaction.IsBeforeReadOnlyInstant())
 	var newest, counter order
-	must(transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+	require.NoError(t, transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 		if newest = must(listedTable.collectOrders(transaction.Scan(ctx, newList(listedTable.Primary, 5))))[0]; newest[columnID] == 99 {
 			addOrder(100)
 		}

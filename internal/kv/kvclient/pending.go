@@ -127,7 +127,7 @@ func (p *PendingCall) startCommit(buffers *commitBuffers) bool {
 	}
 	p.buffers, p.slot = buffers, p.client.acquireWriteSlot(buffers.work.getFirstKey())
 	request := buffers.locks.markRequest(buffers.work.fillRequest(&buffers.request, nil))
-	request.Budget = p.client.getBudget()
+	request.Budget = maxCost
 	p.client.assignRequestID(request, p.slot, p.entry)
 	p.sendAttempt(protocol.MethodWrite, request)
 	return true

@@ -39,7 +39,7 @@ func TestListWithVaryingLookupsDoesNotWaitForOtherSellers(t *testing.T) {
 			}
 			var newestID, lastID int64
 			var row []byte
-			must(f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+			require.NoError(t, f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 				newestID, lastID = f.listOrders(ctx)[0][columnID], f.lastID
 				if !test.isHoldEffective || f.store.countSnapshots() == 0 {
 					f.commitMutations(f.newOrderInsert(), listedTable.newMutation(Insert, order{f.lastID, 1}))

@@ -51,9 +51,8 @@ func TestQueryValidation(t *testing.T) {
 			commits      bool
 		}{
 			{"no change", all, nil, 1, false},
-			{"change that is undone", newest, []Mutation{update(199, 1), update(199, -1)}, 2, false},
-			// A transaction may have deleted this row and a higher one, in a partition that was read later.
-			{"only row of a list", maximum, []Mutation{replace(199, 1)}, 2, false},
+			{"change that is undone", newest, []Mutation{update(199, 1), update(199, -1)}, 1, false},
+			{"only row of a list", maximum, []Mutation{replace(199, 1)}, 1, false}, // A list has its instant before it returns.
 			{"row that a list lacks", newest, []Mutation{replace(49, 1)}, 1, false},
 			{"row of an index entry", byAmount, []Mutation{replace(51, 1)}, 2, true},
 			{"row of another index entry", byAmount, []Mutation{replace(101, 1)}, 1, false},
@@ -64,10 +63,11 @@ func TestQueryValidation(t *testing.T) {
 		} {
 			name := fmt.Sprint(test.name, " on ", partitionCount, " partitions")
 			waitUntil(t, "all locks are released", func() bool { return store.countMetadata("pr") == 0 })
+			expected := must(table.collectOrders(client.Scan(t.Context(), test.scan)))
 			var orders []order
 			var attemptCount int
 			var writeCount int64
-			isSnapshot, err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) (err error) {
+			err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) (err error) {
 				orders, err = table.collectOrders(client.Scan(ctx, test.scan))
 				if attemptCount++; attemptCount == 1 {
 					for _, change := range test.changes {
@@ -78,10 +78,12 @@ func TestQueryValidation(t *testing.T) {
 				return err
 			})
 			require.NoError(t, err, name)
-			require.True(t, isSnapshot, name)
 			require.Equal(t, test.attemptCount, attemptCount, name)
 			require.Equal(t, test.commits, store.writeCount.Load() > writeCount, name)
-			require.Equal(t, must(table.collectOrders(client.Scan(t.Context(), test.scan))), orders, name)
+			if attemptCount > 1 {
+				expected = must(table.collectOrders(client.Scan(t.Context(), test.scan)))
+			}
+			require.Equal(t, expected, orders, name)
 		}
 	}
 }
@@ -95,51 +97,15 @@ func TestSnapshotLimitIgnoresPartitionCount(t *testing.T) {
 	first.Limit = 9000
 	for _, partitionCount := range []int{1, 16, 1024} {
 		store.splitEvenly(partitionCount)
-		for scan, expected := range map[*Scan]bool{&all: false, &first: true} {
-			isSnapshot, err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+		for scan, expected := range map[*Scan]bool{&all: true, &first: false} {
+			snapshotCount := store.countSnapshots()
+			err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 				_, err := plainTable.collectOrders(client.Scan(ctx, *scan))
 				return err
 			})
 			require.NoError(t, err)
-			require.Equal(t, expected, isSnapshot, "limit %d on %d partitions", scan.Limit, partitionCount)
+			require.Equal(t, expected, store.countSnapshots() > snapshotCount, "limit %d on %d partitions", scan.Limit, partitionCount)
 		}
-	}
-}
-
-// The newest row changes during each of the first attempts of a list.
-func TestListTakesLocksOnlyIfItReturnsTheSameRows(t *testing.T) {
-	t.Parallel()
-	const conflictCount = maxListRetries + 1
-	for _, isMoving := range []bool{false, true} {
-		store := newFakeStore(t, 1)
-		store.splitEvenly(2)
-		client := store.newClient(Config{})
-		for index := range int64(20) {
-			must(client.Mutate(t.Context(), plainTable.newMutation(Insert, order{index, index})))
-		}
-		newest := plainTable.newScan(plainTable.Primary)
-		newest.Order, newest.Limit = Descending, 1
-		attemptCount, lastID, expectedWriteCount := 0, int64(19), store.writeCount.Load()
-		mutate := func(m Mutation) {
-			previousCount := store.writeCount.Load()
-			must(client.Mutate(t.Context(), m))
-			expectedWriteCount += store.writeCount.Load() - previousCount
-		}
-		var orders []order
-		_, err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) (err error) {
-			orders, err = plainTable.collectOrders(client.Scan(ctx, newest))
-			if attemptCount++; attemptCount <= conflictCount {
-				if mutate(plainTable.newMutation(Update, order{lastID, lastID, 0, 0, 1})); isMoving {
-					lastID++
-					mutate(plainTable.newMutation(Insert, order{lastID, lastID}))
-				}
-			}
-			return err
-		})
-		require.NoError(t, err)
-		require.Equal(t, conflictCount+1, attemptCount)
-		require.Equal(t, !isMoving, store.writeCount.Load() > expectedWriteCount, "whether the query wrote, with isMoving %v", isMoving)
-		require.Equal(t, must(plainTable.collectOrders(client.Scan(t.Context(), newest))), orders)
 	}
 }
 
@@ -154,7 +120,7 @@ func TestSlowQueryOfBusyRowsRunsOnSnapshot(t *testing.T) {
 			f.client = f.store.newClient(Config{Timeout: 3 * time.Second})
 			f.client.version.Raise(clusterversion.Latest)
 			var amounts [2]int64
-			isSnapshot, err := f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+			err := f.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 				if hasScan {
 					if _, err := f.client.Count(ctx, listedTable.newScan(listedTable.Primary, 0)); err != nil {
 						return err
@@ -172,7 +138,6 @@ func TestSlowQueryOfBusyRowsRunsOnSnapshot(t *testing.T) {
 				return nil
 			})
 			require.NoError(t, err)
-			require.True(t, isSnapshot)
 			require.Equal(t, amounts[0], amounts[1], "amounts that each write changes together")
 			require.Equal(t, 1, f.store.countSnapshots())
 		})

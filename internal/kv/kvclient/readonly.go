@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
@@ -31,10 +30,9 @@ func (t *Transaction) trackReads(ctx context.Context) context.Context {
 }
 
 // IsBeforeReadOnlyInstant reports whether t is read-only, and no list or snapshot has fixed its instant, as RunReadOnlyQuery
-// requires. Before cluster version 3, RunQuery does not validate the range of a list, so Commit must.
+// requires.
 func (t *Transaction) IsBeforeReadOnlyInstant() bool {
-	return t.readOnlyReads != nil && t.client.GetClusterVersion() >= clusterversion.V3 && t.locks == nil &&
-		t.readOnlyReads.anchor.pieces == nil && !t.readOnlyReads.IsAbandoned()
+	return t.readOnlyReads != nil && t.locks == nil && t.readOnlyReads.anchor.pieces == nil && !t.readOnlyReads.IsAbandoned()
 }
 
 // isReadOnlySnapshot reports whether t, which may be nil, is running a query on a snapshot.
@@ -46,7 +44,7 @@ func (t *Transaction) isReadOnlySnapshot() bool {
 // reads of t, Commit has nothing left to validate. After other reads, Commit validates those of body too, unless
 // they need the range of a list or leave its partitions: that range keeps changing, so body then runs again to find an instant at once.
 // After ErrStaleSchema, the caller must discard the rows of body, or abort t.
-func (t *Transaction) RunReadOnlyQuery(ctx context.Context, body func(context.Context, *ReadSet) error) (isSnapshot bool, err error) {
+func (t *Transaction) RunReadOnlyQuery(ctx context.Context, body func(context.Context, *ReadSet) error) error {
 	set, mark := t.readOnlyReads, t.markReads()
 	earlierReads := slices.Clip(set.reads)
 	isFirstQuery := len(earlierReads) == 0 && t.size.byteCount == 0
@@ -56,11 +54,11 @@ func (t *Transaction) RunReadOnlyQuery(ctx context.Context, body func(context.Co
 		err := body(ctx, set)
 		set.ListExtents = nil
 		if set.IsAbandoned() || !set.needsListedRange() && !set.hasReadOutsideAnchor() || err != nil && !MayDependOnRows(err) {
-			return true, err
+			return err
 		}
 	}
 	isRetry := !isFirstQuery
-	isSnapshot, err = t.client.RunQuery(ctx, func(ctx context.Context, reads *ReadSet) error {
+	err := t.client.RunQuery(ctx, func(ctx context.Context, reads *ReadSet) error {
 		if isRetry {
 			t.forgetReads(mark)
 		}
@@ -83,7 +81,7 @@ func (t *Transaction) RunReadOnlyQuery(ctx context.Context, body func(context.Co
 	default:
 		set.Abandon() // It lacks earlierReads.
 	}
-	return isSnapshot, err
+	return err
 }
 
 // newAnchoredSet returns a set of earlierReads, which preceded a validated query whose instant follows the cursors of pieces.

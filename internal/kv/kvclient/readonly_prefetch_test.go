@@ -21,7 +21,7 @@ func TestReadOnlyTransactionReadsNoPrefetchedRowOfItsList(t *testing.T) {
 		transaction.SetReadOnly()
 		var counter, deleted []byte
 		attemptCount := 0
-		must(transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+		require.NoError(t, transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 			scanner := transaction.Scan(ctx, newList(listedTable.Primary, 0))
 			defer scanner.Close()
 			_, hasRow := scanner.Next()

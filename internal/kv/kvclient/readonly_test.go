@@ -25,7 +25,7 @@ func TestReadOnlyTransactionCommitsQueryAboveScanLimit(t *testing.T) {
 			f := newJoinFixture(t)
 			transaction := f.client.Begin()
 			transaction.SetReadOnly()
-			must(transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, reads *ReadSet) error {
+			require.NoError(t, transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, reads *ReadSet) error {
 				must(transaction.Count(ctx, listedTable.newScan(listedTable.Primary, 0)))
 				transaction.size.scannedKeyCount += MaxScannedKeys
 				reads.Abandon()

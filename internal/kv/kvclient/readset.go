@@ -77,8 +77,8 @@ type recordedRead struct {
 	list       *descendingList // Set for a page of a descending scan.
 	// rowCheck replaces digest in a read that a transaction has added to a set from NewReadSet.
 	rowCheck *protocol.RowCheck
-	// In a result of compareReads: the comparisons of these rows in this validation, and the keys that the last one visited.
-	comparisonCount, examinedCount uint32
+	// In a result of compareReads: the comparisons of these rows in this validation.
+	comparisonCount uint32
 }
 
 // descendingList is the rows that a descending scan has returned.
@@ -86,9 +86,8 @@ type descendingList struct {
 	reads       *ReadSet
 	schema      *rowcodec.Schema
 	rows        []Row
-	isExhausted bool   // The scan ran out of rows before its caller stopped.
-	isTaken     []bool // For each row, once takeRows has sorted them.
-	result      *list  // Nil unless the scan ran as a list.
+	isExhausted bool  // The scan ran out of rows before its caller stopped.
+	result      *list // Nil unless the scan ran as a list.
 }
 
 type readSetKey struct{}
@@ -181,7 +180,7 @@ func countSkippedKeys(scan *protocol.ScanRequest, response *protocol.ReadRespons
 func (c *Client) newKeyRead(schema *rowcodec.Schema, row Row, version partitionVersion, cursor *protocol.ChangeCursor) recordedRead {
 	vectorLength := hashvector.GetVectorLength(schema.Table.Layout)
 	key := bytes.Clone(row.Key)
-	read := recordedRead{schema: schema, version: version, cursor: cursor, hashKey: c.getHashKey(), selection: &protocol.Selection{
+	read := recordedRead{schema: schema, version: version, cursor: cursor, hashKey: c.hashKey, selection: &protocol.Selection{
 		TableId: schema.Table.Id, TableVersion: schema.Table.Version, VectorLength: uint32(vectorLength),
 		Start: key[:vectorLength:vectorLength], End: hashvector.GetPrefixEnd(key[:vectorLength]),
 		Lower: key[vectorLength:], Upper: protocol.GetNextKey(key[vectorLength:]),

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -20,7 +19,7 @@ import (
 // not prove an instant, because they can change and change back between the comparisons.
 
 const (
-	// maxComparisonCount is how often a read is compared before it needs a snapshot or a commit.
+	// maxComparisonCount is how often a read is compared before it needs a snapshot.
 	maxComparisonCount = 3
 	// minComparisonPeriod is the time between the rounds that keep cursors from expiring during a long comparison.
 	minComparisonPeriod = 25 * time.Millisecond
@@ -29,10 +28,6 @@ const (
 	// maxExactSelections limits the selections that one check lists. A store compares each with every written key.
 	maxExactSelections = 64
 )
-
-var errTooManyVolatileKeys = sqlerror.New(sqlerror.Retryable,
-	"the partitions that were read under LOCK TABLES or WITH CONSISTENT SNAPSHOT keep changing, and validating more than %d such keys requires cluster version 3; "+
-		"finish the upgrade of all nodes, or pause the writes and retry", MaxScannedKeys)
 
 // NewReadSet returns a set for the reads of several statements, of any size.
 func (c *Client) NewReadSet() *ReadSet {
@@ -59,20 +54,14 @@ func (s *ReadSet) IsUnchanged(ctx context.Context) (bool, error) {
 
 // validateRetainedReads returns errConflict unless pending, which may have changed, and confirmed were current at one instant.
 func (c *Client) validateRetainedReads(ctx context.Context, pending, confirmed []*recordedRead) error {
-	// volatile has the reads that have reached maxComparisonCount. Before cluster version 3, a commit validates them.
-	var volatile []*recordedRead
-	for period, volatileKeyCount := minComparisonPeriod, uint64(0); ; {
+	for period := minComparisonPeriod; ; {
 		compared, remaining, err := c.compareReads(ctx, pending, time.Now().Add(period))
 		if err != nil {
 			return err
 		}
-		// A commit, or a comparison with one state of one partition, is an instant itself. Only the other reads need the check.
+		// A comparison with one state of one partition is an instant itself. Only the other reads need the check.
 		var exempt []*recordedRead
-		if len(remaining) == 0 && len(volatile) > 0 {
-			if err := c.commitRetainedReads(ctx, volatile); err != nil {
-				return err
-			}
-		} else if len(remaining) == 0 && haveSingleVersion(compared) {
+		if len(remaining) == 0 && haveSingleVersion(compared) {
 			exempt, compared = compared, nil
 		}
 		groups := groupReads(append(confirmed, compared...), false)
@@ -81,32 +70,11 @@ func (c *Client) validateRetainedReads(ctx context.Context, pending, confirmed [
 			return err
 		}
 		period = minComparisonPeriod * time.Duration(1+len(groups.checkable)/checksPerPeriod)
-		confirmed, pending = slices.Concat(unchanged, exempt), nil
-		for _, read := range changed {
-			if read.comparisonCount < maxComparisonCount {
-				pending = append(pending, read)
-			} else {
-				volatile, volatileKeyCount = append(volatile, read), volatileKeyCount+uint64(read.examinedCount)
-			}
-		}
-		pending = append(pending, remaining...)
-		if len(volatile) > 0 && c.GetClusterVersion() >= clusterversion.V3 {
-			return c.validateOnSnapshot(ctx, slices.Concat(confirmed, pending, volatile))
-		} else if volatileKeyCount > MaxScannedKeys {
-			return errTooManyVolatileKeys
+		confirmed, pending = slices.Concat(unchanged, exempt), slices.Concat(changed, remaining)
+		if slices.ContainsFunc(changed, func(read *recordedRead) bool { return read.comparisonCount >= maxComparisonCount }) {
+			return c.validateOnSnapshot(ctx, append(confirmed, pending...))
 		}
 	}
-}
-
-// commitRetainedReads is commitReads for a caller that cannot read again. It waits for locks.
-func (c *Client) commitRetainedReads(ctx context.Context, reads []*recordedRead) error {
-	buffers := c.commitBuffers.acquire()
-	buffers.work, buffers.schemas = buildWorkload(reads)
-	_, err := c.commit(c.newOperation(ctx), buffers)
-	if sqlerror.HasCode(err, sqlerror.OutcomeUnknown) {
-		return sqlerror.New(sqlerror.Retryable, "no store confirmed the validation of the query in time; retry")
-	}
-	return err
 }
 
 // validateOnSnapshot returns errConflict unless reads are current at the instant of a new snapshot.
@@ -242,7 +210,7 @@ func (c *Client) compareRows(ctx context.Context, schema *rowcodec.Schema, reads
 		if !matchesRowCheck(read.rowCheck, schema, row) {
 			return errConflict
 		}
-		if compared[index] = read.newComparedRead(version, cursor, 1); isCurrent {
+		if compared[index] = read.newComparedRead(version, cursor); isCurrent {
 			read.version = version
 		}
 		return nil
@@ -265,7 +233,7 @@ func (c *Client) compareDigest(ctx context.Context, read *recordedRead) (pages [
 		if start, err = getResumeKey(start, response.ResumeKey); err != nil {
 			return nil, err
 		}
-		page := read.newComparedRead(getVersion(request, response), response.ChangeCursor, response.ExaminedCount)
+		page := read.newComparedRead(getVersion(request, response), response.ChangeCursor)
 		page.selection, page.digest = read.selection.WithSpan(request.Key, start), &protocol.Digest{HashKey: read.hashKey}
 		page.digest.Add(response.Digest)
 		digest.Add(response.Digest)
@@ -281,9 +249,9 @@ func (c *Client) compareDigest(ctx context.Context, read *recordedRead) (pages [
 }
 
 // newComparedRead returns a copy of r after a comparison. The set keeps no cursor, because it outlasts the stores' logs of changes.
-func (r *recordedRead) newComparedRead(version partitionVersion, cursor *protocol.ChangeCursor, examinedCount uint64) *recordedRead {
+func (r *recordedRead) newComparedRead(version partitionVersion, cursor *protocol.ChangeCursor) *recordedRead {
 	compared := *r
-	compared.version, compared.cursor, compared.examinedCount = version, cursor, uint32(max(1, examinedCount))
+	compared.version, compared.cursor = version, cursor
 	compared.comparisonCount++
 	return &compared
 }

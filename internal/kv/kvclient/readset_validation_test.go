@@ -1,18 +1,13 @@
 package kvclient
 
 import (
-	"errors"
-	"fmt"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // manyPagesRowCount rows of one seller take several pages to scan and to compare.
@@ -21,11 +16,10 @@ const manyPagesRowCount = 20_000
 // otherTable shares the partitions of a shortcutFixture's table.
 var otherTable = newTestTable(30, 1)
 
-// retainedFixture is a shortcutFixture with a set from NewReadSet, whose client has a given cluster version.
+// retainedFixture is a shortcutFixture with a set from NewReadSet.
 type retainedFixture struct {
 	*shortcutFixture
-	set          *ReadSet
-	hasSnapshots bool
+	set *ReadSet
 }
 
 func TestRetainedValidation(t *testing.T) {
@@ -41,15 +35,12 @@ func TestRetainedValidation(t *testing.T) {
 		"a comparison outlasts the log of changes":      testLongComparison,
 		"partitions split and merge during comparisons": testRepartitionedComparison,
 	} {
-		for _, version := range []clusterversion.Version{clusterversion.V1, clusterversion.V2, clusterversion.V3} {
-			t.Run(fmt.Sprintf("%s/version %d", name, version), func(t *testing.T) {
-				f := newShortcutFixture(t)
-				otherTable.insertOrders(t, f.client, 1, func(int64) order { return order{} })
-				f.client = f.store.newClient(Config{})
-				f.client.version.Raise(version)
-				test(retainedFixture{f, f.client.NewReadSet(), version >= clusterversion.V3})
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			f := newShortcutFixture(t)
+			otherTable.insertOrders(t, f.client, 1, func(int64) order { return order{} })
+			f.client = f.store.newClient(Config{})
+			test(retainedFixture{f, f.client.NewReadSet()})
+		})
 	}
 }
 
@@ -135,11 +126,10 @@ func testRejectedWrites(f retainedFixture, emptyRowCount int) {
 	require.EqualValues(f, 30, f.sumAmounts(0, 0)+f.sumAmounts(1, 0))
 	f.incrementBeforeReads(rejected...)
 	require.True(f, must(f.set.IsUnchanged(f.Context())))
-	require.Equal(f, f.hasSnapshots, f.store.countSnapshots() > 0)
+	require.Positive(f, f.store.countSnapshots())
 }
 
 func testUnusedColumnWrites(f retainedFixture) {
-	f.client.version.Raise(clusterversion.V2) // Version 1 validates whole rows.
 	transaction := f.beginTransaction(TransactionOptions{LocksRows: true})
 	for _, row := range []order{firstRow, secondRow} {
 		f.readRow(f.Context(), transaction.NewReader(unusedAmount), row)
@@ -192,19 +182,15 @@ func TestRetainedValidationOfLargeUnwrittenTable(t *testing.T) {
 	base := newShortcutFixture(t)
 	otherTable.insertOrders(t, base.client, 1, func(int64) order { return order{} })
 	base.client = base.store.newClient(Config{})
-	base.client.version.Raise(clusterversion.V2)
 	f := retainedFixture{shortcutFixture: base, set: base.client.NewReadSet()}
 	f.insertEmptyRows(manyPagesRowCount)
 	// Scans with different filters visit over MaxScannedKeys keys in total, as one scan of a large table does.
 	for index := range int64(MaxScannedKeys/manyPagesRowCount + 1) {
 		require.Zero(t, f.sumAmounts(0, 100+index))
 	}
-	var isOldStore atomic.Bool
 	f.store.setReadHook(func(request *protocol.ReadRequest) {
 		if request.ChangeCheck == nil {
 			return
-		} else if isOldStore.Load() { // Stores of earlier releases lose the cursor by the writes below.
-			request.ChangeCheck.Cursor = &protocol.ChangeCursor{}
 		}
 		// Each write starts a segment of the log. Its age limit stands in for its size limit, which takes thousands of writes.
 		for range 3 {
@@ -212,15 +198,5 @@ func TestRetainedValidationOfLargeUnwrittenTable(t *testing.T) {
 			f.store.mutateLocked(otherTable.newMutation(Update, order{}.withColumn(columnAmount, 1)))
 		}
 	})
-	require.True(t, must(f.set.IsUnchanged(t.Context())))
-	isOldStore.Store(true)
-	knownissue.Expect(t, "large_dump_fails_during_upgrade", func() error {
-		_, err := f.set.IsUnchanged(t.Context())
-		if errors.Is(err, errTooManyVolatileKeys) {
-			return knownissue.NewViolation("no key of the scanned table was written, but its validation returned: %v", err)
-		}
-		return err
-	})
-	f.client.version.Raise(clusterversion.V3)
 	require.True(t, must(f.set.IsUnchanged(t.Context())))
 }

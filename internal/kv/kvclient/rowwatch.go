@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -59,9 +58,6 @@ type watchedPiece struct {
 	packedKeys []byte
 	isNew      bool
 }
-
-// CanWatchRows reports whether the stores know the requests of StartWatch.
-func (t *Transaction) CanWatchRows() bool { return t.client.GetClusterVersion() >= clusterversion.V3 }
 
 // StartWatch watches the rows that match filter, from the first of prefixes to the last, in a
 // transaction that has written nothing. There must be a prefix. The caller closes the result.

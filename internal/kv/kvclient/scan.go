@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
@@ -45,7 +44,7 @@ type Scan struct {
 	Memory *memorybudget.Account
 	// Aggregation, for an unordered scan of a local index without a limit or locks, lets the stores
 	// group the rows. Scanner.Next then calls OnGroup instead of returning them. It still returns rows
-	// before cluster version 2, or if the transaction has written some.
+	// if the transaction has written some.
 	Aggregation *protocol.Aggregation
 	OnGroup     func(*protocol.RowGroup) error
 
@@ -123,7 +122,7 @@ func (c *Client) newScanContext(ctx context.Context, transaction *Transaction, s
 	}
 	return scanContext{
 			ctx: ctx, client: c, startTime: time.Now(), transaction: transaction, schema: scan.Schema, order: scan.Order, selection: selection,
-			hashKey: c.getHashKey(),
+			hashKey: c.hashKey,
 		},
 		bytes.Compare(scan.Range.Lower, scan.Range.Upper) < 0
 }
@@ -159,13 +158,13 @@ func (c *Client) newScanner(ctx context.Context, transaction *Transaction, scan 
 	if s.schema = scan.Schema; scan.Order == Descending && transaction.isReadOnlySnapshot() && scan.Limit <= maxQueryKeys {
 		s.pinnedListRowCount = cmp.Or(scan.Limit, firstRoundRows)
 	}
-	switch isList := s.list != nil && c.GetClusterVersion() >= clusterversion.V2; {
+	switch isList := s.list != nil; {
 	case scan.Order == Unordered:
 		source := &storageOrderSource{scanContext: base}
 		if scan.Memory != nil {
 			source.readAhead.initialize(c.config.Memory)
 		}
-		if scan.Aggregation != nil && len(s.writtenKeys) == 0 && c.GetClusterVersion() >= clusterversion.V2 {
+		if scan.Aggregation != nil && len(s.writtenKeys) == 0 {
 			source.countsOnly, source.aggregation, source.onGroup = true, scan.Aggregation, scan.OnGroup
 		}
 		s.source = source

@@ -255,7 +255,7 @@ func (d *descendingList) newPages(pieces []pieceCursor, needsDigests bool) []rec
 	for index, piece := range pieces {
 		pages[index] = recordedRead{
 			schema: d.schema, selection: selection.WithSpan(piece.start, piece.end), cursor: piece.cursor, list: d,
-			hashKey: d.reads.client.getHashKey(),
+			hashKey: d.reads.client.hashKey,
 		}
 		if len(l.firstPieces) == len(l.lastPieces) {
 			pages[index].version = getCommonVersion(l.firstPieces[index].version, l.lastPieces[index].version)

@@ -125,7 +125,7 @@ func (c *Client) mergeChecks(ctx context.Context, group *checkGroup) (*protocol.
 	} else if group.schema.Table.Version != group.selection.TableVersion {
 		return nil, ErrStaleSchema
 	}
-	merged := &protocol.RangeCheck{Selection: group.selection, Digest: &protocol.Digest{HashKey: c.getHashKey()}}
+	merged := &protocol.RangeCheck{Selection: group.selection, Digest: &protocol.Digest{HashKey: c.hashKey}}
 	digests := make([]protocol.Digest, len(group.checks))
 	for index, check := range group.checks {
 		digests[index].HashKey = check.Digest.GetHashKey()

@@ -107,6 +107,7 @@ func TestLimitedScanValidatesOnlyItsRows(t *testing.T) {
 		transaction, scan := client.Begin(), plainTable.newScan(plainTable.Primary, 0)
 		scan.Order, scan.Limit = Descending, 10
 		must(plainTable.collectOrders(transaction.Scan(t.Context(), scan)))
+		transaction.firstRead.disprove() // Otherwise Commit validates nothing.
 		must(client.Mutate(t.Context(), plainTable.newMutation(Insert, order{0, insertedID})))
 		if err := transaction.Commit(t.Context()); sqlerror.HasCode(err, sqlerror.Retryable) != isConflict {
 			t.Errorf("after an insert of id %d, Commit returned %v", insertedID, err)

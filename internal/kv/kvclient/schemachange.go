@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -43,8 +42,7 @@ func newSchemaRequest(key []byte, table *protocol.Table) *protocol.WriteRequest 
 // BackfillIndex adds the index entries of the existing rows from resumeKey, or
 // from the start if that is nil. A violation of a unique index is error 1062.
 func (c *Client) BackfillIndex(ctx context.Context, table *protocol.Table, indexID uint32, resumeKey []byte, progress Progress) error {
-	step := &protocol.IndexStep{TableId: table.Id, TableVersion: table.Version, IndexId: indexID}
-	step.EndsBeforeLock = c.GetClusterVersion() >= clusterversion.V3
+	step := &protocol.IndexStep{TableId: table.Id, TableVersion: table.Version, IndexId: indexID, EndsBeforeLock: true}
 	request := &protocol.WriteRequest{Command: &protocol.WriteRequest_Backfill{Backfill: step}}
 	return c.walkPages(ctx, table, resumeKey, progress, request)
 }

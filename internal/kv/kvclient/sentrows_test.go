@@ -49,7 +49,7 @@ func TestQueryResumesOnlyIfSentRowsAreUnchanged(t *testing.T) {
 					store.pins.close()
 				}
 			}
-			_, err := client.RunQuery(t.Context(), func(ctx context.Context, reads *ReadSet) error {
+			err := client.RunQuery(t.Context(), func(ctx context.Context, reads *ReadSet) error {
 				reads.ListExtents = func() []Extent { return []Extent{{Scan: Scan{Schema: listedTable.Schema}}} }
 				if err := streamOrders(ctx, reads, 0, send); err != nil {
 					return err

@@ -45,7 +45,7 @@ func TestUniqueEntryShortcuts(t *testing.T) {
 		"ValueMovesDuringQuery": func(f *shortcutFixture) {
 			var orders []order
 			attemptCount := 0
-			must(f.client.RunQuery(f.Context(), func(ctx context.Context, _ *ReadSet) (err error) {
+			require.NoError(f, f.client.RunQuery(f.Context(), func(ctx context.Context, _ *ReadSet) (err error) {
 				if attemptCount++; attemptCount == 1 {
 					orders = moveCode(f, startLookup(ctx, f, f.client))
 				} else {

@@ -20,7 +20,7 @@ func (f *shortcutFixture) requireQuerySum(rows []order, interleave func(index in
 		expected += row[columnAmount]
 	}
 	attemptCount := 0
-	require.True(f, must(f.client.RunQuery(f.Context(), func(ctx context.Context, _ *ReadSet) error {
+	require.NoError(f, f.client.RunQuery(f.Context(), func(ctx context.Context, _ *ReadSet) error {
 		sum, attemptCount = 0, attemptCount+1
 		for index, row := range rows {
 			if attemptCount == 1 && index > 0 {
@@ -29,7 +29,7 @@ func (f *shortcutFixture) requireQuerySum(rows []order, interleave func(index in
 			sum += f.readRow(ctx, f.client, row)[columnAmount]
 		}
 		return nil
-	})))
+	}))
 	require.Equal(f, expected, sum)
 }
 
@@ -95,7 +95,7 @@ func TestVersionShortcuts(t *testing.T) {
 			call.Reply(response)
 		})
 		attemptCount := 0
-		must(p.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+		require.NoError(t, p.client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 			attemptCount++
 			for _, row := range []order{firstRow, siblingRow} {
 				must(p.client.GetMany(ctx, plainTable.Schema, [][]byte{plainTable.getKey(row)}))

@@ -145,7 +145,7 @@ func TestOmittedCommitShortcuts(t *testing.T) {
 		"ReadAfterFirstQuery": func(f *shortcutFixture) {
 			transaction := f.beginTransaction(lockingOptions)
 			transaction.SetReadOnly()
-			must(transaction.RunReadOnlyQuery(f.Context(), func(ctx context.Context, _ *ReadSet) error {
+			require.NoError(f, transaction.RunReadOnlyQuery(f.Context(), func(ctx context.Context, _ *ReadSet) error {
 				f.readRow(ctx, transaction, firstRow)
 				return nil
 			}))
@@ -161,7 +161,7 @@ func TestOmittedCommitShortcuts(t *testing.T) {
 			transaction.SetReadOnly()
 			f.readRow(f.Context(), transaction, secondRow)
 			f.transferAmount(secondRow, firstRow)
-			must(transaction.RunReadOnlyQuery(f.Context(), func(ctx context.Context, _ *ReadSet) error {
+			require.NoError(f, transaction.RunReadOnlyQuery(f.Context(), func(ctx context.Context, _ *ReadSet) error {
 				attemptCount++
 				must(f.table.collectOrders(transaction.Scan(ctx, f.newSellerList(0))))
 				f.readRow(ctx, transaction, firstRow)

@@ -3,7 +3,6 @@ package kvclient
 import (
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
 )
@@ -30,7 +29,7 @@ type reportCall struct {
 // startReportCall returns the id of the follower that it asks, or zero if the leader must ask.
 func (p *PendingCall) startReportCall() uint64 {
 	follower := p.entry.ChooseFollower(p.leader)
-	if follower == nil || p.client.GetClusterVersion() < clusterversion.V2 {
+	if follower == nil {
 		return 0
 	}
 	call := &reportCall{follower: follower, startTime: time.Now()}

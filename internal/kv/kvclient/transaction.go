@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -80,9 +79,7 @@ func (c *Client) Begin() *Transaction {
 	buffers := c.commitBuffers.acquire()
 	buffers.evaluator.UniqueIndexesOnly, buffers.evaluator.MaintainsGlobalIndexes = true, true
 	buffers.evaluator.DefersUnfinishedIndexes = true
-	t := &Transaction{commitBuffers: buffers, client: c}
-	t.firstRead.isDisproven.Store(c.GetClusterVersion() < clusterversion.V2)
-	return t
+	return &Transaction{commitBuffers: buffers, client: c}
 }
 
 // RunTransaction runs body in a transaction and commits it. After a conflict
@@ -282,7 +279,7 @@ func getCheckedColumns(check *protocol.RowCheck) rowcodec.ColumnSet {
 
 // setCheckedColumns makes check expect the values that columns have in row.
 func (t *Transaction) setCheckedColumns(check *protocol.RowCheck, schema *rowcodec.Schema, row []byte, columns rowcodec.ColumnSet) {
-	check.Digest, check.UnusedColumns = &protocol.Digest{HashKey: t.client.getHashKey()}, uint64(^columns)
+	check.Digest, check.UnusedColumns = &protocol.Digest{HashKey: t.client.hashKey}, uint64(^columns)
 	check.Digest.AddRow(check.Key, schema.ProjectRow(row, columns))
 }
 

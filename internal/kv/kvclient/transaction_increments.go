@@ -52,8 +52,7 @@ func (t *Transaction) markForReplay(m *Mutation, readColumns rowcodec.ColumnSet)
 		assigned: analysis.Assigned, check: t.rowChecks[last], readColumns: readColumns,
 	}
 	isChanged := func(index *rowcodec.Index) bool { return hasAnyColumn(index, analysis.Assigned) }
-	// Without a budget, a store skips a committed increment if the row has grown too large by its resolution.
-	if t.client.getBudget() != nil && analysis.IsExact && t.locks.findLock(m.Key).mode == rowlock.Increment &&
+	if analysis.IsExact && t.locks.findLock(m.Key).mode == rowlock.Increment &&
 		!slices.ContainsFunc(m.Schema.Indexes, isChanged) &&
 		t.expressions.IsConvexFilter(m.Schema, m.Filter, analysis.Overwritten) {
 		replayed.increments = analysis.Increments

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -22,43 +21,35 @@ func grantLocks(call transport.Call) {
 }
 
 // Between the prepare and the resolution, the table gets a column whose default takes the row past its limit.
-func TestCommittedIncrementSurvivesAddedColumnAtEveryVersion(t *testing.T) {
-	for _, version := range []clusterversion.Version{clusterversion.V2, clusterversion.V3} {
-		store := newFakeStore(t, 1)
-		server, address := startServer(t)
-		server.Handle(protocol.MethodWrite, store.handleWrite)
-		server.Handle(protocol.MethodRead, store.handleRead)
-		server.Handle(protocol.MethodLock, grantLocks)
-		store.partitions[0].Replicas[0].Address = address
-		client := store.newClient(Config{})
-		client.version.Raise(version)
-		plainTable.insertOrders(t, client, 2, func(seller int64) order { return order{seller} })
-		store.split(getSellerPrefix(0))
-		store.split(getSellerPrefix(1))
-		altered := newPaddedTable(rowcodec.MaxRowBytes/2, rowcodec.MaxRowBytes/2, 0)
-		altered.Table.Version++
-		hasPreparedIncrement := false
-		store.setFaults(func(request *protocol.WriteRequest) writeFault {
-			switch request.GetStep().GetAction() {
-			case protocol.TransactionStep_PREPARE:
-				hasPreparedIncrement = len(request.Mutations[0].Increments) > 0
-			case protocol.TransactionStep_RESOLVE_COMMITTED:
-				store.applyWrite(&protocol.WriteRequest{Key: request.Key, Command: &protocol.WriteRequest_SetSchema{SetSchema: altered.Table}})
-			}
-			return faultNone
-		})
-		transaction := client.Begin()
-		transaction.SetOptions(TransactionOptions{LocksRows: true})
-		for seller := range int64(2) {
-			must(transaction.Mutate(t.Context(), plainTable.newMutation(Update, order{seller, 0, 0, 0, 1})))
+func TestCommittedIncrementSurvivesAddedColumn(t *testing.T) {
+	store := newFakeStore(t, 1)
+	client := store.newClient(Config{})
+	plainTable.insertOrders(t, client, 2, func(seller int64) order { return order{seller} })
+	store.split(getSellerPrefix(0))
+	store.split(getSellerPrefix(1))
+	altered := newPaddedTable(rowcodec.MaxRowBytes/2, rowcodec.MaxRowBytes/2, 0)
+	altered.Table.Version++
+	hasPreparedIncrement := false
+	store.setFaults(func(request *protocol.WriteRequest) writeFault {
+		switch request.GetStep().GetAction() {
+		case protocol.TransactionStep_PREPARE:
+			hasPreparedIncrement = len(request.Mutations[0].Increments) > 0
+		case protocol.TransactionStep_RESOLVE_COMMITTED:
+			store.applyWrite(&protocol.WriteRequest{Key: request.Key, Command: &protocol.WriteRequest_SetSchema{SetSchema: altered.Table}})
 		}
-		require.NoError(t, transaction.Commit(t.Context()))
-		waitUntil(t, "the resolution", func() bool { return store.countMetadata("p") == 0 })
-		require.NoError(t, client.PushSchema(t.Context(), altered.Table))
-		for seller := range int64(2) {
-			row := must(client.Get(t.Context(), altered.Schema, altered.getKey(order{seller})))
-			require.EqualValues(t, 1, must(altered.DecodeColumn(row, columnAmount)).Int(), "version %d", version)
-		}
-		require.Equal(t, version >= clusterversion.V3, hasPreparedIncrement)
+		return faultNone
+	})
+	transaction := client.Begin()
+	transaction.SetOptions(TransactionOptions{LocksRows: true})
+	for seller := range int64(2) {
+		must(transaction.Mutate(t.Context(), plainTable.newMutation(Update, order{seller, 0, 0, 0, 1})))
 	}
+	require.NoError(t, transaction.Commit(t.Context()))
+	waitUntil(t, "the resolution", func() bool { return store.countMetadata("p") == 0 })
+	require.NoError(t, client.PushSchema(t.Context(), altered.Table))
+	for seller := range int64(2) {
+		row := must(client.Get(t.Context(), altered.Schema, altered.getKey(order{seller})))
+		require.EqualValues(t, 1, must(altered.DecodeColumn(row, columnAmount)).Int())
+	}
+	require.True(t, hasPreparedIncrement)
 }

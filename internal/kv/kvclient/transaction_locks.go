@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -17,7 +16,7 @@ import (
 // TransactionOptions select how a Transaction treats concurrent ones. With the zero value
 // it takes no locks, and a duplicate key is an error of Commit.
 type TransactionOptions struct {
-	// LocksRows makes writes and locking reads wait for their rows, from cluster version 2 on.
+	// LocksRows makes writes and locking reads wait for their rows.
 	LocksRows bool
 	// ChecksInserts makes Mutate report a duplicate key.
 	ChecksInserts bool
@@ -32,7 +31,6 @@ type TransactionOptions struct {
 
 // SetOptions applies to the following calls.
 func (t *Transaction) SetOptions(options TransactionOptions) {
-	options.LocksRows = options.LocksRows && t.client.GetClusterVersion() >= clusterversion.V2
 	t.options = options
 }
 

@@ -15,8 +15,7 @@ import (
 // maxLockingScanAttempts limits the repetitions of a scan whose rows change before they are locked.
 const maxLockingScanAttempts = 1000
 
-var errNoRowLocks error = sqlerror.New(sqlerror.NotSupported,
-	"SKIP LOCKED requires cluster version 2; finish the upgrade of all nodes")
+var errNoRowLocks error = sqlerror.New(sqlerror.NotSupported, "SKIP LOCKED requires a transaction that locks rows")
 
 // ReadLock is the locking clause of a query.
 type ReadLock uint8

@@ -360,6 +360,7 @@ func TestSizeLimits(t *testing.T) {
 	plainTable.insertOrders(t, client, 10000, func(index int64) order { return order{index % 4, index} })
 	scanTable := func(earlierKeyCount uint64, scanCount int) *Transaction {
 		transaction := client.Begin()
+		transaction.firstRead.disprove() // Otherwise Commit validates nothing.
 		transaction.size.scannedKeyCount = earlierKeyCount
 		for range scanCount {
 			if count := must(transaction.Count(t.Context(), plainTable.newScan(plainTable.Primary))); count != 10000 {

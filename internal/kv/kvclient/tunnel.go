@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -22,7 +21,7 @@ func (c *Client) RelayIfUnreachable(leader, follower *protocol.Replica) {
 // startTunnel reaches leader through follower for as long as it does not answer directly. A store that
 // only a few routers cannot reach keeps its leaderships. A follower that needs a tunnel itself cannot be dialed.
 func (c *Client) startTunnel(leader, follower *partitionmap.Store) {
-	if c.GetClusterVersion() < clusterversion.V3 || follower.HasTunnel.Load() || !leader.HasTunnel.CompareAndSwap(false, true) {
+	if follower.HasTunnel.Load() || !leader.HasTunnel.CompareAndSwap(false, true) {
 		return
 	}
 	go func() {

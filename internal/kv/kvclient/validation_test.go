@@ -24,7 +24,7 @@ func TestErrorOfInconsistentReadsIsNotReturned(t *testing.T) {
 			return client.RunTransaction(t.Context(), func(transaction *Transaction) error { return body(t.Context(), transaction) })
 		},
 		"query": func(body func(context.Context, Executor) error) error {
-			_, err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error { return body(ctx, client) })
+			err := client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error { return body(ctx, client) })
 			return err
 		},
 	}
@@ -81,7 +81,7 @@ func TestQueryWithOwnWritesShowsOneState(t *testing.T) {
 		scan, attemptCount := plainTable.newScan(plainTable.Primary, first[0]), 0
 		scan.Order, scan.Limit = scanOrder, 2
 		var total int64
-		must(client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
+		require.NoError(t, client.RunQuery(t.Context(), func(ctx context.Context, _ *ReadSet) error {
 			total = must(sumAmounts(ctx, reader, plainTable, scan))
 			if attemptCount++; attemptCount == 1 {
 				must(client.Mutate(t.Context(), plainTable.newMutation(Update, debit), plainTable.newMutation(Update, credit)))

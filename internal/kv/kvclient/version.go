@@ -13,11 +13,3 @@ func (c *Client) UpdateClusterVersion(snapshot *catalog.Snapshot) {
 	c.catalog.Store(snapshot)
 	c.version.Raise(clusterversion.Decode(snapshot.Catalog.ClusterVersion))
 }
-
-// getHashKey returns the protocol.Digest.HashKey of a new digest.
-func (c *Client) getHashKey() uint64 {
-	if c.GetClusterVersion() < clusterversion.V3 {
-		return 0
-	}
-	return c.hashKey
-}

@@ -55,8 +55,7 @@ type evaluation struct {
 	cost         protocol.WriteCost  // Counted only against a budget.
 	probedBytes  uint64              // Of the index entries that the current mutation has read.
 
-	failedRowCheck *protocol.RowCheck
-	sharedKeys     [][]byte // The readKeys that a successful prepare does not write.
+	sharedKeys [][]byte // The readKeys that a successful prepare does not write.
 
 	transactionID []byte            // Its own locks do not block the request.
 	writer        protocol.WriterID // Set with the first change that is logged.

@@ -98,14 +98,9 @@ func (a *Applier) evaluateOnce(state *State, request *protocol.WriteRequest) (*p
 		state.outcomes[id] = recorded
 	}
 	recorded.sequence, recorded.issuedAt = request.Sequence, max(recorded.issuedAt, request.IssuedAt)
-	saved := response
-	if state.SavesFirstHolder && len(response.GetDetail().GetHolders()) > 1 {
-		saved = response.CloneVT()
-		saved.Detail.Holders = saved.Detail.Holders[:1]
-	}
-	size := saved.SizeVT()
+	size := response.SizeVT()
 	recorded.response = slices.Grow(recorded.response[:0], size)[:size]
-	if _, err := saved.MarshalToSizedBufferVT(recorded.response); err != nil {
+	if _, err := response.MarshalToSizedBufferVT(recorded.response); err != nil {
 		return nil, err
 	}
 	a.saveOutcome(state, id, recorded)

@@ -1,38 +1,32 @@
 package statemachine
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
-// Cluster version 1 saves the first holder of a lock, and version 2 all of them.
-func TestSavedRefusalMatchesEachRelease(t *testing.T) {
-	saveRefusal := func(savesFirstHolder bool) (holderCount int, key, value []byte) {
-		f := newFixture(t, smallMemTable)
-		f.state.SavesFirstHolder = savesFirstHolder
-		f.write(newRequest(newInsert(f.orders, 1, 1, 0)))
-		for id := range byte(2) {
-			require.Zero(t, f.prepareWithBudget(id+1, nil, f.newAddition(1, map[int]int64{3: 1})))
-		}
-		request := newRequest(f.newIncrement(1, 1))
-		request.Session, request.Sequence, request.IssuedAt = 1, 1, startTime
-		require.Len(t, f.write(request).GetDetail().GetHolders(), 2)
-
-		id := getSlotID(request)
-		key = append(append(append(key, f.state.prefix...), kindDeduplication), id[:]...)
-		stored, closer, err := f.db.Get(key)
-		require.NoError(t, err)
-		defer closer.Close()
-		repeated := f.write(request)
-		require.Equal(t, protocol.FailureCode_LOCKED, repeated.Failure.GetCode())
-		return len(repeated.Detail.Holders), key, append(value, stored...)
+// A replica that applied the entry at cluster version 1 has saved only the first holder of the lock.
+func TestPortableValueIgnoresHoldersOfSavedRefusal(t *testing.T) {
+	f := newFixture(t, smallMemTable)
+	f.write(newRequest(newInsert(f.orders, 1, 1, 0)))
+	for id := range byte(2) {
+		require.Zero(t, f.prepareWithBudget(id+1, nil, f.newAddition(1, map[int]int64{3: 1})))
 	}
-	firstCount, key, firstValue := saveRefusal(true)
-	secondCount, _, secondValue := saveRefusal(false)
-	require.Equal(t, []int{1, 2}, []int{firstCount, secondCount})
-	require.NotEqual(t, firstValue, secondValue)
-	require.Equal(t, GetPortableValue(key, firstValue), GetPortableValue(key, secondValue))
+	request := newRequest(f.newIncrement(1, 1))
+	request.Session, request.Sequence, request.IssuedAt = 1, 1, startTime
+	require.Len(t, f.write(request).GetDetail().GetHolders(), 2)
+	repeated := f.write(request).CloneVT()
+	require.Len(t, repeated.GetDetail().GetHolders(), 2)
+
+	id := getSlotID(request)
+	key := slices.Concat(f.state.prefix, []byte{kindDeduplication}, id[:])
+	stored, closer, err := f.db.Get(key)
+	require.NoError(t, err)
+	defer closer.Close()
+	repeated.Detail.Holders = repeated.Detail.Holders[:1]
+	truncated, err := repeated.MarshalVT()
+	require.NoError(t, err)
+	require.Equal(t, GetPortableValue(key, stored), GetPortableValue(key, slices.Concat(stored[:16], truncated)))
 }

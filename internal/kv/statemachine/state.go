@@ -33,10 +33,6 @@ var metadataPrefix = append(hashvector.AppendGroupPrefix(nil, hashvector.LocalGr
 
 // State is the in-memory copy of a partition's metadata span.
 type State struct {
-	// SavesFirstHolder makes a saved refusal name one lock holder, as the stores of cluster version 1
-	// do, so that their checksums agree. It changes no outcome. The store sets it before each entry.
-	SavesFirstHolder bool
-
 	prefix []byte // The start of the metadata span.
 	tables map[uint32]table
 

@@ -35,7 +35,6 @@ func (a *Applier) verifyReads(request *protocol.WriteRequest, response *protocol
 		}
 		digest := protocol.Digest{HashKey: check.Digest.GetHashKey()}
 		if digest.AddRow(check.Key, value); !digest.Equals(check.Digest) {
-			a.current.failedRowCheck = check
 			return newRefusal(protocol.FailureCode_CONFLICT, "row %x changed after it was read; not applied", check.Key)
 		}
 	}

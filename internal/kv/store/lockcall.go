@@ -132,9 +132,6 @@ func (c *lockCall) applyToTable() (failure *protocol.Failure) {
 	if failure := c.replica.checkServing(request.Keys[0]); failure != nil {
 		return failure
 	}
-	if request.Mode == rowlock.Batch && int64(now) < c.replica.exclusiveBatchEnd.Load() {
-		request.Mode, request.Increments = rowlock.Exclusive, nil
-	}
 	c.response.KeyCount, c.response.Outcomes = 0, nil
 	for index, key := range request.Keys {
 		if !partition.ContainsKey(key) {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
@@ -181,23 +180,17 @@ func (s *reconfigureStep) isSlow(storeID uint64) bool {
 	return slices.ContainsFunc(s.members, func(m multiraft.MemberProgress) bool { return m.StoreId == storeID && m.IsSlow })
 }
 
-// changesOneLearnerAtATime reports whether a member may be too old to apply several changes in one entry.
-func (s *reconfigureStep) changesOneLearnerAtATime() bool {
-	return s.store.GetClusterVersion() < clusterversion.V2
-}
-
 // changeLearners removes from next the learners that the target lacks, and adds the members that next lacks.
 func (s *reconfigureStep) changeLearners(next *protocol.Descriptor) (isChanged bool) {
 	next.Replicas = slices.DeleteFunc(next.Replicas, func(member *protocol.Replica) bool {
-		if member.Role != protocol.ReplicaRole_ROLE_LEARNER || s.findTarget(member.StoreId) != nil ||
-			isChanged && s.changesOneLearnerAtATime() {
+		if member.Role != protocol.ReplicaRole_ROLE_LEARNER || s.findTarget(member.StoreId) != nil {
 			return false
 		}
 		isChanged = true
 		return true
 	})
 	for _, expected := range s.target.Replicas {
-		if next.FindReplicaOnStore(expected.StoreId) != nil || isChanged && s.changesOneLearnerAtATime() {
+		if next.FindReplicaOnStore(expected.StoreId) != nil {
 			continue
 		}
 		next.Replicas = append(next.Replicas, &protocol.Replica{

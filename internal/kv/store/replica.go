@@ -76,10 +76,6 @@ type replica struct {
 
 	readsAfterEvaluation, readsAfterCommit readQueue // They wait for mu, and for commitMu.
 
-	// Batch locks are exclusive until exclusiveBatchEnd, a duration since Store.start. The increments that
-	// write.screen unmarks cannot be prepared together, so the holders of a shared lock would poll in no order.
-	exclusiveBatchEnd atomic.Int64
-
 	tracker      atomic.Pointer[hotspot.Tracker] // Nil until the leader has a request.
 	queues       queues
 	holds        writeHolds

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
@@ -84,8 +83,7 @@ func (s *Store) runLockExpiry() {
 
 // usesRowLocks reports whether the write has to pass the lock table.
 func (w *write) usesRowLocks() bool {
-	return w.request.LockOwner != 0 || len(w.request.Mutations) > 0 &&
-		w.replica.id != protocol.ControllerPartitionID && w.store.GetClusterVersion() >= clusterversion.V2
+	return w.request.LockOwner != 0 || len(w.request.Mutations) > 0 && w.replica.id != protocol.ControllerPartitionID
 }
 
 // submitInOrder submits a write once the previous holders of its locks have proposed theirs.

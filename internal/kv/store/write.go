@@ -2,8 +2,6 @@ package store
 
 import (
 	"context"
-	"slices"
-	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
@@ -22,7 +20,6 @@ type write struct {
 	request    protocol.WriteRequest
 	proposal   multiraft.Proposal
 	locks      rowlock.Write
-	sizeChecks []*protocol.RowCheck // See statemachine.Screening.
 	call       transport.Call
 	local      chan *protocol.WriteResponse // Replaces call for a caller in this process.
 
@@ -54,8 +51,8 @@ func (w *write) start(payload []byte) {
 	switch failure := w.accept(payload); {
 	case failure != nil:
 		w.finish(&protocol.WriteResponse{Failure: failure})
-	case statemachine.NeedsScreening(&w.request):
-		go w.screen() // The connection must not wait for the replica's lock.
+	case w.request.GetSetSchema() != nil:
+		go w.dispatchSchemaChange() // The connection must not wait for the replica's lock.
 	default:
 		w.dispatch()
 	}
@@ -107,35 +104,15 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 	return nil
 }
 
-// screen makes the proposal follow a change of the request, because the followers apply its payload.
-func (w *write) screen() {
+// dispatchSchemaChange refuses the request while the table has a prepared legacy increment.
+func (w *write) dispatchSchemaChange() {
 	w.replica.mu.RLock()
-	screening := w.replica.machine.ScreenProposal(w.store.db, &w.request)
+	refusal := w.replica.machine.CheckLegacyIncrements(w.request.GetSetSchema())
 	w.replica.mu.RUnlock()
-	response := screening.Response
-	if screening.HasLargeRows {
-		w.replica.exclusiveBatchEnd.Store(int64(time.Since(w.store.start) + rowlock.Lease))
-	}
-	if w.sizeChecks = screening.SizeChecks; screening.HasUnmarked || len(w.sizeChecks) > 0 {
-		var err error
-		if w.proposal.Write, err = w.request.MarshalVT(); err != nil {
-			response = &protocol.WriteResponse{Failure: newInvalidFailure(err)}
-		}
-	}
-	if response != nil {
-		w.finish(response)
+	if refusal != nil {
+		w.finish(refusal)
 	} else {
 		w.dispatch()
-	}
-}
-
-// translateSizeConflict makes the router retry the write, under a new request id, if screen added failedCheck.
-func (w *write) translateSizeConflict(response *protocol.WriteResponse, failedCheck *protocol.RowCheck) *protocol.WriteResponse {
-	if !slices.Contains(w.sizeChecks, failedCheck) {
-		return response
-	}
-	return &protocol.WriteResponse{
-		Failure: protocol.NewFailure(protocol.FailureCode_LOCKED, "row %x changed after its size was measured; not applied", failedCheck.Key),
 	}
 }
 

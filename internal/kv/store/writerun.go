@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
@@ -97,7 +96,6 @@ func (run *writeRun) evaluateEntry(entry *multiraft.Entry, requests []*protocol.
 	r, applier := run.replica, run.applier
 	// The writes that were applied before a restart have no proposals, and may have failed a check.
 	firstIndex := r.partialWriteCount
-	r.machine.SavesFirstHolder = r.store.GetClusterVersion() == clusterversion.V1
 	applier.SkipsChecks, applier.HasFailedCheck = r.canSkipChecks(entry), firstIndex > 0
 	for index := firstIndex; index < len(requests); index++ {
 		if applier.IsRunFull() {
@@ -112,7 +110,7 @@ func (run *writeRun) evaluateEntry(entry *multiraft.Entry, requests []*protocol.
 		if entry.Proposals != nil {
 			w := entry.Proposals[index].Owner.(*write)
 			r.reservations.recordSharedLocks(&w.request, applier.GetSharedKeys())
-			run.responses = append(run.responses, w.translateSizeConflict(response, applier.GetFailedRowCheck()))
+			run.responses = append(run.responses, response)
 		}
 	}
 	if applier.HasFailedCheck {

@@ -32,8 +32,6 @@ type execution struct {
 	returnedRowCount int64
 	// skippedRowCount counts those before its OFFSET, and scannedRowCount all that it has read.
 	skippedRowCount, scannedRowCount int
-	// isSnapshot is cleared by a SELECT that was too large to validate.
-	isSnapshot bool
 	// heldRows are the encoded rows of a SELECT that await validation.
 	heldRows [][]byte
 

@@ -29,12 +29,12 @@ func newSelectOperation(template *query.SelectTemplate) (_ *selectOperation, col
 }
 
 func (s *selectOperation) run(ctx context.Context, e *execution) (mysqlserver.Result, error) {
-	e.returnedRowCount, e.isSnapshot = 0, true
+	e.returnedRowCount = 0
 	return e.finishSelect(s.writeRows(ctx, e))
 }
 
 func (s *selectOperation) resume(ctx context.Context, e *execution) (mysqlserver.Result, error) {
-	e.returnedRowCount, e.isSnapshot = 0, true
+	e.returnedRowCount = 0
 	row, err := e.pending.call.FinishGet(ctx)
 	if err == nil {
 		err = s.writePointResult(e, row, e.pending.filter)
@@ -46,9 +46,7 @@ func (e *execution) finishSelect(err error) (result mysqlserver.Result, _ error)
 	if err != nil {
 		return result, err
 	}
-	if e.session.RecordFastStatement(-1, e.returnedRowCount+int64(e.skippedRowCount), 0); !e.isSnapshot {
-		result.WarningCount = e.session.WarnNotSnapshot()
-	}
+	e.session.RecordFastStatement(-1, e.returnedRowCount+int64(e.skippedRowCount), 0)
 	return result, nil
 }
 
@@ -139,7 +137,7 @@ func (s *selectOperation) scanRows(ctx context.Context, e *execution, bound *que
 		}
 		runQuery = transaction.RunReadOnlyQuery
 	}
-	e.isSnapshot, err = runQuery(ctx, func(ctx context.Context, reads *kvclient.ReadSet) error {
+	err = runQuery(ctx, func(ctx context.Context, reads *kvclient.ReadSet) error {
 		e.dropHeldRows()
 		reads.ListExtents = func() []kvclient.Extent { return []kvclient.Extent{{Scan: bound.Scan, Ranges: bound.Ranges}} }
 		e.session.GetTransaction().RegisterLockUpgrades(ctx, reads)

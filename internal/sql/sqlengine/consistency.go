@@ -16,8 +16,6 @@ import (
 var (
 	errSnapshotChanged = sqlerror.New(sqlerror.Retryable,
 		"rows that were read under LOCK TABLES or WITH CONSISTENT SNAPSHOT have changed, because neither blocks writers; pause the writes and retry, or use hotsplit backup")
-	warningNotSnapshot = sqlerror.New(sqlerror.Unknown,
-		"the query read more than 10,000 keys or 4 MiB, so until the upgrade to cluster version 3 has ended its result is not a snapshot; add FOR SHARE to require one")
 	errExclusiveTableLock = sqlerror.New(sqlerror.NotSupported,
 		"LOCK TABLES ... WRITE cannot block other sessions; use a transaction or GET_LOCK, or SET foreign_key_checks = 0 to load a dump into tables that nobody else uses")
 	errUnprotectedAccess = sqlerror.New(sqlerror.NotSupported,
@@ -76,12 +74,6 @@ func (s *Session) getRetainedReads() *kvclient.ReadSet {
 		return s.tableLock.reads
 	}
 	return s.snapshotReads
-}
-
-// WarnNotSnapshot follows RecordFastStatement for a query that was too large to validate.
-func (s *Session) WarnNotSnapshot() (warningCount uint16) {
-	s.diagnostics.addWarnings(1, warningNotSnapshot)
-	return s.diagnostics.getCount()
 }
 
 // queryConsumer receives the result of statement.
@@ -166,7 +158,7 @@ func (x *execution) emitValidatedRows(node ast.Query, first *query.Statement, re
 	if !first.SkipsValidation {
 		runQuery = first.Transaction.RunReadOnlyQuery
 	}
-	isSnapshot, err := runQuery(x.ctx, func(ctx context.Context, reads *kvclient.ReadSet) (err error) {
+	err := runQuery(x.ctx, func(ctx context.Context, reads *kvclient.ReadSet) (err error) {
 		if isRetry {
 			x.discardAttempt()
 			statement = x.newStatement()
@@ -205,9 +197,6 @@ func (x *execution) emitValidatedRows(node ast.Query, first *query.Statement, re
 	})
 	if err != nil {
 		return err
-	}
-	if !isSnapshot {
-		x.diagnostics.addWarnings(1, warningNotSnapshot)
 	}
 	first.FoundRowCount = statement.FoundRowCount
 	return scalar.EmitRows(heldRows, emit)

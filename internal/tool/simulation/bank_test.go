@@ -80,7 +80,7 @@ func (t *transfer) runTransaction(r *router) error {
 // queryAccounts reads all accounts as an autocommit SELECT does, by a scan or by key.
 func (r *router) queryAccounts() (rows map[rowID]int64, err error) {
 	isScan := rand.IntN(2) == 0
-	isSnapshot, err := r.client.RunQuery(context.Background(), func(ctx context.Context, _ *kvclient.ReadSet) (err error) {
+	err = r.client.RunQuery(context.Background(), func(ctx context.Context, _ *kvclient.ReadSet) (err error) {
 		executor := queryExecutor{r.client, ctx}
 		if isScan {
 			rows, err = r.scanTable(executor, "accounts")
@@ -92,9 +92,6 @@ func (r *router) queryAccounts() (rows map[rowID]int64, err error) {
 		}
 		return err
 	})
-	if r.classify(err) == acknowledged && !isSnapshot {
-		failf("a query of %d accounts was not a snapshot", accountCount)
-	}
 	return rows, err
 }
 

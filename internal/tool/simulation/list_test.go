@@ -135,7 +135,7 @@ func (w *listWorkload) runList(r *router, query listQuery) bool {
 	}
 	var err error
 	if rand.IntN(4) > 0 {
-		_, err = r.client.RunQuery(
+		err = r.client.RunQuery(
 			context.Background(),
 			func(ctx context.Context, _ *kvclient.ReadSet) error { return readList(ctx, r.client) },
 		)

@@ -26,12 +26,11 @@ var (
 // cannot validate that search, it validates the chosen rows, and in autocommit a watch proves the absence of others.
 func (c *change) findMatches() (rows [][]rowcodec.Value, err error) {
 	reservation := c.NewReservation("UPDATE or DELETE")
-	canWatch := c.IsAutocommit && c.Transaction.CanWatchRows()
 	if c.matches.limit == noLimit || len(c.storedTables) != 1 {
 		return c.collectRows(c.matches, reservation)
 	}
 	c.targets[0].maySearchUnvalidated = c.IsAutocommit || c.Transaction.IsReadCommitted()
-	if canWatch && c.Session.AssignsLastInsertID() {
+	if c.IsAutocommit && c.Session.AssignsLastInsertID() {
 		c.insertIDs = map[string]uint64{}
 	}
 	var watch *kvclient.RowWatch
@@ -53,7 +52,7 @@ func (c *change) findMatches() (rows [][]rowcodec.Value, err error) {
 		switch {
 		case !isSerializable && !c.targets[0].maySearchUnvalidated:
 			err = errUnvalidatedSearch
-		case !isSerializable && canWatch && watch == nil:
+		case !isSerializable && c.IsAutocommit && watch == nil:
 			watch, err = c.startWatch() // It must precede the search, and most statements need none.
 		default:
 			isUnchanged, err = c.targets[0].lockIfUnchanged(rows)
