@@ -2129,9 +2129,17 @@ type ReadRequest struct {
 	ChecksTableLocks bool     `protobuf:"varint,40,opt,name=checks_table_locks,json=checksTableLocks,proto3" json:"checks_table_locks,omitempty"`
 	Pin              *PinStep `protobuf:"bytes,50,opt,name=pin,proto3" json:"pin,omitempty"`
 	// Replaces the scan, whose selection must be of a table's rows. Requires cluster version 3.
-	Watch         *WatchStep `protobuf:"bytes,60,opt,name=watch,proto3" json:"watch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Watch *WatchStep `protobuf:"bytes,60,opt,name=watch,proto3" json:"watch,omitempty"`
+	// If nonzero, the keys or the scan are read as of this hlc.Timestamp, or refused with BELOW_HORIZON. Only writes
+	// that were prepared at or below it cause LOCKED. This and the following fields require cluster version 4.
+	ReadTimestamp uint64 `protobuf:"fixed64,70,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	// With read_timestamp: the encoded Table of that time, which replaces the partition's version of it.
+	ReadTable []byte `protobuf:"bytes,71,opt,name=read_table,json=readTable,proto3" json:"read_table,omitempty"`
+	// For the next 10 s, the partition stays readable at read_timestamp or, if that is zero, at any timestamp
+	// from the clock of the response on. A longer reader sends RetainHistoryRequest.
+	RetainsHistory bool `protobuf:"varint,72,opt,name=retains_history,json=retainsHistory,proto3" json:"retains_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -2274,6 +2282,27 @@ func (x *ReadRequest) GetWatch() *WatchStep {
 		return x.Watch
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetReadTable() []byte {
+	if x != nil {
+		return x.ReadTable
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetRetainsHistory() bool {
+	if x != nil {
+		return x.RetainsHistory
+	}
+	return false
 }
 
 // WatchStep reads a watch: the keys of the rows that a selection has gained, or whose values it has changed.
@@ -3137,7 +3166,7 @@ const file_command_proto_rawDesc = "" +
 	"\x10PartialAggregate\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x04R\n" +
 	"valueCount\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x9e\x05\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x8d\x06\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -3154,7 +3183,11 @@ const file_command_proto_rawDesc = "" +
 	"\x11follower_store_id\x18\x0e \x01(\x04R\x0ffollowerStoreId\x12,\n" +
 	"\x12checks_table_locks\x18( \x01(\bR\x10checksTableLocks\x12#\n" +
 	"\x03pin\x182 \x01(\v2\x11.hotsplit.PinStepR\x03pin\x12)\n" +
-	"\x05watch\x18< \x01(\v2\x13.hotsplit.WatchStepR\x05watch\"S\n" +
+	"\x05watch\x18< \x01(\v2\x13.hotsplit.WatchStepR\x05watch\x12%\n" +
+	"\x0eread_timestamp\x18F \x01(\x06R\rreadTimestamp\x12\x1d\n" +
+	"\n" +
+	"read_table\x18G \x01(\fR\treadTable\x12'\n" +
+	"\x0fretains_history\x18H \x01(\bR\x0eretainsHistory\"S\n" +
 	"\tWatchStep\x12.\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x12\x16\n" +
 	"\x06closes\x18\x02 \x01(\bR\x06closes\"d\n" +

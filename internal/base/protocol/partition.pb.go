@@ -116,6 +116,8 @@ const (
 	// This attempt was not applied, and the outcome of earlier attempts is no
 	// longer recorded.
 	FailureCode_EXPIRED FailureCode = 23
+	// The partition lacks the history for ReadRequest.read_timestamp. This is permanent.
+	FailureCode_BELOW_HORIZON FailureCode = 24
 )
 
 // Enum value maps for FailureCode.
@@ -140,6 +142,7 @@ var (
 		21: "CONFLICT",
 		22: "ABORTED",
 		23: "EXPIRED",
+		24: "BELOW_HORIZON",
 	}
 	FailureCode_value = map[string]int32{
 		"FAILURE_UNSPECIFIED": 0,
@@ -161,6 +164,7 @@ var (
 		"CONFLICT":            21,
 		"ABORTED":             22,
 		"EXPIRED":             23,
+		"BELOW_HORIZON":       24,
 	}
 )
 
@@ -666,7 +670,7 @@ const file_partition_proto_rawDesc = "" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
 	"\fROLE_LEARNER\x10\x01\x12\x11\n" +
 	"\rROLE_INCOMING\x10\x02\x12\x11\n" +
-	"\rROLE_DEMOTING\x10\x04\"\x04\b\x03\x10\x03*\xd6\x02\n" +
+	"\rROLE_DEMOTING\x10\x04\"\x04\b\x03\x10\x03*\xe9\x02\n" +
 	"\vFailureCode\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0e\n" +
@@ -690,7 +694,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x06LOCKED\x10\x14\x12\f\n" +
 	"\bCONFLICT\x10\x15\x12\v\n" +
 	"\aABORTED\x10\x16\x12\v\n" +
-	"\aEXPIRED\x10\x17B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\aEXPIRED\x10\x17\x12\x11\n" +
+	"\rBELOW_HORIZON\x10\x18B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_partition_proto_rawDescOnce sync.Once
