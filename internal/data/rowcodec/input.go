@@ -1,6 +1,7 @@
 package rowcodec
 
 import (
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,7 +30,7 @@ func (c *Column) ConvertInput(value Value, location *time.Location, rowNumber in
 		input, code = c.readDateTimeInput(value, location)
 	case c.ValueKind == KindTime:
 		var status temporal.Status
-		if input, status = value.ReadTime(location); status != temporal.Valid {
+		if input, status = value.ReadTime(location); status != temporal.Valid || input.Duration().Abs() > temporal.MaxTime {
 			code = sqlerror.IncorrectTemporalValue
 		}
 	case value.IsJSON() && c.ValueKind.IsNumber():
@@ -220,14 +221,16 @@ func (v Value) ReadTime(location *time.Location) (Value, temporal.Status) {
 	return NewTime(parsed.Duration, parsed.Scale), status
 }
 
+var excessFractionPattern = regexp.MustCompile(`(\.\d{6})\d+`)
+
 // getUnquotedText returns a string, the content of a JSON string or of a scalar of
-// temporalKinds, or "" for other JSON.
+// temporalKinds, or "" for other JSON. MySQL truncates a fraction in JSON to microseconds, and rounds any other.
 func (v Value) getUnquotedText(temporalKinds ...jsondoc.Kind) string {
 	if !v.IsJSON() {
 		return v.text
 	}
 	if document, _ := v.ParseJSON(); document.Kind == jsondoc.String || slices.Contains(temporalKinds, document.Kind) {
-		return document.Text
+		return excessFractionPattern.ReplaceAllString(document.Text, "$1")
 	}
 	return ""
 }

@@ -172,7 +172,7 @@ func ParseDateTime(text string, location *time.Location) (DateTime, Status) {
 	case status != Valid || rest == "" || rest == "Z" && scanned.fieldCount > minuteField && location == time.UTC:
 	case startsWithAny(rest, "+-"):
 		offset, ok := ParseOffset(rest)
-		if !ok || len(rest) != len("+00:00") || rest == "-00:00" {
+		if !ok || len(rest) != len("+00:00") || rest[3] != ':' || rest == "-00:00" {
 			return DateTime{}, Invalid
 		}
 		if wallClock = ToWallClock(wallClock.Add(-offset), location); !IsInRange(wallClock) {

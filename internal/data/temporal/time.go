@@ -95,16 +95,22 @@ func cutClock(text string) (clock fields, rest string) {
 }
 
 // ParseTimeNumber parses the digits of a number, [-]hhmmss[.fraction], or those of a datetime.
+// As in MySQL, only the whole seconds are checked, so the result can exceed MaxTime by its fraction.
 func ParseTimeNumber(text string) (Time, Status) {
 	if number, _, _ := cutNumber(text, len(text)); number >= 1e10 {
 		parsed, status := ParseDateTimeNumber(text)
 		return Time{GetTimeOfDay(parsed.WallClock), parsed.Scale}, status
 	}
-	result, status := ParseTime(text, time.UTC)
-	if status != Valid {
-		status = Invalid
+	integer, fraction, _ := strings.Cut(text, ".")
+	whole, status := ParseTime(integer, time.UTC)
+	microseconds, scale, rest := cutFraction(fraction)
+	if status != Valid || rest != "" {
+		return Time{}, Invalid
 	}
-	return result, status
+	if startsWithAny(text, "-") {
+		microseconds = -microseconds
+	}
+	return Time{whole.Duration + time.Duration(microseconds)*time.Microsecond, scale}, Valid
 }
 
 // IsDateTimeSyntax reports whether text is read as a datetime even where a time is expected.

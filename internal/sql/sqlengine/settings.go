@@ -115,6 +115,7 @@ func (s *settings) setVariable(name string, value rowcodec.Value) (_ rowcodec.Va
 		return s.setSQLMode(value.String())
 	case "time_zone":
 		s.location, err = parseTimeZone(value.String())
+		value = rowcodec.NewString(temporal.NormalizeZoneName(value.String()))
 	case "collation_connection":
 		s.collation, err = rowcodec.LookupCollation(value.String())
 	case "character_set_client", "character_set_connection", "character_set_results":

@@ -42,8 +42,12 @@ var ipv4Pattern = regexp.MustCompile(`^\d{1,3}(\.\d{1,3}){3}$`)
 
 // parseAddress differs from netip.ParseAddr in that it accepts leading zeros and refuses a zone.
 func parseAddress(text string) ([]byte, error) {
-	if ipv4Pattern.MatchString(text) {
-		return parseShortIPv4(text)
+	if start := strings.LastIndexByte(text, ':') + 1; ipv4Pattern.MatchString(text[start:]) {
+		octets, err := parseShortIPv4(text[start:])
+		if err != nil {
+			return nil, err
+		}
+		text = text[:start] + netip.AddrFrom4([4]byte(octets)).String()
 	}
 	address, err := netip.ParseAddr(text)
 	if address.Zone() != "" {

@@ -1,6 +1,7 @@
 package scalar
 
 import (
+	"cmp"
 	"math"
 	"strings"
 	"unicode/utf8"
@@ -35,29 +36,12 @@ func (c Compiler) compileCast(node *ast.Cast) *Expression {
 		return c.newFloatingCast(operand, Type{Kind: rowcodec.KindFloat})
 	case "decimal":
 		return c.newDecimalCast(operand, length, scale)
-	case "char", "nchar":
-		characterSet := node.Type.CharacterSet
-		if characterSet == "" {
-			characterSet = c.Collation.CharacterSet
-		}
-		text := c.newCharacterSetCast(operand, characterSet, coercibilityColumn)
-		if length < 0 {
-			return text
-		}
-		return c.newTruncation(text, length)
+	case "char":
+		return c.newStringCast(operand, cmp.Or(node.Type.CharacterSet, c.Collation.CharacterSet), length)
+	case "nchar":
+		return c.newStringCast(operand, "utf8mb3", length)
 	case "binary":
-		data := c.newCharacterSetCast(operand, "binary", coercibilityColumn)
-		if length < 0 {
-			return data
-		}
-		return newPadding(false)(c, []*Expression{
-			c.newTruncation(
-				data,
-				length,
-			),
-			NewConstant(rowcodec.NewInt(int64(length))),
-			NewConstant(rowcodec.NewBytes([]byte{0})),
-		})
+		return c.newStringCast(operand, "binary", length)
 	case "date":
 		return c.newTemporalCast(c.toDateTime(operand), dateType)
 	case "datetime":
@@ -126,6 +110,20 @@ func (c Compiler) newDecimalCast(operand *Expression, precision, scale int) *Exp
 		}
 		return newLargestDecimal(value, precision, scale),
 			c.warn(sqlerror.OutOfRange, "Out of range value for DECIMAL(%d,%d): '%.70s'", precision, scale, value)
+	})
+}
+
+// newStringCast truncates to length unless that is negative, and pads a binary string to it with zero bytes.
+func (c Compiler) newStringCast(operand *Expression, characterSet string, length int) *Expression {
+	text := c.newCharacterSetCast(operand, characterSet, coercibilityColumn)
+	if length < 0 {
+		return text
+	}
+	if text = c.newTruncation(text, length); text.Collation != rowcodec.BinaryCollation {
+		return text
+	}
+	return newPadding(false)(c, []*Expression{
+		text, NewConstant(rowcodec.NewInt(int64(length))), NewConstant(rowcodec.NewBytes([]byte{0})),
 	})
 }
 

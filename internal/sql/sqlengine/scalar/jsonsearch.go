@@ -1,7 +1,6 @@
 package scalar
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -63,12 +62,16 @@ func newJSONContainsPath(c Compiler, arguments []*Expression) *Expression {
 func newJSONSearch(c Compiler, arguments []*Expression) *Expression {
 	defaults := []*Expression{NewNull(), NewConstant(rowcodec.NewString("$"))}
 	arguments = slices.Concat(arguments, defaults[min(len(arguments)-3, len(defaults)):])
-	// The strings of a document have the claim of a literal, even if it is a column.
-	content := &Expression{Type: newStringType(arguments[0].Collation, coercibilityLiteral)}
+	// The strings of a document have the collation of JSON and the coercibility of a literal, even in a text column.
+	content := &Expression{Type: newStringType(jsonType.Collation, coercibilityLiteral)}
 	cache, matcher := pathCache{}, characterMatcher{c.Environment, c.getResultType(content, arguments[2]).Collation}
 	return c.newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {
 		isAll, ok, err := parseQuantifier(values[0])
 		if !ok || values[1].IsNull() {
+			return Value{}, err
+		}
+		escape, err := parseEscape(values[2])
+		if err != nil {
 			return Value{}, err
 		}
 		paths, _, err := cache.listPaths(values[3:])
@@ -77,7 +80,7 @@ func newJSONSearch(c Compiler, arguments []*Expression) *Expression {
 		document.VisitStrings(paths, c.isInterrupted, func(location []byte, content string) {
 			isMatch := false
 			if err == nil && (isAll || locations == nil) {
-				isMatch, err = matcher.matchLike(content, values[1].Text(), cmp.Or(values[2].Text(), `\`))
+				isMatch, err = matcher.matchLike(content, values[1].Text(), escape)
 			}
 			if !isMatch {
 				return

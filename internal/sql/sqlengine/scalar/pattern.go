@@ -1,6 +1,7 @@
 package scalar
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -25,8 +26,21 @@ func (m characterMatcher) cutCharacter(text string) (character, rest string) {
 	return text[:size], text[size:]
 }
 
+// areEqual appends a delimiter so that trailing spaces count.
 func (m characterMatcher) areEqual(left, right string) bool {
-	return left == right || left != "" && m.collation.Compare(left, right) == 0
+	return left == right || m.collation.Compare(left, right) == 0 && m.collation.Compare(left+",", right+",") == 0
+}
+
+// parseEscape returns the escape character of LIKE or JSON_SEARCH. As in MySQL, NULL means the default, and "" means NUL.
+func parseEscape(value Value) (string, error) {
+	if value.IsNull() {
+		return `\`, nil
+	}
+	escape := getText(value)
+	if utf8.RuneCountInString(escape) > 1 {
+		return "", sqlerror.New(sqlerror.WrongArguments, "Incorrect arguments to ESCAPE")
+	}
+	return cmp.Or(escape, "\x00"), nil
 }
 
 // matchLike backtracks only to the latest "%", which is sufficient.
@@ -39,8 +53,8 @@ func (m characterMatcher) matchLike(text, pattern, escape string) (bool, error) 
 		}
 		actual, restText := m.cutCharacter(text)
 		expected, restPattern := m.cutCharacter(pattern)
-		isEscaped := expected == escape && restPattern != ""
-		if isEscaped {
+		isEscaped := expected == escape
+		if isEscaped && restPattern != "" {
 			expected, restPattern = m.cutCharacter(restPattern)
 		}
 		switch {
@@ -61,15 +75,15 @@ func (m characterMatcher) matchLike(text, pattern, escape string) (bool, error) 
 func (c Compiler) compileLike(node *ast.Comparison) *Expression {
 	operands := append(c.compileAll(node.Left, node.Right), NewConstant(rowcodec.NewString(`\`)))
 	if node.Escape != nil {
-		operands[2] = c.Compile(node.Escape)
+		operands[2] = newFunction(textType, c.compileAll(node.Escape), func(values []Value) (Value, error) {
+			character, err := parseEscape(values[0])
+			return rowcodec.NewString(character), err
+		})
+		c.checkConstant(operands[2])
 	}
 	matcher := characterMatcher{c.Environment, c.resolveCollation(operands[:2])}
 	return newStrictFunction(booleanType, operands, func(values []Value) (Value, error) {
-		escape := getText(values[2])
-		if utf8.RuneCountInString(escape) > 1 {
-			return Value{}, sqlerror.New(sqlerror.WrongArguments, "Incorrect arguments to ESCAPE")
-		}
-		isMatch, err := matcher.matchLike(getText(values[0]), getText(values[1]), escape)
+		isMatch, err := matcher.matchLike(getText(values[0]), getText(values[1]), values[2].Text())
 		return rowcodec.NewBoolean(isMatch), err
 	})
 }
@@ -108,7 +122,7 @@ func (m characterMatcher) hasPrefix(text, prefix string) bool {
 		}
 	}
 	isWhole := length == len(text) || length < len(text) && utf8.RuneStart(text[length])
-	return strings.HasPrefix(text, prefix) || isWhole && m.collation.Compare(text[:length], prefix) == 0
+	return strings.HasPrefix(text, prefix) || isWhole && m.areEqual(text[:length], prefix)
 }
 
 func newStringOrder(c Compiler, arguments []*Expression) *Expression {
@@ -130,14 +144,15 @@ func newStringOrder(c Compiler, arguments []*Expression) *Expression {
 
 func newFindInSet(c Compiler, arguments []*Expression) *Expression {
 	collation := c.resolveCollation(arguments)
+	matcher := characterMatcher{c.Environment, collation}
 	return newStrictFunction(integerType, arguments, func(values []Value) (Value, error) {
 		// MySQL does not search a list that has fewer bytes than the item.
 		if len(collation.EncodeText(getText(values[1]))) < max(len(collation.EncodeText(getText(values[0]))), 1) {
 			return rowcodec.NewInt(0), nil
 		}
-		expected, position := getText(values[0])+",", int64(0) // Trailing spaces count.
+		expected, position := getText(values[0]), int64(0)
 		for item := range strings.SplitSeq(getText(values[1]), ",") {
-			if position++; collation.Compare(item+",", expected) == 0 {
+			if position++; matcher.areEqual(item, expected) {
 				return rowcodec.NewInt(position), nil
 			}
 			if err := c.CheckInterrupt(); err != nil {

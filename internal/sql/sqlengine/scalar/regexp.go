@@ -31,7 +31,8 @@ var (
 		"[:graph:]": `\pL\pM\pN\pP\pS\p{Cf}\p{Co}`, "[:print:]": `\pL\pM\pN\pP\pS\p{Cf}\p{Co}\p{Zs}`,
 	}
 	regexpTokenPattern = regexp.MustCompile(
-		`(?s)\\[pPx]\{\w+\}|\{\d+,?\d*\}|\\Q.*?(\\E|$)|\\.|\[:[^\]]+:\]|\(\?[a-z-]+[:)]|\[\^?\]?|&&|--|.`)
+		`(?s)\\[pPx]\{\w+\}|\\[pP]\w|\\x[[:xdigit:]]{2}|\(\?P?<\w+>|` +
+			`\{\d+,?\d*\}|\\Q.*?(\\E|$)|\\.|\[:[^\]]+:\]|\(\?[a-z-]+[:)]|\[\^?\]?|&&|--|.`)
 )
 
 // translateRegexp reports false for a construct that RE2 would read differently from ICU.
@@ -51,7 +52,7 @@ func translateRegexp(pattern, flags string) (translated string, ok bool) {
 			isInClass = token != "]"
 		case token[0] == '[':
 			isInClass, ok = true, ok && !strings.HasPrefix(token, "[:")
-		case strings.HasPrefix(token, "(?"):
+		case strings.HasPrefix(token, "(?") && !strings.HasSuffix(token, ">"):
 			ok = ok && !strings.ContainsAny(token, "ms")
 		case token == "{" || token == "}":
 			ok = false
@@ -65,7 +66,17 @@ func translateRegexp(pattern, flags string) (translated string, ok bool) {
 	return "(?" + flags + ")" + translated, ok
 }
 
-func compileRegexp(pattern, matchType string, ignoresCase bool, reservation *Reservation) (none regexpProgram, _ error) {
+// regexpSource holds all that a program depends on.
+type regexpSource struct {
+	pattern, matchType string
+	// ignoresCase applies unless matchType or pattern says otherwise.
+	ignoresCase bool
+	// matchesExpansions is required for a text with a character whose case folding has several characters.
+	matchesExpansions bool
+}
+
+func compileRegexp(source regexpSource, reservation *Reservation) (none regexpProgram, _ error) {
+	pattern, matchType, ignoresCase := source.pattern, source.matchType, source.ignoresCase
 	if strings.Trim(matchType, "cimnu") != "" {
 		return none, sqlerror.New(sqlerror.WrongArguments, "Incorrect match type %.20q for regexp_like", matchType)
 	}
@@ -80,7 +91,11 @@ func compileRegexp(pattern, matchType string, ignoresCase bool, reservation *Res
 	if err := reservation.addBytes(bytesPerPatternByte * len(pattern)); err != nil {
 		return none, err
 	}
-	translated, isSupported := translateRegexp(pattern, flags)
+	folded, isFolded := foldLiterals(pattern, ignoresCase, source.matchesExpansions)
+	if err := reservation.addBytes(bytesPerPatternByte * max(len(folded)-len(pattern), 0)); err != nil {
+		return none, err
+	}
+	translated, isSupported := translateRegexp(folded, flags)
 	compiled, err := compileProgram(translated, reservation)
 	if sqlerror.HasCode(err, sqlerror.CapacityExceeded) {
 		return none, err
@@ -94,7 +109,7 @@ func compileRegexp(pattern, matchType string, ignoresCase bool, reservation *Res
 		}
 	}
 	switch {
-	case !isSupported:
+	case !isSupported || !isFolded:
 		return none, syntax.NewUnsupportedError("the regular expression %.60q", pattern)
 	case err != nil || pattern == "":
 		return none, sqlerror.New(sqlerror.InvalidRegexp, "Invalid regular expression %.60q", pattern)
@@ -113,18 +128,20 @@ func newRegexpLike(c Compiler, arguments []*Expression) *Expression {
 	}
 	var program regexpProgram
 	reservation := c.NewReservation("the regular expression")
-	var pattern, matchType string
+	source := regexpSource{ignoresCase: strings.HasSuffix(collation.Name, "_ci")}
 	return newStrictFunction(booleanType, arguments, func(values []Value) (_ Value, err error) {
-		if program.compiled == nil || pattern != getText(values[1]) || matchType != values[2].Text() {
-			pattern, matchType = strings.Clone(getText(values[1])), strings.Clone(values[2].Text())
-			if program, err = compileRegexp(pattern, matchType, strings.HasSuffix(collation.Name, "_ci"), reservation); err != nil {
+		text, pattern, matchType := getText(values[0]), getText(values[1]), values[2].Text()
+		needsExpansions := hasCaseExpansion(text)
+		if program.compiled == nil || source.pattern != pattern || source.matchType != matchType ||
+			needsExpansions && !source.matchesExpansions {
+			source = regexpSource{strings.Clone(pattern), strings.Clone(matchType), source.ignoresCase, needsExpansions}
+			if program, err = compileRegexp(source, reservation); err != nil {
 				return Value{}, err
 			}
 			if reservation.GetByteCount() > maxIdleRegexpBytes {
 				c.IsReusable = false // An idle plan is charged to no session.
 			}
 		}
-		text := getText(values[0])
 		needsASCII := collation == rowcodec.BinaryCollation || strings.Contains(pattern, `\b`) ||
 			strings.Contains(pattern, `\B`)
 		if needsASCII && strings.ContainsFunc(text, func(character rune) bool { return character > unicode.MaxASCII }) {

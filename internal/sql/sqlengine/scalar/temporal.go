@@ -64,6 +64,16 @@ func newTemporalValue(c Compiler, arguments []*Expression) *Expression {
 	)
 }
 
+// convertToInstant keeps the fractional seconds of a local time that the clock skips, as MySQL's functions do.
+// Unlike Value.ToInstant it is not monotonic, so it cannot convert the bound of a range.
+func convertToInstant(local Value, location *time.Location) time.Time {
+	instant, exists := local.ToInstant(location)
+	if !exists {
+		return instant.Add(time.Duration(local.Time().Nanosecond()))
+	}
+	return instant
+}
+
 // newUnixTimestamp builds UNIX_TIMESTAMP, which is 0 for a date that is invalid or out of range.
 func newUnixTimestamp(c Compiler, arguments []*Expression) *Expression {
 	if len(arguments) == 0 {
@@ -78,7 +88,7 @@ func newUnixTimestamp(c Compiler, arguments []*Expression) *Expression {
 	resultType := argumentType.getNumericType()
 	seconds := newUnaryFunction(resultType, arguments[0].getDateSource(), func(value Value) (Value, error) {
 		local, err := c.readDateTime(value)
-		instant, _ := local.ToInstant(c.Location)
+		instant := convertToInstant(local, c.Location)
 		if local.IsNull() || instant.Unix() < 1 || instant.Unix() > maxUnixSeconds {
 			instant = time.Unix(0, 0)
 		}
@@ -145,7 +155,7 @@ func newZoneConversion(_ Compiler, arguments []*Expression) *Expression {
 			return Value{}, nil
 		}
 		wallClock := values[0].Time()
-		instant, _ := temporal.ToInstant(wallClock, from, false)
+		instant := convertToInstant(rowcodec.NewDateTime(wallClock, temporal.MaxScale), from)
 		if instant.Unix() > 0 && instant.Unix() <= maxUnixSeconds {
 			wallClock = temporal.ToWallClock(instant, to)
 		}

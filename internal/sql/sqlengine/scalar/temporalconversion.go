@@ -126,7 +126,8 @@ func (c Compiler) newTemporalCast(operand *Expression, resultType Type) *Express
 	return newUnaryFunction(resultType, operand, func(value Value) (Value, error) {
 		switch rounded := value.Time().Round(unit); {
 		case resultType.Kind == rowcodec.KindTime:
-			return rowcodec.NewTime(value.Duration().Round(unit), resultType.Scale), nil
+			clipped := min(max(value.Duration().Round(unit), -temporal.MaxTime), temporal.MaxTime)
+			return rowcodec.NewTime(clipped, resultType.Scale), nil
 		case resultType.Kind == rowcodec.KindDate:
 			return rowcodec.NewDate(value.Time()), nil
 		case temporal.IsInRange(rounded):

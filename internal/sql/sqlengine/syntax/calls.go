@@ -156,7 +156,12 @@ func (p *parser) readCast(functionName string) ast.Expr {
 	case "double":
 		p.accept("PRECISION")
 	case "char":
-		if p.acceptCharacterSet() || p.isIdentifier() {
+		switch {
+		case p.accept("ASCII"):
+			cast.Type.CharacterSet = "latin1"
+		case p.accept("BYTE"):
+			cast.Type.CharacterSet = "binary"
+		case p.acceptCharacterSet() || p.isIdentifier():
 			cast.Type.CharacterSet = strings.ToLower(p.readName())
 		}
 	}
