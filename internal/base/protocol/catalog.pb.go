@@ -673,8 +673,14 @@ type Table struct {
 	// routers may already store values that this version's types exclude. Requires
 	// cluster version 3.
 	IsWideningKey bool `protobuf:"varint,18,opt,name=is_widening_key,json=isWideningKey,proto3" json:"is_widening_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The table option AUTO_ID_CACHE if it is above 1: the size of a router's block of
+	// AUTO_INCREMENT values. Requires cluster version 4.
+	AutoIdCache uint32 `protobuf:"varint,30,opt,name=auto_id_cache,json=autoIdCache,proto3" json:"auto_id_cache,omitempty"`
+	// Set by the controller: the first partition of the group has the AUTO_INCREMENT
+	// counter, and routers have no blocks. Requires cluster version 4.
+	HasOrderedValues bool `protobuf:"varint,31,opt,name=has_ordered_values,json=hasOrderedValues,proto3" json:"has_ordered_values,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -833,6 +839,20 @@ func (x *Table) GetIsWideningKey() bool {
 	return false
 }
 
+func (x *Table) GetAutoIdCache() uint32 {
+	if x != nil {
+		return x.AutoIdCache
+	}
+	return 0
+}
+
+func (x *Table) GetHasOrderedValues() bool {
+	if x != nil {
+		return x.HasOrderedValues
+	}
+	return false
+}
+
 type TableGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -983,6 +1003,9 @@ type Catalog struct {
 	// Users and grants, encoded by the router.
 	Privileges        []byte `protobuf:"bytes,5,opt,name=privileges,proto3" json:"privileges,omitempty"`
 	PrivilegesVersion uint64 `protobuf:"varint,6,opt,name=privileges_version,json=privilegesVersion,proto3" json:"privileges_version,omitempty"`
+	// The tables that have just got has_ordered_values. Some partitions may still
+	// accept the previous version, with values from blocks below auto_increment_floor.
+	TableIdsWithOldBlocks []uint32 `protobuf:"varint,30,rep,packed,name=table_ids_with_old_blocks,json=tableIdsWithOldBlocks,proto3" json:"table_ids_with_old_blocks,omitempty"`
 	// The cluster version rose from 1 to a later one than 2.
 	SkippedVersion_2 bool `protobuf:"varint,7,opt,name=skipped_version_2,json=skippedVersion2,proto3" json:"skipped_version_2,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1068,6 +1091,13 @@ func (x *Catalog) GetPrivilegesVersion() uint64 {
 	return 0
 }
 
+func (x *Catalog) GetTableIdsWithOldBlocks() []uint32 {
+	if x != nil {
+		return x.TableIdsWithOldBlocks
+	}
+	return nil
+}
+
 func (x *Catalog) GetSkippedVersion_2() bool {
 	if x != nil {
 		return x.SkippedVersion_2
@@ -1128,7 +1158,7 @@ const file_catalog_proto_rawDesc = "" +
 	"isRetiring\"X\n" +
 	"\vGlobalIndex\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12.\n" +
-	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xa5\x05\n" +
+	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xf7\x05\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1148,7 +1178,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\x13holds_index_entries\x18\x0f \x01(\bR\x11holdsIndexEntries\x12(\n" +
 	"\x10has_promoted_key\x18\x10 \x01(\bR\x0ehasPromotedKey\x12*\n" +
 	"\x11promoted_key_name\x18\x11 \x01(\tR\x0fpromotedKeyName\x12&\n" +
-	"\x0fis_widening_key\x18\x12 \x01(\bR\risWideningKey\"\xfe\x01\n" +
+	"\x0fis_widening_key\x18\x12 \x01(\bR\risWideningKey\x12\"\n" +
+	"\rauto_id_cache\x18\x1e \x01(\rR\vautoIdCache\x12,\n" +
+	"\x12has_ordered_values\x18\x1f \x01(\bR\x10hasOrderedValues\"\xfe\x01\n" +
 	"\n" +
 	"TableGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -1159,7 +1191,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x18requested_last_hash_bits\x18\x06 \x01(\rR\x15requestedLastHashBits\"<\n" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
-	"\tcollation\x18\x02 \x01(\tR\tcollation\"\xd0\x02\n" +
+	"\tcollation\x18\x02 \x01(\tR\tcollation\"\x8a\x03\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x120\n" +
@@ -1169,7 +1201,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"privileges\x18\x05 \x01(\fR\n" +
 	"privileges\x12-\n" +
-	"\x12privileges_version\x18\x06 \x01(\x04R\x11privilegesVersion\x12*\n" +
+	"\x12privileges_version\x18\x06 \x01(\x04R\x11privilegesVersion\x128\n" +
+	"\x19table_ids_with_old_blocks\x18\x1e \x03(\rR\x15tableIdsWithOldBlocks\x12*\n" +
 	"\x11skipped_version_2\x18\a \x01(\bR\x0fskippedVersion2*\xf2\x02\n" +
 	"\bTypeKind\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +

@@ -1072,6 +1072,8 @@ type WriteRequest struct {
 	//	*WriteRequest_Backfill
 	//	*WriteRequest_Purge
 	//	*WriteRequest_Barrier
+	//	*WriteRequest_RaiseCeiling
+	//	*WriteRequest_TableLock
 	Command isWriteRequest_Command `protobuf_oneof:"command"`
 	// The checks and mutations are refused if they cost more. It also selects PreparedIncrement.is_applied_in_place.
 	// Requires cluster version 3.
@@ -1090,9 +1092,13 @@ type WriteRequest struct {
 	HasPredecessor bool `protobuf:"varint,23,opt,name=has_predecessor,json=hasPredecessor,proto3" json:"has_predecessor,omitempty"`
 	// UnixNano at which a lock first blocked the commit, or zero. It identifies and orders the commit's key reservation at the
 	// leader, which a resolution with this field ends. It has no effect on evaluation, and requires cluster version 3.
-	BlockedSince  int64 `protobuf:"fixed64,24,opt,name=blocked_since,json=blockedSince,proto3" json:"blocked_since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BlockedSince int64 `protobuf:"fixed64,24,opt,name=blocked_since,json=blockedSince,proto3" json:"blocked_since,omitempty"`
+	// The sender's own TableLock. Mutations are refused with TABLE_LOCK_BROKEN unless the partition has it.
+	TableLockId uint64 `protobuf:"fixed64,72,opt,name=table_lock_id,json=tableLockId,proto3" json:"table_lock_id,omitempty"`
+	// The mutations break the other locks of their tables, instead of being refused with TABLE_LOCKED.
+	BreaksTableLocks bool `protobuf:"varint,73,opt,name=breaks_table_locks,json=breaksTableLocks,proto3" json:"breaks_table_locks,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -1249,6 +1255,24 @@ func (x *WriteRequest) GetBarrier() *BarrierStep {
 	return nil
 }
 
+func (x *WriteRequest) GetRaiseCeiling() *CeilingStep {
+	if x != nil {
+		if x, ok := x.Command.(*WriteRequest_RaiseCeiling); ok {
+			return x.RaiseCeiling
+		}
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetTableLock() *TableLockStep {
+	if x != nil {
+		if x, ok := x.Command.(*WriteRequest_TableLock); ok {
+			return x.TableLock
+		}
+	}
+	return nil
+}
+
 func (x *WriteRequest) GetBudget() *WriteCost {
 	if x != nil {
 		return x.Budget
@@ -1298,6 +1322,20 @@ func (x *WriteRequest) GetBlockedSince() int64 {
 	return 0
 }
 
+func (x *WriteRequest) GetTableLockId() uint64 {
+	if x != nil {
+		return x.TableLockId
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetBreaksTableLocks() bool {
+	if x != nil {
+		return x.BreaksTableLocks
+	}
+	return false
+}
+
 type isWriteRequest_Command interface {
 	isWriteRequest_Command()
 }
@@ -1328,6 +1366,15 @@ type WriteRequest_Barrier struct {
 	Barrier *BarrierStep `protobuf:"bytes,15,opt,name=barrier,proto3,oneof"`
 }
 
+type WriteRequest_RaiseCeiling struct {
+	// Both require cluster version 4.
+	RaiseCeiling *CeilingStep `protobuf:"bytes,70,opt,name=raise_ceiling,json=raiseCeiling,proto3,oneof"`
+}
+
+type WriteRequest_TableLock struct {
+	TableLock *TableLockStep `protobuf:"bytes,71,opt,name=table_lock,json=tableLock,proto3,oneof"`
+}
+
 func (*WriteRequest_Step) isWriteRequest_Command() {}
 
 func (*WriteRequest_SetSchema) isWriteRequest_Command() {}
@@ -1339,6 +1386,10 @@ func (*WriteRequest_Backfill) isWriteRequest_Command() {}
 func (*WriteRequest_Purge) isWriteRequest_Command() {}
 
 func (*WriteRequest_Barrier) isWriteRequest_Command() {}
+
+func (*WriteRequest_RaiseCeiling) isWriteRequest_Command() {}
+
+func (*WriteRequest_TableLock) isWriteRequest_Command() {}
 
 // LockHolder is a prepared transaction that blocks a request.
 type LockHolder struct {
@@ -1473,6 +1524,8 @@ type FailureDetail struct {
 	PartitionTime int64 `protobuf:"fixed64,5,opt,name=partition_time,json=partitionTime,proto3" json:"partition_time,omitempty"`
 	// For SQL_ERROR: the request costs more than its budget.
 	ExceedsBudget bool `protobuf:"varint,15,opt,name=exceeds_budget,json=exceedsBudget,proto3" json:"exceeds_budget,omitempty"`
+	// For TABLE_LOCKED.
+	TableLockIds  []uint64 `protobuf:"fixed64,70,rep,packed,name=table_lock_ids,json=tableLockIds,proto3" json:"table_lock_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1556,6 +1609,13 @@ func (x *FailureDetail) GetExceedsBudget() bool {
 	return false
 }
 
+func (x *FailureDetail) GetTableLockIds() []uint64 {
+	if x != nil {
+		return x.TableLockIds
+	}
+	return nil
+}
+
 // TransactionRecord is the outcome of a two-phase commit.
 type TransactionRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1636,7 +1696,9 @@ type WriteResponse struct {
 	AbandonedLocks   []*LockHolder        `protobuf:"bytes,9,rep,name=abandoned_locks,json=abandonedLocks,proto3" json:"abandoned_locks,omitempty"`
 	Barrier          *BarrierResult       `protobuf:"bytes,10,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// For PREPARE with a budget: the part of it that was spent. With exceeds_budget: the cost up to the refusal.
-	Cost          *WriteCost `protobuf:"bytes,15,opt,name=cost,proto3" json:"cost,omitempty"`
+	Cost *WriteCost `protobuf:"bytes,15,opt,name=cost,proto3" json:"cost,omitempty"`
+	// For raise_ceiling: the ceiling afterwards.
+	Ceiling       uint64 `protobuf:"varint,70,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1746,6 +1808,13 @@ func (x *WriteResponse) GetCost() *WriteCost {
 		return x.Cost
 	}
 	return nil
+}
+
+func (x *WriteResponse) GetCeiling() uint64 {
+	if x != nil {
+		return x.Ceiling
+	}
+	return 0
 }
 
 // ScanRequest reads one page of a selection, from its start to at most the end
@@ -2130,6 +2199,8 @@ type ReadRequest struct {
 	Pin              *PinStep `protobuf:"bytes,50,opt,name=pin,proto3" json:"pin,omitempty"`
 	// Replaces the scan, whose selection must be of a table's rows. Requires cluster version 3.
 	Watch *WatchStep `protobuf:"bytes,60,opt,name=watch,proto3" json:"watch,omitempty"`
+	// Replaces the read of key.
+	TableLock *TableLockCheck `protobuf:"bytes,90,opt,name=table_lock,json=tableLock,proto3" json:"table_lock,omitempty"`
 	// If nonzero, the keys or the scan are read as of this hlc.Timestamp, or refused with BELOW_HORIZON. Only writes
 	// that were prepared at or below it cause LOCKED. This and the following fields require cluster version 4.
 	ReadTimestamp uint64 `protobuf:"fixed64,70,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
@@ -2280,6 +2351,13 @@ func (x *ReadRequest) GetPin() *PinStep {
 func (x *ReadRequest) GetWatch() *WatchStep {
 	if x != nil {
 		return x.Watch
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetTableLock() *TableLockCheck {
+	if x != nil {
+		return x.TableLock
 	}
 	return nil
 }
@@ -2994,8 +3072,8 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\bhotsplit\x1a\fbackup.proto\x1a\rcatalog.proto\x1a\n" +
-	"list.proto\x1a\x0fpartition.proto\x1a\x0equerypin.proto\x1a\rrowlock.proto\"\xd3\x02\n" +
+	"\rcommand.proto\x12\bhotsplit\x1a\x13autoincrement.proto\x1a\fbackup.proto\x1a\rcatalog.proto\x1a\n" +
+	"list.proto\x1a\x0fpartition.proto\x1a\x0equerypin.proto\x1a\rrowlock.proto\x1a\x0ftablelock.proto\"\xd3\x02\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hotsplit.MutationKindR\x04kind\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -3071,7 +3149,7 @@ const file_command_proto_rawDesc = "" +
 	"\vindex_bytes\x18\x02 \x01(\x04R\n" +
 	"indexBytes\x12\x1d\n" +
 	"\n" +
-	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\x82\a\n" +
+	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\xcc\b\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\rrequired_term\x18\x02 \x01(\x04R\frequiredTerm\x12\x18\n" +
@@ -3090,7 +3168,10 @@ const file_command_proto_rawDesc = "" +
 	"\rdrop_table_id\x18\f \x01(\rH\x00R\vdropTableId\x121\n" +
 	"\bbackfill\x18\r \x01(\v2\x13.hotsplit.IndexStepH\x00R\bbackfill\x12+\n" +
 	"\x05purge\x18\x0e \x01(\v2\x13.hotsplit.IndexStepH\x00R\x05purge\x121\n" +
-	"\abarrier\x18\x0f \x01(\v2\x15.hotsplit.BarrierStepH\x00R\abarrier\x12+\n" +
+	"\abarrier\x18\x0f \x01(\v2\x15.hotsplit.BarrierStepH\x00R\abarrier\x12<\n" +
+	"\rraise_ceiling\x18F \x01(\v2\x15.hotsplit.CeilingStepH\x00R\fraiseCeiling\x128\n" +
+	"\n" +
+	"table_lock\x18G \x01(\v2\x17.hotsplit.TableLockStepH\x00R\ttableLock\x12+\n" +
 	"\x06budget\x18\x1e \x01(\v2\x13.hotsplit.WriteCostR\x06budget\x12(\n" +
 	"\x10queue_timeout_ms\x18\x10 \x01(\rR\x0equeueTimeoutMs\x12\x1d\n" +
 	"\n" +
@@ -3098,7 +3179,9 @@ const file_command_proto_rawDesc = "" +
 	"\x0fpasses_locks_on\x18\x15 \x01(\bR\rpassesLocksOn\x12#\n" +
 	"\rignores_locks\x18\x16 \x01(\bR\fignoresLocks\x12'\n" +
 	"\x0fhas_predecessor\x18\x17 \x01(\bR\x0ehasPredecessor\x12#\n" +
-	"\rblocked_since\x18\x18 \x01(\x10R\fblockedSinceB\t\n" +
+	"\rblocked_since\x18\x18 \x01(\x10R\fblockedSince\x12\"\n" +
+	"\rtable_lock_id\x18H \x01(\x06R\vtableLockId\x12,\n" +
+	"\x12breaks_table_locks\x18I \x01(\bR\x10breaksTableLocksB\t\n" +
 	"\acommand\"{\n" +
 	"\n" +
 	"LockHolder\x12:\n" +
@@ -3111,7 +3194,7 @@ const file_command_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1f\n" +
 	"\vprepared_at\x18\x02 \x01(\x10R\n" +
-	"preparedAt\"\x9b\x02\n" +
+	"preparedAt\"\xc1\x02\n" +
 	"\rFailureDetail\x12\x19\n" +
 	"\bsql_code\x18\x01 \x01(\rR\asqlCode\x12%\n" +
 	"\x0emutation_index\x18\x02 \x01(\rR\rmutationIndex\x12\x19\n" +
@@ -3119,11 +3202,12 @@ const file_command_proto_rawDesc = "" +
 	"\aholders\x18\x04 \x03(\v2\x14.hotsplit.LockHolderR\aholders\x12/\n" +
 	"\ahorizon\x18\x06 \x01(\v2\x15.hotsplit.LockHorizonR\ahorizon\x12%\n" +
 	"\x0epartition_time\x18\x05 \x01(\x10R\rpartitionTime\x12%\n" +
-	"\x0eexceeds_budget\x18\x0f \x01(\bR\rexceedsBudget\"\xa7\x01\n" +
+	"\x0eexceeds_budget\x18\x0f \x01(\bR\rexceedsBudget\x12$\n" +
+	"\x0etable_lock_ids\x18F \x03(\x06R\ftableLockIds\"\xa7\x01\n" +
 	"\x11TransactionRecord\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x128\n" +
-	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\"\x8a\x04\n" +
+	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\"\xa4\x04\n" +
 	"\rWriteResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12#\n" +
@@ -3138,7 +3222,8 @@ const file_command_proto_rawDesc = "" +
 	"\x0fabandoned_locks\x18\t \x03(\v2\x14.hotsplit.LockHolderR\x0eabandonedLocks\x121\n" +
 	"\abarrier\x18\n" +
 	" \x01(\v2\x17.hotsplit.BarrierResultR\abarrier\x12'\n" +
-	"\x04cost\x18\x0f \x01(\v2\x13.hotsplit.WriteCostR\x04cost\"\xf1\x02\n" +
+	"\x04cost\x18\x0f \x01(\v2\x13.hotsplit.WriteCostR\x04cost\x12\x18\n" +
+	"\aceiling\x18F \x01(\x04R\aceiling\"\xf1\x02\n" +
 	"\vScanRequest\x121\n" +
 	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12)\n" +
 	"\x05order\x18\x02 \x01(\x0e2\x13.hotsplit.ScanOrderR\x05order\x12\x1b\n" +
@@ -3166,7 +3251,7 @@ const file_command_proto_rawDesc = "" +
 	"\x10PartialAggregate\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x04R\n" +
 	"valueCount\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x8d\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xc6\x06\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -3183,7 +3268,9 @@ const file_command_proto_rawDesc = "" +
 	"\x11follower_store_id\x18\x0e \x01(\x04R\x0ffollowerStoreId\x12,\n" +
 	"\x12checks_table_locks\x18( \x01(\bR\x10checksTableLocks\x12#\n" +
 	"\x03pin\x182 \x01(\v2\x11.hotsplit.PinStepR\x03pin\x12)\n" +
-	"\x05watch\x18< \x01(\v2\x13.hotsplit.WatchStepR\x05watch\x12%\n" +
+	"\x05watch\x18< \x01(\v2\x13.hotsplit.WatchStepR\x05watch\x127\n" +
+	"\n" +
+	"table_lock\x18Z \x01(\v2\x18.hotsplit.TableLockCheckR\ttableLock\x12%\n" +
 	"\x0eread_timestamp\x18F \x01(\x06R\rreadTimestamp\x12\x1d\n" +
 	"\n" +
 	"read_table\x18G \x01(\fR\treadTable\x12'\n" +
@@ -3321,13 +3408,16 @@ var file_command_proto_goTypes = []any{
 	(*ColumnIncrement)(nil),     // 34: hotsplit.ColumnIncrement
 	(*Table)(nil),               // 35: hotsplit.Table
 	(*BarrierStep)(nil),         // 36: hotsplit.BarrierStep
-	(*Failure)(nil),             // 37: hotsplit.Failure
-	(*BarrierResult)(nil),       // 38: hotsplit.BarrierResult
-	(*ListStep)(nil),            // 39: hotsplit.ListStep
-	(*PinStep)(nil),             // 40: hotsplit.PinStep
-	(*TermReport)(nil),          // 41: hotsplit.TermReport
-	(*ListResult)(nil),          // 42: hotsplit.ListResult
-	(*Descriptor)(nil),          // 43: hotsplit.Descriptor
+	(*CeilingStep)(nil),         // 37: hotsplit.CeilingStep
+	(*TableLockStep)(nil),       // 38: hotsplit.TableLockStep
+	(*Failure)(nil),             // 39: hotsplit.Failure
+	(*BarrierResult)(nil),       // 40: hotsplit.BarrierResult
+	(*ListStep)(nil),            // 41: hotsplit.ListStep
+	(*PinStep)(nil),             // 42: hotsplit.PinStep
+	(*TableLockCheck)(nil),      // 43: hotsplit.TableLockCheck
+	(*TermReport)(nil),          // 44: hotsplit.TermReport
+	(*ListResult)(nil),          // 45: hotsplit.ListResult
+	(*Descriptor)(nil),          // 46: hotsplit.Descriptor
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
@@ -3346,55 +3436,58 @@ var file_command_proto_depIdxs = []int32{
 	12, // 13: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
 	12, // 14: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
 	36, // 15: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
-	13, // 16: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
-	10, // 17: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
-	15, // 18: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
-	16, // 19: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
-	10, // 20: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
-	5,  // 21: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	37, // 22: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
-	17, // 23: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
-	7,  // 24: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
-	18, // 25: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
-	15, // 26: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
-	38, // 27: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
-	13, // 28: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
-	6,  // 29: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
-	1,  // 30: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
-	21, // 31: hotsplit.ScanRequest.aggregation:type_name -> hotsplit.Aggregation
-	22, // 32: hotsplit.Aggregation.aggregates:type_name -> hotsplit.Aggregate
-	2,  // 33: hotsplit.Aggregate.function:type_name -> hotsplit.AggregateFunction
-	24, // 34: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
-	20, // 35: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
-	16, // 36: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
-	27, // 37: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
-	28, // 38: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	39, // 39: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
-	40, // 40: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
-	26, // 41: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
-	27, // 42: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
-	27, // 43: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
-	6,  // 44: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	37, // 45: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	17, // 46: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	7,  // 47: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	27, // 48: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	41, // 49: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	42, // 50: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
-	23, // 51: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
-	30, // 52: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
-	43, // 53: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
-	15, // 54: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
-	32, // 55: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
-	4,  // 56: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	10, // 57: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	31, // 58: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	6,  // 59: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	37, // 16: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
+	38, // 17: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
+	13, // 18: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
+	10, // 19: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
+	15, // 20: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
+	16, // 21: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
+	10, // 22: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
+	5,  // 23: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
+	39, // 24: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	17, // 25: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
+	7,  // 26: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
+	18, // 27: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
+	15, // 28: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
+	40, // 29: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
+	13, // 30: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
+	6,  // 31: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
+	1,  // 32: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
+	21, // 33: hotsplit.ScanRequest.aggregation:type_name -> hotsplit.Aggregation
+	22, // 34: hotsplit.Aggregation.aggregates:type_name -> hotsplit.Aggregate
+	2,  // 35: hotsplit.Aggregate.function:type_name -> hotsplit.AggregateFunction
+	24, // 36: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
+	20, // 37: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
+	16, // 38: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
+	27, // 39: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
+	28, // 40: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
+	41, // 41: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	42, // 42: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
+	26, // 43: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
+	43, // 44: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
+	27, // 45: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
+	27, // 46: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
+	6,  // 47: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
+	39, // 48: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	17, // 49: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	7,  // 50: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	27, // 51: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
+	44, // 52: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	45, // 53: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	23, // 54: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
+	30, // 55: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
+	46, // 56: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
+	15, // 57: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
+	32, // 58: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	4,  // 59: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	10, // 60: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	31, // 61: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	6,  // 62: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3402,12 +3495,14 @@ func file_command_proto_init() {
 	if File_command_proto != nil {
 		return
 	}
+	file_autoincrement_proto_init()
 	file_backup_proto_init()
 	file_catalog_proto_init()
 	file_list_proto_init()
 	file_partition_proto_init()
 	file_querypin_proto_init()
 	file_rowlock_proto_init()
+	file_tablelock_proto_init()
 	file_command_proto_msgTypes[10].OneofWrappers = []any{
 		(*WriteRequest_Step)(nil),
 		(*WriteRequest_SetSchema)(nil),
@@ -3415,6 +3510,8 @@ func file_command_proto_init() {
 		(*WriteRequest_Backfill)(nil),
 		(*WriteRequest_Purge)(nil),
 		(*WriteRequest_Barrier)(nil),
+		(*WriteRequest_RaiseCeiling)(nil),
+		(*WriteRequest_TableLock)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

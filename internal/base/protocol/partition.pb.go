@@ -116,6 +116,10 @@ const (
 	// This attempt was not applied, and the outcome of earlier attempts is no
 	// longer recorded.
 	FailureCode_EXPIRED FailureCode = 23
+	// Another session has locked a table. From cluster version 4.
+	FailureCode_TABLE_LOCKED FailureCode = 30
+	// The partition does not have the sender's table lock. From cluster version 4.
+	FailureCode_TABLE_LOCK_BROKEN FailureCode = 31
 	// The partition lacks the history for ReadRequest.read_timestamp. This is permanent.
 	FailureCode_BELOW_HORIZON FailureCode = 24
 )
@@ -142,6 +146,8 @@ var (
 		21: "CONFLICT",
 		22: "ABORTED",
 		23: "EXPIRED",
+		30: "TABLE_LOCKED",
+		31: "TABLE_LOCK_BROKEN",
 		24: "BELOW_HORIZON",
 	}
 	FailureCode_value = map[string]int32{
@@ -164,6 +170,8 @@ var (
 		"CONFLICT":            21,
 		"ABORTED":             22,
 		"EXPIRED":             23,
+		"TABLE_LOCKED":        30,
+		"TABLE_LOCK_BROKEN":   31,
 		"BELOW_HORIZON":       24,
 	}
 )
@@ -670,7 +678,7 @@ const file_partition_proto_rawDesc = "" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
 	"\fROLE_LEARNER\x10\x01\x12\x11\n" +
 	"\rROLE_INCOMING\x10\x02\x12\x11\n" +
-	"\rROLE_DEMOTING\x10\x04\"\x04\b\x03\x10\x03*\xe9\x02\n" +
+	"\rROLE_DEMOTING\x10\x04\"\x04\b\x03\x10\x03*\x92\x03\n" +
 	"\vFailureCode\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0e\n" +
@@ -694,7 +702,9 @@ const file_partition_proto_rawDesc = "" +
 	"\x06LOCKED\x10\x14\x12\f\n" +
 	"\bCONFLICT\x10\x15\x12\v\n" +
 	"\aABORTED\x10\x16\x12\v\n" +
-	"\aEXPIRED\x10\x17\x12\x11\n" +
+	"\aEXPIRED\x10\x17\x12\x10\n" +
+	"\fTABLE_LOCKED\x10\x1e\x12\x15\n" +
+	"\x11TABLE_LOCK_BROKEN\x10\x1f\x12\x11\n" +
 	"\rBELOW_HORIZON\x10\x18B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
