@@ -127,6 +127,8 @@ type RaftBatch struct {
 	Performance *PerformanceReport `protobuf:"bytes,16,opt,name=performance,proto3" json:"performance,omitempty"`
 	// The newest cluster version that the sender supports.
 	BinaryVersion uint32 `protobuf:"varint,13,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
+	// The sender's wall clock in Unix nanoseconds. Present once in each heartbeat interval.
+	WallTime      int64 `protobuf:"fixed64,40,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +271,13 @@ func (x *RaftBatch) GetPerformance() *PerformanceReport {
 func (x *RaftBatch) GetBinaryVersion() uint32 {
 	if x != nil {
 		return x.BinaryVersion
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
 	}
 	return 0
 }
@@ -709,7 +718,9 @@ type ConfirmRequest struct {
 	ReplicaIds   []uint64               `protobuf:"varint,4,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
 	Terms        []uint64               `protobuf:"varint,5,rep,packed,name=terms,proto3" json:"terms,omitempty"`
 	// Each confirmation must also grant a lease.
-	Lease         bool `protobuf:"varint,6,opt,name=lease,proto3" json:"lease,omitempty"`
+	Lease bool `protobuf:"varint,6,opt,name=lease,proto3" json:"lease,omitempty"`
+	// The receiver's clock must first be durable up to this timestamp. Requires cluster version 4.
+	Timestamp     uint64 `protobuf:"fixed64,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +797,13 @@ func (x *ConfirmRequest) GetLease() bool {
 	return false
 }
 
+func (x *ConfirmRequest) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 type ConfirmResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Confirmed     []bool                 `protobuf:"varint,1,rep,packed,name=confirmed,proto3" json:"confirmed,omitempty"`
@@ -836,10 +854,15 @@ type LogEntry struct {
 	// The leader's clock in nanoseconds since 1970. Never used for safety.
 	Timestamp int64 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// Encoded WriteRequests.
-	Writes        [][]byte        `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
-	Control       *ControlCommand `protobuf:"bytes,3,opt,name=control,proto3" json:"control,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Writes  [][]byte        `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	Control *ControlCommand `protobuf:"bytes,3,opt,name=control,proto3" json:"control,omitempty"`
+	// The hlc.Timestamp of the control command or the first write. Each further write has the next one.
+	// This and the following fields require cluster version 4.
+	CommitTimestamp uint64 `protobuf:"fixed64,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	// The entry's writes save the values that they replace.
+	RecordsHistory bool `protobuf:"varint,5,opt,name=records_history,json=recordsHistory,proto3" json:"records_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogEntry) Reset() {
@@ -893,12 +916,26 @@ func (x *LogEntry) GetControl() *ControlCommand {
 	return nil
 }
 
+func (x *LogEntry) GetCommitTimestamp() uint64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
+}
+
+func (x *LogEntry) GetRecordsHistory() bool {
+	if x != nil {
+		return x.RecordsHistory
+	}
+	return false
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\x87\x05\n" +
+	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\xa4\x05\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -918,7 +955,8 @@ const file_peer_proto_rawDesc = "" +
 	"\ttimestamp\x18\x0e \x01(\x03R\ttimestamp\x12)\n" +
 	"\x10echoed_timestamp\x18\x0f \x01(\x03R\x0fechoedTimestamp\x12=\n" +
 	"\vperformance\x18\x10 \x01(\v2\x1b.hotsplit.PerformanceReportR\vperformance\x12%\n" +
-	"\x0ebinary_version\x18\r \x01(\rR\rbinaryVersion\"\xd4\x03\n" +
+	"\x0ebinary_version\x18\r \x01(\rR\rbinaryVersion\x12\x1b\n" +
+	"\twall_time\x18( \x01(\x10R\bwallTime\"\xd4\x03\n" +
 	"\vRaftMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -967,7 +1005,7 @@ const file_peer_proto_rawDesc = "" +
 	"unverified\x12!\n" +
 	"\fcommit_index\x18\x1e \x01(\x04R\vcommitIndex\x12+\n" +
 	"\x11lineage_confirmed\x18\x1f \x01(\bR\x10lineageConfirmed\x12/\n" +
-	"\x14is_needed_for_quorum\x18  \x01(\bR\x11isNeededForQuorum\"\xc1\x01\n" +
+	"\x14is_needed_for_quorum\x18  \x01(\bR\x11isNeededForQuorum\"\xdf\x01\n" +
 	"\x0eConfirmRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -976,13 +1014,16 @@ const file_peer_proto_rawDesc = "" +
 	"\vreplica_ids\x18\x04 \x03(\x04R\n" +
 	"replicaIds\x12\x14\n" +
 	"\x05terms\x18\x05 \x03(\x04R\x05terms\x12\x14\n" +
-	"\x05lease\x18\x06 \x01(\bR\x05lease\"/\n" +
+	"\x05lease\x18\x06 \x01(\bR\x05lease\x12\x1c\n" +
+	"\ttimestamp\x18\a \x01(\x06R\ttimestamp\"/\n" +
 	"\x0fConfirmResponse\x12\x1c\n" +
-	"\tconfirmed\x18\x01 \x03(\bR\tconfirmed\"t\n" +
+	"\tconfirmed\x18\x01 \x03(\bR\tconfirmed\"\xc8\x01\n" +
 	"\bLogEntry\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x16\n" +
 	"\x06writes\x18\x02 \x03(\fR\x06writes\x122\n" +
-	"\acontrol\x18\x03 \x01(\v2\x18.hotsplit.ControlCommandR\acontrol*\xc2\x01\n" +
+	"\acontrol\x18\x03 \x01(\v2\x18.hotsplit.ControlCommandR\acontrol\x12)\n" +
+	"\x10commit_timestamp\x18\x04 \x01(\x06R\x0fcommitTimestamp\x12'\n" +
+	"\x0frecords_history\x18\x05 \x01(\bR\x0erecordsHistory*\xc2\x01\n" +
 	"\n" +
 	"NoticeKind\x12\x16\n" +
 	"\x12NOTICE_UNSPECIFIED\x10\x00\x12\x0f\n" +

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
@@ -32,12 +34,14 @@ var (
 // the Pool replaces it after it closes.
 type clientConnection struct {
 	connection
+	cluster  Cluster
 	target   Target
 	accounts *atomic.Pointer[AccountsReport]
 	// readCount counts the reads that returned bytes.
 	readCount atomic.Uint64
 	// hasReadGreeting is set during the read that has it. Used only by the reader goroutine.
 	hasReadGreeting bool
+	peerVersion     clusterversion.Version // Used only by the reader goroutine.
 	// backoff is how long a failure to connect delays the next attempt.
 	backoff time.Duration
 
@@ -59,8 +63,8 @@ type pendingCall struct {
 	queueOffset int
 }
 
-func (c *clientConnection) dialAndRun(network Network, cluster Cluster, relayAddress string) {
-	address, greeting := c.target.Address, nodeName{cluster.ID, c.target.NodeID}.encode()
+func (c *clientConnection) dialAndRun(network Network, relayAddress string) {
+	address, greeting := c.target.Address, nodeName{c.cluster.ID, c.target.NodeID}.encode()
 	if relayAddress != "" {
 		address, greeting = relayAddress, append(greeting, 1)
 	}
@@ -71,7 +75,7 @@ func (c *clientConnection) dialAndRun(network Network, cluster Cluster, relayAdd
 		c.cancel(err)
 	} else {
 		connect := func() error {
-			if err := greetServer(socket, cluster, greeting); err != nil {
+			if err := greetServer(socket, c.cluster, greeting, clusterversion.Latest); err != nil {
 				return err
 			}
 			timer.Stop()
@@ -126,6 +130,9 @@ func (c *clientConnection) startRequest(method protocol.Method, request Message,
 	if err := c.reportAccountsLocked(); err != nil {
 		return 0, err
 	}
+	if err := c.reportClockLocked(c.cluster.Clock); err != nil {
+		return 0, err
+	}
 	if done == nil {
 		return 0, c.enqueueLocked(Header{Kind: KindOneWay, Method: method}, request)
 	}
@@ -161,7 +168,16 @@ func (c *clientConnection) handleFrame(header Header, payload []byte) {
 	case KindGreeting:
 		c.hasReadGreeting = true
 		return
+	case KindBinaryVersion:
+		c.hasReadGreeting, c.peerVersion = true, clusterversion.Version(header.CallID)
+		return
+	case KindClock:
+		c.cluster.Clock.Raise(hlc.Timestamp(header.CallID))
+		return
 	case KindResponse:
+		if !c.cluster.admitsBinary(c.peerVersion) {
+			payload, err = nil, newCallError(c.target.Address, errNoClock, true)
+		}
 	case KindError:
 		payload, err = nil, &RemoteError{Address: c.target.Address, Message: string(payload)}
 	case KindRefusal:
@@ -173,6 +189,7 @@ func (c *clientConnection) handleFrame(header Header, payload []byte) {
 	default:
 		return
 	}
+	c.hasReadGreeting = false
 	c.mu.Lock()
 	call, isPending := c.calls[header.CallID]
 	delete(c.calls, header.CallID)

@@ -9,6 +9,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 )
 
 const (
@@ -55,6 +57,7 @@ type connection struct {
 	queuedFrameCount  int
 	singleFrameWrites int           // Consecutive writes of one frame.
 	drained           chan struct{} // Nil until the first backlog; see Call.GetBacklogSignal.
+	reportedClock     hlc.Timestamp
 }
 
 func (c *connection) initialize(ctx context.Context, maxQueueBytes int) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
@@ -82,6 +83,9 @@ const (
 
 	KindAccountsVersion Kind = 10 // The call id is the client's version; see AccountsReport.
 	KindStaleAccounts   Kind = 11 // A refusal of a client whose version is too old.
+
+	KindBinaryVersion Kind = 12 // Follows the greeting. The call id is the newest cluster version that the sender supports.
+	KindClock         Kind = 13 // The call id is the sender's hlc.Clock.
 )
 
 // Header describes a frame.
@@ -136,8 +140,8 @@ func SetChecksum(frame []byte) { binary.LittleEndian.PutUint32(frame, computeChe
 func computeChecksum(frame []byte) uint32 { return crc32.Checksum(frame[4:], castagnoliTable) }
 
 // exchangeHandshake sends this node's handshake and greeting, and verifies the peer's handshake.
-func exchangeHandshake(stream io.ReadWriter, greeting Bytes) error {
-	handshake, err := encodeHandshake(greeting)
+func exchangeHandshake(stream io.ReadWriter, greeting Bytes, version clusterversion.Version) error {
+	handshake, err := encodeHandshake(greeting, version)
 	if err == nil {
 		_, err = stream.Write(handshake)
 	}

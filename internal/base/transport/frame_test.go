@@ -67,7 +67,7 @@ func TestHandshakeNamesTheMismatch(t *testing.T) {
 		err := exchangeHandshake(struct {
 			io.Reader
 			io.Writer
-		}{strings.NewReader(received), io.Discard}, nil)
+		}{strings.NewReader(received), io.Discard}, nil, 0)
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("handshake %q: error %v, expected %q", received, err, expected)
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
@@ -14,8 +15,7 @@ import (
 // node that it means, in 8 bytes each; a further byte asks for a tunnel. The server's is empty, and promises to refuse the
 // frames of a connection that means another node.
 //
-// Releases before cluster version 3 neither send nor read greetings, so a peer without one
-// is accepted until the cluster has that version.
+// Since cluster version 4, a KindBinaryVersion frame follows. Releases before version 3 send no greeting.
 const clientGreetingBytes = 16
 
 // ErrWrongNode reports that another node, or one of another cluster, has the address.
@@ -28,12 +28,8 @@ var errNoGreeting = errors.New("the peer runs a release before cluster version 3
 type Cluster struct {
 	// ID is zero in a process that has no cluster yet, which reaches any cluster.
 	ID uint64
-	// GetVersion returns the cluster version. With nil, peers need no greeting.
-	GetVersion func() clusterversion.Version
-}
-
-func (c Cluster) requiresGreeting() bool {
-	return c.GetVersion != nil && c.GetVersion() >= clusterversion.V3
+	// Clock is shared by the Pools and the Server of one process. Nil selects a new one.
+	Clock *hlc.Clock
 }
 
 // Target is the node that a request means.
@@ -76,27 +72,31 @@ func decodeNodeName(payload []byte) (*nodeName, error) {
 type serverIdentity struct {
 	cluster Cluster
 	nodeID  uint64
+	// answersOldReleases passes the requests of unsupported releases to the handlers.
+	answersOldReleases bool
 }
 
 // checkGreeting returns the kind and the text of the refusal of a connection's frames, or
 // zero. expected is nil if the client sent no greeting. A nil receiver accepts all.
-func (i *serverIdentity) checkGreeting(expected *nodeName) (Kind, string) {
+func (i *serverIdentity) checkGreeting(expected *nodeName, peerVersion clusterversion.Version) (Kind, string) {
 	switch {
 	case i == nil:
 	case expected == nil:
-		if i.cluster.requiresGreeting() {
-			return KindRefusal, "the cluster has version 3, and this request names no cluster; upgrade its hotsplit binary"
+		if !i.answersOldReleases {
+			return KindRefusal, "this request names no cluster; upgrade its hotsplit binary"
 		}
 	case expected.clusterID != 0 && expected.clusterID != i.cluster.ID, expected.nodeID != 0 && expected.nodeID != i.nodeID:
 		return KindWrongNode, fmt.Sprintf("the address has %v, expected %v", nodeName{i.cluster.ID, i.nodeID}, *expected)
+	case !i.answersOldReleases && !i.cluster.admitsBinary(peerVersion):
+		return KindRefusal, "the cluster has version 4, and this request is from an earlier release; upgrade its hotsplit binary"
 	}
 	return 0, ""
 }
 
 // greetServer performs the client's side of the handshake. The server's greeting shares a
 // write with its handshake, so waiting for it costs no round trip.
-func greetServer(stream io.ReadWriter, cluster Cluster, greeting Bytes) error {
-	if err := exchangeHandshake(stream, greeting); err != nil || !cluster.requiresGreeting() {
+func greetServer(stream io.ReadWriter, cluster Cluster, greeting Bytes, version clusterversion.Version) error {
+	if err := exchangeHandshake(stream, greeting, version); err != nil || cluster.ID == 0 {
 		return err
 	}
 	received := make([]byte, HeaderBytes)
@@ -110,7 +110,11 @@ func greetServer(stream io.ReadWriter, cluster Cluster, greeting Bytes) error {
 }
 
 // encodeHandshake returns the first bytes of a connection.
-func encodeHandshake(greeting Bytes) ([]byte, error) {
+func encodeHandshake(greeting Bytes, version clusterversion.Version) ([]byte, error) {
 	handshake := binary.LittleEndian.AppendUint32([]byte(magic), protocol.FormatVersion)
-	return appendFrame(handshake, Header{Kind: KindGreeting}, greeting, len(greeting))
+	handshake, err := appendFrame(handshake, Header{Kind: KindGreeting}, greeting, len(greeting))
+	if err != nil {
+		return nil, err
+	}
+	return appendFrame(handshake, Header{Kind: KindBinaryVersion, CallID: uint64(version)}, Bytes(nil), 0)
 }

@@ -9,20 +9,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
 // handshakeWithoutGreeting is what the releases before cluster version 3 send.
 var handshakeWithoutGreeting = binary.LittleEndian.AppendUint32([]byte(magic), protocol.FormatVersion)
 
-func newCluster(id uint64, version clusterversion.Version) Cluster {
-	return Cluster{ID: id, GetVersion: func() clusterversion.Version { return version }}
-}
-
 func TestServerRefusesOtherClusterAndNode(t *testing.T) {
 	server, address := startServer(t, TCP{})
-	server.SetIdentity(newCluster(7, clusterversion.V3), 2)
+	server.SetIdentity(Cluster{ID: 7}, 2)
 	var handledCount atomic.Int64
 	server.Handle(methodCustom, func(call Call) {
 		handledCount.Add(1)
@@ -33,7 +28,7 @@ func TestServerRefusesOtherClusterAndNode(t *testing.T) {
 	} {
 		handledCount.Store(0)
 		pool, target := newTestPool(t, TCP{}), Target{NodeID: name.nodeID, Address: address}
-		pool.BindCluster(newCluster(name.clusterID, clusterversion.V3))
+		pool.BindCluster(Cluster{ID: name.clusterID})
 		require.True(t, pool.Send(target, methodCustom, Bytes(nil)))
 		err := pool.Call(t.Context(), target, methodCustom, Bytes(nil), new(Bytes))
 		if isAccepted {
@@ -63,11 +58,16 @@ func TestOpenConnectionIsCheckedAgainstLaterIdentities(t *testing.T) {
 
 // callWithoutGreeting returns the kind of the answer to a request of an earlier release.
 func callWithoutGreeting(t *testing.T, address string, method protocol.Method) Kind {
+	return callAfterFrames(t, address, method, nil)
+}
+
+// callAfterFrames returns the kind of the answer to a request that follows the handshake and frames.
+func callAfterFrames(t *testing.T, address string, method protocol.Method, frames []byte) Kind {
 	socket, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	defer socket.Close()
 	_, err = socket.Write(append(handshakeWithoutGreeting[:HandshakeBytes:HandshakeBytes],
-		appendPayload(nil, Header{Kind: KindRequest, Method: method, CallID: 1}, nil)...))
+		appendPayload(frames, Header{Kind: KindRequest, Method: method, CallID: 1}, nil)...))
 	require.NoError(t, err)
 	_, err = io.ReadFull(socket, make([]byte, HandshakeBytes))
 	require.NoError(t, err)
@@ -79,30 +79,29 @@ func callWithoutGreeting(t *testing.T, address string, method protocol.Method) K
 	return header.Kind
 }
 
-func TestClientWithoutGreetingIsServedUntilVersion3(t *testing.T) {
-	for version, expected := range map[clusterversion.Version]Kind{clusterversion.V2: KindResponse, clusterversion.V3: KindRefusal} {
-		server, address := startServer(t, TCP{})
-		server.SetIdentity(newCluster(7, version), 2)
-		require.Equal(t, expected, callWithoutGreeting(t, address, methodEcho))
-	}
+func TestOnlyControllerServesClientWithoutGreeting(t *testing.T) {
+	server, address := startServer(t, TCP{})
+	server.SetIdentity(Cluster{ID: 7}, 2)
+	require.Equal(t, KindRefusal, callWithoutGreeting(t, address, methodEcho))
+	server.SetControllerIdentity(Cluster{ID: 7}, 2)
+	require.Equal(t, KindResponse, callWithoutGreeting(t, address, methodEcho))
 }
 
-// The store has heard of a revocation, but not yet of cluster version 3.
 func TestClientWithoutGreetingIsRefusedAfterARevocation(t *testing.T) {
 	server, address := startServer(t, TCP{})
-	server.SetIdentity(newCluster(7, clusterversion.V2), 2)
+	server.SetControllerIdentity(Cluster{ID: 7}, 2)
 	server.RaiseMinAccountsVersion(1)
 	require.NotEqual(t, KindStaleAccounts, callWithoutGreeting(t, address, protocol.MethodRead))
 	server.RaiseMinAccountsVersion(2)
 	require.Equal(t, KindStaleAccounts, callWithoutGreeting(t, address, protocol.MethodRead))
 }
 
-func TestServerWithoutGreetingGetsRequestsUntilVersion3(t *testing.T) {
-	for version, isSent := range map[clusterversion.Version]bool{clusterversion.V2: true, clusterversion.V3: false} {
+func TestServerWithoutGreetingGetsRequestsOnlyFromPoolOfNoCluster(t *testing.T) {
+	for clusterID, isSent := range map[uint64]bool{0: true, 7: false} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		defer listener.Close()
-		pool := NewClusterPool(TCP{}, newCluster(7, version))
+		pool := NewClusterPool(TCP{}, Cluster{ID: clusterID})
 		defer pool.Close()
 		require.True(t, pool.Send(Target{Address: listener.Addr().String()}, methodEcho, Bytes(nil)))
 		socket, err := listener.Accept()
@@ -110,9 +109,9 @@ func TestServerWithoutGreetingGetsRequestsUntilVersion3(t *testing.T) {
 		defer socket.Close()
 		_, err = socket.Write(handshakeWithoutGreeting)
 		require.NoError(t, err)
-		_, err = io.ReadFull(socket, make([]byte, HandshakeBytes+HeaderBytes+clientGreetingBytes))
+		_, err = io.ReadFull(socket, make([]byte, HandshakeBytes+2*HeaderBytes+clientGreetingBytes))
 		require.NoError(t, err)
 		_, err = io.ReadFull(socket, make([]byte, HeaderBytes))
-		require.Equal(t, isSent, err == nil, "version %d: %v", version, err)
+		require.Equal(t, isSent, err == nil, "cluster %d: %v", clusterID, err)
 	}
 }

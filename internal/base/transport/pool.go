@@ -36,7 +36,7 @@ func NewPool(network Network) *Pool { return NewClusterPool(network, Cluster{}) 
 
 // NewClusterPool returns an empty Pool that reaches only the nodes of cluster.
 func NewClusterPool(network Network, cluster Cluster) *Pool {
-	p := &Pool{network: network, cluster: cluster, connections: map[Target]*clientConnection{}}
+	p := &Pool{network: network, cluster: cluster.withClock(), connections: map[Target]*clientConnection{}}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	p.group.Go(p.probeConnections)
 	return p
@@ -57,7 +57,7 @@ func (p *Pool) BindCluster(cluster Cluster) {
 	if p.cluster.ID != 0 {
 		return
 	}
-	p.cluster = cluster
+	p.cluster = cluster.withClock() // The previous clock may have been raised by another cluster.
 	for _, connection := range p.connections {
 		connection.cancel(errReset)
 	}
@@ -201,10 +201,9 @@ func (p *Pool) dial(target Target) (*clientConnection, error) {
 
 // startConnectionLocked dials target, through a tunnel unless relayAddress is empty.
 func (p *Pool) startConnectionLocked(target Target, relayAddress string, backoff time.Duration) *clientConnection {
-	connection := &clientConnection{target: target, accounts: &p.accounts, backoff: backoff, calls: map[uint64]pendingCall{}}
+	connection := &clientConnection{cluster: p.cluster, target: target, accounts: &p.accounts, backoff: backoff, calls: map[uint64]pendingCall{}}
 	connection.initialize(p.ctx, maxRequestQueueBytes)
-	cluster := p.cluster
-	p.group.Go(func() { connection.dialAndRun(p.network, cluster, relayAddress) })
+	p.group.Go(func() { connection.dialAndRun(p.network, relayAddress) })
 	return connection
 }
 

@@ -58,7 +58,12 @@ func NewServer(logger *slog.Logger) *Server {
 // SetIdentity makes the Server refuse the connections that mean another cluster or node.
 // Call it before the handlers that depend on the identity are set.
 func (s *Server) SetIdentity(cluster Cluster, nodeID uint64) {
-	s.identity.Store(&serverIdentity{cluster, nodeID})
+	s.identity.Store(&serverIdentity{cluster: cluster.withClock(), nodeID: nodeID})
+}
+
+// SetControllerIdentity is SetIdentity, but admits the binaries of unsupported releases, which exit only on a handler's refusal.
+func (s *Server) SetControllerIdentity(cluster Cluster, nodeID uint64) {
+	s.identity.Store(&serverIdentity{cluster: cluster.withClock(), nodeID: nodeID, answersOldReleases: true})
 }
 
 // Handle sets the handler of method, before or after Serve. The handler runs on

@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
@@ -48,13 +51,19 @@ func (c Call) answer(kind Kind, message Message) error {
 	if c.id == 0 {
 		return nil
 	}
-	return c.connection.send(Header{Kind: kind, CallID: c.id}, message)
+	c.connection.mu.Lock()
+	defer c.connection.unlockAndFlush()
+	if err := c.connection.reportClockLocked(c.connection.clock.Load()); err != nil {
+		return err
+	}
+	return c.connection.enqueueLocked(Header{Kind: kind, CallID: c.id}, message)
 }
 
 // serverConnection is the accepting end of a connection.
 type serverConnection struct {
 	connection
 	server *Server
+	clock  atomic.Pointer[hlc.Clock] // Nil until the server's identity has admitted a request.
 
 	// Used only by the reader goroutine.
 	greeting        *nodeName // The node that the client means. Nil if it has named none.
@@ -62,6 +71,8 @@ type serverConnection struct {
 	hasTurn         bool      // The current read has passed server.clientReads.
 	lastPongTime    time.Time
 	accountsVersion uint64
+	peerVersion     clusterversion.Version
+	peerClock       hlc.Timestamp
 	upstream        *connection // Set in a tunnel.
 	countRelayed    func()      // Set in a tunnel whose target is known.
 }
@@ -71,7 +82,7 @@ func (c *serverConnection) serve(socket net.Conn) {
 	defer timer.Stop()
 	isConnected := false
 	connect := func() error {
-		err := exchangeHandshake(socket, nil)
+		err := exchangeHandshake(socket, nil, clusterversion.Latest)
 		timer.Stop()
 		isConnected = err == nil
 		return err
@@ -102,8 +113,13 @@ func (c *serverConnection) handleFrame(header Header, payload []byte) {
 		}
 		c.lastPongTime = time.Now() // The server's greeting answers it.
 	}
-	if header.Kind == KindAccountsVersion {
+	switch header.Kind {
+	case KindAccountsVersion:
 		c.accountsVersion = header.CallID
+	case KindBinaryVersion:
+		c.peerVersion = clusterversion.Version(header.CallID)
+	case KindClock:
+		c.peerClock = hlc.Timestamp(header.CallID)
 	}
 	if header.Kind != KindRequest && header.Kind != KindOneWay {
 		return
@@ -111,10 +127,12 @@ func (c *serverConnection) handleFrame(header Header, payload []byte) {
 	c.hasRequest = c.hasRequest || header.Kind == KindRequest
 	call := Call{Payload: payload, connection: c, id: header.CallID}
 	// Each frame is checked, because a controller gets its identity while it serves.
-	if kind, reason := c.server.identity.Load().checkGreeting(c.greeting); kind != 0 {
+	identity := c.server.identity.Load()
+	if kind, reason := identity.checkGreeting(c.greeting, c.peerVersion); kind != 0 {
 		call.answerText(kind, reason)
 		return
 	}
+	c.receiveClock(identity)
 	if !c.admitByAccounts(header.Method) {
 		call.answerText(KindStaleAccounts, "")
 		return

@@ -99,7 +99,8 @@ func (c *serverConnection) startTunnel() {
 		}
 		connect := func() error {
 			defer timer.Stop()
-			return greetServer(socket, identity.cluster, nodeName{identity.cluster.ID, nodeID}.encode())
+			// The client's own binary version is among the copied frames.
+			return greetServer(socket, identity.cluster, nodeName{identity.cluster.ID, nodeID}.encode(), 0)
 		}
 		c.upstream.run(socket, &frameReader{handle: c.copyTo(&c.connection)}, connect, c.waitForDrain)
 	})

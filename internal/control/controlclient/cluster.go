@@ -16,7 +16,7 @@ import (
 // directory. Any other Client takes its cluster from its seeds, in its first call.
 func (c *Client) BindCluster(identity *protocol.StoreIdentity) {
 	c.version.Raise(clusterversion.Decode(identity.ClusterVersion))
-	c.pool.BindCluster(transport.Cluster{ID: identity.ClusterId, GetVersion: c.version.Get})
+	c.pool.BindCluster(transport.Cluster{ID: identity.ClusterId})
 }
 
 // HasForeignController reports whether a controller's address has answered for another

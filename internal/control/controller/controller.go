@@ -146,12 +146,12 @@ func (c *Controller) openStore(identity *protocol.StoreIdentity) error {
 		FS: c.config.FS, Directory: c.config.Directory, Network: c.config.Network, Server: c.config.Server,
 		Identity: identity, MemoryBytes: storeMemoryBytes, GetWitnesses: c.getOwnWitness,
 		MarkerLocation: c.config.MarkerLocation, KeepsBallast: c.config.KeepsBallast, WritesBelowReserve: true,
-		Now: c.config.Now, Logger: c.config.Logger, Metrics: c.config.Metrics,
+		Now: c.config.Now, Logger: c.config.Logger, Metrics: c.config.Metrics, IgnoresPhysicalTime: true,
 	})
 	if err != nil {
 		return err
 	}
-	c.pool.BindCluster(transport.Cluster{ID: identity.ClusterId, GetVersion: localStore.GetClusterVersion})
+	c.pool.BindCluster(transport.Cluster{ID: identity.ClusterId, Clock: localStore.GetClock()})
 	c.identity.Store(identity)
 	c.store.Store(localStore)
 	return nil

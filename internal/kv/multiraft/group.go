@@ -144,6 +144,8 @@ type Group struct {
 	inflight []inflightEntry
 	// lastProposed is the last index of the log while the replica leads.
 	lastProposed uint64
+	// uncommittedReads are confirmed, and wait for the commit of their index.
+	uncommittedReads []*Read
 
 	// liveMatch and allMatch are the lowest acknowledged indexes; see protocol.RaftMessage.
 	liveMatch, allMatch uint64

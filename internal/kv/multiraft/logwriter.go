@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/kv/raftlog"
 )
@@ -22,6 +23,7 @@ type logQueue struct {
 	writes  []logWrite
 	waiters []chan struct{}
 	isDue   bool
+	ceiling hlc.Timestamp // The clock ceiling that is durable after the write.
 	// requestCount counts proposals and entries from leaders.
 	requestCount int
 }
@@ -130,6 +132,7 @@ func (n *Node) takeLogQueue(spare *logQueue) *logQueue {
 	if n.halted {
 		return nil
 	}
+	n.renewCeiling(queue)
 	n.logQueue, n.logWriteStart = spare, time.Now()
 	return queue
 }
@@ -173,6 +176,8 @@ func (n *Node) finishLogWrites(queue *logQueue) {
 	defer n.unlock()
 	n.performance.logWrite = max(n.performance.logWrite, time.Since(n.logWriteStart))
 	n.logWriteStart = time.Time{}
+	n.clock.ceiling.Store(uint64(queue.ceiling))
+	n.releaseCeilingWaiters()
 	for _, write := range queue.writes {
 		g := write.group
 		g.writeCount--

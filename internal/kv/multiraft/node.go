@@ -13,6 +13,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -22,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/workerpool"
@@ -56,6 +58,12 @@ type Config struct {
 	Host     Host
 	Now      func() time.Time
 	Logger   *slog.Logger
+	// Clock is that of the store's transport.Server. Nil selects a new one.
+	Clock *hlc.Clock
+	// IgnoresPhysicalTime keeps Now out of Clock. A controller sets it, because it may have no peer to expose a wrong time.
+	IgnoresPhysicalTime bool
+	// RecordsHistory, if set, gives LogEntry.RecordsHistory. It runs under the Node's lock and must not block.
+	RecordsHistory func() bool
 	// Workers decides how many groups apply entries at once. Nil stands for one CPU.
 	Workers *workerpool.Scheduler
 	// EntryCacheBytes bounds the log entries that all groups keep in memory.
@@ -86,6 +94,7 @@ type Node struct {
 	reads  readConfirmer
 	pacer  pacer
 	ticks  tickTimer
+	clock  storeClock
 	polls  *rate.Limiter
 
 	logWakeup    chan struct{}
@@ -125,7 +134,7 @@ type Node struct {
 
 // NewNode returns a Node without groups. Call Start after adding the stored ones.
 func NewNode(config Config) *Node {
-	cluster := transport.Cluster{ID: config.Identity.ClusterId, GetVersion: config.GetClusterVersion}
+	cluster := transport.Cluster{ID: config.Identity.ClusterId, Clock: cmp.Or(config.Clock, &hlc.Clock{})}
 	n := &Node{
 		config:       config,
 		polls:        rate.NewLimiter(maxPollRate, maxPollBurst),
@@ -144,6 +153,9 @@ func NewNode(config Config) *Node {
 		logReader:    logReader{wakeup: make(chan struct{}, 1)},
 		lastTick:     time.Now(),
 	}
+	n.clock.Clock = cluster.Clock
+	n.clock.Raise(config.Log.GetClockCeiling())
+	n.clock.ceiling.Store(uint64(config.Log.GetClockCeiling()))
 	n.appliers = newApplyScheduler(config.Workers)
 	n.reads = readConfirmer{identity: config.Identity, pacer: &n.pacer, ticks: &n.ticks, pool: transport.NewClusterPool(config.Network, cluster), requestsLeases: config.LeaseReads}
 	return n
@@ -198,6 +210,7 @@ func (n *Node) halt() {
 	for _, g := range n.listGroups() {
 		g.remove()
 	}
+	n.releaseCeilingWaiters()
 }
 
 // fail halts the Node after a storage error.

@@ -45,6 +45,9 @@ type peer struct {
 	// same from both sides.
 	live bool
 
+	// clockOrigin is Node.getOrigin of its last reported wall time, or zero.
+	clockOrigin int64
+
 	lineage peerLineage
 	dirty   bool
 	output  protocol.RaftBatch
@@ -158,7 +161,7 @@ func (n *Node) sendBatch(p *peer) {
 		}
 		batch.Messages, rest = rest[:count], rest[count:]
 		p.unreachable = !n.pool.Send(p.getTarget(), protocol.MethodRaft, batch)
-		batch.Notices, batch.Performance = resetSlice(batch.Notices), nil
+		batch.Notices, batch.Performance, batch.WallTime = resetSlice(batch.Notices), nil, 0
 		if len(rest) == 0 {
 			break
 		}
@@ -183,6 +186,7 @@ func (n *Node) sendHeartbeats() {
 	}
 	peers := slices.SortedFunc(maps.Values(n.peers), func(a, b *peer) int { return cmp.Compare(a.storeID, b.storeID) })
 	n.endPerformancePeriod(peers)
+	n.exchangeWallTimes(peers)
 	for _, p := range peers {
 		n.markPeerDirty(p)
 	}
@@ -199,6 +203,9 @@ func (n *Node) hearPeer(p *peer, batch *protocol.RaftBatch) {
 	}
 	p.lastHeard = now
 	n.measureBatch(p, batch, now)
+	if batch.WallTime != 0 {
+		p.clockOrigin = n.getOrigin(batch.WallTime)
+	}
 	n.logReader.wakeIfWaiting(&p.pages)
 	n.logReader.wakeIfWaiting(&p.pacedPages)
 	if batch.HeartbeatsRequired {

@@ -5,6 +5,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
@@ -30,6 +31,7 @@ type ProposalOwner interface {
 type inflightEntry struct {
 	index     uint64
 	proposals []*Proposal
+	timestamp hlc.Timestamp // Of the first proposal.
 }
 
 // Propose queues proposal for the next log write. It returns false, and does not
@@ -70,7 +72,8 @@ func (g *Group) proposePending() {
 			}
 		}
 		proposals := g.pending[:count:count]
-		isCurrent, err := g.proposeEntry(proposals)
+		timestamp := g.node.advanceClock(count)
+		isCurrent, err := g.proposeEntry(proposals, timestamp)
 		if err != nil {
 			g.wake()
 			return
@@ -82,7 +85,7 @@ func (g *Group) proposePending() {
 		}
 		g.lastProposed++
 		g.node.logQueue.requestCount += count - 1 // The entry itself counts as one.
-		g.inflight = append(g.inflight, inflightEntry{g.lastProposed, proposals})
+		g.inflight = append(g.inflight, inflightEntry{g.lastProposed, proposals, timestamp})
 		if control := proposals[0].Control; control != nil {
 			g.announceIndex = g.lastProposed
 			if control.GetMembership() == nil {
@@ -96,8 +99,9 @@ func (g *Group) proposePending() {
 
 // proposeEntry appends one entry. It returns false, and appends nothing, for a
 // membership change that Raft would silently replace with an empty entry.
-func (g *Group) proposeEntry(proposals []*Proposal) (bool, error) {
-	entry := protocol.LogEntry{Timestamp: g.node.config.Now().UnixNano(), Control: proposals[0].Control}
+func (g *Group) proposeEntry(proposals []*Proposal, timestamp hlc.Timestamp) (bool, error) {
+	entry := protocol.LogEntry{Timestamp: g.node.config.Now().UnixNano(), Control: proposals[0].Control, CommitTimestamp: uint64(timestamp)}
+	entry.RecordsHistory = timestamp != 0 && g.node.config.RecordsHistory != nil && g.node.config.RecordsHistory()
 	if entry.Control == nil {
 		entry.Writes = make([][]byte, len(proposals))
 		for index, proposal := range proposals {
@@ -153,6 +157,7 @@ func (g *Group) refuseProposals() {
 		g.node.refuse(entry.proposals, true)
 	}
 	g.pending, g.inflight = nil, nil
+	g.rejectUncommittedReads()
 }
 
 func (n *Node) refuse(proposals []*Proposal, wasProposed bool) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 )
@@ -25,6 +26,10 @@ const (
 // request sent after the call, so a delayed or repeated message confirms nothing.
 type Read struct {
 	Owner ReadOwner
+	// Timestamp, unless zero, makes the read index cover all commits at or below it. Requires cluster version 4.
+	Timestamp hlc.Timestamp
+
+	index uint64 // That read index. Guarded by Node.mu.
 
 	// Guarded by readConfirmer.mu.
 	group  *Group
@@ -78,10 +83,26 @@ func (g *Group) ConfirmLeadership(read *Read) bool {
 		return false
 	}
 	read.group, read.status, read.confirmation = g, status, confirmation{members: status.members}
-	c, now := &g.node.reads, time.Now()
-	if g.lease.hasLease(status, now) || read.hasAskedQuorum() {
-		read.Owner.Confirm(status.ReadIndex)
+	if read.Timestamp == 0 {
+		g.node.reads.askQuorum(read)
 		return true
+	}
+	g.node.awaitCeiling(read.Timestamp, func(isDurable bool) {
+		// The replica's own statement must follow the rise of its clock.
+		if isDurable && g.term.Load() == status.Term {
+			g.node.reads.askQuorum(read)
+		} else {
+			read.Owner.Reject()
+		}
+	})
+	return true
+}
+
+func (c *readConfirmer) askQuorum(read *Read) {
+	status, now := read.status, time.Now()
+	if read.Timestamp == 0 && read.group.lease.hasLease(status, now) || read.hasAskedQuorum() {
+		read.finishConfirmation()
+		return
 	}
 	read.start = now
 	c.mu.Lock()
@@ -93,7 +114,6 @@ func (g *Group) ConfirmLeadership(read *Read) bool {
 		}
 	}
 	c.hedgeSlowPeers(now)
-	return true
 }
 
 // chooseMember prefers a responsive voter whose next request already has reads,
@@ -146,7 +166,9 @@ func (c *readConfirmer) send(p *peer, now time.Time) {
 	request := &queue.request
 	request.ClusterId, request.ToStoreId, request.Lease = c.identity.ClusterId, p.storeID, c.requestsLeases
 	request.PartitionIds, request.ReplicaIds, request.Terms = request.PartitionIds[:0], request.ReplicaIds[:0], request.Terms[:0]
+	request.Timestamp = 0
 	for _, ticket := range queue.inflight {
+		request.Timestamp = max(request.Timestamp, uint64(ticket.read.Timestamp))
 		request.PartitionIds = append(request.PartitionIds, ticket.read.group.id)
 		request.ReplicaIds = append(request.ReplicaIds, ticket.read.status.members[ticket.memberIndex].ReplicaId)
 		request.Terms = append(request.Terms, ticket.read.status.Term)
@@ -161,7 +183,7 @@ func (c *readConfirmer) send(p *peer, now time.Time) {
 				if c.requestsLeases {
 					read.group.lease.acquire(read.status, read.start)
 				}
-				read.Owner.Confirm(read.status.ReadIndex)
+				read.finishConfirmation()
 			} else {
 				read.Owner.Reject()
 			}
@@ -262,5 +284,11 @@ func (n *Node) handleConfirm(call transport.Call) {
 			response.Confirmed[index] = g != nil && g.replicaID == request.ReplicaIds[index] && g.term.Load() <= term && (!request.Lease || g.grantLease(term))
 		}
 	}
-	call.Reply(&response)
+	// The frame has raised the clock before the terms were read.
+	n.awaitCeiling(hlc.Timestamp(request.Timestamp), func(isDurable bool) {
+		if !isDurable {
+			response.Confirmed = nil
+		}
+		call.Reply(&response)
+	})
 }

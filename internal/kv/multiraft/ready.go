@@ -36,6 +36,9 @@ func (g *Group) processReady() {
 	// The status is published first: it must show a new term before a vote in
 	// that term leaves, and a new ReadIndex before its entry does.
 	g.publishStatus()
+	if len(g.uncommittedReads) > 0 {
+		g.uncommittedReads = slices.DeleteFunc(g.uncommittedReads, g.releaseIfCommitted)
+	}
 
 	sendEmptyAppends := g.sendEmptyAppends || previous.Commit < g.announceIndex || g.applied < g.announceIndex
 	g.sendEmptyAppends = false

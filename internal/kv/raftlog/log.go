@@ -146,7 +146,7 @@ func (l *Log) GetState(groupID uint64) (GroupState, bool) {
 func (l *Log) ListGroups() []uint64 {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.groups)), func(id uint64) bool { return id == incarnationGroupID })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.groups)), func(id uint64) bool { return id >= ceilingGroupID })
 }
 
 // GetTerm returns the term at an index in [BaseIndex, LastIndex]. It returns

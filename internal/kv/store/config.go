@@ -82,6 +82,8 @@ type Config struct {
 	// WritesBelowReserve lets a full store accept the writes of the partitions that it cannot hand over.
 	// A controller's records are small, and freeing space on the stores needs them.
 	WritesBelowReserve bool
+	// IgnoresPhysicalTime is multiraft.Config.IgnoresPhysicalTime.
+	IgnoresPhysicalTime bool
 	// KeepsBallast allocates the space that the store needs to start and to delete data; see diskSpace.
 	KeepsBallast bool
 }

@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -77,6 +78,7 @@ type Store struct {
 
 	valueSurveys valueSurveys
 	version      savedVersion
+	clock        hlc.Clock
 
 	maintenanceWakeup chan struct{}
 	isPebbleBehind    atomic.Bool
@@ -132,6 +134,7 @@ func Open(config Config) (*Store, error) {
 		Now: config.Now, Logger: config.Logger, GetCPUUtilization: config.GetCPUUtilization, LeaseReads: config.LeaseReads,
 		GetWorkload: s.newWorkloadReader(), GetClusterVersion: s.GetClusterVersion, AdmitWrites: s.admitFollowerWrites,
 		Workers: s.workers, EntryCacheBytes: config.MemoryBytes * entryCachePercent / 100,
+		Clock: &s.clock, IgnoresPhysicalTime: config.IgnoresPhysicalTime,
 	})
 	s.pacer = scanPacer{requestCount: &s.requestCount, cpuCount: config.CPUCount}
 	s.exports = exports{engine: &s.engine, replicas: &s.replicas, node: s.node}
@@ -160,16 +163,18 @@ func Open(config Config) (*Store, error) {
 }
 
 func (s *Store) getCluster() transport.Cluster {
-	return transport.Cluster{ID: s.config.Identity.ClusterId, GetVersion: s.GetClusterVersion}
+	return transport.Cluster{ID: s.config.Identity.ClusterId, Clock: &s.clock}
 }
 
+// GetClock returns the store's hybrid logical clock.
+func (s *Store) GetClock() *hlc.Clock { return &s.clock }
+
 func (s *Store) setServerIdentity(server *transport.Server) {
-	cluster := s.getCluster()
 	if s.config.Controller == nil {
-		// A controller must answer an old binary, which exits only on its handlers' refusals.
-		cluster.GetVersion = nil
+		server.SetControllerIdentity(s.getCluster(), s.config.Identity.StoreId)
+	} else {
+		server.SetIdentity(s.getCluster(), s.config.Identity.StoreId)
 	}
-	server.SetIdentity(cluster, s.config.Identity.StoreId)
 }
 
 func (s *Store) registerHandlers(server *transport.Server) {

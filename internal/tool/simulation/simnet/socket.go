@@ -93,7 +93,9 @@ func (s *socket) Write(data []byte) (int, error) {
 		}
 		var interceptor Interceptor
 		frame.Method, interceptor = s.trackMethod(header)
-		if interceptor == nil || !interceptor(frame) {
+		if header.Kind == transport.KindClock {
+			s.outgoing.send(frame.encoded, 0) // It is a part of the following frames, which cannot overtake it.
+		} else if interceptor == nil || !interceptor(frame) {
 			s.outgoing.send(frame.encoded, frame.Kind)
 		}
 		rest = rest[size:]
