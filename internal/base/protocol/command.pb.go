@@ -828,8 +828,10 @@ type TransactionStep struct {
 	// For PREPARE: the leader may refuse it with KEY_RESERVED. The sender then releases the transaction's other prepares.
 	// It has no effect on evaluation, and requires cluster version 3.
 	ChecksReservations bool `protobuf:"varint,6,opt,name=checks_reservations,json=checksReservations,proto3" json:"checks_reservations,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For RESOLVE_COMMITTED: TransactionRecord.commit_timestamp.
+	CommitTimestamp uint64 `protobuf:"fixed64,7,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TransactionStep) Reset() {
@@ -902,6 +904,13 @@ func (x *TransactionStep) GetChecksReservations() bool {
 		return x.ChecksReservations
 	}
 	return false
+}
+
+func (x *TransactionStep) GetCommitTimestamp() uint64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
 }
 
 // IndexStep processes one page of an index backfill or a purge, from the
@@ -1622,8 +1631,10 @@ type TransactionRecord struct {
 	Transaction   *TransactionRef        `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Committed     bool                   `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"`
 	PreparedSpans []*KeySpan             `protobuf:"bytes,3,rep,name=prepared_spans,json=preparedSpans,proto3" json:"prepared_spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The hlc.Timestamp of the COMMIT step, which all of the transaction's writes get. Zero before cluster version 4.
+	CommitTimestamp uint64 `protobuf:"fixed64,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TransactionRecord) Reset() {
@@ -1677,6 +1688,13 @@ func (x *TransactionRecord) GetPreparedSpans() []*KeySpan {
 	return nil
 }
 
+func (x *TransactionRecord) GetCommitTimestamp() uint64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
+}
+
 type WriteResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Failure *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
@@ -1688,6 +1706,8 @@ type WriteResponse struct {
 	RangeDigests []*Digest `protobuf:"bytes,5,rep,name=range_digests,json=rangeDigests,proto3" json:"range_digests,omitempty"`
 	// For ABORT: the commit was recorded first.
 	Committed bool `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
+	// For COMMIT, and with committed: TransactionRecord.commit_timestamp.
+	CommitTimestamp uint64 `protobuf:"fixed64,11,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	// For a request that covers a span: the key at which to continue.
 	ResumeKey []byte `protobuf:"bytes,7,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	// Commit records and locks whose coordinators seem to have died. The
@@ -1773,6 +1793,13 @@ func (x *WriteResponse) GetCommitted() bool {
 		return x.Committed
 	}
 	return false
+}
+
+func (x *WriteResponse) GetCommitTimestamp() uint64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
 }
 
 func (x *WriteResponse) GetResumeKey() []byte {
@@ -2919,8 +2946,12 @@ type PreparedIncrement struct {
 	// The commit replaces only the values of the changed columns, which cannot fail. Otherwise it encodes the
 	// whole row, as cluster version 2 does, and has no effect if the current schema refuses that row.
 	IsAppliedInPlace bool `protobuf:"varint,4,opt,name=is_applied_in_place,json=isAppliedInPlace,proto3" json:"is_applied_in_place,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The hlc.Timestamp of the prepare that started the batch.
+	BatchTimestamp uint64 `protobuf:"fixed64,5,opt,name=batch_timestamp,json=batchTimestamp,proto3" json:"batch_timestamp,omitempty"`
+	// With committed_row: the commits that it includes, unless all their timestamps are zero.
+	Commits       []*CommittedIncrement `protobuf:"bytes,6,rep,name=commits,proto3" json:"commits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PreparedIncrement) Reset() {
@@ -2981,6 +3012,83 @@ func (x *PreparedIncrement) GetIsAppliedInPlace() bool {
 	return false
 }
 
+func (x *PreparedIncrement) GetBatchTimestamp() uint64 {
+	if x != nil {
+		return x.BatchTimestamp
+	}
+	return 0
+}
+
+func (x *PreparedIncrement) GetCommits() []*CommittedIncrement {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+// CommittedIncrement is a member that has committed and left its batch.
+type CommittedIncrement struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// Empty for a one-phase commit.
+	TransactionId []byte `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	// The negated amounts.
+	Inverse       []*ColumnIncrement `protobuf:"bytes,3,rep,name=inverse,proto3" json:"inverse,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommittedIncrement) Reset() {
+	*x = CommittedIncrement{}
+	mi := &file_command_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommittedIncrement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommittedIncrement) ProtoMessage() {}
+
+func (x *CommittedIncrement) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommittedIncrement.ProtoReflect.Descriptor instead.
+func (*CommittedIncrement) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *CommittedIncrement) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *CommittedIncrement) GetTransactionId() []byte {
+	if x != nil {
+		return x.TransactionId
+	}
+	return nil
+}
+
+func (x *CommittedIncrement) GetInverse() []*ColumnIncrement {
+	if x != nil {
+		return x.Inverse
+	}
+	return nil
+}
+
 // PreparedFragment is what a partition holds for a prepared transaction.
 type PreparedFragment struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2992,13 +3100,15 @@ type PreparedFragment struct {
 	ReadRanges []*Selection     `protobuf:"bytes,5,rep,name=read_ranges,json=readRanges,proto3" json:"read_ranges,omitempty"`
 	// Set by a prepare with a budget. A large encoding is then divided among several keys.
 	IsSavedInParts bool `protobuf:"varint,6,opt,name=is_saved_in_parts,json=isSavedInParts,proto3" json:"is_saved_in_parts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An hlc.Timestamp. The fragment and its increment batches hide no commit below it.
+	PrepareTimestamp uint64 `protobuf:"fixed64,7,opt,name=prepare_timestamp,json=prepareTimestamp,proto3" json:"prepare_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PreparedFragment) Reset() {
 	*x = PreparedFragment{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3120,7 @@ func (x *PreparedFragment) String() string {
 func (*PreparedFragment) ProtoMessage() {}
 
 func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3133,7 @@ func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedFragment.ProtoReflect.Descriptor instead.
 func (*PreparedFragment) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PreparedFragment) GetTransaction() *TransactionRef {
@@ -3066,6 +3176,13 @@ func (x *PreparedFragment) GetIsSavedInParts() bool {
 		return x.IsSavedInParts
 	}
 	return false
+}
+
+func (x *PreparedFragment) GetPrepareTimestamp() uint64 {
+	if x != nil {
+		return x.PrepareTimestamp
+	}
+	return 0
 }
 
 var File_command_proto protoreflect.FileDescriptor
@@ -3120,14 +3237,15 @@ const file_command_proto_rawDesc = "" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x03 \x01(\x10R\tstartedAt\"\xc8\x03\n" +
+	"started_at\x18\x03 \x01(\x10R\tstartedAt\"\xf3\x03\n" +
 	"\x0fTransactionStep\x128\n" +
 	"\x06action\x18\x01 \x01(\x0e2 .hotsplit.TransactionStep.ActionR\x06action\x12:\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x128\n" +
 	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\x12\x19\n" +
 	"\bmore_ids\x18\x04 \x03(\fR\amoreIds\x12*\n" +
 	"\x11only_locks_ranges\x18\x05 \x01(\bR\x0fonlyLocksRanges\x12/\n" +
-	"\x13checks_reservations\x18\x06 \x01(\bR\x12checksReservations\"\x8c\x01\n" +
+	"\x13checks_reservations\x18\x06 \x01(\bR\x12checksReservations\x12)\n" +
+	"\x10commit_timestamp\x18\a \x01(\x06R\x0fcommitTimestamp\"\x8c\x01\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPREPARE\x10\x01\x12\n" +
@@ -3203,11 +3321,12 @@ const file_command_proto_rawDesc = "" +
 	"\ahorizon\x18\x06 \x01(\v2\x15.hotsplit.LockHorizonR\ahorizon\x12%\n" +
 	"\x0epartition_time\x18\x05 \x01(\x10R\rpartitionTime\x12%\n" +
 	"\x0eexceeds_budget\x18\x0f \x01(\bR\rexceedsBudget\x12$\n" +
-	"\x0etable_lock_ids\x18F \x03(\x06R\ftableLockIds\"\xa7\x01\n" +
+	"\x0etable_lock_ids\x18F \x03(\x06R\ftableLockIds\"\xd2\x01\n" +
 	"\x11TransactionRecord\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x128\n" +
-	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\"\xa4\x04\n" +
+	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\x12)\n" +
+	"\x10commit_timestamp\x18\x04 \x01(\x06R\x0fcommitTimestamp\"\xcf\x04\n" +
 	"\rWriteResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12#\n" +
@@ -3215,7 +3334,8 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"found_rows\x18\x04 \x01(\x04R\tfoundRows\x125\n" +
 	"\rrange_digests\x18\x05 \x03(\v2\x10.hotsplit.DigestR\frangeDigests\x12\x1c\n" +
-	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x12\x1d\n" +
+	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x12)\n" +
+	"\x10commit_timestamp\x18\v \x01(\x06R\x0fcommitTimestamp\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\a \x01(\fR\tresumeKey\x12H\n" +
 	"\x11abandoned_records\x18\b \x03(\v2\x1b.hotsplit.TransactionRecordR\x10abandonedRecords\x12=\n" +
@@ -3321,12 +3441,18 @@ const file_command_proto_rawDesc = "" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x1d\n" +
 	"\n" +
 	"size_delta\x18\x04 \x01(\x12R\tsizeDelta\x129\n" +
-	"\tincrement\x18\x05 \x01(\v2\x1b.hotsplit.PreparedIncrementR\tincrement\"\xbd\x01\n" +
+	"\tincrement\x18\x05 \x01(\v2\x1b.hotsplit.PreparedIncrementR\tincrement\"\x9e\x02\n" +
 	"\x11PreparedIncrement\x12*\n" +
 	"\x06update\x18\x01 \x01(\v2\x12.hotsplit.MutationR\x06update\x12(\n" +
 	"\x10batch_started_at\x18\x02 \x01(\x10R\x0ebatchStartedAt\x12#\n" +
 	"\rcommitted_row\x18\x03 \x01(\fR\fcommittedRow\x12-\n" +
-	"\x13is_applied_in_place\x18\x04 \x01(\bR\x10isAppliedInPlace\"\x9e\x02\n" +
+	"\x13is_applied_in_place\x18\x04 \x01(\bR\x10isAppliedInPlace\x12'\n" +
+	"\x0fbatch_timestamp\x18\x05 \x01(\x06R\x0ebatchTimestamp\x126\n" +
+	"\acommits\x18\x06 \x03(\v2\x1c.hotsplit.CommittedIncrementR\acommits\"\x8e\x01\n" +
+	"\x12CommittedIncrement\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12%\n" +
+	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x123\n" +
+	"\ainverse\x18\x03 \x03(\v2\x19.hotsplit.ColumnIncrementR\ainverse\"\xcb\x02\n" +
 	"\x10PreparedFragment\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x1f\n" +
 	"\vprepared_at\x18\x02 \x01(\x10R\n" +
@@ -3335,7 +3461,8 @@ const file_command_proto_rawDesc = "" +
 	"\tread_keys\x18\x04 \x03(\fR\breadKeys\x124\n" +
 	"\vread_ranges\x18\x05 \x03(\v2\x13.hotsplit.SelectionR\n" +
 	"readRanges\x12)\n" +
-	"\x11is_saved_in_parts\x18\x06 \x01(\bR\x0eisSavedInParts*\xdc\x01\n" +
+	"\x11is_saved_in_parts\x18\x06 \x01(\bR\x0eisSavedInParts\x12+\n" +
+	"\x11prepare_timestamp\x18\a \x01(\x06R\x10prepareTimestamp*\xdc\x01\n" +
 	"\fMutationKind\x12\x18\n" +
 	"\x14MUTATION_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fMUTATION_INSERT\x10\x01\x12\x1a\n" +
@@ -3369,7 +3496,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_command_proto_goTypes = []any{
 	(MutationKind)(0),           // 0: hotsplit.MutationKind
 	(ScanOrder)(0),              // 1: hotsplit.ScanOrder
@@ -3404,24 +3531,25 @@ var file_command_proto_goTypes = []any{
 	(*PinResult)(nil),           // 30: hotsplit.PinResult
 	(*PreparedWrite)(nil),       // 31: hotsplit.PreparedWrite
 	(*PreparedIncrement)(nil),   // 32: hotsplit.PreparedIncrement
-	(*PreparedFragment)(nil),    // 33: hotsplit.PreparedFragment
-	(*ColumnIncrement)(nil),     // 34: hotsplit.ColumnIncrement
-	(*Table)(nil),               // 35: hotsplit.Table
-	(*BarrierStep)(nil),         // 36: hotsplit.BarrierStep
-	(*CeilingStep)(nil),         // 37: hotsplit.CeilingStep
-	(*TableLockStep)(nil),       // 38: hotsplit.TableLockStep
-	(*Failure)(nil),             // 39: hotsplit.Failure
-	(*BarrierResult)(nil),       // 40: hotsplit.BarrierResult
-	(*ListStep)(nil),            // 41: hotsplit.ListStep
-	(*PinStep)(nil),             // 42: hotsplit.PinStep
-	(*TableLockCheck)(nil),      // 43: hotsplit.TableLockCheck
-	(*TermReport)(nil),          // 44: hotsplit.TermReport
-	(*ListResult)(nil),          // 45: hotsplit.ListResult
-	(*Descriptor)(nil),          // 46: hotsplit.Descriptor
+	(*CommittedIncrement)(nil),  // 33: hotsplit.CommittedIncrement
+	(*PreparedFragment)(nil),    // 34: hotsplit.PreparedFragment
+	(*ColumnIncrement)(nil),     // 35: hotsplit.ColumnIncrement
+	(*Table)(nil),               // 36: hotsplit.Table
+	(*BarrierStep)(nil),         // 37: hotsplit.BarrierStep
+	(*CeilingStep)(nil),         // 38: hotsplit.CeilingStep
+	(*TableLockStep)(nil),       // 39: hotsplit.TableLockStep
+	(*Failure)(nil),             // 40: hotsplit.Failure
+	(*BarrierResult)(nil),       // 41: hotsplit.BarrierResult
+	(*ListStep)(nil),            // 42: hotsplit.ListStep
+	(*PinStep)(nil),             // 43: hotsplit.PinStep
+	(*TableLockCheck)(nil),      // 44: hotsplit.TableLockCheck
+	(*TermReport)(nil),          // 45: hotsplit.TermReport
+	(*ListResult)(nil),          // 46: hotsplit.ListResult
+	(*Descriptor)(nil),          // 47: hotsplit.Descriptor
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
-	34, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
+	35, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
 	7,  // 2: hotsplit.RowCheck.digest:type_name -> hotsplit.Digest
 	6,  // 3: hotsplit.RangeCheck.selection:type_name -> hotsplit.Selection
 	7,  // 4: hotsplit.RangeCheck.digest:type_name -> hotsplit.Digest
@@ -3432,24 +3560,24 @@ var file_command_proto_depIdxs = []int32{
 	8,  // 9: hotsplit.WriteRequest.row_checks:type_name -> hotsplit.RowCheck
 	9,  // 10: hotsplit.WriteRequest.range_checks:type_name -> hotsplit.RangeCheck
 	11, // 11: hotsplit.WriteRequest.step:type_name -> hotsplit.TransactionStep
-	35, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
+	36, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
 	12, // 13: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
 	12, // 14: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
-	36, // 15: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
-	37, // 16: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
-	38, // 17: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
+	37, // 15: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
+	38, // 16: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
+	39, // 17: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
 	13, // 18: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
 	10, // 19: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
 	15, // 20: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
 	16, // 21: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
 	10, // 22: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
 	5,  // 23: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	39, // 24: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	40, // 24: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
 	17, // 25: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
 	7,  // 26: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
 	18, // 27: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
 	15, // 28: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
-	40, // 29: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
+	41, // 29: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
 	13, // 30: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
 	6,  // 31: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
 	1,  // 32: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
@@ -3461,33 +3589,35 @@ var file_command_proto_depIdxs = []int32{
 	16, // 38: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
 	27, // 39: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
 	28, // 40: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	41, // 41: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
-	42, // 42: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
+	42, // 41: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	43, // 42: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
 	26, // 43: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
-	43, // 44: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
+	44, // 44: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
 	27, // 45: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
 	27, // 46: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
 	6,  // 47: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	39, // 48: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	40, // 48: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
 	17, // 49: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
 	7,  // 50: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
 	27, // 51: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	44, // 52: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	45, // 53: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	45, // 52: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	46, // 53: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
 	23, // 54: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
 	30, // 55: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
-	46, // 56: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
+	47, // 56: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
 	15, // 57: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
 	32, // 58: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
 	4,  // 59: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	10, // 60: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	31, // 61: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	6,  // 62: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	33, // 60: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
+	35, // 61: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
+	10, // 62: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	31, // 63: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	6,  // 64: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3519,7 +3649,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

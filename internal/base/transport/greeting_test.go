@@ -72,7 +72,7 @@ func callAfterFrames(t *testing.T, address string, method protocol.Method, frame
 	_, err = io.ReadFull(socket, make([]byte, HandshakeBytes))
 	require.NoError(t, err)
 	var header Header
-	for received := make([]byte, HeaderBytes); header.CallID == 0; header = DecodeHeader(received) {
+	for received := make([]byte, HeaderBytes); header.CallID == 0 || header.Kind >= KindBinaryVersion; header = DecodeHeader(received) {
 		_, err = io.ReadFull(socket, received)
 		require.NoError(t, err)
 	}

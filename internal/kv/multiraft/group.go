@@ -36,6 +36,9 @@ type GroupConfig struct {
 	AppliedIndex uint64
 	AppliedTerm  uint64
 	StateMachine StateMachine
+	// RecordsHistory, if set, gives LogEntry.RecordsHistory once the entry has its timestamps.
+	// It runs under the Node's lock and must not block.
+	RecordsHistory func() bool
 	// Recover must be set unless the replica provably did not exist before this
 	// process started. See recovery.
 	Recover bool
@@ -93,12 +96,13 @@ func (m *member) isOtherOldVoter() bool { return m.peer != nil && m.IsOldVoter()
 
 // Group is the local replica of one Raft group.
 type Group struct {
-	node         *Node
-	id           uint64
-	replicaID    uint64
-	stateMachine StateMachine
-	startTime    time.Time
-	status       atomic.Pointer[Status]
+	node           *Node
+	id             uint64
+	replicaID      uint64
+	stateMachine   StateMachine
+	recordsHistory func() bool // May be nil.
+	startTime      time.Time
+	status         atomic.Pointer[Status]
 	// term is the Raft term. It is published before any vote or acknowledgement in
 	// that term is sent, and is math.MaxUint64 while the replica must not confirm reads.
 	term  atomic.Uint64
@@ -168,13 +172,14 @@ type Group struct {
 func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 	partition := config.Partition
 	g := &Group{
-		node:         n,
-		id:           partition.PartitionId,
-		replicaID:    partition.FindReplicaOnStore(n.config.Identity.StoreId).ReplicaId,
-		stateMachine: config.StateMachine,
-		partition:    partition,
-		startTime:    time.Now(),
-		applied:      config.AppliedIndex,
+		node:           n,
+		id:             partition.PartitionId,
+		replicaID:      partition.FindReplicaOnStore(n.config.Identity.StoreId).ReplicaId,
+		stateMachine:   config.StateMachine,
+		recordsHistory: config.RecordsHistory,
+		partition:      partition,
+		startTime:      time.Now(),
+		applied:        config.AppliedIndex,
 	}
 	g.term.Store(math.MaxUint64)
 	g.status.Store(&Status{Recovering: config.Recover})

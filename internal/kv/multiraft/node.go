@@ -62,8 +62,6 @@ type Config struct {
 	Clock *hlc.Clock
 	// IgnoresPhysicalTime keeps Now out of Clock. A controller sets it, because it may have no peer to expose a wrong time.
 	IgnoresPhysicalTime bool
-	// RecordsHistory, if set, gives LogEntry.RecordsHistory. It runs under the Node's lock and must not block.
-	RecordsHistory func() bool
 	// Workers decides how many groups apply entries at once. Nil stands for one CPU.
 	Workers *workerpool.Scheduler
 	// EntryCacheBytes bounds the log entries that all groups keep in memory.

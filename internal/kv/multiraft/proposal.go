@@ -101,7 +101,7 @@ func (g *Group) proposePending() {
 // membership change that Raft would silently replace with an empty entry.
 func (g *Group) proposeEntry(proposals []*Proposal, timestamp hlc.Timestamp) (bool, error) {
 	entry := protocol.LogEntry{Timestamp: g.node.config.Now().UnixNano(), Control: proposals[0].Control, CommitTimestamp: uint64(timestamp)}
-	entry.RecordsHistory = timestamp != 0 && g.node.config.RecordsHistory != nil && g.node.config.RecordsHistory()
+	entry.RecordsHistory = timestamp != 0 && g.recordsHistory != nil && g.recordsHistory()
 	if entry.Control == nil {
 		entry.Writes = make([][]byte, len(proposals))
 		for index, proposal := range proposals {

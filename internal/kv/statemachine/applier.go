@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
@@ -25,6 +26,9 @@ type Applier struct {
 	SkipsChecks bool
 	// HasFailedCheck is set when such a check fails. The store clears it.
 	HasFailedCheck bool
+	// Timestamp is that of the commit whose rows are being written. The store sets it to that of the
+	// request before each Apply. A resolution replaces it with its transaction's, which is lower.
+	Timestamp hlc.Timestamp
 
 	// runBytes is the size of the rows and the new fragments that the run holds.
 	runBytes          int

@@ -165,8 +165,8 @@ func (a *Applier) makeExclusive(state *State, fragment *protocol.PreparedFragmen
 	for index, write := range copied.Writes {
 		if increment := write.Increment; increment != nil {
 			copied.Writes[index] = &protocol.PreparedWrite{Key: write.Key, Value: write.Value, Increment: &protocol.PreparedIncrement{
-				Update: increment.Update, BatchStartedAt: increment.BatchStartedAt,
-				CommittedRow: increment.CommittedRow, IsAppliedInPlace: increment.IsAppliedInPlace,
+				Update: increment.Update, BatchStartedAt: increment.BatchStartedAt, BatchTimestamp: increment.BatchTimestamp,
+				CommittedRow: increment.CommittedRow, Commits: increment.Commits, IsAppliedInPlace: increment.IsAppliedInPlace,
 			}}
 		}
 	}

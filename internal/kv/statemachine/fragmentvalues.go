@@ -50,7 +50,8 @@ func (s *State) abridgeFragment(complete *protocol.PreparedFragment) *protocol.P
 func copyFragment(fragment *protocol.PreparedFragment) *protocol.PreparedFragment {
 	return &protocol.PreparedFragment{
 		Transaction: fragment.Transaction, PreparedAt: fragment.PreparedAt, IsSavedInParts: fragment.IsSavedInParts,
-		Writes: slices.Clone(fragment.Writes), ReadKeys: fragment.ReadKeys, ReadRanges: fragment.ReadRanges,
+		PrepareTimestamp: fragment.PrepareTimestamp,
+		Writes:           slices.Clone(fragment.Writes), ReadKeys: fragment.ReadKeys, ReadRanges: fragment.ReadRanges,
 	}
 }
 

@@ -65,6 +65,18 @@ func (b incrementBatch) getCommittedRow() []byte {
 	return b[0].Value
 }
 
+// Limits on the versions that the end of a batch writes, beyond those of its prepared members.
+const (
+	maxBatchVersionCount = 1024
+	maxBatchVersionBytes = 4 << 20
+)
+
+// isFull reports whether the batch must end before its row gets another increment.
+func (b incrementBatch) isFull() bool {
+	carrier := b.findCarrier().Increment
+	return len(carrier.Commits) > maxBatchVersionCount || len(carrier.Commits)*len(carrier.CommittedRow) > maxBatchVersionBytes
+}
+
 func changesColumns(schema *rowcodec.Schema, update *protocol.Mutation, columns rowcodec.ColumnSet) bool {
 	return columns != 0 && slices.ContainsFunc(update.Increments, func(increment *protocol.ColumnIncrement) bool {
 		isChanged := func(column *rowcodec.Column) bool { return column.Definition.Id == increment.ColumnId }
@@ -141,12 +153,12 @@ func (a *Applier) evaluateIncrement(schema *rowcodec.Schema, update *protocol.Mu
 			return false, err
 		}
 	}
-	stored, startedAt := []byte(nil), e.timestamp
+	stored, startedAt, batchTimestamp := []byte(nil), e.timestamp, uint64(a.Timestamp)
 	if len(batch) > 0 {
-		if !batch.admitsUpdate(&a.expressions, schema, update) {
+		if batch.isFull() || !batch.admitsUpdate(&a.expressions, schema, update) {
 			return false, nil // The members' locks refuse it.
 		}
-		stored, startedAt = batch[0].Value, batch[0].Increment.BatchStartedAt
+		stored, startedAt, batchTimestamp = batch[0].Value, batch[0].Increment.BatchStartedAt, batch[0].Increment.BatchTimestamp
 	} else if stored, err = e.writeSet.get(e.state, key); err != nil ||
 		a.expressions.UpdateRow(schema, update.Filter, update.Assignments, stored) == nil {
 		return false, err
@@ -162,7 +174,9 @@ func (a *Applier) evaluateIncrement(schema *rowcodec.Schema, update *protocol.Mu
 	if err := cmp.Or(e.chargeRead(len(stored)), e.chargeWrite(schema, key, stored)); err != nil {
 		return false, err
 	}
-	increment := &protocol.PreparedIncrement{Update: update.CloneVT(), BatchStartedAt: startedAt, IsAppliedInPlace: isAppliedInPlace}
+	increment := &protocol.PreparedIncrement{
+		Update: update.CloneVT(), BatchStartedAt: startedAt, BatchTimestamp: batchTimestamp, IsAppliedInPlace: isAppliedInPlace,
+	}
 	increment.Update.Key = nil
 	e.increments = append(e.increments, &protocol.PreparedWrite{Key: key, Value: stored, Increment: increment})
 	return true, nil
@@ -171,24 +185,25 @@ func (a *Applier) evaluateIncrement(schema *rowcodec.Schema, update *protocol.Mu
 // finishIncrement commits or discards an increment that is not, or no longer, in its batch.
 // The result goes to another member, or to the stored row if there is none.
 func (a *Applier) finishIncrement(write *protocol.PreparedWrite, isCommitted bool) (err error) {
-	row := write.Increment.CommittedRow
+	row, commits := write.Increment.CommittedRow, write.Increment.Commits
 	if len(row) == 0 && !isCommitted {
 		return nil
 	}
 	state, batch := a.current.state, a.current.state.locks.findBatch(write.Key)
-	if len(row) == 0 {
-		if row = write.Value; len(batch) > 0 {
-			row = batch.getCommittedRow()
-		}
+	if len(row) == 0 && len(batch) > 0 {
+		carrier := batch.findCarrier().Increment
+		row, commits = carrier.CommittedRow, carrier.Commits
 	}
 	if isCommitted {
+		if commits = a.appendCommit(commits, write.Increment.Update, len(row) > 0); len(row) == 0 {
+			row = write.Value
+		}
 		if row, err = applyIncrement(&a.expressions, state.tables, row, write); err != nil {
 			return err
 		}
 	}
 	if len(batch) == 0 {
-		a.writeSet.Add(write.Key, row, int64(len(row)-len(write.Value)))
-		return nil
+		return a.writeBatchVersions(write, row, commits)
 	}
 	if err := a.makeExclusive(state, batch.findCarrier().fragment); err != nil {
 		return err
@@ -196,7 +211,8 @@ func (a *Applier) finishIncrement(write *protocol.PreparedWrite, isCommitted boo
 	if isCommitted { // The write of the stored row will name only the last member.
 		a.current.addChange(change{key: write.Key})
 	}
-	state.locks.findBatch(write.Key).findCarrier().Increment.CommittedRow = row
+	carrier := state.locks.findBatch(write.Key).findCarrier().Increment
+	carrier.CommittedRow, carrier.Commits = row, commits
 	return nil
 }
 

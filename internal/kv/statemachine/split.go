@@ -128,7 +128,10 @@ func clipSorted[T any](sorted []T, partition *protocol.Descriptor, compareKey fu
 
 // clipFragment returns the part of fragment that partition owns.
 func clipFragment(fragment *protocol.PreparedFragment, partition *protocol.Descriptor) *protocol.PreparedFragment {
-	clipped := &protocol.PreparedFragment{Transaction: fragment.Transaction, PreparedAt: fragment.PreparedAt, IsSavedInParts: fragment.IsSavedInParts}
+	clipped := &protocol.PreparedFragment{
+		Transaction: fragment.Transaction, PreparedAt: fragment.PreparedAt, IsSavedInParts: fragment.IsSavedInParts,
+		PrepareTimestamp: fragment.PrepareTimestamp,
+	}
 	clipped.Writes = clipSorted(fragment.Writes, partition, compareWriteKey)
 	clipped.ReadKeys = clipSorted(fragment.ReadKeys, partition, bytes.Compare)
 	for _, selection := range fragment.ReadRanges {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -124,7 +125,10 @@ func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protoco
 			return err
 		}
 		if isDecision {
-			a.putRecord(state, (&protocol.TransactionRecord{Transaction: transaction, Committed: true, PreparedSpans: request.GetStep().PreparedSpans}).CloneVT())
+			response.CommitTimestamp = uint64(a.Timestamp)
+			a.putRecord(state, (&protocol.TransactionRecord{
+				Transaction: transaction, Committed: true, PreparedSpans: request.GetStep().PreparedSpans, CommitTimestamp: response.CommitTimestamp,
+			}).CloneVT())
 			return nil
 		}
 		if request.Budget != nil {
@@ -132,13 +136,16 @@ func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protoco
 		}
 		return a.prepareWrites(request)
 	case protocol.TransactionStep_ABORT:
-		response.Committed = record.GetCommitted()
+		response.Committed, response.CommitTimestamp = record.GetCommitted(), record.GetCommitTimestamp()
 		if record == nil {
 			a.putAbortRecord(state, transaction)
 		}
 	case protocol.TransactionStep_RESOLVE_COMMITTED, protocol.TransactionStep_RESOLVE_ABORTED, protocol.TransactionStep_RESOLVE_AND_FENCE:
 		response.ResumeKey = a.current.partition.End
 		isCommitted := action == protocol.TransactionStep_RESOLVE_COMMITTED
+		if isCommitted {
+			a.Timestamp = hlc.Timestamp(request.GetStep().CommitTimestamp)
+		}
 		if err := a.resolveFragment(transaction.Id, isCommitted); err != nil {
 			return err
 		}
@@ -157,6 +164,7 @@ func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protoco
 func (a *Applier) prepareWrites(request *protocol.WriteRequest) error {
 	fragment := &protocol.PreparedFragment{
 		Transaction: request.GetStep().Transaction, PreparedAt: a.current.timestamp, IsSavedInParts: request.Budget != nil,
+		PrepareTimestamp: uint64(a.Timestamp),
 	}
 	for _, pending := range a.writeSet.Writes[a.current.firstWrite:] {
 		if pending.IsSuperseded {
@@ -171,6 +179,7 @@ func (a *Applier) prepareWrites(request *protocol.WriteRequest) error {
 	for _, write := range a.current.increments {
 		// A horizon that covers the fragment must cover its batch, also after the clock has gone back.
 		fragment.PreparedAt = max(fragment.PreparedAt, write.Increment.BatchStartedAt)
+		fragment.PrepareTimestamp = min(fragment.PrepareTimestamp, write.Increment.BatchTimestamp)
 		fragment.Writes = append(fragment.Writes, write)
 	}
 	slices.SortFunc(fragment.Writes, compareWrites)
@@ -237,6 +246,7 @@ func (a *Applier) addFragment(state *State, fragment *protocol.PreparedFragment)
 	}
 	if existing != nil {
 		fragment.PreparedAt, fragment.IsSavedInParts = existing.PreparedAt, fragment.IsSavedInParts || existing.IsSavedInParts
+		fragment.PrepareTimestamp = min(fragment.PrepareTimestamp, existing.PrepareTimestamp)
 		fragment.Writes = append(fragment.Writes, existing.Writes...)
 		fragment.ReadKeys = append(fragment.ReadKeys, existing.ReadKeys...)
 		fragment.ReadRanges = append(fragment.ReadRanges, existing.ReadRanges...)

@@ -64,7 +64,7 @@ func receiveReadResponse(t *testing.T, socket net.Conn) *protocol.ReadResponse {
 		payload := make([]byte, transport.DecodeHeader(header).PayloadBytes)
 		_, err = io.ReadFull(socket, payload)
 		require.NoError(t, err)
-		if transport.DecodeHeader(header).CallID != 0 {
+		if transport.DecodeHeader(header).Kind == transport.KindResponse {
 			response := &protocol.ReadResponse{}
 			require.NoError(t, response.UnmarshalVT(payload))
 			return response

@@ -103,6 +103,7 @@ func (run *writeRun) evaluateEntry(entry *multiraft.Entry, requests []*protocol.
 				return err
 			}
 		}
+		applier.Timestamp = entry.GetWriteTimestamp(index)
 		response, err := run.evaluateWrite(entry, requests[index])
 		if err != nil {
 			return err
