@@ -5,6 +5,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // fakePins serves the PinSteps of a fakeStore, under its lock. It holds no writes, and keeps all pins until close.
@@ -44,7 +45,7 @@ func (p *fakePins) readPin(request *protocol.ReadRequest) *protocol.ReadResponse
 	}
 	plan, response := pin.state.PlanRead(request)
 	if response == nil {
-		iterator := must(pin.rows.NewIter(nil))
+		iterator := must(storage.NewIterator(pin.rows))
 		response = must(plan.Execute(iterator))
 		must(0, iterator.Close())
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // writeFault is what a fakeStore does to one write.
@@ -95,7 +96,7 @@ func newFakeStore(t testing.TB, seed uint64) *fakeStore {
 	}}
 	for index := range f.replicas {
 		db := must(pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger}}))
-		f.replicas[index] = fakeReplica{db, statemachine.NewApplier(statemachine.NewSeeker(db)), map[uint64]*statemachine.State{1: must(statemachine.Load(db, f.partitions[0]))}}
+		f.replicas[index] = fakeReplica{db, statemachine.NewApplier(storage.NewDatabase(db)), map[uint64]*statemachine.State{1: must(statemachine.Load(db, f.partitions[0]))}}
 	}
 	f.replicas[0].states[1].UseRowCache(statemachine.NewRowCache(1 << 20))
 	server.Handle(protocol.MethodWrite, f.handleWrite)
@@ -240,7 +241,7 @@ func (f *fakeStore) handleRead(call transport.Call) {
 	}
 	plan, response := first.states[partition.PartitionId].PlanRead(partition, request)
 	if response == nil {
-		iterator := must(first.db.NewIter(nil))
+		iterator := must(storage.NewIterator(first.db))
 		response = must(plan.Execute(iterator))
 		must(0, iterator.Close())
 	}

@@ -4,14 +4,13 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // fullRunBytes of new rows make a run full. A commit's fixed cost is negligible by then.
@@ -69,11 +68,11 @@ type evaluation struct {
 	increments    []*protocol.PreparedWrite // Those that the request prepares, or commits into a batch.
 }
 
-// NewApplier returns an Applier for the database of seeker.
-func NewApplier(seeker *Seeker) *Applier {
+// NewApplier returns an Applier for database.
+func NewApplier(database *storage.Database) *Applier {
 	a := &Applier{
-		metadata: metadataWriter{batch: seeker.db.NewBatch()},
-		writeSet: writeSet{reader: keyReader{seeker: seeker}},
+		metadata: metadataWriter{batch: database.NewBatch()},
+		writeSet: writeSet{reader: storage.KeyReader{Database: database}},
 
 		unsavedFragments: unsavedFragments{},
 	}
@@ -85,7 +84,7 @@ func NewApplier(seeker *Seeker) *Applier {
 func (a *Applier) UseMemoryGate(gate *MemoryGate) { a.memory.gate = gate }
 
 // Batch returns the batch of the current run, for the store's own keys.
-func (a *Applier) Batch() *pebble.Batch {
+func (a *Applier) Batch() *storage.Batch {
 	return a.metadata.batch
 }
 
@@ -98,8 +97,8 @@ func (a *Applier) Commit() error {
 	if err := errors.Join(a.saveFragments(), a.writeSet.flush(batch)); err != nil || batch.Empty() {
 		return err
 	}
-	err := errors.Join(batch.Commit(pebble.NoSync), batch.Close())
-	a.metadata.batch = a.writeSet.reader.seeker.db.NewBatch()
+	err := a.writeSet.reader.Database.CommitBatch(batch)
+	a.metadata.batch = a.writeSet.reader.Database.NewBatch()
 	for _, write := range a.uncommittedWrites {
 		write.markCommitted()
 	}

@@ -87,7 +87,7 @@ func (a *Applier) visitPage(
 			}
 		}
 		var value []byte
-		if value, err = getValue(c.iterator); err == nil {
+		if value, err = c.iterator.GetValue(); err == nil {
 			err = visit(bytes.Clone(c.iterator.Key()), value)
 		}
 		byteCount += len(value)

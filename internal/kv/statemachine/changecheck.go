@@ -4,10 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 const (
@@ -77,7 +76,7 @@ func (p *changePlan) answerFromMemory() *protocol.ReadResponse {
 }
 
 // findChange reports whether a key may have changed the rows of a selection.
-func (p *changePlan) findChange(iterator *pebble.Iterator) (isChanged bool, err error) {
+func (p *changePlan) findChange(iterator *storage.Iterator) (isChanged bool, err error) {
 	if !p.isKnown || len(p.keys)*len(p.selections) > maxChangeComparisons {
 		return true, nil
 	}
@@ -98,8 +97,8 @@ func (p *changePlan) findChange(iterator *pebble.Iterator) (isChanged bool, err 
 	return false, nil
 }
 
-func isRowSelected(iterator *pebble.Iterator, schema *rowcodec.Schema, selection *protocol.Selection, key []byte) (bool, error) {
-	value, err := seekValue(iterator, key)
+func isRowSelected(iterator *storage.Iterator, schema *rowcodec.Schema, selection *protocol.Selection, key []byte) (bool, error) {
+	value, err := iterator.SeekValue(key)
 	if value == nil {
 		return false, err
 	}

@@ -3,9 +3,8 @@ package statemachine
 import (
 	"bytes"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // maxStepsBeforeSeek is how many keys outside the suffix bounds a cursor steps
@@ -16,7 +15,7 @@ const maxStepsBeforeSeek = 8
 // cursor visits the keys of a selection in storage order, skipping from one
 // hash vector to the next. It does not evaluate the filter.
 type cursor struct {
-	iterator     *pebble.Iterator
+	iterator     *storage.Iterator
 	end          []byte
 	vectorLength int    // Zero for raw keys, which all match.
 	lower, upper []byte // The caller may narrow these at any time.
@@ -40,10 +39,9 @@ type cursor struct {
 
 // newCursor returns a cursor on a clone of iterator. The caller must close it.
 func newCursor(
-	iterator *pebble.Iterator, selection *protocol.Selection, keyBudget int, filters ...pebble.BlockPropertyFilter,
+	iterator *storage.Iterator, selection *protocol.Selection, keyBudget int, filters ...storage.BlockFilter,
 ) (*cursor, error) {
-	options := &pebble.IterOptions{LowerBound: selection.Start, UpperBound: selection.End, PointKeyFilters: filters}
-	bounded, err := iterator.Clone(pebble.CloneOptions{IterOptions: options})
+	bounded, err := iterator.Clone(storage.Span{Start: selection.Start, End: selection.End}, filters...)
 	c := &cursor{iterator: bounded, end: selection.End, lower: selection.Lower, upper: selection.Upper, keyBudget: keyBudget}
 	if selection.TableId != 0 {
 		c.vectorLength = int(selection.VectorLength)
@@ -55,8 +53,7 @@ func (c *cursor) close() error { return c.iterator.Close() }
 
 func (c *cursor) moveToFirst() bool { return c.skipToMatch(c.iterator.First()) }
 
-// moveToNext uses NextPrefix, which seeks past the overwritten versions of a hot row.
-func (c *cursor) moveToNext() bool { return c.skipToMatch(c.iterator.NextPrefix()) }
+func (c *cursor) moveToNext() bool { return c.skipToMatch(c.iterator.Next()) }
 
 // moveToNextVector leaves the hash vector of the last match.
 func (c *cursor) moveToNextVector() bool { return c.skipToMatch(c.seekNextVector()) }
@@ -68,7 +65,10 @@ func (c *cursor) skipToMatch(valid bool) bool {
 		if c.visitedCount++; c.onKey != nil {
 			c.onKey()
 		}
-		if c.vectorLength == 0 {
+		if c.vectorLength == 0 && c.iterator.IsAbsent() {
+			valid = c.iterator.Next()
+			continue
+		} else if c.vectorLength == 0 {
 			return true
 		}
 		key := c.iterator.Key()
@@ -82,15 +82,16 @@ func (c *cursor) skipToMatch(valid bool) bool {
 			c.vectorCount, c.hasSkippedKey = c.vectorCount+1, false
 		}
 		isBelow := bytes.Compare(key[split:], c.lower) < 0
-		if !isBelow && bytes.Compare(key[split:], c.upper) < 0 {
+		isInside := !isBelow && bytes.Compare(key[split:], c.upper) < 0
+		if isInside && !c.iterator.IsAbsent() {
 			return true
 		}
 		if !c.hasSkippedKey {
 			c.skippedVectorCount, c.hasSkippedKey = c.skippedVectorCount+1, true
 		}
 		switch {
-		case stepCount < maxStepsBeforeSeek:
-			valid = c.iterator.NextPrefix()
+		case isInside, stepCount < maxStepsBeforeSeek:
+			valid = c.iterator.Next()
 		case isBelow:
 			c.seekCount++
 			valid = c.iterator.SeekGE(c.buildKey(c.lower))

@@ -6,12 +6,11 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 const maxExportPageBytes = 1 << 20
@@ -56,7 +55,7 @@ func (p ExportPlan) ReadsMetadata() bool { return len(p.abridged) > 0 }
 // ReadPage returns the next rows of the requested tables, as they are once the
 // committed transactions are resolved. It calls onKey for each key that it visits.
 func (p ExportPlan) ReadPage(
-	snapshot pebble.Reader, request *protocol.ExportRequest, onKey func(),
+	snapshot storage.Reader, request *protocol.ExportRequest, onKey func(),
 ) (*protocol.ExportResponse, error) {
 	if !p.partition.ContainsKey(request.Start) || p.partition.Layout == nil ||
 		bytes.Compare(request.Start, request.End) >= 0 || bytes.Compare(request.End, p.partition.End) > 0 {
@@ -66,7 +65,7 @@ func (p ExportPlan) ReadPage(
 	if err != nil {
 		return nil, err
 	}
-	iterator, err := snapshot.NewIter(&pebble.IterOptions{LowerBound: request.Start, UpperBound: request.End})
+	iterator, err := storage.NewSpanIterator(snapshot, storage.Span{Start: request.Start, End: request.End})
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +79,7 @@ func (p ExportPlan) ReadPage(
 			writes = writes[1:]
 		} else {
 			row.Key = iterator.Key()
-			row.Value, err = getValue(iterator)
+			row.Value, err = iterator.GetValue()
 		}
 		if byteCount >= maxExportPageBytes {
 			response.ResumeKey = bytes.Clone(row.Key)
@@ -95,7 +94,7 @@ func (p ExportPlan) ReadPage(
 			response.Rows = protocol.AppendPackedRow(response.Rows, row)
 		}
 		if valid && bytes.Equal(row.Key, iterator.Key()) {
-			valid = iterator.NextPrefix()
+			valid = iterator.Next()
 		}
 	}
 	return response, errors.Join(err, iterator.Close())
@@ -103,7 +102,7 @@ func (p ExportPlan) ReadPage(
 
 // listCommittedWrites returns one write for each changed key inside the request's span, sorted by key.
 func (p ExportPlan) listCommittedWrites(
-	snapshot pebble.Reader, request *protocol.ExportRequest,
+	snapshot storage.Reader, request *protocol.ExportRequest,
 ) (writes []*protocol.PreparedWrite, err error) {
 	var increments []*protocol.PreparedWrite
 	incrementedRows := map[string][]byte{}

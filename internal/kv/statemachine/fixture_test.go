@@ -14,6 +14,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // Package kvclient tests the SQL semantics and the transactions of this package against a model.
@@ -58,7 +59,7 @@ func newFixture(t testing.TB, memTableBytes uint64, indexes ...*protocol.Index) 
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	start, end := hashvector.GetGroupSpan(16)
 	f := &fixture{
-		TB: t, db: db, applier: NewApplier(NewSeeker(db)), state: newState(2), orders: newSchema(t, 20, indexes...), items: newSchema(t, 21), timestamp: startTime,
+		TB: t, db: db, applier: NewApplier(storage.NewDatabase(db)), state: newState(2), orders: newSchema(t, 20, indexes...), items: newSchema(t, 21), timestamp: startTime,
 		partition: &protocol.Descriptor{PartitionId: 2, Generation: 1, Start: start, End: end, Layout: hashvector.NewLayout(2)},
 	}
 	f.state.rows.layout = f.partition.Layout
@@ -79,7 +80,7 @@ func (f *fixture) read(request *protocol.ReadRequest) *protocol.ReadResponse {
 	if response != nil {
 		return response
 	}
-	iterator, err := NewSeeker(f.db).NewIterator(&plan)
+	iterator, err := plan.NewIterator(storage.NewDatabase(f.db))
 	if err == nil {
 		defer iterator.Close()
 		response, err = plan.Execute(iterator)

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // fragmentPartBytes is the size at which a fragment with IsSavedInParts continues in another key. A compaction
@@ -128,16 +128,16 @@ func (s *State) finishLoadedFragment() {
 }
 
 // readFragment returns what reader has saved of abridged, in the metadata span that starts at prefix.
-func readFragment(reader pebble.Reader, prefix []byte, abridged *protocol.PreparedFragment) (*protocol.PreparedFragment, error) {
+func readFragment(reader storage.Reader, prefix []byte, abridged *protocol.PreparedFragment) (*protocol.PreparedFragment, error) {
 	start := slices.Concat(prefix, []byte{kindPrepared}, abridged.Transaction.Id)
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: hashvector.GetPrefixEnd(start)})
+	iterator, err := storage.NewSpanIterator(reader, storage.Span{Start: start, End: hashvector.GetPrefixEnd(start)})
 	if err != nil {
 		return nil, err
 	}
 	fragment := &protocol.PreparedFragment{}
 	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
 		var part []byte
-		if part, err = iterator.ValueAndErr(); err == nil {
+		if part, err = iterator.GetValue(); err == nil {
 			err = fragment.UnmarshalVT(part)
 		}
 	}

@@ -65,7 +65,7 @@ func (a *Applier) completeFragment(state *State, fragment *protocol.PreparedFrag
 		return unsaved.complete, nil
 	}
 	a.memory.addBytes(omittedBytes)
-	return readFragment(a.writeSet.reader.seeker.db, state.prefix, fragment)
+	return readFragment(a.writeSet.reader.Database, state.prefix, fragment)
 }
 
 // listCompleteFragments returns all fragments of state with their values.

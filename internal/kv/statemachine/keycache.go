@@ -14,6 +14,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // keyCacheDivisor gives the keyCache its share of a RowCache's memory. A key is about a fifth of a narrow row.
@@ -112,7 +113,7 @@ const maxRevertedKeys = 256
 // copyRun is findRun for a caller that has released the State. The copy has the keys as of
 // snapshot, from whose reader it takes those that were written since. It is nil if they are many.
 func (k *cachedKeys) copyRun(
-	snapshot *snapshotRows, reader *keyReader, id string, order protocol.ScanOrder, selection *protocol.Selection,
+	snapshot *snapshotRows, reader *storage.KeyReader, id string, order protocol.ScanOrder, selection *protocol.Selection,
 ) (*keyRun, error) {
 	var writtenKeys [][]byte
 	changes, prefix := snapshot.changes, getHashPrefix(id)
@@ -131,7 +132,7 @@ func (k *cachedKeys) copyRun(
 	run = run.copyRange(run.lower, run.upper)
 	changes.mu.Unlock()
 	for _, key := range writtenKeys {
-		value, err := reader.getValue(key)
+		value, err := reader.GetValue(key)
 		if err != nil {
 			return nil, err
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 const listedSeller = 7
@@ -113,7 +114,7 @@ func TestOrderedPagesFollowWrites(t *testing.T) {
 			for step := range 500 {
 				request := f.drawOrderedScan(random, lastID)
 				expected := f.readSortedRows(request)
-				iterator, err := f.db.NewIter(nil)
+				iterator, err := storage.NewIterator(f.db)
 				require.NoError(t, err)
 				plan, page := f.state.PlanRead(f.partition, request)
 				if writeRandomly(); page == nil {
@@ -150,7 +151,7 @@ func TestScanTakesKeysThatALaterScanCached(t *testing.T) {
 		request := f.drawOrderedScan(random, orderCount)
 		request.Scan.Selection.Filter, request.Scan.FiltersFirst = nil, false
 		expected := f.readSortedRows(request)
-		iterator, err := f.db.NewIter(nil)
+		iterator, err := storage.NewIterator(f.db)
 		require.NoError(t, err)
 		plan, page := f.state.PlanRead(f.partition, request)
 		for range 10 {
@@ -176,7 +177,7 @@ func (f *fixture) countVisitedKeys(request *protocol.ReadRequest) (visitedCount 
 	for request = request.CloneVT(); bytes.Compare(request.Key, request.Scan.Selection.End) < 0; {
 		plan, page := f.state.PlanRead(f.partition, request)
 		if page == nil {
-			iterator, err := f.db.NewIter(nil)
+			iterator, err := storage.NewIterator(f.db)
 			require.NoError(f, err)
 			plan.OnScannedKey = func() { visitedCount++ }
 			page, err = plan.Execute(iterator)

@@ -3,11 +3,10 @@ package statemachine
 import (
 	"bytes"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // A ceiling is an entry of the row cache that proves an ascending id absent without a seek. Its key is a
@@ -64,14 +63,13 @@ func (p *ReadPlan) getProbeScope() []byte {
 
 // probePrefix reports whether no key starts with ProbedPrefix. If the same seek shows that no larger key
 // follows either, ProbedPrefix becomes a ceiling, and the rows that are inserted under it need no seeks.
-func (p *ReadPlan) probePrefix(iterator *pebble.Iterator) (isEmpty bool, err error) {
+func (p *ReadPlan) probePrefix(iterator *storage.Iterator) (isEmpty bool, err error) {
 	prefix, scope := p.request.ProbedPrefix, p.getProbeScope()
-	iterator.SetBounds(prefix, hashvector.GetPrefixEnd(scope))
-	state := iterator.SeekGEWithLimit(prefix, hashvector.GetPrefixEnd(prefix))
-	if err = iterator.Error(); err == nil && state == pebble.IterExhausted && p.ceilingMiss.key != nil {
+	isEmpty, isScopeExhausted, err := iterator.ProbePrefix(prefix, scope)
+	if err == nil && isScopeExhausted && p.ceilingMiss.key != nil {
 		p.ceilingMiss.insert(prefix[len(scope):])
 	}
-	return state != pebble.IterValid || !bytes.HasPrefix(iterator.Key(), prefix), err
+	return isEmpty, err
 }
 
 func (c *cachedRows) raiseCeiling(key []byte) uncommittedWrite {
@@ -122,13 +120,13 @@ func (c *RowCache) loadCeiling(epoch uint64, prefix []byte) {
 	if isHit {
 		return
 	}
-	bounds := &pebble.IterOptions{LowerBound: prefix, UpperBound: hashvector.GetPrefixEnd(prefix)}
-	iterator, err := c.Prefetcher.seeker.db.NewIter(bounds)
+	bounds := storage.Span{Start: prefix, End: hashvector.GetPrefixEnd(prefix)}
+	iterator, err := storage.NewSpanIterator(c.Prefetcher.database, bounds)
 	if err != nil {
 		return
 	}
 	ceiling := []byte{}
-	if iterator.Last() {
+	if iterator.SeekLT(bounds.End) {
 		ceiling = append(ceiling, iterator.Key()[len(prefix):]...)
 	}
 	if iterator.Close() == nil {

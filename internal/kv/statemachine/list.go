@@ -5,12 +5,12 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // maxListRowBytes limits the rows of one ListResult. The router asks again for the others.
@@ -249,7 +249,7 @@ func (p *listPlan) isDone() bool {
 
 // readStorage completes the response. All scans together visit about as many keys as one page,
 // because the other lists of the round wait for them.
-func (p *listPlan) readStorage(iterator *pebble.Iterator, onKey func()) (*protocol.ReadResponse, error) {
+func (p *listPlan) readStorage(iterator *storage.Iterator, onKey func()) (*protocol.ReadResponse, error) {
 	visitedCount := 0
 	countKey := func() {
 		if visitedCount++; onKey != nil {
@@ -274,18 +274,18 @@ func (p *listPlan) readStorage(iterator *pebble.Iterator, onKey func()) (*protoc
 }
 
 // readMissingRows merges the missing rows into the cached ones.
-func (p *listPlan) readMissingRows(iterator *pebble.Iterator, onKey func()) (err error) {
+func (p *listPlan) readMissingRows(iterator *storage.Iterator, onKey func()) (err error) {
 	if len(p.missing) == 0 {
 		return nil
 	}
 	result, offset := p.response.List, 0
-	reader := &keyReader{source: iterator}
-	defer func() { err = errors.Join(err, reader.close()) }()
+	reader := &storage.KeyReader{Source: iterator}
+	defer func() { err = errors.Join(err, reader.Close()) }()
 	cached := result.Rows
 	result.Rows = nil
 	for _, row := range p.missing {
 		onKey()
-		value, err := reader.getValue(p.step.Keys[row.keyIndex])
+		value, err := reader.GetValue(p.step.Keys[row.keyIndex])
 		if err != nil {
 			return err
 		}

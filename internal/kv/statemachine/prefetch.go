@@ -9,6 +9,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/workerpool"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 const (
@@ -31,14 +32,14 @@ const (
 // prefetch changes no result, and one that fails or is dropped only costs time. It is safe for
 // concurrent use. See journal/parallel-apply.md.
 type Prefetcher struct {
-	seeker    *Seeker
+	database  *storage.Database
 	scheduler *workerpool.Scheduler
 	workers   *workerpool.Pool
 }
 
-// NewPrefetcher returns a Prefetcher, which must be closed before the database of seeker.
-func NewPrefetcher(seeker *Seeker, scheduler *workerpool.Scheduler) *Prefetcher {
-	return &Prefetcher{seeker, scheduler, scheduler.NewPool(prefetchWorkerCount, maxQueuedPrefetches)}
+// NewPrefetcher returns a Prefetcher, which must be closed before database.
+func NewPrefetcher(database *storage.Database, scheduler *workerpool.Scheduler) *Prefetcher {
+	return &Prefetcher{database, scheduler, scheduler.NewPool(prefetchWorkerCount, maxQueuedPrefetches)}
 }
 
 // Close waits for the prefetches that have started.
@@ -100,7 +101,7 @@ func (p *Prefetcher) Load(layout *protocol.KeyLayout, misses []CacheMiss) {
 func (p *Prefetcher) newJob(layout *protocol.KeyLayout, misses []CacheMiss) *prefetchJob {
 	slices.SortFunc(misses, func(left, right CacheMiss) int { return bytes.Compare(left.key, right.key) })
 	misses = slices.CompactFunc(misses, func(left, right CacheMiss) bool { return bytes.Equal(left.key, right.key) })
-	job := &prefetchJob{seeker: p.seeker, layout: layout, misses: misses}
+	job := &prefetchJob{database: p.database, layout: layout, misses: misses}
 	job.unfinishedChunks.Add(job.countChunks())
 	return job
 }
@@ -113,7 +114,7 @@ func (p *Prefetcher) addWorkers(job *prefetchJob, count int) {
 }
 
 type prefetchJob struct {
-	seeker           *Seeker
+	database         *storage.Database
 	layout           *protocol.KeyLayout
 	misses           []CacheMiss
 	claimedCount     atomic.Int64 // Of misses.
@@ -126,8 +127,8 @@ func (j *prefetchJob) countChunks() int { return (len(j.misses) + keysPerChunk -
 // loadChunks returns once all chunks are claimed.
 func (j *prefetchJob) loadChunks() {
 	// After an error the evaluation seeks again, and reports it.
-	reader := &keyReader{seeker: j.seeker}
-	defer func() { _ = reader.close() }()
+	reader := &storage.KeyReader{Database: j.database}
+	defer func() { _ = reader.Close() }()
 	for {
 		first := int(j.claimedCount.Add(keysPerChunk)) - keysPerChunk
 		if first >= len(j.misses) {
@@ -138,7 +139,7 @@ func (j *prefetchJob) loadChunks() {
 			if !miss.isFillable() || j.loadedBytes.Load() > maxPrefetchBytes {
 				continue
 			}
-			if value, err := reader.getValue(miss.key); err == nil {
+			if value, err := reader.GetValue(miss.key); err == nil {
 				j.loadedBytes.Add(int64(len(value)))
 				miss.fill(j.layout, value)
 			}

@@ -3,12 +3,13 @@ package statemachine
 import (
 	"bytes"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/blocksummary"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // Limits on the work of one read.
@@ -167,9 +168,18 @@ func (s *State) getSchemaForSelection(selection *protocol.Selection) (*rowcodec.
 	return schema, nil
 }
 
-// Execute reads from iterator, which must be unbounded or from Seeker.NewIterator, and
+// NewIterator returns the iterator with which the plan executes on the current state of database.
+func (p *ReadPlan) NewIterator(database *storage.Database) (*storage.Iterator, error) {
+	request := p.request
+	if request.Scan != nil || request.ChangeCheck != nil || len(request.MoreKeys) > 0 {
+		return storage.NewIterator(database)
+	}
+	return database.NewPointIterator(&blocksummary.Filter{Key: request.Key, Start: request.ProbedPrefix, SharedLength: len(p.getProbeScope())})
+}
+
+// Execute reads from iterator, which must be unbounded or from NewIterator, and
 // opened on the applied state that PlanRead checked. An error is a storage error.
-func (p ReadPlan) Execute(iterator *pebble.Iterator) (response *protocol.ReadResponse, err error) {
+func (p ReadPlan) Execute(iterator *storage.Iterator) (response *protocol.ReadResponse, err error) {
 	switch scan := p.request.Scan; {
 	case p.changes != nil:
 		isChanged, err := p.changes.findChange(iterator)
@@ -191,10 +201,10 @@ func (p ReadPlan) Execute(iterator *pebble.Iterator) (response *protocol.ReadRes
 	return response, err
 }
 
-func (p ReadPlan) readKeys(iterator *pebble.Iterator) (*protocol.ReadResponse, error) {
+func (p ReadPlan) readKeys(iterator *storage.Iterator) (*protocol.ReadResponse, error) {
 	response := &protocol.ReadResponse{}
 	for key, rest := p.request.Key, p.request.MoreKeys; ; key, rest = rest[0], rest[1:] {
-		value, err := seekValue(iterator, key)
+		value, err := iterator.SeekValue(key)
 		if err != nil {
 			return nil, err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/workerpool"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // splitFixture is a fixture whose partition can be split in two and merged again.
@@ -87,7 +88,7 @@ func (f *fixture) listCacheMisses(requests ...*protocol.WriteRequest) (misses []
 }
 
 func (f *fixture) newPrefetcher() *Prefetcher {
-	prefetcher := NewPrefetcher(NewSeeker(f.db), workerpool.NewScheduler(4))
+	prefetcher := NewPrefetcher(storage.NewDatabase(f.db), workerpool.NewScheduler(4))
 	f.Cleanup(prefetcher.Close)
 	return prefetcher
 }
@@ -142,7 +143,7 @@ func TestCacheAndPrefetchChangeNoResult(t *testing.T) {
 				}
 				expected := reference.read(request)
 				plan, response := accelerated.state.PlanRead(accelerated.partition, request)
-				iterator, err := NewSeeker(accelerated.db).NewIterator(&plan)
+				iterator, err := plan.NewIterator(storage.NewDatabase(accelerated.db))
 				require.NoError(t, err)
 				finishRead = func() {
 					if response == nil {
@@ -185,7 +186,7 @@ func TestReadDoesNotCacheRowDeletedDuringIt(t *testing.T) {
 	f.write(newRequest(row))
 	f.state.UseRowCache(NewRowCache(1 << 20))
 	plan, _ := f.state.PlanRead(f.partition, newPointRead(row.Key))
-	iterator, err := f.db.NewIter(nil)
+	iterator, err := storage.NewIterator(f.db)
 	require.NoError(t, err)
 	defer iterator.Close()
 

@@ -3,11 +3,10 @@ package statemachine
 import (
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // stepsPerLookup is what the lookup of an index entry's row counts against a page's key budget.
@@ -15,7 +14,7 @@ const stepsPerLookup = 4
 
 // pageBuilder turns the keys of a selection into a ReadResponse.
 type pageBuilder struct {
-	rowReader   keyReader // For rows that an index entry or a cached key refers to.
+	rowReader   storage.KeyReader // For rows that an index entry or a cached key refers to.
 	schema      *rowcodec.Schema
 	scan        *protocol.ScanRequest
 	filter      []byte
@@ -41,7 +40,7 @@ func newPageBuilder(schema *rowcodec.Schema, selection *protocol.Selection, scan
 // scanPage reads one page of selection, which replaces scan.Selection, in storage order.
 // It visits about keyBudget keys at most, and calls onKey, which may be nil, for each.
 func scanPage(
-	iterator *pebble.Iterator, schema *rowcodec.Schema, selection *protocol.Selection, scan *protocol.ScanRequest,
+	iterator *storage.Iterator, schema *rowcodec.Schema, selection *protocol.Selection, scan *protocol.ScanRequest,
 	keyBudget int, onKey func(),
 ) (*protocol.ReadResponse, error) {
 	page := newPageBuilder(schema, selection, scan)
@@ -50,16 +49,16 @@ func scanPage(
 
 // readSelection is scanPage for a new pageBuilder.
 func (p *pageBuilder) readSelection(
-	iterator *pebble.Iterator, selection *protocol.Selection, keyBudget int, onKey func(),
+	iterator *storage.Iterator, selection *protocol.Selection, keyBudget int, onKey func(),
 ) (*protocol.ReadResponse, error) {
 	c, err := newCursor(iterator, selection, keyBudget)
 	if err != nil {
 		return nil, err
 	}
-	p.rowReader.source, c.onKey = iterator, onKey
+	p.rowReader.Source, c.onKey = iterator, onKey
 	c.visitsFirstKeys = p.scan.ComputeDigest && p.scan.Selection != nil // A commit's validation has none.
 	err = p.addInStorageOrder(c)
-	if closeErr := errors.Join(c.close(), p.rowReader.close()); closeErr != nil {
+	if closeErr := errors.Join(c.close(), p.rowReader.Close()); closeErr != nil {
 		return nil, closeErr
 	}
 	p.response.ExaminedCount = uint64(c.visitedCount)
@@ -110,7 +109,7 @@ func (p *pageBuilder) needsValues() bool {
 
 // readCurrentRow is readRow for the key of c.
 func (p *pageBuilder) readCurrentRow(c *cursor) (protocol.PackedRow, error) {
-	value, err := getValue(c.iterator)
+	value, err := c.iterator.GetValue()
 	if err != nil {
 		return protocol.PackedRow{}, err
 	}
@@ -142,7 +141,7 @@ func (p *pageBuilder) readRow(key, value []byte) (row protocol.PackedRow, err er
 }
 
 func (p *pageBuilder) seekRow(key []byte) ([]byte, error) {
-	value, err := p.rowReader.getValue(key)
+	value, err := p.rowReader.GetValue(key)
 	if value == nil && err == nil {
 		err = newInvalidRequest("an index refers to the missing row %x", key)
 	}

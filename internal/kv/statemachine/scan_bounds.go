@@ -3,11 +3,10 @@ package statemachine
 import (
 	"bytes"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kv/blocksummary"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // maxSampledBlocks of summaries cost about as much CPU time as a seek under each of 256 hash vectors.
@@ -17,7 +16,7 @@ const maxSampledBlocks = 16384
 // in suffix order, and that part. It finds the part in the block summaries, and then reads about keyCount
 // blocks instead of one for each hash vector. If the summaries do not help, the part is selection itself.
 func newTailCursor(
-	iterator *pebble.Iterator, selection *protocol.Selection, keyCount int,
+	iterator *storage.Iterator, selection *protocol.Selection, keyCount int,
 ) (*cursor, *protocol.Selection, error) {
 	sampler := &blocksummary.Sampler{Series: getSeries(selection), Count: keyCount, BlockBudget: maxSampledBlocks}
 	c, err := newCursor(iterator, selection, maxPageVisitedKeys, sampler)
@@ -28,7 +27,7 @@ func newTailCursor(
 	if err := c.close(); err != nil {
 		return nil, nil, err
 	}
-	var filters []pebble.BlockPropertyFilter
+	var filters []storage.BlockFilter
 	if lower := sampler.GetLowerBound(); lower != nil {
 		selection = selection.WithSpan(selection.Start, selection.End)
 		selection.Lower = lower

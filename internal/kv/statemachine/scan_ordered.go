@@ -5,10 +5,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 const (
@@ -133,10 +132,10 @@ func (o *orderedScan) addCachedKeys(keys *keySlice, onKey func()) (err error) {
 		key, indexValue := keys.get(0)
 		if row = o.locateRow(key, indexValue); !needsValues {
 			addValue(nil)
-		} else if o.rowReader.source == nil && o.response.ExaminedCount == maxInlineRows {
+		} else if o.rowReader.Source == nil && o.response.ExaminedCount == maxInlineRows {
 			return nil
 		} else if miss, isHit := o.rows.get(row.Key, addValue); !isHit {
-			if o.rowReader.source == nil {
+			if o.rowReader.Source == nil {
 				return nil
 			}
 			if row.Value, err = o.seekRow(row.Key); err == nil {
@@ -175,9 +174,9 @@ func (o *orderedScan) reserveRows(first protocol.PackedRow, keyCount int) {
 }
 
 // readStorage completes the page. It calls onKey, which may be nil, for each key that it visits.
-func (o *orderedScan) readStorage(iterator *pebble.Iterator, onKey func()) (err error) {
-	o.rowReader.source = iterator
-	defer func() { err = cmp.Or(o.rowReader.close(), err) }()
+func (o *orderedScan) readStorage(iterator *storage.Iterator, onKey func()) (err error) {
+	o.rowReader.Source = iterator
+	defer func() { err = cmp.Or(o.rowReader.Close(), err) }()
 	for !o.isDone() && err == nil {
 		if len(o.cached) > 0 {
 			err, o.cached = o.addCachedKeys(&o.cached[0], onKey), o.cached[1:]
@@ -228,9 +227,9 @@ func (o *orderedScan) openCursor() (*cursor, *protocol.Selection, error) {
 	if !o.hasTriedTail && o.schema != nil && o.scan.Order == protocol.ScanOrder_ORDER_DESCENDING && len(o.filter) == 0 {
 		o.hasTriedTail = true
 		// The surplus covers a few deleted rows.
-		return newTailCursor(o.rowReader.source, o.selection, o.getRowLimit()*9/8+1)
+		return newTailCursor(o.rowReader.Source, o.selection, o.getRowLimit()*9/8+1)
 	}
-	c, err := newCursor(o.rowReader.source, o.selection, maxPageVisitedKeys)
+	c, err := newCursor(o.rowReader.Source, o.selection, maxPageVisitedKeys)
 	return c, o.selection, err
 }
 

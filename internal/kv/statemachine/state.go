@@ -13,10 +13,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // A metadata key is: group 0 | 'm' | partition id | kind | identifier.
@@ -81,16 +80,20 @@ func newState(partitionID uint64) *State {
 }
 
 // Load reads the state of a partition, which may be new and empty.
-func Load(reader pebble.Reader, partition *protocol.Descriptor) (*State, error) {
+func Load(reader storage.Reader, partition *protocol.Descriptor) (*State, error) {
 	state := newState(partition.PartitionId)
 	state.rows.layout = partition.Layout
 	start, end := GetMetadataSpan(partition.PartitionId)
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	iterator, err := storage.NewSpanIterator(reader, storage.Span{Start: start, End: end})
 	if err != nil {
 		return nil, err
 	}
 	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
-		if err = state.loadEntry(iterator.Key()[len(start):], iterator.Value()); err != nil {
+		var value []byte
+		if value, err = iterator.GetValue(); err == nil {
+			err = state.loadEntry(iterator.Key()[len(start):], value)
+		}
+		if err != nil {
 			err = fmt.Errorf("load metadata key %x of partition %d: %w", iterator.Key(), partition.PartitionId, err)
 		}
 	}
@@ -129,7 +132,7 @@ func (s *State) loadEntry(key, value []byte) error {
 
 // metadataWriter adds changes of a State's metadata to a batch.
 type metadataWriter struct {
-	batch      *pebble.Batch
+	batch      *storage.Batch
 	key, value []byte // Reused buffers.
 }
 

@@ -56,7 +56,7 @@ func (t *topKeys) Pop() any           { panic("topKeys.Pop is not supported") }
 // addCurrentKey adds the cursor's key, which must be inside its bounds.
 func (t *topKeys) addCurrentKey() error {
 	key := t.cursor.iterator.Key()
-	value, err := getValue(t.cursor.iterator)
+	value, err := t.cursor.iterator.GetValue()
 	if err != nil {
 		return err
 	}

@@ -5,9 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // maxRetainedWrites limits the buffers that a writeSet keeps between runs.
@@ -18,7 +17,7 @@ const maxRetainedWrites = 8192
 // memtable entry for each run instead of one for each request.
 type writeSet struct {
 	mutation.Buffer[int64] // Each write is annotated with its change in stored bytes.
-	reader                 keyReader
+	reader                 storage.KeyReader
 
 	values []byte // Copies of the values that the current request has read.
 
@@ -26,7 +25,7 @@ type writeSet struct {
 
 	// Scans need the pending writes in key order. They are rare, so this batch
 	// is filled on demand, with Writes[:indexedCount].
-	indexedBatch *pebble.Batch
+	indexedBatch *storage.Batch
 	indexedCount int
 }
 
@@ -38,7 +37,7 @@ func (w *writeSet) get(state *State, key []byte) (value []byte, err error) {
 	if _, isHit := state.rows.get(key, func(cached []byte) { value = w.copyValue(cached) }); isHit {
 		return value, nil
 	}
-	value, err = w.reader.getValue(key)
+	value, err = w.reader.GetValue(key)
 	return w.copyValue(value), err
 }
 
@@ -55,39 +54,21 @@ func (w *writeSet) copyValue(value []byte) []byte {
 	return w.values[offset:len(w.values):len(w.values)]
 }
 
-// seekValue returns the value at key, or nil. It is valid until iterator moves.
-func seekValue(iterator *pebble.Iterator, key []byte) ([]byte, error) {
-	// With the default comparer, a key is its own prefix.
-	if !iterator.SeekPrefixGE(key) {
-		return nil, iterator.Error()
-	}
-	return getValue(iterator)
-}
-
-// getValue returns the current value of iterator, which is not nil even if it is empty.
-func getValue(iterator *pebble.Iterator) ([]byte, error) {
-	value, err := iterator.ValueAndErr()
-	if value == nil && err == nil {
-		value = []byte{}
-	}
-	return value, err
-}
-
 // newIterator returns an iterator that sees the pending writes. A request must
 // call it before its first write, because Truncate cannot undo what it copies.
-func (w *writeSet) newIterator() (*pebble.Iterator, error) {
+func (w *writeSet) newIterator() (*storage.Iterator, error) {
 	if w.indexedBatch == nil {
-		w.indexedBatch = w.reader.seeker.db.NewIndexedBatch()
+		w.indexedBatch = w.reader.Database.NewIndexedBatch()
 	}
 	for ; w.indexedCount < len(w.Writes); w.indexedCount++ {
 		if err := addWrite(w.indexedBatch, &w.Writes[w.indexedCount]); err != nil {
 			return nil, err
 		}
 	}
-	return w.indexedBatch.NewIter(nil)
+	return storage.NewIterator(w.indexedBatch)
 }
 
-func addWrite(batch *pebble.Batch, pending *mutation.Write[int64]) error {
+func addWrite(batch *storage.Batch, pending *mutation.Write[int64]) error {
 	switch {
 	case pending.IsSuperseded:
 		return nil
@@ -98,7 +79,7 @@ func addWrite(batch *pebble.Batch, pending *mutation.Write[int64]) error {
 }
 
 // flush moves the writes to batch and ends the run.
-func (w *writeSet) flush(batch *pebble.Batch) (err error) {
+func (w *writeSet) flush(batch *storage.Batch) (err error) {
 	// In key order, each search of the memtable finds most of its path in the processor's cache.
 	for index := range w.Writes {
 		if pending := &w.Writes[index]; !pending.IsSuperseded {
@@ -113,7 +94,7 @@ func (w *writeSet) flush(batch *pebble.Batch) (err error) {
 	}
 	clear(w.sorted)
 	w.sorted = w.sorted[:0]
-	err = errors.Join(err, w.reader.close())
+	err = errors.Join(err, w.reader.Close())
 	if w.indexedBatch != nil {
 		err = errors.Join(err, w.indexedBatch.Close())
 	}

@@ -3,11 +3,10 @@ package store
 import (
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/admission"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // partitionLimit bounds one partition's writes in progress, and its reads. It is at
@@ -137,11 +136,11 @@ func (q *read) release() {
 type plannedScan struct {
 	read     *read
 	plan     statemachine.ReadPlan
-	iterator *pebble.Iterator
+	iterator *storage.Iterator
 }
 
 // submitScan takes ownership of iterator. The caller must have entered the store.
-func (q *read) submitScan(plan statemachine.ReadPlan, iterator *pebble.Iterator) {
+func (q *read) submitScan(plan statemachine.ReadPlan, iterator *storage.Iterator) {
 	g := &q.store.gates
 	g.scans.Submit(&q.replica.queues.scans, g.partitionScanLimit, admission.Request{Owner: &plannedScan{q, plan, iterator}})
 }

@@ -122,7 +122,7 @@ func TestLargeEntryIsCommittedInPartsAndResumed(t *testing.T) {
 		}
 		requests = append(requests, &protocol.WriteRequest{RequiredTerm: entry.Term + 1})
 		s := c.stores[0]
-		run := &writeRun{applier: statemachine.NewApplier(s.seeker), replica: s.replicas.get(1)}
+		run := &writeRun{applier: statemachine.NewApplier(s.database), replica: s.replicas.get(1)}
 		require.NoError(t, s.node.RunOnApplier(func() error { return run.evaluateEntry(entry, requests) }))
 	}
 	evaluateEntry(4)

@@ -5,10 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/admission"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // The size of a reply is unknown before the read. So for largeReplyPeriod after a partition
@@ -39,7 +38,7 @@ func (q *read) recordReplySize(byteCount int) {
 // deferIfBacklogged restarts a large read once its connection has sent the earlier replies and its memory is
 // reserved, and reports whether it did. Queued replies would exceed the store's memory, and delay all of
 // the router's other requests. A deferred read holds neither iterator, which is closed, nor a worker.
-func (q *read) deferIfBacklogged(iterator *pebble.Iterator) bool {
+func (q *read) deferIfBacklogged(iterator *storage.Iterator) bool {
 	s, estimate := q.store, &q.replica.queues.largeReply
 	if expiry := time.Duration(estimate.expiry.Load()); expiry == 0 || time.Since(s.start) > expiry {
 		return false
@@ -72,7 +71,7 @@ func (q *read) discardIfBacklogged(response *protocol.ReadResponse) bool {
 
 // deferRead closes iterator, unless that is nil, and restarts the read after waitForCapacity.
 // It returns false, without any effect on iterator, if the store is closing.
-func (q *read) deferRead(iterator *pebble.Iterator, drained <-chan struct{}, byteCount int64) bool {
+func (q *read) deferRead(iterator *storage.Iterator, drained <-chan struct{}, byteCount int64) bool {
 	s := q.store
 	if q.backlogDeadline == 0 {
 		q.backlogDeadline = time.Since(s.start) + admission.MaxDelay

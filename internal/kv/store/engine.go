@@ -120,7 +120,7 @@ func (s *Store) recordPebbleMetrics(metrics *pebble.Metrics) {
 	s.isPebbleBehind.Store(metrics.MemTable.Size > maxPacedMemTables*uint64(s.config.getMemTableBytes()) ||
 		metrics.Levels[0].Sublevels > maxPacedSublevels)
 	maxFilterBytes := metrics.Levels[len(metrics.Levels)-1].TablesSize / maxFilterDivisor
-	s.seeker.UsesLastLevelFilters.Store(maxFilterBytes <= s.config.getBlockCacheBytes()/2)
+	s.database.UsesLastLevelFilters.Store(maxFilterBytes <= s.config.getBlockCacheBytes()/2)
 }
 
 // layoutRegistry holds the key layouts of the table groups that the store has had replicas of.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // Limits on what a store keeps for large queries. A pin keeps replaced table files on the disk.
@@ -200,7 +201,7 @@ func (p *queryPins) planRead(request *protocol.ReadRequest) (planned plannedRead
 		return plannedRead{response: &protocol.ReadResponse{Failure: newPinLostFailure()}}
 	}
 	if planned.plan, planned.response = pin.state.PlanRead(request); planned.response == nil {
-		planned.iterator, planned.err = pin.rows.NewIter(nil)
+		planned.iterator, planned.err = storage.NewIterator(pin.rows)
 	}
 	return planned
 }

@@ -6,12 +6,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 const (
@@ -24,7 +23,7 @@ const (
 // checked, or an error. With none of them, the read must wait for the commit of the replica's run.
 type plannedRead struct {
 	plan     statemachine.ReadPlan
-	iterator *pebble.Iterator
+	iterator *storage.Iterator
 	response *protocol.ReadResponse
 	err      error
 }
@@ -127,7 +126,7 @@ func (q *read) dispatch(p *plannedRead) {
 	}
 }
 
-func (q *read) submitPointRead(plan statemachine.ReadPlan, iterator *pebble.Iterator) {
+func (q *read) submitPointRead(plan statemachine.ReadPlan, iterator *storage.Iterator) {
 	// The pool accepts it, because it is closed only after the store's tasks have ended.
 	q.store.pointReaders.Submit(pointReadCost, func() { q.complete(plan, iterator, nil, nil) })
 }
@@ -145,7 +144,7 @@ func (q *read) waitForApply() {
 }
 
 // complete answers the request with the fields of a plannedRead.
-func (q *read) complete(plan statemachine.ReadPlan, iterator *pebble.Iterator, response *protocol.ReadResponse, err error) {
+func (q *read) complete(plan statemachine.ReadPlan, iterator *storage.Iterator, response *protocol.ReadResponse, err error) {
 	if iterator != nil {
 		if q.deferIfBacklogged(iterator) {
 			return
@@ -191,7 +190,7 @@ func (q *read) plan() (p plannedRead) {
 	}
 	p.plan, p.response = r.machine.PlanRead(r.getPartition(), &q.request)
 	if p.response == nil && (r.committingIndex == 0 || !r.machine.MayReadLastRun(&q.request)) {
-		p.iterator, p.err = r.store.seeker.NewIterator(&p.plan)
+		p.iterator, p.err = p.plan.NewIterator(r.store.database)
 	}
 	return p
 }

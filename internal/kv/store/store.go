@@ -35,6 +35,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // closeFlushTimeout bounds the flush that shortens the next start.
@@ -49,7 +50,7 @@ type Store struct {
 	writerOptions sstable.WriterOptions
 	node          *multiraft.Node
 	layouts       layoutRegistry
-	seeker        *statemachine.Seeker
+	database      *storage.Database
 	prefetcher    *statemachine.Prefetcher
 	applier       *statemachine.Applier // For control entries.
 	writeRuns     sync.Pool             // Of *writeRun.
@@ -120,11 +121,11 @@ func Open(config Config) (*Store, error) {
 		s.closeConnections()
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
 	}
-	s.seeker = statemachine.NewSeeker(s.db)
-	s.prefetcher = statemachine.NewPrefetcher(s.seeker, s.workers)
-	s.applier = statemachine.NewApplier(s.seeker)
+	s.database = storage.NewDatabase(s.db)
+	s.prefetcher = statemachine.NewPrefetcher(s.database, s.workers)
+	s.applier = statemachine.NewApplier(s.database)
 	applyGate := statemachine.NewMemoryGate(config.MemoryBytes*applyMemoryPercent/100, s.workers)
-	s.writeRuns.New = func() any { return newWriteRun(s.seeker, applyGate) }
+	s.writeRuns.New = func() any { return newWriteRun(s.database, applyGate) }
 	s.pointReaders = s.workers.NewPool(pointReaderCount, math.MaxInt) // Admission bounds the queue.
 	s.recordPebbleMetrics(s.db.Metrics())
 	s.rowCache = statemachine.NewRowCache(config.MemoryBytes * rowCachePercent / 100)

@@ -4,6 +4,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // applyMemoryPercent of the memory budget is for the writes of large requests that are applied in
@@ -19,8 +20,8 @@ type writeRun struct {
 	responses []*protocol.WriteResponse // For the writes that have proposals.
 }
 
-func newWriteRun(seeker *statemachine.Seeker, gate *statemachine.MemoryGate) *writeRun {
-	applier := statemachine.NewApplier(seeker)
+func newWriteRun(database *storage.Database, gate *statemachine.MemoryGate) *writeRun {
+	applier := statemachine.NewApplier(database)
 	applier.UseMemoryGate(gate)
 	return &writeRun{applier: applier}
 }

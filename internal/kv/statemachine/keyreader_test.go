@@ -14,6 +14,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kv/blocksummary"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // openSummarizedDatabase gives each table file the layout with getColumnCount partition columns.
@@ -31,23 +32,23 @@ func openSummarizedDatabase(t *testing.T, blockBytes int, getColumnCount func() 
 	return db
 }
 
-func readValues(t *testing.T, seeker *Seeker, keys [][]byte) (values [][]byte) {
-	reader := &keyReader{seeker: seeker}
+func readValues(t *testing.T, database *storage.Database, keys [][]byte) (values [][]byte) {
+	reader := &storage.KeyReader{Database: database}
 	for _, key := range keys {
-		value, err := reader.getValue(key)
+		value, err := reader.GetValue(key)
 		require.NoError(t, err)
 		values = append(values, bytes.Clone(value))
 	}
-	require.NoError(t, reader.close())
+	require.NoError(t, reader.Close())
 	return values
 }
 
-func TestSeekerAgreesWithMap(t *testing.T) {
+func TestKeyReaderAgreesWithMap(t *testing.T) {
 	for seed := range uint64(8) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		db := openSummarizedDatabase(t, 256<<(seed%3), func() int { return 1 + int(seed%4+1)/2 })
-		seeker, expected := NewSeeker(db), map[string][]byte{}
-		seeker.UsesLastLevelFilters.Store(seed%2 == 0)
+		database, expected := storage.NewDatabase(db), map[string][]byte{}
+		database.UsesLastLevelFilters.Store(seed%2 == 0)
 		drawKey := func(step int) []byte {
 			key := []byte{3: 16, 11: byte(random.IntN(4)), 12: byte(random.IntN(6)), 16: byte(random.IntN(2))}
 			key = append(key, bytes.Repeat([]byte{key[11]}, 90*int(key[11]))...)
@@ -75,7 +76,7 @@ func TestSeekerAgreesWithMap(t *testing.T) {
 					keys = append(keys, drawKey(step))
 				}
 				slices.SortFunc(keys[len(keys)/4:], bytes.Compare)
-				for index, value := range readValues(t, seeker, keys) {
+				for index, value := range readValues(t, database, keys) {
 					require.Equal(t, expected[string(keys[index])], value, "seed %d, key %x", seed, keys[index])
 				}
 			}
@@ -99,7 +100,7 @@ func TestAscendingKeysReadNoDataBlock(t *testing.T) {
 			for _, row := range f.newOrder(id%sellerCount, id).Mutations {
 				keys = append(keys, row.Key)
 			}
-			for _, value := range readValues(t, NewSeeker(db), keys) {
+			for _, value := range readValues(t, storage.NewDatabase(db), keys) {
 				require.Equal(t, id < orderCount, value != nil)
 			}
 		}
