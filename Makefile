@@ -38,7 +38,7 @@ test:
 	go -C peers test ./...
 
 # The core packages whose tests run them inside the test process. Package placement has no goroutines.
-RACE_PACKAGES := base/transport base/workerpool control/controlclient kv/admission kv/kvclient \
+RACE_PACKAGES := base/transport base/workerpool control/controlclient kv/admission kv/kvclient kv/scan kv/txn \
 	kv/hotspot kv/multiraft kv/partitionmap kv/raftlog kv/restartmarker kv/rowlock kv/slowness kv/statemachine kv/store \
 	sql/mysqlserver
 # These insert all their rows in one commit, which the race detector slows beyond the product's timeouts.

@@ -193,7 +193,7 @@ func (j *schemaJob) checkRows() (refusal *sqlerror.Error, err error) {
 		if err != nil {
 			return err
 		}
-		if err := j.state.rows.FenceTable(ctx, table); err != nil {
+		if err := j.state.backfills.FenceTable(ctx, table); err != nil {
 			return err
 		}
 		for _, check := range catalog.ListRowChecks(catalog.RevertTransition(table), record.PendingAlter.Table) {

@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/tool/backup"
 	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
@@ -100,7 +101,7 @@ func TestAlterIsAtomicAcrossAFailover(t *testing.T) {
 				final := c.getTable("sales")
 				require.Nil(c.t, c.getTable("orders"))
 				inRegion := final.NewRange(final.Indexes[0], []rowcodec.Value{rowcodec.NewInt(5)}, rowcodec.Bound{}, rowcodec.Bound{})
-				count, err := c.rows.Count(c.ctx, kvclient.Scan{Schema: final, Range: inRegion})
+				count, err := c.rows.Count(c.ctx, scan.Scan{Schema: final, Range: inRegion})
 				require.NoError(c.t, err)
 				require.EqualValues(c.t, rowCount, count)
 				c.assertKeyCount(3 * rowCount)

@@ -163,12 +163,12 @@ func (j *schemaJob) applyPendingChange() error {
 func (j *schemaJob) fenceTables() error {
 	record := j.state.getJobRecord(j.job)
 	for _, table := range record.RenamedTables {
-		if err := j.runFenceStep(table, j.state.rows.FenceTable); err != nil {
+		if err := j.runFenceStep(table, j.state.backfills.FenceTable); err != nil {
 			return err
 		}
 	}
 	for _, table := range slices.Concat(record.DroppedTables, j.listTablesOfOtherDrops(record)) {
-		if err := j.runFenceStep(table, j.state.rows.DropTable); err != nil {
+		if err := j.runFenceStep(table, j.state.backfills.DropTable); err != nil {
 			return err
 		}
 	}

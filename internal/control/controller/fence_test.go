@@ -19,6 +19,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
@@ -263,7 +265,7 @@ func TestNameIsNotReusedWhileAPartitionAcceptsTheOldTable(t *testing.T) {
 }
 
 // holdPreparedCommit returns once transaction is prepared, and keeps it from its commit point until finishCommit.
-func (c *testCluster) holdPreparedCommit(transaction *kvclient.Transaction) (finishCommit func() error) {
+func (c *testCluster) holdPreparedCommit(transaction *txn.Transaction) (finishCommit func() error) {
 	isHolding, release := c.holdWrites(func(request *protocol.WriteRequest) bool {
 		return request.GetStep().GetAction() == protocol.TransactionStep_COMMIT
 	})
@@ -277,17 +279,17 @@ func (c *testCluster) holdPreparedCommit(transaction *kvclient.Transaction) (fin
 }
 
 func TestFenceDecidesPreparedTransactions(t *testing.T) {
-	accesses := map[string]func(*testCluster, *kvclient.Transaction, *rowcodec.Schema) error{
-		"write": func(c *testCluster, transaction *kvclient.Transaction, schema *rowcodec.Schema) error {
+	accesses := map[string]func(*testCluster, *txn.Transaction, *rowcodec.Schema) error{
+		"write": func(c *testCluster, transaction *txn.Transaction, schema *rowcodec.Schema) error {
 			_, err := transaction.Mutate(c.ctx, c.newMutation(kvclient.Insert, schema, 1, 7))
 			return err
 		},
-		"read": func(c *testCluster, transaction *kvclient.Transaction, schema *rowcodec.Schema) error {
+		"read": func(c *testCluster, transaction *txn.Transaction, schema *rowcodec.Schema) error {
 			_, err := transaction.Get(c.ctx, schema, c.newMutation(kvclient.Insert, schema, 1, 7).Key)
 			return err
 		},
-		"scan": func(c *testCluster, transaction *kvclient.Transaction, schema *rowcodec.Schema) error {
-			_, err := transaction.Count(c.ctx, kvclient.Scan{Schema: schema, Range: schema.NewRange(schema.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})})
+		"scan": func(c *testCluster, transaction *txn.Transaction, schema *rowcodec.Schema) error {
+			_, err := transaction.Count(c.ctx, scan.Scan{Schema: schema, Range: schema.NewRange(schema.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})})
 			return err
 		},
 	}
@@ -530,7 +532,7 @@ func TestUnfinishedUniqueIndexDeletesAndSkipsNoRow(t *testing.T) {
 				require.NoError(c.t, err)
 				for _, kind := range []protocol.MutationKind{kvclient.Replace, kvclient.InsertIgnore, kvclient.Upsert, kvclient.Insert} {
 					transaction := c.rows.Begin()
-					for _, executor := range []kvclient.Executor{c.rows, transaction} {
+					for _, executor := range []txn.Executor{c.rows, transaction} {
 						_, err = executor.Mutate(c.ctx, c.newMutation(kind, orders, 11, 99))
 						require.True(c.t, sqlerror.HasCode(err, sqlerror.Retryable), "%v: %v", kind, err)
 					}

@@ -10,6 +10,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/globalindex"
 )
 
 // placeGlobalIndexes gives each global one of indexes, which belong to table, a new table group.
@@ -100,9 +101,9 @@ func (j *schemaJob) backfillIndex(ctx context.Context, table *protocol.Table, in
 	}
 	record, progress := j.state.getJobRecord(j.job), j.newProgressSaver()
 	if index := schema.FindIndex(indexID); index.Global != nil {
-		return j.state.rows.BackfillGlobalIndex(ctx, schema, index, record.ResumeKey, progress)
+		return globalindex.NewBuilder(j.state.rows, j.state.backfills).BackfillGlobalIndex(ctx, schema, index, record.ResumeKey, progress)
 	}
-	return j.state.rows.BackfillIndex(ctx, table, indexID, record.ResumeKey, progress)
+	return j.state.backfills.BackfillIndex(ctx, table, indexID, record.ResumeKey, progress)
 }
 
 // retireGlobalIndex removes an index that is no longer public.
@@ -133,6 +134,6 @@ func (j *schemaJob) fenceIndexEntries(indexID uint32) error {
 		return err
 	}
 	return j.runTableStep(tableID, func(ctx context.Context, table *protocol.Table) error {
-		return j.state.rows.FenceTable(ctx, rowcodec.NewEntryTable(table, table.FindIndexByID(indexID)))
+		return j.state.backfills.FenceTable(ctx, rowcodec.NewEntryTable(table, table.FindIndexByID(indexID)))
 	})
 }

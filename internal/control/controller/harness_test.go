@@ -19,7 +19,9 @@ import (
 	"github.com/hotsplit/hotsplit/internal/control/controller"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/kv/store"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/tool/check"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
@@ -53,7 +55,7 @@ type testCluster struct {
 	pool        *transport.Pool
 	client      *controlclient.Client
 	watcher     *controlclient.Watcher
-	rows        *kvclient.Client
+	rows        *txn.Client
 }
 
 // runCluster runs body on a cluster of 3 controllers and storeCount stores.
@@ -175,7 +177,7 @@ func (c *testCluster) connectRouter() {
 			return store.State != protocol.StoreState_STORE_UP
 		})
 	})
-	c.rows = kvclient.New(kvclient.Config{Pool: c.pool, Directory: controlclient.NewDirectory(c.client), Timeout: 10 * time.Second})
+	c.rows = txn.NewClient(kvclient.Config{Pool: c.pool, Directory: controlclient.NewDirectory(c.client), Timeout: 10 * time.Second})
 	var err error
 	c.watcher, err = c.client.StartWatcher(c.ctx, controlclient.WatcherConfig{OnRoutes: c.rows.UpdateRoutes})
 	require.NoError(c.t, err)
@@ -277,7 +279,7 @@ func (c *testCluster) fillTable(schema *rowcodec.Schema) {
 }
 
 func (c *testCluster) countRows(schema *rowcodec.Schema, index *rowcodec.Index) int {
-	count, err := c.rows.Count(c.ctx, kvclient.Scan{Schema: schema, Range: schema.NewRange(index, nil, rowcodec.Bound{}, rowcodec.Bound{})})
+	count, err := c.rows.Count(c.ctx, scan.Scan{Schema: schema, Range: schema.NewRange(index, nil, rowcodec.Bound{}, rowcodec.Bound{})})
 	require.NoError(c.t, err)
 	return int(count)
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/control/placement"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 )
 
 const (
@@ -116,7 +116,7 @@ func (t *hotValueTable) findValueText(ctx context.Context, prefix, sampleKey []b
 	}
 	t.cacheValueText(string(prefix), &valueText{searchTime: time.Now()})
 	for _, schema := range tables {
-		scan := kvclient.Scan{Schema: schema, Limit: 1}
+		scan := scan.Scan{Schema: schema, Limit: 1}
 		scan.Range = schema.NewRange(schema.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})
 		scan.Range.Prefix = prefix
 		scanner := t.state.rows.Scan(ctx, scan)

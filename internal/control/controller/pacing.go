@@ -3,7 +3,7 @@ package controller
 // minBusyStatementRate separates an application's load from health checks and a migration's own statements.
 const minBusyStatementRate = 20
 
-// countBackgroundSlots implements kvclient.Config.CountBackgroundSlots. A step occupies the stores of
+// countBackgroundSlots paces backfill.Runner. A step occupies the stores of
 // one partition, so each store runs about one at a time. An idle cluster is not paced.
 func (s *clusterState) countBackgroundSlots() int {
 	if s.routers.getStatementRate() < minBusyStatementRate {

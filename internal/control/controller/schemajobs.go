@@ -15,7 +15,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/backfill"
 )
 
 const (
@@ -208,15 +208,15 @@ func (j *schemaJob) createMajority(ctx context.Context, route *protocol.Route, c
 }
 
 func (j *schemaJob) pushSchema(tableID uint32) error {
-	return j.sendDefinitions(tableID, j.state.rows.PushSchema)
+	return j.sendDefinitions(tableID, j.state.backfills.PushSchema)
 }
 
 // fencePreviousVersions pushes table. Afterwards no transaction can commit under an earlier definition.
 func (j *schemaJob) fencePreviousVersions(ctx context.Context, table *protocol.Table) error {
 	if table.Version == 1 { // A new table has none.
-		return j.state.rows.PushSchema(ctx, table)
+		return j.state.backfills.PushSchema(ctx, table)
 	}
-	return j.state.rows.FenceTable(ctx, table)
+	return j.state.backfills.FenceTable(ctx, table)
 }
 
 // sendDefinitions repeats send until it has succeeded for a table and for each of its entry tables.
@@ -283,11 +283,11 @@ func (j *schemaJob) runPurges() {
 		// A step fails only if its table or group is gone, and then so is its work.
 		if purge.IndexId != 0 {
 			_ = j.runTableStep(purge.Table.Id, func(ctx context.Context, table *protocol.Table) error {
-				return j.state.rows.PurgeIndex(ctx, table, purge.IndexId, j.state.getJobRecord(j.job).ResumeKey, j.newProgressSaver())
+				return j.state.backfills.PurgeIndex(ctx, table, purge.IndexId, j.state.getJobRecord(j.job).ResumeKey, j.newProgressSaver())
 			})
 		} else {
 			_ = j.runStep(func() bool { return j.state.groups[purge.Table.GroupId] != nil }, func(ctx context.Context) error {
-				return j.state.rows.PurgeTable(ctx, purge.Table, j.state.getJobRecord(j.job).ResumeKey, j.newProgressSaver())
+				return j.state.backfills.PurgeTable(ctx, purge.Table, j.state.getJobRecord(j.job).ResumeKey, j.newProgressSaver())
 			})
 		}
 		err := j.state.updateJob(j.job, func(_ *update, record *protocol.JobRecord) {
@@ -299,7 +299,7 @@ func (j *schemaJob) runPurges() {
 	}
 }
 
-func (j *schemaJob) newProgressSaver() kvclient.Progress {
+func (j *schemaJob) newProgressSaver() backfill.Progress {
 	saveTime := time.Now()
 	return func(resumeKey []byte) {
 		if time.Since(saveTime) > progressSaveInterval {
@@ -344,7 +344,7 @@ func (j *schemaJob) bindTable(tableID uint32, step func(context.Context, *protoc
 // runStep repeats step until it succeeds or the term ends. It gives up with
 // errObsolete once isNeeded, which runs under mu, returns false.
 func (j *schemaJob) runStep(isNeeded func() bool, step func(context.Context) error) error {
-	ctx, cancel := context.WithCancelCause(kvclient.WithRetryObserver(j.state.ctx, j.recordDelay))
+	ctx, cancel := context.WithCancelCause(backfill.WithRetryObserver(j.state.ctx, j.recordDelay))
 	var waitGroup sync.WaitGroup
 	defer waitGroup.Wait()
 	defer cancel(nil)

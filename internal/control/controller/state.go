@@ -9,16 +9,19 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kv/backfill"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 )
 
 // clusterState is the memory that the parts of a service share: a cache of the records in
 // partition 1, plus what heartbeats report. Persisted fields change only through commitUpdate.
 type clusterState struct {
 	*leaderTerm
-	rows     *kvclient.Client // Reaches user partitions.
-	watchers *watchHub
-	routers  *routerReports
+	rows      *txn.Client // Reaches user partitions.
+	backfills *backfill.Runner
+	watchers  *watchHub
+	routers   *routerReports
 
 	updateLock    semaphore // Held by commitUpdate.
 	planRequests  signal
@@ -66,9 +69,10 @@ func newClusterState(term *leaderTerm) *clusterState {
 		getCluster: func() *protocol.ClusterRecord { return s.cluster },
 	}
 	s.directory = newDirectory(s.watchers.queueRoute)
-	s.rows = kvclient.New(kvclient.Config{
-		Pool: s.controller.pool, Directory: s, Now: s.controller.config.Now, CountBackgroundSlots: s.countBackgroundSlots,
+	s.rows = txn.NewClient(kvclient.Config{
+		Pool: s.controller.pool, Directory: s, Now: s.controller.config.Now,
 	})
+	s.backfills = backfill.NewRunner(s.rows.Client, s.countBackgroundSlots)
 	return s
 }
 

@@ -18,7 +18,7 @@ const maxAccountsProbes = 16
 
 // accountsProbe is a position in a table's group.
 type accountsProbe struct {
-	schema *rowcodec.Schema
+	Schema *rowcodec.Schema
 	key    string
 }
 
@@ -28,15 +28,15 @@ type accountsProbe struct {
 // A revocation returns only once no partition serves reads under an earlier version, so any read is a proof.
 func (c *Client) ConfirmAccounts(ctx context.Context, snapshot *catalog.Snapshot) error {
 	// The reads must not join the read set of ctx, or use its pinned snapshot.
-	probeContext, cancel := context.WithCancel(c.background)
+	probeContext, cancel := context.WithCancel(c.Background)
 	defer context.AfterFunc(ctx, cancel)()
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
-	probes := c.chooseAccountsProbes(snapshot)
+	probes := c.ChooseAccountsProbes(snapshot)
 	results := make(chan error, len(probes))
 	for _, probe := range probes {
-		running.Go(func() { results <- c.readEmptySpan(probeContext, probe.schema, []byte(probe.key)) })
+		running.Go(func() { results <- c.readEmptySpan(probeContext, probe.Schema, []byte(probe.key)) })
 	}
 	err := errors.New("the router knows no partition")
 	for range probes {
@@ -47,9 +47,9 @@ func (c *Client) ConfirmAccounts(ctx context.Context, snapshot *catalog.Snapshot
 	return err
 }
 
-// chooseAccountsProbes returns random ones of the cached partitions, and of the first partitions that need a lookup.
+// ChooseAccountsProbes returns random ones of the cached partitions, and of the first partitions that need a lookup.
 // It uses all tables of a group, because the stores may have a later version of any one.
-func (c *Client) chooseAccountsProbes(snapshot *catalog.Snapshot) []accountsProbe {
+func (c *Client) ChooseAccountsProbes(snapshot *catalog.Snapshot) []accountsProbe {
 	schemasByGroup := map[uint32][]*rowcodec.Schema{}
 	for _, table := range snapshot.Catalog.Tables {
 		if schema := snapshot.GetTableByID(table.Id); schema != nil {
@@ -60,7 +60,7 @@ func (c *Client) chooseAccountsProbes(snapshot *catalog.Snapshot) []accountsProb
 	for groupID, schemas := range schemasByGroup {
 		var keys []string
 		start, end := hashvector.GetGroupSpan(groupID)
-		for entry := c.routes.Find(start); entry != nil && entry.Start < string(end); entry = c.routes.Find([]byte(entry.End)) {
+		for entry := c.Routes.Find(start); entry != nil && entry.Start < string(end); entry = c.Routes.Find([]byte(entry.End)) {
 			keys = append(keys, entry.Start)
 		}
 		probes := &cached
@@ -81,9 +81,6 @@ func sampleProbes(probes []accountsProbe) []accountsProbe {
 
 // readEmptySpan scans only key, a partition boundary, which is shorter than the key of any row.
 func (c *Client) readEmptySpan(ctx context.Context, schema *rowcodec.Schema, key []byte) error {
-	all := schema.NewRange(schema.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})
-	base, _ := c.newScanContext(ctx, nil, Scan{Schema: schema, Range: all})
-	scan := &protocol.ScanRequest{Selection: base.selection.WithSpan(key, slices.Concat(key, []byte{0}))}
-	_, err := c.read(ctx, schema, &protocol.ReadRequest{Key: key, Scan: scan})
-	return err
+	scan := &protocol.ScanRequest{Selection: SelectRows(schema, key, protocol.GetNextKey(key))}
+	return c.SendRead(c.NewOperation(ctx), schema, &protocol.ReadRequest{Key: key, Scan: scan}, &protocol.ReadResponse{})
 }

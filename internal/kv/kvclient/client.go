@@ -1,5 +1,5 @@
-// Package kvclient reads and writes rows on the stores: routing, retries,
-// scans and transactions.
+// Package kvclient delivers requests to the leaders of partitions: routing, retries, and the resolution
+// of the transactions that block a request. Packages scan, txn and backfill build on it.
 //
 // No result depends on the partition boundaries or on the cached routes being
 // current. Errors are ErrStaleSchema or *sqlerror.Error. Code 1180 means that
@@ -17,7 +17,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
@@ -26,7 +25,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
 )
 
@@ -35,8 +33,8 @@ const (
 	DefaultTimeout = 1900 * time.Millisecond
 	// maxBackgroundTasks limits the transactions that are being resolved.
 	maxBackgroundTasks = 4096
-	// maxParallelRequests limits the requests that one call has in flight.
-	maxParallelRequests = 32
+	// MaxParallelRequests limits the requests that one call has in flight.
+	MaxParallelRequests = 32
 )
 
 // ErrStaleSchema means not applied: a store has a newer version of the table,
@@ -59,21 +57,6 @@ const (
 	Delete       = protocol.MutationKind_MUTATION_DELETE
 	Put          = protocol.MutationKind_MUTATION_PUT
 )
-
-// Executor is what a Client (autocommit) and a Transaction have in common.
-// Callers must not modify the rows that it returns.
-type Executor interface {
-	// Get returns the encoded row at key, or nil.
-	Get(ctx context.Context, schema *rowcodec.Schema, key []byte) ([]byte, error)
-	// GetMany returns one encoded row or nil for each key.
-	GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]byte) ([][]byte, error)
-	// Mutate applies the mutations atomically and in order.
-	Mutate(ctx context.Context, mutations ...Mutation) (Result, error)
-	// Scan starts a streaming scan. The caller must close it.
-	Scan(ctx context.Context, scan Scan) *Scanner
-	// Count returns the number of rows that scan selects, ignoring its order and limit.
-	Count(ctx context.Context, scan Scan) (uint64, error)
-}
 
 // Directory is the authority on routes.
 type Directory interface {
@@ -99,50 +82,29 @@ type Config struct {
 	Timeout time.Duration
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
-	// CountBackgroundSlots returns how many steps of backfills and purges may be in progress
-	// or pausing. If it is nil or returns 0, they run at full speed.
-	CountBackgroundSlots func() int
 }
 
-// Client is the autocommit Executor. It is safe for concurrent use.
+// Client sends requests to the stores. It is safe for concurrent use.
 type Client struct {
-	config      Config
-	session     uint64
-	routes      partitionmap.Map
+	Config      Config
+	Session     uint64
+	Routes      partitionmap.Map
 	version     clusterversion.Tracker
-	catalog     atomic.Pointer[catalog.Snapshot] // The last one given to UpdateClusterVersion, or nil.
-	commitCount atomic.Uint64                    // Numbers the attempts at two-phase commits.
+	Catalog     atomic.Pointer[catalog.Snapshot] // The last one given to UpdateClusterVersion, or nil.
 	writeCount  atomic.Uint64                    // Gives each write its sequence number.
 	slotIDPools [256]slotIDPool
-	pacer       stepPacer
-	wideCommits commitThrottle
-	// preparedBytes has maxPreparedBytes; see prepareBudget.
-	preparedBytes *semaphore.Weighted
 
 	// missCalls and refreshCalls are semaphores; see maxLookupCalls.
 	missCalls, refreshCalls chan struct{}
 
-	// hashKey must stay secret from SQL clients, which could otherwise construct a change that validation misses.
-	hashKey uint64
-
-	lists       *listScheduler
-	snapshots   sharedSnapshots
-	childTables childTables
-
-	resolvedTransactions batchCollector[*protocol.TransactionRef]
-	dueRenewals          batchCollector[*lockSet]
-
-	readBuffers   objectPool[readBuffers]
-	commitBuffers objectPool[commitBuffers]
+	resolvedTransactions BatchCollector[*protocol.TransactionRef]
 
 	retries         *prometheus.CounterVec
-	twoPhaseCommits prometheus.Counter
 	heldRequests    prometheus.Counter
 	shedRequests    prometheus.Counter
-	deadlocks       prometheus.Counter
 	timeoutWarnings rate.Sometimes
 
-	background       context.Context // Ends at Close.
+	Background       context.Context // Ends at Close.
 	cancelBackground context.CancelFunc
 	tasks            sync.WaitGroup
 
@@ -166,19 +128,12 @@ func New(config Config) *Client {
 	}
 	metrics := promauto.With(config.Metrics)
 	c := &Client{
-		config:  config,
-		session: rand.Uint64() | 1,
-		hashKey: rand.Uint64() | 1,
+		Config:  config,
+		Session: rand.Uint64() | 1,
 		lookups: map[lookupKey]*lookup{},
 		retries: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "hotsplit_kv_failed_attempts_total", Help: "Requests to stores that failed or timed out, by reason.",
 		}, []string{"reason"}),
-		deadlocks: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "hotsplit_kv_deadlocks_total", Help: "Transactions that were rolled back to resolve a deadlock.",
-		}),
-		twoPhaseCommits: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "hotsplit_kv_two_phase_commits_total", Help: "Committed transactions that spanned partitions.",
-		}),
 		heldRequests: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "hotsplit_kv_held_requests_total", Help: "Requests that waited in the router for a partition.",
 		}),
@@ -188,10 +143,7 @@ func New(config Config) *Client {
 		timeoutWarnings: rate.Sometimes{Interval: time.Second},
 	}
 	c.missCalls, c.refreshCalls = make(chan struct{}, maxLookupCalls), make(chan struct{}, maxLookupCalls)
-	c.preparedBytes = semaphore.NewWeighted(maxPreparedBytes)
-	c.lists = newListScheduler(metrics)
-	c.background, c.cancelBackground = context.WithCancel(context.Background())
-	c.pacer = newStepPacer(config.CountBackgroundSlots)
+	c.Background, c.cancelBackground = context.WithCancel(context.Background())
 	return c
 }
 
@@ -207,8 +159,8 @@ func (c *Client) Close() {
 	c.cancelBackground()
 }
 
-// startTask runs task in the background, unless the Client is closed or has too many.
-func (c *Client) startTask(task func()) bool {
+// StartTask runs task in the background, unless the Client is closed or has too many.
+func (c *Client) StartTask(task func()) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.isClosed || c.taskCount == maxBackgroundTasks {

@@ -8,14 +8,14 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 )
 
-// batchCollector gathers the items of concurrent background tasks into one request.
-type batchCollector[Item any] struct {
+// BatchCollector gathers the items of concurrent background tasks into one request.
+type BatchCollector[Item any] struct {
 	mu    sync.Mutex
 	items []Item // Guarded by mu.
 }
 
-// addItem returns nil, except to the first caller of a batch, which gets all items after delay.
-func (b *batchCollector[Item]) addItem(ctx context.Context, item Item, delay time.Duration) (batch []Item) {
+// AddItem returns nil, except to the first caller of a batch, which gets all items after delay.
+func (b *BatchCollector[Item]) AddItem(ctx context.Context, item Item, delay time.Duration) (batch []Item) {
 	b.mu.Lock()
 	b.items = append(b.items, item)
 	isFirst := len(b.items) == 1

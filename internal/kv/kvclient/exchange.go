@@ -14,15 +14,15 @@ import (
 )
 
 const (
-	// attemptTimeout is how long a request waits for a store that sends nothing
+	// AttemptTimeout is how long a request waits for a store that sends nothing
 	// before it also asks the others. Its reply is still accepted afterwards.
-	attemptTimeout = 200 * time.Millisecond
-	// busyStoreTimeout replaces attemptTimeout while the store answers other requests.
+	AttemptTimeout = 200 * time.Millisecond
+	// busyStoreTimeout replaces AttemptTimeout while the store answers other requests.
 	// Such a store refuses its requests itself if it loses its quorum, and asking the
 	// followers would multiply the load that made it slow. See journal/overload.md.
 	busyStoreTimeout = 1200 * time.Millisecond
 	// minOverloadRetryTime keeps a last retry from being unanswered at the deadline, which is error 1180.
-	minOverloadRetryTime = 3 * maxBackoff
+	minOverloadRetryTime = 3 * MaxBackoff
 	// refreshDelay is how long replicas may answer "not leader", as they do
 	// during an election, before the directory is asked too.
 	refreshDelay = 1200 * time.Millisecond
@@ -70,7 +70,7 @@ type exchange struct {
 
 // run returns nil once e.response holds a result, or a failure that another
 // attempt would not change.
-func (e *exchange) run(op *operation) error {
+func (e *exchange) run(op *Operation) error {
 	e.reason = "no store answered"
 	if err := e.enterWindow(op); err != nil {
 		return err
@@ -94,7 +94,7 @@ func (e *exchange) run(op *operation) error {
 
 // logTimeout names the partition and its stores, since clients retry error 1213 without recording it.
 func (e *exchange) logTimeout() {
-	logger, entry, reason := e.client.config.Logger, e.entry, e.reason
+	logger, entry, reason := e.client.Config.Logger, e.entry, e.reason
 	e.client.timeoutWarnings.Do(func() {
 		storeIDs := make([]uint64, len(entry.Stores))
 		for index, store := range entry.Stores {
@@ -105,44 +105,44 @@ func (e *exchange) logTimeout() {
 	})
 }
 
-func (e *exchange) sendUntilAnswered(op *operation) error {
-	initialRemaining := time.Until(op.deadline)
-	var busyStore *partitionmap.Store // Has the latest attempt, and gets another attemptTimeout.
-	if started := op.started; started != nil {
-		op.started, initialRemaining = nil, op.deadline.Sub(started.startTime)
+func (e *exchange) sendUntilAnswered(op *Operation) error {
+	initialRemaining := time.Until(op.Deadline)
+	var busyStore *partitionmap.Store // Has the latest attempt, and gets another AttemptTimeout.
+	if started := op.Started; started != nil {
+		op.Started, initialRemaining = nil, op.Deadline.Sub(started.startTime)
 		received, hasArrived := e.adoptAttempt(started)
 		if hasArrived && e.handleReply(op, received) {
 			return nil
 		}
-		if !hasArrived && e.handleTimeout(e.firstStore, attemptTimeout) {
+		if !hasArrived && e.handleTimeout(e.firstStore, AttemptTimeout) {
 			busyStore = e.firstStore
 		}
 	}
-	for remaining := initialRemaining; ; remaining = time.Until(op.deadline) {
-		if remaining <= 0 || op.ctx.Err() != nil {
-			return op.checkDeadline(e.reason)
+	for remaining := initialRemaining; ; remaining = time.Until(op.Deadline) {
+		if remaining <= 0 || op.Ctx.Err() != nil {
+			return op.CheckDeadline(e.reason)
 		}
 		e.elapsed = initialRemaining - remaining
-		entry, err := e.client.findRoute(op, e.key)
+		entry, err := e.client.FindRoute(op, e.key)
 		if err != nil {
 			return err
 		}
-		store, delay := busyStore, attemptTimeout
+		store, delay := busyStore, AttemptTimeout
 		if store != nil {
 			busyStore = nil
 		} else if store = e.chooseStore(entry); store != nil {
 			e.sendAttempt(store, remaining)
-			delay = max(delay, op.pollTimeout+attemptTimeout/2)
+			delay = max(delay, op.pollTimeout+AttemptTimeout/2)
 		} else {
 			isLeaderLive := e.isLeaderLive
 			if e.endRound() {
 				return ErrStaleSchema
 			}
 			if e.pendingCount > 0 {
-				op.backoff = maxBackoff // Replacing a silent leader takes far longer than the first backoffs.
+				op.Backoff = MaxBackoff // Replacing a silent leader takes far longer than the first backoffs.
 			}
 			if !isLeaderLive {
-				delay = op.increaseBackoff()
+				delay = op.IncreaseBackoff()
 			}
 		}
 		e.slot.timer.Reset(min(delay, remaining))
@@ -155,7 +155,7 @@ func (e *exchange) sendUntilAnswered(op *operation) error {
 			if store != nil && e.handleTimeout(store, e.elapsed+delay) {
 				busyStore = store
 			}
-		case <-op.ctx.Done():
+		case <-op.Ctx.Done():
 		}
 	}
 }
@@ -198,7 +198,7 @@ func (e *exchange) sendAttempt(store *partitionmap.Store, remaining time.Duratio
 		callback = e.slot.newCallback(store)
 	}
 	e.pending[e.pendingCount] = store
-	e.pendingCalls[e.pendingCount] = e.client.config.Pool.CallAsync(store.GetTarget(), e.method, e.request, callback)
+	e.pendingCalls[e.pendingCount] = e.client.Config.Pool.CallAsync(store.GetTarget(), e.method, e.request, callback)
 	e.pendingCount++
 }
 
@@ -220,7 +220,7 @@ func (e *exchange) endRound() (isDropped bool) {
 }
 
 // handleReply reports whether the reply is final.
-func (e *exchange) handleReply(op *operation, received reply) bool {
+func (e *exchange) handleReply(op *Operation, received reply) bool {
 	store := received.store
 	if store == nil {
 		store = e.firstStore
@@ -248,7 +248,7 @@ func (e *exchange) handleReply(op *operation, received reply) bool {
 		return true
 	}
 	if len(failure.Routes) > 0 {
-		e.client.routes.Insert(failure.Routes)
+		e.client.Routes.Insert(failure.Routes)
 	}
 	e.client.retries.WithLabelValues(failure.Code.String()).Inc()
 	switch failure.Code {
@@ -261,7 +261,7 @@ func (e *exchange) handleReply(op *operation, received reply) bool {
 		e.hasReplica = true
 		e.markAmbiguous(fmt.Sprintf("store %s: %s", store.Address, failure.Message))
 	case protocol.FailureCode_OVERLOADED, protocol.FailureCode_DISK_FULL:
-		isFinal := failure.Code == protocol.FailureCode_DISK_FULL || failure.IsSustained && op.isSheddable || time.Until(op.deadline) < minOverloadRetryTime
+		isFinal := failure.Code == protocol.FailureCode_DISK_FULL || failure.IsSustained && op.IsSheddable || time.Until(op.Deadline) < minOverloadRetryTime
 		if isFinal && !e.isAmbiguous && e.pendingCount == 0 {
 			return true
 		}
@@ -287,7 +287,7 @@ func (e *exchange) handleTimeout(store *partitionmap.Store, elapsed time.Duratio
 }
 
 // skipFollowers leaves only the presumed leader in this round if the follower that sent
-// failure still hears from it. The next round then waits for attemptTimeout. After
+// failure still hears from it. The next round then waits for AttemptTimeout. After
 // busyStoreTimeout all are asked, because that follower may be cut off with its leader.
 func (e *exchange) skipFollowers(follower *partitionmap.Store, failure *protocol.Failure) {
 	leader, _ := e.entry.GetLeader()

@@ -8,78 +8,40 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 )
 
-// maxRequestsAtOnce limits the unanswered requests of tryReads.
-const maxRequestsAtOnce = 64
+// MaxRequestsAtOnce limits the unanswered requests of TryReads.
+const MaxRequestsAtOnce = 64
 
-// fanOutTimeout is how long tryReads waits. It is longer than a saturated store's latency,
+// FanOutTimeout is how long TryReads waits. It is longer than a saturated store's latency,
 // since a repeated request adds to its load, and shorter than the election of a new leader.
-const fanOutTimeout = 3 * attemptTimeout
+const FanOutTimeout = 3 * AttemptTimeout
 
-// newRetryOperation deducts the time that a request spent in tryReads from its timeout.
-func (c *Client) newRetryOperation(ctx context.Context, spent time.Duration) operation {
-	op := c.newOperation(ctx)
-	op.deadline = op.deadline.Add(-min(spent, fanOutTimeout))
+// NewRetryOperation deducts the time that a request spent in TryReads from its timeout.
+func (c *Client) NewRetryOperation(ctx context.Context, spent time.Duration) Operation {
+	op := c.NewOperation(ctx)
+	op.Deadline = op.Deadline.Add(-min(spent, FanOutTimeout))
 	return op
 }
 
-// readAll returns a response to each request. It calls retry for each whose first attempt fails.
-// It charges the rows of ListResults to memory, which may be nil, as they arrive.
-func (c *Client) readAll(
-	ctx context.Context,
-	requests []*protocol.ReadRequest,
-	memory *backgroundMemory,
-	retry func(op operation, index int) (*protocol.ReadResponse, error),
-) ([]*protocol.ReadResponse, error) {
-	start := time.Now()
-	responses := make([]*protocol.ReadResponse, len(requests))
-	addResponse := func(index int, response *protocol.ReadResponse) error {
-		if err := memory.addBytes(len(response.List.GetRows())); err != nil {
-			return err
-		}
-		responses[index] = response
-		return nil
-	}
-	if err := c.tryReads(ctx, requests, addResponse); err != nil {
-		return nil, err
-	}
-	spent := time.Since(start)
-	var failedIndexes []int
-	for index, response := range responses {
-		if response == nil {
-			failedIndexes = append(failedIndexes, index)
-		}
-	}
-	return responses, runUntilError(len(failedIndexes), func(position int) error {
-		index := failedIndexes[position]
-		response, err := retry(c.newRetryOperation(ctx, spent), index)
-		if err != nil {
-			return err
-		}
-		return addResponse(index, response)
-	})
-}
-
-// tryReads makes one attempt at each request, at its presumed leader unless that is silent.
+// TryReads makes one attempt at each request, at its presumed leader unless that is silent.
 // It needs no goroutines, and the requests for one store share a write. It passes each successful
 // response to handle on arrival, and returns only an error of handle. The caller repeats the
-// other requests under newRetryOperation.
-func (c *Client) tryReads(
+// other requests under NewRetryOperation.
+func (c *Client) TryReads(
 	ctx context.Context,
 	requests []*protocol.ReadRequest,
 	handle func(index int, response *protocol.ReadResponse) error,
 ) error {
-	findFirstRead(ctx).disprove()
 	type indexedReply struct {
 		index int
 		reply
 	}
-	if len(requests) <= 1 || findSnapshot(ctx) != nil || checkMayRead(ctx) != nil {
+	if len(requests) <= 1 {
 		return nil
 	}
-	replies := make(chan indexedReply, maxRequestsAtOnce)
-	op, timer := c.newOperation(ctx), time.NewTimer(fanOutTimeout)
+	replies := make(chan indexedReply, MaxRequestsAtOnce)
+	op, timer := c.NewOperation(ctx), time.NewTimer(FanOutTimeout)
 	defer timer.Stop()
-	calls, answeredCount := make([]transport.AsyncCall, 0, maxRequestsAtOnce), 0
+	calls, answeredCount := make([]transport.AsyncCall, 0, MaxRequestsAtOnce), 0
 	defer func() {
 		if answeredCount < len(requests) { // A pending call would keep all late replies in memory.
 			for index := range calls {
@@ -88,9 +50,9 @@ func (c *Client) tryReads(
 		}
 	}()
 	for sentCount := 0; answeredCount < len(requests); answeredCount++ {
-		for ; sentCount < min(len(requests), answeredCount+maxRequestsAtOnce); sentCount++ {
+		for ; sentCount < min(len(requests), answeredCount+MaxRequestsAtOnce); sentCount++ {
 			index := sentCount
-			entry, err := c.findRoute(&op, requests[index].Key)
+			entry, err := c.FindRoute(&op, requests[index].Key)
 			if err != nil {
 				return nil //nolint:nilerr // The caller's retry reports it.
 			}
@@ -99,7 +61,7 @@ func (c *Client) tryReads(
 				replies <- indexedReply{index, reply{err: transport.ErrNotSent}}
 				continue
 			}
-			call := c.config.Pool.CallAsync(
+			call := c.Config.Pool.CallAsync(
 				leader.GetTarget(),
 				protocol.MethodRead,
 				requests[index],
@@ -107,8 +69,8 @@ func (c *Client) tryReads(
 					replies <- indexedReply{index, reply{payload: payload, err: err}}
 				},
 			)
-			if calls = append(calls, call); sentCount > maxRequestsAtOnce {
-				timer.Reset(fanOutTimeout)
+			if calls = append(calls, call); sentCount > MaxRequestsAtOnce {
+				timer.Reset(FanOutTimeout)
 			}
 		}
 		select {
@@ -121,7 +83,7 @@ func (c *Client) tryReads(
 					return err
 				}
 			case len(response.Failure.Routes) > 0:
-				c.routes.Insert(response.Failure.Routes)
+				c.Routes.Insert(response.Failure.Routes)
 			}
 		case <-timer.C:
 			return nil

@@ -5,15 +5,15 @@ import (
 	"sync/atomic"
 )
 
-// runUntilError calls task for each index below count, at most
-// maxParallelRequests at a time, and starts no more after an error. It returns
+// RunUntilError calls task for each index below count, at most
+// MaxParallelRequests at a time, and starts no more after an error. It returns
 // the first error once all calls have returned.
-func runUntilError(count int, task func(index int) error) error {
-	return runOnWorkers(count, maxParallelRequests, task)
+func RunUntilError(count int, task func(index int) error) error {
+	return RunOnWorkers(count, MaxParallelRequests, task)
 }
 
-// runOnWorkers is runUntilError with at most workerCount calls at a time.
-func runOnWorkers(count, workerCount int, task func(index int) error) error {
+// RunOnWorkers is RunUntilError with at most workerCount calls at a time.
+func RunOnWorkers(count, workerCount int, task func(index int) error) error {
 	if count == 1 {
 		return task(0)
 	}

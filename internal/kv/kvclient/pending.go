@@ -7,19 +7,13 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/admission"
 	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
 )
 
-// PendingCall runs one point read or commit at a time, without a goroutine that waits
-// for its first attempt. See journal/router-cpu.md.
-//
-// A Start method never blocks. It returns false, without any effect, unless it can send
-// the whole request to one known, responsive leader. After true, notify runs once, when
-// that leader has answered or the attempt has timed out. The caller must then call the
-// matching Finish method, which retries like the blocking call, and must keep the memory
-// of the arguments unchanged until then.
+// PendingCall sends the first attempt of one request at a time, without a goroutine that waits for it.
+// After a Start method has sent it, notify runs once, when the leader has answered or the attempt has
+// timed out. The caller must then repeat the request under the result of NewOperation, which adopts the attempt.
 type PendingCall struct {
 	client  *Client
 	notify  func()
@@ -45,13 +39,7 @@ type PendingCall struct {
 	leaderTerm uint64
 	attempt    transport.AsyncCall
 	window     *admission.Window // Counts the attempt.
-
-	// The arguments of a read.
-	schema *rowcodec.Schema
-	key    []byte
-	// The state of a commit. slot holds its request id.
-	buffers *commitBuffers
-	slot    *slot
+	slot       *slot             // Holds the request id of a write.
 }
 
 // Initialize prepares a zero PendingCall. notify must not block.
@@ -61,88 +49,51 @@ func (p *PendingCall) Initialize(client *Client, notify func()) {
 	p.timer.Stop()
 }
 
-// StartGet starts Client.Get.
-func (p *PendingCall) StartGet(schema *rowcodec.Schema, key []byte) bool {
-	if !p.findLeader(key) || !p.tryWindow(&p.entry.Windows.Reads) {
+// StartRead sends a point read, or returns false without any effect. FinishRead must follow the read's operation.
+func (p *PendingCall) StartRead(request *protocol.ReadRequest) bool {
+	if p.FindLeader(request.Key) == nil || !p.TryWindow(&p.entry.Windows.Reads) {
 		return false
 	}
-	buffers := p.client.acquireReadBuffers(schema, key)
-	p.schema, p.key = schema, key
-	buffers.request.FollowerStoreId = p.startReportCall()
-	p.sendAttempt(protocol.MethodRead, &buffers.request)
-	buffers.request.FollowerStoreId = 0
-	p.client.releaseReadBuffers(buffers)
+	request.FollowerStoreId = p.startReportCall()
+	p.sendAttempt(protocol.MethodRead, request)
 	return true
 }
 
-// FinishGet returns the result of StartGet.
-func (p *PendingCall) FinishGet(ctx context.Context) ([]byte, error) {
-	op, key := p.newOperation(ctx), p.key
-	p.key = nil
-	row, err := p.client.getRow(op, p.schema, key)
+// FinishRead discards the follower's report of the last read.
+func (p *PendingCall) FinishRead() {
 	if p.reportCall != nil {
 		p.mu.Lock()
 		p.reportCall = nil
 		p.mu.Unlock()
 	}
-	return row, err
 }
 
-// StartMutate starts Client.Mutate. The caller may reuse the slice, but not the bytes, of mutations.
-func (p *PendingCall) StartMutate(mutations []Mutation) bool {
-	buffers, err := p.client.planMutations(mutations)
-	if buffers == nil || err != nil {
-		return false
-	}
-	isStarted := p.startCommit(buffers)
-	if !isStarted {
-		p.client.releaseCommitBuffers(buffers)
-	}
-	return isStarted
-}
-
-// FinishMutate returns the result of StartMutate.
-func (p *PendingCall) FinishMutate(ctx context.Context) (Result, error) {
-	buffers := p.buffers
-	p.buffers = nil
-	return p.client.commit(p.newOperation(ctx), buffers)
-}
-
-// StartCommit starts the commit of transaction, whose Commit method finishes it.
-func (p *PendingCall) StartCommit(transaction *Transaction) bool {
-	if len(transaction.undoneIncrements) > 0 || transaction.size.hasGroupedChecks { // Commit first waits for locks, or reads.
-		return false
-	}
-	if isNeeded, err := transaction.planCommit(); !isNeeded || err != nil || !p.startCommit(transaction.commitBuffers) {
-		return false
-	}
-	transaction.startedCommit = p
-	return true
-}
-
-func (p *PendingCall) startCommit(buffers *commitBuffers) bool {
-	if !p.findLeader(buffers.work.getFirstKey()) || !buffers.work.isInside(p.entry) ||
-		!p.tryWindow(&p.entry.Windows.Writes) {
-		return false
-	}
-	p.buffers, p.slot = buffers, p.client.acquireWriteSlot(buffers.work.getFirstKey())
-	request := buffers.locks.markRequest(buffers.work.fillRequest(&buffers.request, nil))
-	request.Budget = maxCost
+// StartWrite sends request, after FindLeader and TryWindow have succeeded.
+func (p *PendingCall) StartWrite(request *protocol.WriteRequest) {
+	p.slot = p.client.acquireWriteSlot(request.Key)
 	p.client.assignRequestID(request, p.slot, p.entry)
 	p.sendAttempt(protocol.MethodWrite, request)
-	return true
 }
 
-// findLeader sets the destination for key and reports whether an attempt may be sent there.
-func (p *PendingCall) findLeader(key []byte) bool {
-	if p.entry = p.client.routes.Find(key); p.entry == nil {
-		return false
+// StartLock sends request, after FindLeader has succeeded.
+func (p *PendingCall) StartLock(request *protocol.LockRequest) {
+	p.window = nil
+	p.sendAttempt(protocol.MethodLock, request)
+}
+
+// FindLeader sets the destination for key. It returns key's route, or nil if no attempt may be sent there.
+func (p *PendingCall) FindLeader(key []byte) *partitionmap.Entry {
+	if p.entry = p.client.Routes.Find(key); p.entry == nil {
+		return nil
 	}
-	p.leader, p.leaderTerm = p.entry.GetLeader()
-	return !p.leader.IsSilent()
+	if p.leader, p.leaderTerm = p.entry.GetLeader(); p.leader.IsSilent() {
+		return nil
+	}
+	return p.entry
 }
 
-func (p *PendingCall) tryWindow(window *admission.Window) bool {
+// TryWindow counts the next attempt in window, and reports whether that had room.
+func (p *PendingCall) TryWindow(window *admission.Window) bool {
 	p.window = window
 	return window.TryEnter()
 }
@@ -150,10 +101,10 @@ func (p *PendingCall) tryWindow(window *admission.Window) bool {
 func (p *PendingCall) sendAttempt(method protocol.Method, request transport.Message) {
 	p.mu.Lock()
 	p.isInFlight, p.mustNotify, p.startTime = true, true, time.Now()
-	p.timeout = min(attemptTimeout, p.client.config.Timeout)
+	p.timeout = min(AttemptTimeout, p.client.Config.Timeout)
 	p.timer.Reset(p.timeout)
 	p.mu.Unlock()
-	p.attempt = p.client.config.Pool.CallAsync(p.leader.GetTarget(), method, request, p.onReply)
+	p.attempt = p.client.Config.Pool.CallAsync(p.leader.GetTarget(), method, request, p.onReply)
 }
 
 func (p *PendingCall) newCallback(adoptionCount uint64) func([]byte, error) {
@@ -194,14 +145,14 @@ func (p *PendingCall) unlockAndNotify() {
 	}
 }
 
-// newOperation returns an operation that has already sent its first attempt.
-func (p *PendingCall) newOperation(ctx context.Context) operation {
+// NewOperation returns an operation that has already sent its first attempt.
+func (p *PendingCall) NewOperation(ctx context.Context) Operation {
 	p.timer.Stop()
-	return operation{ctx: ctx, deadline: p.startTime.Add(p.client.config.Timeout), started: p}
+	return Operation{Ctx: ctx, Deadline: p.startTime.Add(p.client.Config.Timeout), Started: p}
 }
 
-// takeSuccess decodes the reply into response and reports true if it has arrived and is no failure.
-func (p *PendingCall) takeSuccess(response *protocol.ReadResponse) bool {
+// TakeSuccess decodes the reply into response and reports true if it has arrived and is no failure.
+func (p *PendingCall) TakeSuccess(response *protocol.ReadResponse) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.isInFlight || p.received.err != nil || response.UnmarshalVTUnsafe(p.received.payload) != nil ||

@@ -25,7 +25,7 @@ func (c *Client) probeStore(store *partitionmap.Store) {
 	}
 	go func() {
 		defer store.EndProbe()
-		ctx, cancel := context.WithTimeout(c.background, probeTimeout)
+		ctx, cancel := context.WithTimeout(c.Background, probeTimeout)
 		defer cancel()
 		for wait.Sleep(ctx, probeInterval) == nil && store.IsSilent() {
 			if c.sendProbe(ctx, store.GetTarget()) {
@@ -39,14 +39,14 @@ func (c *Client) probeStore(store *partitionmap.Store) {
 func (c *Client) sendProbe(ctx context.Context, store transport.Target) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeInterval)
 	defer cancel()
-	return c.config.Pool.Call(ctx, store, protocol.MethodRead, &protocol.ReadRequest{}, &protocol.ReadResponse{}) == nil
+	return c.Config.Pool.Call(ctx, store, protocol.MethodRead, &protocol.ReadRequest{}, &protocol.ReadResponse{}) == nil
 }
 
 // IsAnyStoreReachable reports whether one of the stores that the Client knows answers.
 func (c *Client) IsAnyStoreReachable() bool {
-	ctx, cancel := context.WithCancel(c.background)
+	ctx, cancel := context.WithCancel(c.Background)
 	defer cancel()
-	stores := c.routes.ListStores()
+	stores := c.Routes.ListStores()
 	answers := make(chan bool, len(stores))
 	for _, store := range stores {
 		go func() { answers <- c.sendProbe(ctx, store.GetTarget()) }()

@@ -46,7 +46,7 @@ var errGroupDropped = errors.New("the table group is dropped")
 
 // UpdateRoutes takes pushed route deltas.
 func (c *Client) UpdateRoutes(routes []*protocol.Route) {
-	c.routes.Update(routes)
+	c.Routes.Update(routes)
 }
 
 // LoadRoutes caches the routes of all table groups, so that no request has to
@@ -55,23 +55,23 @@ func (c *Client) LoadRoutes(ctx context.Context) error {
 	start, _ := hashvector.GetGroupSpan(hashvector.FirstUserGroupID)
 	end := hashvector.AppendGroupPrefix(nil, math.MaxUint32)
 	for {
-		routes, err := c.config.Directory.ListRoutes(ctx, start, end, protocol.MaxRoutePageSize)
-		if c.routes.Insert(routes); err != nil || len(routes) < protocol.MaxRoutePageSize {
+		routes, err := c.Config.Directory.ListRoutes(ctx, start, end, protocol.MaxRoutePageSize)
+		if c.Routes.Insert(routes); err != nil || len(routes) < protocol.MaxRoutePageSize {
 			return err
 		}
 		start = routes[len(routes)-1].Partition.End
 	}
 }
 
-// findRoute returns the cached entry for key, and asks the directory on a miss.
-func (c *Client) findRoute(op *operation, key []byte) (*partitionmap.Entry, error) {
-	if entry := c.routes.Find(key); entry != nil {
+// FindRoute returns the cached entry for key, and asks the directory on a miss.
+func (c *Client) FindRoute(op *Operation, key []byte) (*partitionmap.Entry, error) {
+	if entry := c.Routes.Find(key); entry != nil {
 		return entry, nil
 	}
 	if len(key) < hashvector.GroupPrefixLength {
 		return nil, sqlerror.New(sqlerror.Unknown, "key %x has no table group id", key)
 	}
-	timer := time.NewTimer(time.Until(op.deadline))
+	timer := time.NewTimer(time.Until(op.Deadline))
 	defer timer.Stop()
 	for reason := "the controller did not answer a route lookup"; ; {
 		pending := c.startLookup(key, false)
@@ -83,15 +83,15 @@ func (c *Client) findRoute(op *operation, key []byte) (*partitionmap.Entry, erro
 				reason = fmt.Sprintf("look up route: %v", pending.err)
 			}
 		case <-timer.C:
-		case <-op.ctx.Done():
+		case <-op.Ctx.Done():
 		}
-		if entry := c.routes.Find(key); entry != nil {
+		if entry := c.Routes.Find(key); entry != nil {
 			return entry, nil
 		}
-		if err := op.checkDeadline(reason); err != nil {
+		if err := op.CheckDeadline(reason); err != nil {
 			return nil, err
 		}
-		if c.background.Err() != nil {
+		if c.Background.Err() != nil {
 			return nil, sqlerror.New(sqlerror.ServerShutdown, "Server shutdown in progress")
 		}
 	}
@@ -105,7 +105,7 @@ func (c *Client) startLookup(key []byte, isRefresh bool) *lookup {
 	id := lookupKey{isRefresh: isRefresh}
 	if isRefresh {
 		id.position, start = string(key[:min(len(key), hashvector.GroupPrefixLength+1)]), key
-	} else if gapStart, gapEnd := c.routes.FindGap(key, start, end); gapStart < gapEnd {
+	} else if gapStart, gapEnd := c.Routes.FindGap(key, start, end); gapStart < gapEnd {
 		id.position, start, end = gapStart, []byte(gapStart), []byte(gapEnd)
 	} else { // The route has just arrived.
 		finished := &lookup{done: make(chan struct{})}
@@ -129,9 +129,9 @@ func (c *Client) startLookup(key []byte, isRefresh bool) *lookup {
 func (c *Client) fetchRoutes(pending *lookup, isRefresh bool) (isFound bool, err error) {
 	calls, pageSize, timeout := c.missCalls, protocol.MaxRoutePageSize, missLookupTimeout
 	if isRefresh {
-		calls, pageSize, timeout = c.refreshCalls, refreshPageSize, c.config.Timeout
+		calls, pageSize, timeout = c.refreshCalls, refreshPageSize, c.Config.Timeout
 	}
-	ctx, cancel := context.WithTimeout(c.background, timeout)
+	ctx, cancel := context.WithTimeout(c.Background, timeout)
 	defer cancel()
 	select {
 	case calls <- struct{}{}:
@@ -139,18 +139,18 @@ func (c *Client) fetchRoutes(pending *lookup, isRefresh bool) (isFound bool, err
 	case <-ctx.Done():
 		return false, ctx.Err()
 	}
-	routes, err := c.config.Directory.ListRoutes(ctx, pending.start, pending.end, pageSize)
+	routes, err := c.Config.Directory.ListRoutes(ctx, pending.start, pending.end, pageSize)
 	if err == nil && len(routes) == 0 {
 		return false, c.checkGroupExists(ctx, hashvector.GetGroupID(pending.start))
 	}
-	c.routes.Insert(routes)
+	c.Routes.Insert(routes)
 	return err == nil, err
 }
 
 func (c *Client) runLookup(id lookupKey, pending *lookup) {
 	isFound, err := c.fetchRoutes(pending, id.isRefresh)
 	if id.isRefresh && err == nil || !isFound && !errors.Is(err, errGroupDropped) {
-		_ = wait.Sleep(c.background, lookupInterval)
+		_ = wait.Sleep(c.Background, lookupInterval)
 	}
 	pending.err = err
 	c.mu.Lock()
@@ -163,21 +163,21 @@ func (c *Client) runLookup(id lookupKey, pending *lookup) {
 // missing route does not prove that, because the directory can have gaps, and
 // a wrong answer here would discard the writes of a committed transaction.
 func (c *Client) checkGroupExists(ctx context.Context, groupID uint32) error {
-	catalog, err := c.config.Directory.GetCatalog(ctx)
+	catalog, err := c.Config.Directory.GetCatalog(ctx)
 	if err != nil || slices.ContainsFunc(catalog.GetGroups(), func(group *protocol.TableGroup) bool { return group.Id == groupID }) {
 		return err
 	}
 	// The routes outlive the catalog entry until DropTable has resolved the group's transactions.
 	start, end := hashvector.GetGroupSpan(groupID)
-	if routes, err := c.config.Directory.ListRoutes(ctx, start, end, 1); err != nil || len(routes) > 0 {
+	if routes, err := c.Config.Directory.ListRoutes(ctx, start, end, 1); err != nil || len(routes) > 0 {
 		return err
 	}
 	return errGroupDropped
 }
 
-// findSpanEnd returns where the cached partition of start ends, or end if that is sooner.
-func (c *Client) findSpanEnd(op *operation, start, end []byte) ([]byte, error) {
-	entry, err := c.findRoute(op, start)
+// FindSpanEnd returns where the cached partition of start ends, or end if that is sooner.
+func (c *Client) FindSpanEnd(op *Operation, start, end []byte) ([]byte, error) {
+	entry, err := c.FindRoute(op, start)
 	if err != nil || string(end) <= entry.End {
 		return end, err
 	}
@@ -189,7 +189,7 @@ func (c *Client) findSpanEnd(op *operation, start, end []byte) ([]byte, error) {
 func (c *Client) DivideSpan(ctx context.Context, start, end []byte) (spans []*protocol.KeySpan, err error) {
 	for bytes.Compare(start, end) < 0 {
 		span := &protocol.KeySpan{Start: start}
-		if span.End, err = c.findSpanEnd(new(c.newOperation(ctx)), start, end); err != nil {
+		if span.End, err = c.FindSpanEnd(new(c.NewOperation(ctx)), start, end); err != nil {
 			return nil, err
 		}
 		spans, start = append(spans, span), span.End
@@ -200,11 +200,11 @@ func (c *Client) DivideSpan(ctx context.Context, start, end []byte) (spans []*pr
 // ListPartitionIDs returns the partitions that have keys with prefix, as far
 // as the cached routes tell.
 func (c *Client) ListPartitionIDs(ctx context.Context, prefix []byte) ([]uint64, error) {
-	op := c.newOperation(ctx)
+	op := c.NewOperation(ctx)
 	var ids []uint64
 	isListed := map[uint64]bool{}
 	for key, end := prefix, hashvector.GetPrefixEnd(prefix); bytes.Compare(key, end) < 0; {
-		entry, err := c.findRoute(&op, key)
+		entry, err := c.FindRoute(&op, key)
 		if err != nil {
 			return nil, err
 		}
@@ -216,15 +216,15 @@ func (c *Client) ListPartitionIDs(ctx context.Context, prefix []byte) ([]uint64,
 	return ids, nil
 }
 
-// groupSortedKeys divides keys into requests for one partition each: keys[starts[i]:starts[i+1]].
-func (c *Client) groupSortedKeys(ctx context.Context, keys [][]byte) (starts []int, err error) {
-	op, starts := c.newOperation(ctx), []int{0}
+// GroupSortedKeys divides keys into requests for one partition each: keys[starts[i]:starts[i+1]].
+func (c *Client) GroupSortedKeys(ctx context.Context, keys [][]byte) (starts []int, err error) {
+	op, starts := c.NewOperation(ctx), []int{0}
 	for start := 0; start < len(keys); starts = append(starts, start) {
-		entry, err := c.findRoute(&op, keys[start])
+		entry, err := c.FindRoute(&op, keys[start])
 		if err != nil {
 			return nil, err
 		}
-		for limit := min(start+maxKeysPerRead, len(keys)); start < limit && entry.ContainsKey(keys[start]); {
+		for limit := min(start+MaxKeysPerRead, len(keys)); start < limit && entry.ContainsKey(keys[start]); {
 			start++
 		}
 	}

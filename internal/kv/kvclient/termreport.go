@@ -37,7 +37,7 @@ func (p *PendingCall) startReportCall() uint64 {
 	p.reportCall = call
 	p.mu.Unlock()
 	request := &protocol.TermReport{PartitionId: p.entry.PartitionID}
-	p.client.config.Pool.CallAsync(follower.GetTarget(), protocol.MethodReportTerm, request, func(payload []byte, err error) {
+	p.client.Config.Pool.CallAsync(follower.GetTarget(), protocol.MethodReportTerm, request, func(payload []byte, err error) {
 		p.mu.Lock()
 		if err != nil || call.report.UnmarshalVTUnsafe(payload) != nil {
 			call.report.Reset()
@@ -71,7 +71,7 @@ func (p *PendingCall) isConfirmed(response *protocol.ReadResponse) bool {
 		return true
 	}
 	if call != nil { // The follower is slow or behind, or the leader has asked another because it does not vote.
-		call.follower.RecordRoundTrip(attemptTimeout)
+		call.follower.RecordRoundTrip(AttemptTimeout)
 	}
 	return required == nil
 }

@@ -10,6 +10,6 @@ func (c *Client) GetClusterVersion() clusterversion.Version { return c.version.G
 
 // UpdateClusterVersion takes the cluster version from a catalog, and keeps that for read-only transactions.
 func (c *Client) UpdateClusterVersion(snapshot *catalog.Snapshot) {
-	c.catalog.Store(snapshot)
+	c.Catalog.Store(snapshot)
 	c.version.Raise(clusterversion.Decode(snapshot.Catalog.ClusterVersion))
 }

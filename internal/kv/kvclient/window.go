@@ -29,11 +29,11 @@ func chooseWindow(windows *partitionmap.Windows, request transport.Message) *adm
 
 // enterWindow holds the request while its partition is stopped or overloaded. An operation that
 // is not sheddable releases locks or has finished work to lose, and is never held.
-func (e *exchange) enterWindow(op *operation) error {
-	if op.started != nil || !op.isSheddable {
+func (e *exchange) enterWindow(op *Operation) error {
+	if op.Started != nil || !op.IsSheddable {
 		return nil
 	}
-	entry, err := e.client.findRoute(op, e.key)
+	entry, err := e.client.FindRoute(op, e.key)
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (e *exchange) enterWindow(op *operation) error {
 	if entry.ClaimRefresh() {
 		e.client.refreshFromLeader(entry, e.key)
 	}
-	if err = e.window.Enter(op.ctx, op.deadline); errors.Is(err, admission.ErrShed) {
+	if err = e.window.Enter(op.Ctx, op.Deadline); errors.Is(err, admission.ErrShed) {
 		// A transaction with locks has passed the window with its first one.
 		if write, _ := e.request.(*protocol.WriteRequest); write.GetLockOwner() != 0 {
 			e.window.ForceEnter()
@@ -58,7 +58,7 @@ func (e *exchange) enterWindow(op *operation) error {
 	}
 	e.entry, e.reason = entry, err.Error()
 	e.logTimeout()
-	return cmp.Or(op.checkDeadline(e.reason), errOverloaded)
+	return cmp.Or(op.CheckDeadline(e.reason), errOverloaded)
 }
 
 // refreshFromLeader asks for the route of key without waiting. No response reports a split whose pieces
@@ -66,9 +66,9 @@ func (e *exchange) enterWindow(op *operation) error {
 func (c *Client) refreshFromLeader(entry *partitionmap.Entry, key []byte) {
 	leader, _ := entry.GetLeader()
 	request := &protocol.AdminRequest{Operation: &protocol.AdminRequest_LocateKey{LocateKey: key}}
-	c.config.Pool.CallAsync(leader.GetTarget(), protocol.MethodAdmin, request, func(payload []byte, err error) {
+	c.Config.Pool.CallAsync(leader.GetTarget(), protocol.MethodAdmin, request, func(payload []byte, err error) {
 		if response := (&protocol.AdminResponse{}); err == nil && response.UnmarshalVTUnsafe(payload) == nil {
-			c.routes.Insert(response.Routes)
+			c.Routes.Insert(response.Routes)
 		}
 	})
 }

@@ -32,8 +32,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/base/workerpool"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
@@ -58,7 +58,7 @@ type Store struct {
 	pointReaders  *workerpool.Pool
 	rowCache      *statemachine.RowCache
 	pool          *transport.Pool // For merges, row locks and relayed lists.
-	listRelay     *kvclient.ListRelay
+	listRelay     *scan.ListRelay
 
 	replicas replicaSet
 	sources  snapshotSources
@@ -106,7 +106,7 @@ func Open(config Config) (*Store, error) {
 	s.diskSpace.initialize(s.lifecycle)
 	s.version.Raise(clusterversion.Decode(config.Identity.ClusterVersion))
 	s.pool = transport.NewClusterPool(config.Network, s.getCluster())
-	s.listRelay = kvclient.NewListRelay(s.pool, config.Now, config.getLargeRepliesBytes())
+	s.listRelay = scan.NewListRelay(s.pool, config.Now, config.getLargeRepliesBytes())
 	s.largeReplies = semaphore.NewWeighted(config.getLargeRepliesBytes())
 	s.replicas.initialize()
 	s.rowLocks.initialize()

@@ -16,7 +16,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/lexer"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
 )
@@ -41,7 +41,7 @@ const (
 // Cache holds the plans of all sessions of a router. It is safe for concurrent use.
 type Cache struct {
 	engine     *sqlengine.Engine
-	kv         *kvclient.Client
+	kv         *txn.Client
 	watcher    *controlclient.Watcher
 	executions sync.Pool
 
@@ -51,7 +51,7 @@ type Cache struct {
 }
 
 // NewCache returns an empty Cache.
-func NewCache(engine *sqlengine.Engine, kv *kvclient.Client, watcher *controlclient.Watcher) *Cache {
+func NewCache(engine *sqlengine.Engine, kv *txn.Client, watcher *controlclient.Watcher) *Cache {
 	return &Cache{engine: engine, kv: kv, watcher: watcher, plans: map[string]*plan{}}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/mysqlserver"
 )
 
@@ -19,7 +20,7 @@ type pendingStatement struct {
 	filter       []byte            // Of a SELECT.
 	lastInsertID uint64            // Of an INSERT.
 	insert       kvclient.Mutation // Of an INSERT in a transaction.
-	call         kvclient.PendingCall
+	call         txn.PendingCall
 }
 
 // Resume finishes the statement that returned mysqlserver.ErrPending, or returns ErrUnsupported.

@@ -4,7 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/mysqlserver"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
@@ -19,7 +20,7 @@ type selectOperation struct {
 }
 
 func newSelectOperation(template *query.SelectTemplate) (_ *selectOperation, columns []mysqlserver.Column) {
-	s := &selectOperation{SelectTemplate: template, isForUpdate: template.ReadOptions.Lock == kvclient.ForUpdate}
+	s := &selectOperation{SelectTemplate: template, isForUpdate: template.ReadOptions.Lock == txn.ForUpdate}
 	for index, column := range sqlengine.DescribeFields(template.Fields) {
 		columns = append(columns, mysqlserver.Column(column))
 		s.columnIndexes = append(s.columnIndexes, template.Fields[index].ColumnIndex)
@@ -99,7 +100,7 @@ func (s *selectOperation) readRow(ctx context.Context, e *execution) error {
 }
 
 // getReader returns what reads the rows, and whether the commit of a transaction validates them.
-func (s *selectOperation) getReader(e *execution) (_ kvclient.Executor, isValidatedByCommit bool) {
+func (s *selectOperation) getReader(e *execution) (_ txn.Executor, isValidatedByCommit bool) {
 	transaction, isValidatedByCommit := e.session.GetReadTransaction(s.isForUpdate)
 	if transaction == nil {
 		return e.kv, false
@@ -132,14 +133,14 @@ func (s *selectOperation) scanRows(ctx context.Context, e *execution, bound *que
 		transaction := e.session.GetTransaction()
 		transaction.BeginStatement()
 		defer func() { transaction.EndStatement(err != nil || e.scannedRowCount > 0) }()
-		if s.ReadOptions.Lock != kvclient.NoLock || !transaction.IsBeforeReadOnlyInstant() {
+		if s.ReadOptions.Lock != txn.NoLock || !transaction.IsBeforeReadOnlyInstant() {
 			return s.scanWithFallback(ctx, e, reader, bound, offset)
 		}
 		runQuery = transaction.RunReadOnlyQuery
 	}
-	err = runQuery(ctx, func(ctx context.Context, reads *kvclient.ReadSet) error {
+	err = runQuery(ctx, func(ctx context.Context, reads *scan.ReadSet) error {
 		e.dropHeldRows()
-		reads.ListExtents = func() []kvclient.Extent { return []kvclient.Extent{{Scan: bound.Scan, Ranges: bound.Ranges}} }
+		reads.ListExtents = func() []scan.Extent { return []scan.Extent{{Scan: bound.Scan, Ranges: bound.Ranges}} }
 		e.session.GetTransaction().RegisterLockUpgrades(ctx, reads)
 		return s.scanRanges(ctx, e, reader, bound, offset, reads, nil)
 	})
@@ -153,7 +154,7 @@ func (s *selectOperation) scanRows(ctx context.Context, e *execution, bound *que
 // scanWithFallback is scanRanges in a transaction. It returns ErrUnsupported, so that the engine tries other indexes,
 // if the scan exceeds the transaction's limit before the client has received a row.
 func (s *selectOperation) scanWithFallback(
-	ctx context.Context, e *execution, reader kvclient.Executor, bound *query.BoundScan, offset int,
+	ctx context.Context, e *execution, reader txn.Executor, bound *query.BoundScan, offset int,
 ) error {
 	attempt, canDiscard := e.session.GetTransaction().StartScanAttempt(ctx)
 	if !canDiscard || !bound.MayFallBack {
@@ -179,8 +180,8 @@ func (s *selectOperation) scanWithFallback(
 // scanRanges reads one range after another, until the limit of the scan is reached.
 // beforeRow, which may be nil, is called before each row, and its error ends the scan.
 func (s *selectOperation) scanRanges(
-	ctx context.Context, e *execution, reader kvclient.Executor, bound *query.BoundScan, offset int,
-	reads *kvclient.ReadSet, beforeRow func() error,
+	ctx context.Context, e *execution, reader txn.Executor, bound *query.BoundScan, offset int,
+	reads *scan.ReadSet, beforeRow func() error,
 ) error {
 	e.scannedRowCount, e.skippedRowCount = 0, 0
 	for _, keyRange := range bound.Ranges {
@@ -200,7 +201,7 @@ func (s *selectOperation) scanRanges(
 // drainScanner writes the rows after the first offset. It holds them back while
 // reads, which may be nil, can still be validated.
 func (s *selectOperation) drainScanner(
-	e *execution, scanner *kvclient.Scanner, offset int, reads *kvclient.ReadSet, beforeRow func() error,
+	e *execution, scanner *scan.Scanner, offset int, reads *scan.ReadSet, beforeRow func() error,
 ) error {
 	defer scanner.Close()
 	for row, hasRow := scanner.Next(); hasRow; row, hasRow = scanner.Next() {
@@ -233,7 +234,7 @@ func (s *selectOperation) drainScanner(
 	return scanner.Err()
 }
 
-func (s *selectOperation) writeHeldRows(e *execution, reads *kvclient.ReadSet) error {
+func (s *selectOperation) writeHeldRows(e *execution, reads *scan.ReadSet) error {
 	defer e.dropHeldRows()
 	for _, row := range e.heldRows {
 		if err := s.writeRow(e, row, reads); err != nil {
@@ -244,7 +245,7 @@ func (s *selectOperation) writeHeldRows(e *execution, reads *kvclient.ReadSet) e
 }
 
 // writeRow skips a row that an earlier attempt has sent. reads is nil unless it is streaming.
-func (s *selectOperation) writeRow(e *execution, encodedRow []byte, reads *kvclient.ReadSet) (err error) {
+func (s *selectOperation) writeRow(e *execution, encodedRow []byte, reads *scan.ReadSet) (err error) {
 	if e.row, err = e.schema.DecodeRow(e.row[:0], encodedRow); err != nil {
 		return err
 	}

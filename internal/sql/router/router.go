@@ -22,6 +22,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/fastpath"
 	"github.com/hotsplit/hotsplit/internal/sql/mysqlserver"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
@@ -60,7 +61,7 @@ type Router struct {
 	server     *mysqlserver.Server
 	metrics    *metrics
 	pool       *transport.Pool
-	kv         *kvclient.Client
+	kv         *txn.Client
 	controller *controlclient.Client
 	// closers stop the components, in the order in which these were started.
 	closers []func()
@@ -90,7 +91,7 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	controller := controlclient.New(pool, config.Controllers)
 	memoryBytes := cmp.Or(config.MemoryBytes, 1<<30)
 	memory := memorybudget.New(memoryBytes)
-	kv := kvclient.New(kvclient.Config{
+	kv := txn.NewClient(kvclient.Config{
 		Pool: pool, Directory: controlclient.NewDirectory(controller), Logger: logger, Metrics: config.Metrics,
 		Memory: memory, ListMemory: memorybudget.New(memoryBytes / 4),
 	})

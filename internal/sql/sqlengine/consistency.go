@@ -8,6 +8,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -27,10 +29,10 @@ var (
 // validated together; inserts of constants alone, as in a dump; one statement or
 // one transaction.
 type tableLock struct {
-	reads               *kvclient.ReadSet
+	reads               *scan.ReadSet
 	hasRead, hasWritten bool
 	// transaction is that of all statements so far, or nil if they do not share one.
-	transaction *kvclient.Transaction
+	transaction *txn.Transaction
 }
 
 // isLoadingDump reports whether the session has run the header of a dump, whose LOCK TABLES ... WRITE
@@ -69,7 +71,7 @@ func isBlindInsert(node ast.Write) bool {
 // getRetainedReads returns the set against which each query of the session is
 // validated when it ends, or nil. Dump tools never commit, so a check at COMMIT
 // would let them save an inconsistent dump.
-func (s *Session) getRetainedReads() *kvclient.ReadSet {
+func (s *Session) getRetainedReads() *scan.ReadSet {
 	if s.tableLock != nil {
 		return s.tableLock.reads
 	}
@@ -121,7 +123,7 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 }
 
 // validateRetainedReads follows a query that has ended with queryErr. That outcome stands only if reads are unchanged.
-func (x *execution) validateRetainedReads(transaction *kvclient.Transaction, reads *kvclient.ReadSet, queryErr error) error {
+func (x *execution) validateRetainedReads(transaction *txn.Transaction, reads *scan.ReadSet, queryErr error) error {
 	if queryErr != nil && !kvclient.MayDependOnRows(queryErr) {
 		return queryErr
 	}
@@ -158,7 +160,7 @@ func (x *execution) emitValidatedRows(node ast.Query, first *query.Statement, re
 	if !first.SkipsValidation {
 		runQuery = first.Transaction.RunReadOnlyQuery
 	}
-	err := runQuery(x.ctx, func(ctx context.Context, reads *kvclient.ReadSet) (err error) {
+	err := runQuery(x.ctx, func(ctx context.Context, reads *scan.ReadSet) (err error) {
 		if isRetry {
 			x.discardAttempt()
 			statement = x.newStatement()

@@ -20,7 +20,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
@@ -53,7 +53,7 @@ const (
 
 // Config configures an Engine. KV, Controller and Watcher are required.
 type Config struct {
-	KV         *kvclient.Client
+	KV         *txn.Client
 	Controller *controlclient.Client
 	Watcher    *controlclient.Watcher
 	// RootPassword applies only if the cluster has no accounts yet. Without one,
@@ -69,7 +69,7 @@ type Config struct {
 
 // Engine is safe for concurrent use. It has no goroutines.
 type Engine struct {
-	kv                   *kvclient.Client
+	kv                   *txn.Client
 	controller           *controlclient.Client
 	watcher              *controlclient.Watcher
 	logger               *slog.Logger

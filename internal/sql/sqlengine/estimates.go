@@ -5,12 +5,12 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 )
 
 // estimateSizes implements metadata.View.EstimateSizes. A failure is only a warning, because tools that
 // list tables must work while a partition or the controller is unavailable.
-func (x *execution) estimateSizes(schema *rowcodec.Schema) (estimates map[uint32]kvclient.SizeEstimate) {
+func (x *execution) estimateSizes(schema *rowcodec.Schema) (estimates map[uint32]scan.SizeEstimate) {
 	if x.isCatalogUnconfirmed || !x.isClusterUpgraded() {
 		return nil
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -28,7 +28,7 @@ func TestExtentOfFirstJoinedTableHasOnlyItsSeller(t *testing.T) {
 	}
 }
 
-func (c *client) listExtents(text string) []kvclient.Extent {
+func (c *client) listExtents(text string) []scan.Extent {
 	parsed, err := syntax.Parse(text, syntax.Options{})
 	require.NoError(c.t, err)
 	x := &execution{Session: c.Session, ctx: c.t.Context(), snapshot: c.engine.watcher.Get(), parsed: parsed}

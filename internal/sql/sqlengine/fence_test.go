@@ -10,6 +10,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/kv/backfill"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -40,7 +41,7 @@ func startVersion2Fixture(t *testing.T) *fixture {
 func testStatementWaitsForTheCatalog(t *testing.T, f *fixture, c *client) {
 	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 1")
 	engine := f.engines[0]
-	require.NoError(t, engine.kv.DropTable(t.Context(), engine.watcher.Get().GetTable("waiting", "t").Table))
+	require.NoError(t, backfill.NewRunner(engine.kv.Client, nil).DropTable(t.Context(), engine.watcher.Get().GetTable("waiting", "t").Table))
 	startTime := time.Now()
 	c.expect("INSERT INTO t VALUES (1)", "error 1213")
 	require.GreaterOrEqual(t, time.Since(startTime), fenceWaitTimeout)

@@ -17,6 +17,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 )
@@ -52,7 +53,7 @@ func (f *fixture) startEngineWith(t *testing.T, network transport.Network, timeo
 func (f *fixture) startEngineOnPool(t *testing.T, pool *transport.Pool, timeout time.Duration, onCatalog func(*catalog.Snapshot)) *Engine {
 	t.Cleanup(pool.Close)
 	controller := controlclient.New(pool, []string{f.processes.Controllers[0].Address})
-	kv := kvclient.New(kvclient.Config{Pool: pool, Directory: controller, Timeout: timeout})
+	kv := txn.NewClient(kvclient.Config{Pool: pool, Directory: controller, Timeout: timeout})
 	t.Cleanup(kv.Close)
 	watcher, err := controller.StartWatcher(t.Context(), controlclient.WatcherConfig{
 		OnRoutes: kv.UpdateRoutes,

@@ -14,7 +14,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 )
 
 // requestHook is an action that runs once, before the first request for which isDue is true.
@@ -138,7 +138,7 @@ func TestLargeWriteIsSerializable(t *testing.T) {
 	other.mustRun("CREATE TABLE logs (seller_id INT, id INT, age INT, PRIMARY KEY (seller_id, id)) PARTITION BY KEY (seller_id, id) PARTITIONS 1")
 	other.mustRun("CREATE TABLE numbers (n INT PRIMARY KEY)")
 	other.mustRun("INSERT INTO numbers VALUES " + formatList(5000, func(index int) string { return fmt.Sprintf("(%d)", index) }))
-	for first := 100; first <= kvclient.MaxScannedKeys+100; first += 5000 {
+	for first := 100; first <= scan.MaxScannedKeys+100; first += 5000 {
 		other.mustRun(fmt.Sprintf("INSERT INTO logs SELECT 1, n + %d, 0 FROM numbers", first))
 	}
 	c := f.connectToEngine(t, f.startEngineWith(t, network, time.Minute), "root")

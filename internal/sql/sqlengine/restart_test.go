@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/kv/backfill"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
@@ -82,7 +83,7 @@ func TestStatementRestart(t *testing.T) {
 		c.expect("SELECT @total", "1")
 	})
 	runCase("timeout_covers_all_attempts", func(t *testing.T, c, _ *client) {
-		require.NoError(t, c.engine.kv.DropTable(t.Context(), c.engine.watcher.Get().GetTable(c.database, "b").Table))
+		require.NoError(t, backfill.NewRunner(c.engine.kv.Client, nil).DropTable(t.Context(), c.engine.watcher.Get().GetTable(c.database, "b").Table))
 		c.mustRun("SET max_execution_time = 500") // Below fenceWaitTimeout.
 		c.expect("SELECT n FROM b", "error 3024")
 	})

@@ -4,12 +4,12 @@ import (
 	"context"
 	"strings"
 
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 )
 
 // getTransactionOptions describes the open transaction under the current settings.
-func (s *Session) getTransactionOptions() kvclient.TransactionOptions {
-	return kvclient.TransactionOptions{
+func (s *Session) getTransactionOptions() txn.TransactionOptions {
+	return txn.TransactionOptions{
 		LocksRows: true, ChecksInserts: !s.settings.defersInsertChecks, PipelinesLocks: s.settings.pipelinesLocks,
 		IsReadCommitted: strings.HasPrefix(s.current.isolation, "READ-"),
 	}
@@ -17,5 +17,5 @@ func (s *Session) getTransactionOptions() kvclient.TransactionOptions {
 
 // LimitLockWaits applies @@innodb_lock_wait_timeout to the statements that run under the result.
 func (s *Session) LimitLockWaits(ctx context.Context) context.Context {
-	return kvclient.WithLockWaitTimeout(ctx, s.settings.lockWaitTimeout)
+	return txn.WithLockWaitTimeout(ctx, s.settings.lockWaitTimeout)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -74,7 +75,7 @@ func (x *execution) confirmCompilationError(statement *query.Statement, err erro
 // readSerializably runs a locking read outside a transaction. It holds the rows
 // until they are validated, and reads them again after a conflict.
 func (x *execution) readSerializably(node ast.Query) (statement *query.Statement, result *scalar.Relation, err error) {
-	err = x.engine.kv.RunTransaction(x.ctx, func(transaction *kvclient.Transaction) error {
+	err = x.engine.kv.RunTransaction(x.ctx, func(transaction *txn.Transaction) error {
 		x.discardAttempt()
 		statement = x.newStatement()
 		statement.Transaction = transaction
@@ -191,7 +192,7 @@ func (x *execution) writeAtomically(isRepeatable bool, write func(*query.Stateme
 	var result query.WriteResult
 	var statement *query.Statement
 	attemptCount := 0
-	attempt := func(transaction *kvclient.Transaction) (err error) {
+	attempt := func(transaction *txn.Transaction) (err error) {
 		if attemptCount++; attemptCount > 1 && !isRepeatable {
 			return sqlerror.New(sqlerror.Retryable, "the statement conflicts with another transaction; not applied, retry")
 		}
@@ -239,7 +240,7 @@ func (x *execution) writeAtomically(isRepeatable bool, write func(*query.Stateme
 }
 
 // runAttempts calls attempt once in the open transaction, or else until it commits.
-func (x *execution) runAttempts(attempt func(*kvclient.Transaction) error) error {
+func (x *execution) runAttempts(attempt func(*txn.Transaction) error) error {
 	transaction := x.GetTransaction()
 	if transaction == nil {
 		return x.engine.kv.RunTransaction(x.ctx, attempt)

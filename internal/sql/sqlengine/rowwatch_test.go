@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 )
 
 // The inserted keys are twice what a store keeps for a watch, and nobody asks for them meanwhile.
@@ -38,7 +38,7 @@ func TestWatchOutlastsItsCapacity(t *testing.T) {
 		}
 	}
 	rowCount := 0
-	isBehind, err := watch.VisitChanges(t.Context(), func(rows []kvclient.Row) error {
+	isBehind, err := watch.VisitChanges(t.Context(), func(rows []scan.Row) error {
 		rowCount += len(rows)
 		return nil
 	})

@@ -13,6 +13,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/namedlock"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
@@ -73,7 +75,7 @@ type sessionState struct {
 	// hasReadSkippedVariable says that a statement has read one of them. Any later value may depend on that.
 	hasReadSkippedVariable bool
 
-	transaction *kvclient.Transaction
+	transaction *txn.Transaction
 	aborted     *abortedTransaction
 	// hasEndedTransaction is set from a call of Commit to the end of its statement.
 	hasEndedTransaction bool
@@ -90,7 +92,7 @@ type sessionState struct {
 	next       *characteristics
 	savepoints []savepoint
 	// snapshotReads is set in a transaction WITH CONSISTENT SNAPSHOT.
-	snapshotReads *kvclient.ReadSet
+	snapshotReads *scan.ReadSet
 	// tableLock is set between LOCK TABLES and UNLOCK TABLES.
 	tableLock *tableLock
 	// shownSchemas holds the results of SHOW CREATE TABLE under snapshotReads or tableLock, by qualified name.

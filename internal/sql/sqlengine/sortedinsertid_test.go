@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 )
 
 func TestSortedWriteReportsOnlyChangedRow(t *testing.T) {
@@ -51,7 +51,7 @@ func TestRepeatedSearchRefusesOrderDependentInsertID(t *testing.T) {
 	const batchRowCount = 1000
 	c := startFixture(t).connectToNewDatabase(t, "repeated")
 	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, state INT)")
-	for offset := 0; offset <= kvclient.MaxScannedKeys; offset += batchRowCount {
+	for offset := 0; offset <= scan.MaxScannedKeys; offset += batchRowCount {
 		c.mustRun(fmt.Sprintf("INSERT INTO t %sSELECT i + %d, i + %[2]d <= 3 FROM n", formatSequence(batchRowCount), offset))
 	}
 	const update = "UPDATE t SET state = 2 WHERE state = 1 AND "

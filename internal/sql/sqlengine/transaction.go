@@ -9,6 +9,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -23,7 +24,7 @@ type characteristics struct {
 
 type savepoint struct {
 	name     string
-	position kvclient.Savepoint
+	position txn.Savepoint
 }
 
 // IsAutocommit returns @@autocommit.
@@ -37,7 +38,7 @@ func (s *Session) hasWrites() bool { return s.transaction != nil && s.transactio
 
 // GetTransaction returns the open transaction, which it starts if autocommit is
 // off. It returns nil if the next statement commits by itself.
-func (s *Session) GetTransaction() *kvclient.Transaction {
+func (s *Session) GetTransaction() *txn.Transaction {
 	if s.transaction == nil && !s.settings.isAutocommit {
 		s.startTransaction()
 	}
@@ -66,7 +67,7 @@ func (s *Session) getCharacteristics() characteristics {
 
 // GetReadTransaction returns the transaction through which a query reads, or nil, and whether its commit validates
 // those reads. Under READ COMMITTED a plain query is validated by itself, and needs the transaction only for its writes.
-func (s *Session) GetReadTransaction(isLocking bool) (_ *kvclient.Transaction, isValidatedByCommit bool) {
+func (s *Session) GetReadTransaction(isLocking bool) (_ *txn.Transaction, isValidatedByCommit bool) {
 	transaction := s.GetTransaction()
 	if transaction != nil && !isLocking && strings.HasPrefix(s.current.isolation, "READ-") && s.getRetainedReads() == nil {
 		if !s.hasWrites() {

@@ -23,6 +23,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 )
 
 // Defaults of Config.
@@ -86,14 +87,14 @@ func Summarize(manifest *protocol.BackupManifest) Summary {
 // session is one backup or restore.
 type session struct {
 	Config
-	rows *kvclient.Client
+	rows *txn.Client
 	// isOmitted holds the slow stores that the next pause leaves out. It is nil before the first attempt.
 	isOmitted map[uint64]bool
 }
 
 func newSession(config Config) *session {
 	config.MaxPause, config.Parallelism = cmp.Or(config.MaxPause, DefaultMaxPause), cmp.Or(config.Parallelism, DefaultParallelism)
-	return &session{Config: config, rows: kvclient.New(kvclient.Config{Pool: config.Pool, Directory: config.Controller})}
+	return &session{Config: config, rows: txn.NewClient(kvclient.Config{Pool: config.Pool, Directory: config.Controller})}
 }
 
 // Create writes a backup to config.Directory, which must be empty or absent.

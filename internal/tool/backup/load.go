@@ -12,7 +12,9 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/globalindex"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 )
 
 const (
@@ -141,7 +143,7 @@ func (s *session) verifyRowCount(ctx context.Context, schema *rowcodec.Schema, e
 	for _, index := range append([]*rowcodec.Index{schema.Primary}, schema.Indexes...) {
 		var rowCount uint64
 		err := retryWhileUnavailable(ctx, func() (err error) {
-			rowCount, err = s.rows.Count(ctx, kvclient.Scan{Schema: schema, Range: schema.NewRange(index, nil, rowcodec.Bound{}, rowcodec.Bound{})})
+			rowCount, err = s.rows.Count(ctx, scan.Scan{Schema: schema, Range: schema.NewRange(index, nil, rowcodec.Bound{}, rowcodec.Bound{})})
 			return err
 		})
 		if err != nil {
@@ -152,7 +154,7 @@ func (s *session) verifyRowCount(ctx context.Context, schema *rowcodec.Schema, e
 		}
 	}
 	for _, index := range schema.GlobalIndexes {
-		if err := retryWhileUnavailable(ctx, func() error { return s.rows.VerifyGlobalIndex(ctx, schema, index) }); err != nil {
+		if err := retryWhileUnavailable(ctx, func() error { return globalindex.NewBuilder(s.rows, nil).VerifyGlobalIndex(ctx, schema, index) }); err != nil {
 			return err
 		}
 	}

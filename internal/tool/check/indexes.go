@@ -8,12 +8,14 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/kv/globalindex"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 )
 
 // checkGlobalIndexes compares each public global index of definition with its table.
 func (c *checker) checkGlobalIndexes(ctx context.Context, definition *protocol.Catalog) error {
-	rows := kvclient.New(kvclient.Config{Pool: c.Pool, Directory: c.Controller})
+	rows := txn.NewClient(kvclient.Config{Pool: c.Pool, Directory: c.Controller})
 	defer rows.Close()
 	for _, table := range definition.Tables {
 		for _, index := range table.Indexes {
@@ -36,7 +38,7 @@ func (c *checker) checkGlobalIndexes(ctx context.Context, definition *protocol.C
 }
 
 // compareIndex uses the current catalog. It accepts an index that has been dropped.
-func (c *checker) compareIndex(ctx context.Context, rows *kvclient.Client, tableID, indexID uint32) error {
+func (c *checker) compareIndex(ctx context.Context, rows *txn.Client, tableID, indexID uint32) error {
 	definition, err := c.Controller.GetCatalog(ctx)
 	if err != nil {
 		return err
@@ -50,7 +52,7 @@ func (c *checker) compareIndex(ctx context.Context, rows *kvclient.Client, table
 			defer c.startWaitReports(func() string {
 				return fmt.Sprintf("the comparison of global index %s with %s", index.Name, schema.Table.FormatName())
 			})()
-			return rows.VerifyGlobalIndex(ctx, schema, index)
+			return globalindex.NewBuilder(rows, nil).VerifyGlobalIndex(ctx, schema, index)
 		}
 	}
 	return nil

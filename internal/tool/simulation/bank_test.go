@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 )
 
 const (
@@ -80,7 +81,7 @@ func (t *transfer) runTransaction(r *router) error {
 // queryAccounts reads all accounts as an autocommit SELECT does, by a scan or by key.
 func (r *router) queryAccounts() (rows map[rowID]int64, err error) {
 	isScan := rand.IntN(2) == 0
-	err = r.client.RunQuery(context.Background(), func(ctx context.Context, _ *kvclient.ReadSet) (err error) {
+	err = r.client.RunQuery(context.Background(), func(ctx context.Context, _ *scan.ReadSet) (err error) {
 		executor := queryExecutor{r.client, ctx}
 		if isScan {
 			rows, err = r.scanTable(executor, "accounts")

@@ -12,6 +12,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 )
 
 const productCount = 3
@@ -96,7 +98,7 @@ func (w *checkoutWorkload) runTransaction(r *router, p *purchase) error {
 	transaction := r.client.Begin()
 	defer transaction.Rollback()
 	transaction.SetOptions(
-		kvclient.TransactionOptions{LocksRows: true, ChecksInserts: true, PipelinesLocks: p.isPipelined},
+		txn.TransactionOptions{LocksRows: true, ChecksInserts: true, PipelinesLocks: p.isPipelined},
 	)
 	var steps []func() error
 	addWrite := func(kind protocol.MutationKind, id rowID, getValue func() int64) {
@@ -151,19 +153,19 @@ func (w *checkoutWorkload) checkPlainRead(r *router) {
 }
 
 // readForUpdate locks a row by its key or through a scan.
-func (r *router) readForUpdate(transaction *kvclient.Transaction, id rowID) (int64, error) {
-	reader, schema := transaction.NewReader(kvclient.ReadOptions{Lock: kvclient.ForUpdate}), r.getSchema(id.table)
+func (r *router) readForUpdate(transaction *txn.Transaction, id rowID) (int64, error) {
+	reader, schema := transaction.NewReader(txn.ReadOptions{Lock: txn.ForUpdate}), r.getSchema(id.table)
 	if rand.IntN(4) > 0 {
 		return r.readValue(reader, id)
 	}
 	keys := schema.NewRange(schema.Primary, id.buildRow(0)[:2], rowcodec.Bound{}, rowcodec.Bound{})
-	rows, err := r.runScan(reader, kvclient.Scan{Schema: schema, Range: keys})
+	rows, err := r.runScan(reader, scan.Scan{Schema: schema, Range: keys})
 	return rows[id], err
 }
 
 // loseLocks makes the stores drop the locks of transaction in the partition of id, unknown to
 // its router. The delay lets that happen during any later step, and during the commit.
-func (r *router) loseLocks(transaction *kvclient.Transaction, id rowID) {
+func (r *router) loseLocks(transaction *txn.Transaction, id rowID) {
 	locks := reflect.ValueOf(transaction).Elem().FieldByName("locks")
 	if locks.IsNil() {
 		return

@@ -14,6 +14,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
@@ -139,7 +140,7 @@ func (w *fenceWorkload) verify(r *router) {
 		}
 		waitUntil("count the staged rows", recoveryTimeout, func() error {
 			all := schema.NewRange(schema.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})
-			count, err := r.client.Count(context.Background(), kvclient.Scan{Schema: schema, Range: all})
+			count, err := r.client.Count(context.Background(), scan.Scan{Schema: schema, Range: all})
 			if err == nil && int(count) != expectedCount {
 				failf("table %s has %d rows, and its receipts imply %d", schema.Table.Name, count, expectedCount)
 			}

@@ -9,7 +9,9 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/globalindex"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 )
 
 const indexedTableName = "payments"
@@ -54,18 +56,18 @@ func (r *router) requireOrphanIsDetected(schema *rowcodec.Schema, index *rowcode
 	requireSuccess("encode an entry", err)
 	_, err = r.client.Mutate(ctx, kvclient.Mutation{Kind: kvclient.Put, Schema: index.Global.Entries, Key: key, Row: entry})
 	requireSuccess("add an entry", err)
-	if r.client.VerifyGlobalIndex(ctx, schema, index) == nil {
+	if globalindex.NewBuilder(r.client, nil).VerifyGlobalIndex(ctx, schema, index) == nil {
 		failf("index %s passed its verification with an entry that has no row", index.Name)
 	}
 	_, err = r.client.Mutate(ctx, kvclient.Mutation{Kind: kvclient.Delete, Schema: index.Global.Entries, Key: key})
 	requireSuccess("delete an entry", err)
-	requireSuccess("verify an index", r.client.VerifyGlobalIndex(ctx, schema, index))
+	requireSuccess("verify an index", globalindex.NewBuilder(r.client, nil).VerifyGlobalIndex(ctx, schema, index))
 }
 
 func (r *router) compareEntries(schema *rowcodec.Schema, index *rowcodec.Index, rows map[rowID]int64) error {
 	entries, entryCount := index.Global.Entries, 0
 	all := entries.NewRange(entries.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})
-	scanner := r.client.Scan(context.Background(), kvclient.Scan{Schema: entries, Range: all})
+	scanner := r.client.Scan(context.Background(), scan.Scan{Schema: entries, Range: all})
 	defer scanner.Close()
 	for entry, ok := scanner.Next(); ok; entry, ok = scanner.Next() {
 		id, value := r.decodeRow(schema.Table.Name, entry.Value)

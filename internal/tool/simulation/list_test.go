@@ -12,6 +12,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
@@ -90,13 +92,13 @@ func drawListQuery() listQuery {
 	}
 }
 
-func (q listQuery) newScan(schema *rowcodec.Schema) kvclient.Scan {
+func (q listQuery) newScan(schema *rowcodec.Schema) scan.Scan {
 	index := schema.Primary
 	if q.isByValue {
 		index = schema.Indexes[0]
 	}
 	keys := schema.NewRange(index, []rowcodec.Value{rowcodec.NewInt(hotSeller)}, rowcodec.Bound{}, rowcodec.Bound{})
-	scan := kvclient.Scan{Schema: schema, Range: keys, Order: kvclient.Descending, Limit: q.limit}
+	scan := scan.Scan{Schema: schema, Range: keys, Order: scan.Descending, Limit: q.limit}
 	if q.minValue > 0 {
 		minimum := expression.NewConstant(rowcodec.NewInt(q.minValue))
 		var err error
@@ -113,9 +115,9 @@ func (q listQuery) newScan(schema *rowcodec.Schema) kvclient.Scan {
 
 // runList lists in an autocommit query or in a read-only transaction, which also reads one row by key.
 func (w *listWorkload) runList(r *router, query listQuery) bool {
-	result, scan := listResult{listQuery: query, startTime: time.Now()}, query.newScan(r.getSchema(listedTable))
-	readList := func(ctx context.Context, executor kvclient.Executor) error {
-		scanner := executor.Scan(ctx, scan)
+	result, tableScan := listResult{listQuery: query, startTime: time.Now()}, query.newScan(r.getSchema(listedTable))
+	readList := func(ctx context.Context, executor txn.Executor) error {
+		scanner := executor.Scan(ctx, tableScan)
 		defer scanner.Close()
 		result.listed, result.others = nil, nil
 		for row, isValid := scanner.Next(); isValid; row, isValid = scanner.Next() {
@@ -137,7 +139,7 @@ func (w *listWorkload) runList(r *router, query listQuery) bool {
 	if rand.IntN(4) > 0 {
 		err = r.client.RunQuery(
 			context.Background(),
-			func(ctx context.Context, _ *kvclient.ReadSet) error { return readList(ctx, r.client) },
+			func(ctx context.Context, _ *scan.ReadSet) error { return readList(ctx, r.client) },
 		)
 	} else {
 		transaction := r.client.Begin()

@@ -19,6 +19,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/restartmarker"
 	"github.com/hotsplit/hotsplit/internal/kv/store"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/deterministic"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
@@ -311,7 +312,7 @@ func (i *instance) serve(running service, server *transport.Server) error {
 func runRouter(i *instance) error {
 	pool := transport.NewPool(i.host)
 	control := controlclient.New(pool, i.cluster.listControllerAddresses())
-	r := &router{instance: i, client: kvclient.New(kvclient.Config{Pool: pool, Directory: controlclient.NewDirectory(control), Now: i.getTime, Logger: i.logger})}
+	r := &router{instance: i, client: txn.NewClient(kvclient.Config{Pool: pool, Directory: controlclient.NewDirectory(control), Now: i.getTime, Logger: i.logger})}
 	watcherConfig := controlclient.WatcherConfig{OnCatalog: r.client.UpdateClusterVersion, Logger: i.logger}
 	// The first router loads no map and gets no route updates, so it misses every
 	// route once, and every change leaves it stale.

@@ -8,14 +8,14 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
 // getByAnyPath sends half of the autocommit reads as a cached plan does, to a leader and a follower at once.
-func getByAnyPath(executor kvclient.Executor, schema *rowcodec.Schema, key []byte) ([]byte, error) {
-	if client, isAutocommit := executor.(*kvclient.Client); isAutocommit && rand.IntN(2) == 0 {
-		call, notified := &kvclient.PendingCall{}, make(chan struct{})
+func getByAnyPath(executor txn.Executor, schema *rowcodec.Schema, key []byte) ([]byte, error) {
+	if client, isAutocommit := executor.(*txn.Client); isAutocommit && rand.IntN(2) == 0 {
+		call, notified := &txn.PendingCall{}, make(chan struct{})
 		if call.Initialize(client, func() { close(notified) }); call.StartGet(schema, key) {
 			<-notified
 			return call.FinishGet(context.Background())

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 )
 
 // skewWorkload keeps at most one row in each of two tables, by inserting a row
@@ -17,7 +18,7 @@ type skewWorkload struct{}
 
 const shiftCount = 3
 
-func readShifts(r *router, executor kvclient.Executor) (map[rowID]int64, error) {
+func readShifts(r *router, executor txn.Executor) (map[rowID]int64, error) {
 	rows := map[rowID]int64{}
 	for seller := range int64(shiftCount) {
 		id := rowID{table: "shifts", seller: seller}

@@ -16,6 +16,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 )
 
 // All tables are in one group and have the same columns:
@@ -74,7 +76,7 @@ func newTable(name string) *protocol.Table {
 // router is the routing code of one router process, with helpers for the tables.
 type router struct {
 	*instance
-	client  *kvclient.Client
+	client  *txn.Client
 	watcher *controlclient.Watcher
 }
 
@@ -112,7 +114,7 @@ func (r *router) decodeRow(table string, encoded []byte) (rowID, int64) {
 	return rowID{table, row[0].Int(), row[1].Int(), row[2].Int()}, row[valueColumn].Int()
 }
 
-func (r *router) readValue(executor kvclient.Executor, id rowID) (int64, error) {
+func (r *router) readValue(executor txn.Executor, id rowID) (int64, error) {
 	encoded, err := getByAnyPath(executor, r.getSchema(id.table), r.encodeKey(id))
 	if err != nil || encoded == nil {
 		return absent, err
@@ -125,23 +127,23 @@ func (r *router) readValue(executor kvclient.Executor, id rowID) (int64, error) 
 }
 
 // scanRows returns the values of the rows whose leading index columns equal prefix.
-func (r *router) scanRows(executor kvclient.Executor, schema *rowcodec.Schema, index *rowcodec.Index, prefix ...int64) (map[rowID]int64, error) {
+func (r *router) scanRows(executor txn.Executor, schema *rowcodec.Schema, index *rowcodec.Index, prefix ...int64) (map[rowID]int64, error) {
 	var equalValues []rowcodec.Value
 	for _, value := range prefix {
 		equalValues = append(equalValues, rowcodec.NewInt(value))
 	}
-	scan := kvclient.Scan{Schema: schema, Range: schema.NewRange(index, equalValues, rowcodec.Bound{}, rowcodec.Bound{})}
+	tableScan := scan.Scan{Schema: schema, Range: schema.NewRange(index, equalValues, rowcodec.Bound{}, rowcodec.Bound{})}
 	if len(prefix) > 0 {
-		scan.Order = chooseOne(kvclient.Unordered, kvclient.Ascending, kvclient.Descending)
+		tableScan.Order = chooseOne(scan.Unordered, scan.Ascending, scan.Descending)
 	}
-	return r.runScan(executor, scan)
+	return r.runScan(executor, tableScan)
 }
 
 // listNewestRows returns a seller's last few rows. It has every row whose id is at least minID.
 func (r *router) listNewestRows(table string, seller int64) (rows map[rowID]int64, minID int64, err error) {
 	schema, limit := r.getSchema(table), chooseOne(3, 8)
 	keys := schema.NewRange(schema.Primary, []rowcodec.Value{rowcodec.NewInt(seller)}, rowcodec.Bound{}, rowcodec.Bound{})
-	rows, err = r.runScan(r.client, kvclient.Scan{Schema: schema, Range: keys, Order: kvclient.Descending, Limit: limit})
+	rows, err = r.runScan(r.client, scan.Scan{Schema: schema, Range: keys, Order: scan.Descending, Limit: limit})
 	if len(rows) == limit {
 		minID = slices.MinFunc(slices.Collect(maps.Keys(rows)), func(a, b rowID) int { return cmp.Compare(a.id, b.id) }).id
 	}
@@ -150,7 +152,7 @@ func (r *router) listNewestRows(table string, seller int64) (rows map[rowID]int6
 
 // queryExecutor reads under the context of one attempt of kvclient.Client.RunQuery.
 type queryExecutor struct {
-	kvclient.Executor
+	txn.Executor
 	ctx context.Context
 }
 
@@ -163,11 +165,11 @@ func (q queryExecutor) Get(_ context.Context, schema *rowcodec.Schema, key []byt
 	return rows[0], nil
 }
 
-func (q queryExecutor) Scan(_ context.Context, scan kvclient.Scan) *kvclient.Scanner {
+func (q queryExecutor) Scan(_ context.Context, scan scan.Scan) *scan.Scanner {
 	return q.Executor.Scan(q.ctx, scan)
 }
 
-func (r *router) runScan(executor kvclient.Executor, scan kvclient.Scan) (map[rowID]int64, error) {
+func (r *router) runScan(executor txn.Executor, scan scan.Scan) (map[rowID]int64, error) {
 	schema := scan.Schema
 	scanner := executor.Scan(context.Background(), scan)
 	defer scanner.Close()
@@ -182,7 +184,7 @@ func (r *router) runScan(executor kvclient.Executor, scan kvclient.Scan) (map[ro
 	return rows, scanner.Err()
 }
 
-func (r *router) scanTable(executor kvclient.Executor, table string, prefix ...int64) (map[rowID]int64, error) {
+func (r *router) scanTable(executor txn.Executor, table string, prefix ...int64) (map[rowID]int64, error) {
 	schema := r.getSchema(table)
 	return r.scanRows(executor, schema, schema.Primary, prefix...)
 }

@@ -4,12 +4,12 @@ import (
 	"math"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 )
 
 // tableSize is the estimated size of a table's rows and of all its indexes.
 type tableSize struct {
-	kvclient.SizeEstimate
+	scan.SizeEstimate
 	indexByteCount float64
 }
 
@@ -40,10 +40,10 @@ func (v *View) estimateColumn(name string, tableID uint32) rowcodec.Value {
 }
 
 // getGroupEstimates samples each group once, and none after a failure, which may have taken a timeout.
-func (v *View) getGroupEstimates(schema *rowcodec.Schema) map[uint32]kvclient.SizeEstimate {
+func (v *View) getGroupEstimates(schema *rowcodec.Schema) map[uint32]scan.SizeEstimate {
 	groupID := schema.Table.GroupId
 	if v.estimatesByGroup == nil {
-		v.estimatesByGroup = map[uint32]map[uint32]kvclient.SizeEstimate{}
+		v.estimatesByGroup = map[uint32]map[uint32]scan.SizeEstimate{}
 	}
 	if v.estimatesByGroup[groupID] == nil && !v.hasFailedEstimate {
 		v.estimatesByGroup[groupID] = v.EstimateSizes(schema)

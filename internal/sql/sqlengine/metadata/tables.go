@@ -15,7 +15,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
@@ -35,9 +35,9 @@ type View struct {
 	// ListProcesses returns the rows of PROCESSLIST.
 	ListProcesses func() []Row
 	// EstimateSizes returns the sizes in the group of schema by table or index id, or nil after a failure.
-	EstimateSizes func(schema *rowcodec.Schema) map[uint32]kvclient.SizeEstimate
+	EstimateSizes func(schema *rowcodec.Schema) map[uint32]scan.SizeEstimate
 
-	estimatesByGroup  map[uint32]map[uint32]kvclient.SizeEstimate
+	estimatesByGroup  map[uint32]map[uint32]scan.SizeEstimate
 	hasFailedEstimate bool
 }
 

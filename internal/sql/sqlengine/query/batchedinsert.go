@@ -9,6 +9,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -71,7 +72,7 @@ func (w *batchWriter) writeBatch() error {
 	}
 	keyCount := len(w.GeneratedKeys)
 	var counts kvclient.Result
-	write := func(transaction *kvclient.Transaction) (err error) {
+	write := func(transaction *txn.Transaction) (err error) {
 		w.discardGeneratedValues(generatedID)
 		w.Transaction, w.rows, w.GeneratedKeys = transaction, rows, w.GeneratedKeys[:keyCount]
 		counts, err = w.writeRows(w.kind, w.onDuplicate)

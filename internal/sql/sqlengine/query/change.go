@@ -7,6 +7,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -91,7 +92,7 @@ func (c *change) compileMatches(node *ast.Matches, privilege accounts.Privilege)
 	c.compileWhere(node.Where)
 	c.conditions = slices.Clone(c.from.group.conditions)
 	for _, changed := range c.targets {
-		changed.readOptions.Lock = kvclient.ForUpdate
+		changed.readOptions.Lock = txn.ForUpdate
 	}
 	for _, joined := range c.from.tables {
 		for index, field := range joined.fields {

@@ -5,14 +5,14 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
 // ListExtents returns the keys that a compiled query, which is not running, may read. They are
 // narrower than whole tables only for a table that no other source or subquery drives, or whose first partition column has known values.
-func (s *Statement) ListExtents() []kvclient.Extent {
-	extents := make([]kvclient.Extent, len(s.storedTables))
+func (s *Statement) ListExtents() []scan.Extent {
+	extents := make([]scan.Extent, len(s.storedTables))
 	for index, t := range s.storedTables {
 		extents[index].Scan.Schema = t.schema
 		if len(t.joinConditions) > 0 || len(s.storedTables) > 1 && (t.isRepeated || slices.ContainsFunc(t.localConditions, (*scalar.Expression).HasSubquery)) {
@@ -20,7 +20,7 @@ func (s *Statement) ListExtents() []kvclient.Extent {
 			continue
 		}
 		if path, err := t.planAccess(t.localConditions, true); err == nil {
-			extents[index] = kvclient.Extent{Scan: t.newUnfilteredScan(path, false), Ranges: []rowcodec.Range{}}
+			extents[index] = scan.Extent{Scan: t.newUnfilteredScan(path, false), Ranges: []rowcodec.Range{}}
 			for _, keys := range path.ranges {
 				extents[index].Ranges = append(extents[index].Ranges, keys.Range)
 			}

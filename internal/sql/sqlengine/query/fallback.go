@@ -6,7 +6,8 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 )
 
 var errScanReplaced = errors.New("scan is replaced by one of another index")
@@ -22,7 +23,7 @@ func (t *table) mayFallBack(path *accessPath) bool {
 //
 // Invariant: the scan is discarded only before the first call of consume. Otherwise a row could be
 // emitted twice, or a result could depend on a row that the commit does not validate.
-func (t *table) scanWithFallback(path *accessPath, scan kvclient.Scan, consume func([]byte) error, emit func() error) error {
+func (t *table) scanWithFallback(path *accessPath, scan scan.Scan, consume func([]byte) error, emit func() error) error {
 	attempt, canDiscard := t.Transaction.StartScanAttempt(t.Context)
 	var fallback *accessPath
 	var err error
@@ -61,7 +62,7 @@ func (t *table) scanWithFallback(path *accessPath, scan kvclient.Scan, consume f
 }
 
 // findFallback returns the narrowest of path.otherPaths that the transaction can validate instead of attempt, or nil.
-func (t *table) findFallback(path *accessPath, attempt kvclient.ScanAttempt) (*accessPath, error) {
+func (t *table) findFallback(path *accessPath, attempt txn.ScanAttempt) (*accessPath, error) {
 	slices.SortStableFunc(path.otherPaths, func(left, right *accessPath) int {
 		return cmp.Compare(left.estimatedRowCount, right.estimatedRowCount)
 	})
@@ -80,7 +81,7 @@ func (t *table) findFallback(path *accessPath, attempt kvclient.ScanAttempt) (*a
 
 // findFallbackForUnordered is findFallback for a path that has lost its order to a filter at the router, or nil if path fits.
 // Such a scan reads its whole ranges and delivers rows at once, so they are counted before it starts.
-func (t *table) findFallbackForUnordered(path *accessPath, attempt kvclient.ScanAttempt) (*accessPath, error) {
+func (t *table) findFallbackForUnordered(path *accessPath, attempt txn.ScanAttempt) (*accessPath, error) {
 	if !slices.ContainsFunc(path.otherPaths, func(other *accessPath) bool { return other.estimatedRowCount < path.estimatedRowCount }) {
 		return nil, nil
 	}
@@ -90,7 +91,7 @@ func (t *table) findFallbackForUnordered(path *accessPath, attempt kvclient.Scan
 	return t.findFallback(path, attempt)
 }
 
-func (t *table) canScanWhole(path *accessPath, attempt kvclient.ScanAttempt) (bool, error) {
+func (t *table) canScanWhole(path *accessPath, attempt txn.ScanAttempt) (bool, error) {
 	return attempt.CanScanInstead(t.Context, t.schema, path.index, path.listRanges())
 }
 

@@ -5,7 +5,8 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 )
 
 // maxSearchAttempts limits the repetitions of a search whose rows change before they are locked.
@@ -14,10 +15,10 @@ const maxSearchAttempts = 10
 var (
 	warningUnvalidatedSearch = sqlerror.New(sqlerror.Unknown,
 		"the statement searched more than %d keys, so it may have missed a row that began to match while it ran",
-		kvclient.MaxScannedKeys)
+		scan.MaxScannedKeys)
 	errUnvalidatedSearch = sqlerror.New(sqlerror.TransactionTooLarge,
 		"statement searched more than %d keys; not applied, run it with autocommit or under READ COMMITTED",
-		kvclient.MaxScannedKeys)
+		scan.MaxScannedKeys)
 	errSearchConflict = sqlerror.New(sqlerror.Retryable,
 		"other transactions kept changing the matching rows; not applied, retry")
 )
@@ -33,7 +34,7 @@ func (c *change) findMatches() (rows [][]rowcodec.Value, err error) {
 	if c.IsAutocommit && c.Session.AssignsLastInsertID() {
 		c.insertIDs = map[string]uint64{}
 	}
-	var watch *kvclient.RowWatch
+	var watch *txn.RowWatch
 	defer func() {
 		c.insertIDs = nil
 		if watch != nil {

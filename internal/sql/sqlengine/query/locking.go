@@ -6,7 +6,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
@@ -14,14 +14,14 @@ import (
 // recordLock applies a locking clause to the tables that it names, or else to all of this block.
 // As in MySQL, it does not reach the tables of subqueries.
 func (s *scope) recordLock(lock ast.Lock) {
-	options := kvclient.ReadOptions{Lock: kvclient.ForUpdate}
+	options := txn.ReadOptions{Lock: txn.ForUpdate}
 	if lock.IsShared {
-		options.Lock = kvclient.ForShare
+		options.Lock = txn.ForShare
 	}
 	if lock.SkipsLocked {
-		options.Policy = kvclient.SkipLocked
+		options.Policy = txn.SkipLocked
 	} else if lock.IsNoWait {
-		options.Policy = kvclient.NoWait
+		options.Policy = txn.NoWait
 	}
 	s.IsLocking, s.IsForUpdate = true, s.IsForUpdate || !lock.IsShared
 	var tables []*table
@@ -57,7 +57,7 @@ func (s *Statement) checkLockPrivilege(name ast.TableName) {
 }
 
 // getExecutor returns what reads the table's rows.
-func (t *table) getExecutor() kvclient.Executor {
+func (t *table) getExecutor() txn.Executor {
 	t.versionChecks.hasSentRequest = true
 	if t.Transaction == nil || t.isUnvalidated {
 		return t.Client

@@ -3,7 +3,7 @@ package query
 import (
 	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -60,7 +60,7 @@ func (t *table) isNarrowedBy(conditions []*scalar.Expression) bool {
 	if err != nil || path.estimatedRowCount >= assumedRowCount || len(path.ranges) > maxCountedRanges {
 		return false
 	}
-	canScan, err := t.Client.CanScanWithin(t.Context, t.schema, path.index, path.listRanges(), kvclient.MaxScannedKeys/2)
+	canScan, err := t.Client.CanScanWithin(t.Context, t.schema, path.index, path.listRanges(), scan.MaxScannedKeys/2)
 	if err != nil {
 		t.Fail(err)
 	}

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -42,7 +42,7 @@ func (m *joinMember) runInBatches(outerTables []*table, runOuter func(emit func(
 	inner := m.getLookupTable()
 	reservation := inner.NewReservation("join")
 	defer reservation.Release()
-	ctx := kvclient.WithRowMeter(inner.Context, reservation.AddEntry)
+	ctx := scan.WithRowMeter(inner.Context, reservation.AddEntry)
 	// Each element of batch holds the row of every outer table.
 	var batch [][][]rowcodec.Value
 	restoreRows := func(index int) {
@@ -131,7 +131,7 @@ func (t *table) prefetchRows(
 }
 
 // prefetchScan returns nil if the result is too large to hold.
-func (t *table) prefetchScan(scan kvclient.Scan, residual []*scalar.Expression) (*prefetchedRows, error) {
+func (t *table) prefetchScan(scan scan.Scan, residual []*scalar.Expression) (*prefetchedRows, error) {
 	scanner := t.Client.Scan(t.Context, scan)
 	defer scanner.Close()
 	result, byteCount := &prefetchedRows{conditions: residual}, 0

@@ -5,7 +5,8 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -110,7 +111,7 @@ func (t *table) readStoredRows(path *accessPath, emit func() error) error {
 	return t.scanRanges(path, scan, consume)
 }
 
-func (t *table) scanRanges(path *accessPath, scan kvclient.Scan, consume func([]byte) error) error {
+func (t *table) scanRanges(path *accessPath, scan scan.Scan, consume func([]byte) error) error {
 	for _, current := range path.ranges {
 		scan.Range = current.Range
 		if err := t.scanRange(scan, consume); err != nil {
@@ -151,7 +152,7 @@ func consumeRows(rows [][]byte, consume func([]byte) error) error {
 }
 
 // newScan returns the scan of path, without its range, and the conditions left to check.
-func (t *table) newScan(path *accessPath) (kvclient.Scan, []*scalar.Expression, error) {
+func (t *table) newScan(path *accessPath) (scan.Scan, []*scalar.Expression, error) {
 	filter, residual, err := t.compileFilter(path)
 	scan := t.newUnfilteredScan(path, len(residual) > 0)
 	scan.Filter = filter
@@ -159,28 +160,28 @@ func (t *table) newScan(path *accessPath) (kvclient.Scan, []*scalar.Expression, 
 }
 
 // newUnfilteredScan sets the order and the limit. hasResidual says that the router drops rows.
-func (t *table) newUnfilteredScan(path *accessPath, hasResidual bool) kvclient.Scan {
-	scan := kvclient.Scan{Schema: t.schema, Order: kvclient.Unordered}
-	if path.index.Global != nil && t.readOptions.Lock == kvclient.NoLock {
-		scan.UnusedColumns = t.readOptions.UnusedColumns
+func (t *table) newUnfilteredScan(path *accessPath, hasResidual bool) scan.Scan {
+	tableScan := scan.Scan{Schema: t.schema, Order: scan.Unordered}
+	if path.index.Global != nil && t.readOptions.Lock == txn.NoLock {
+		tableScan.UnusedColumns = t.readOptions.UnusedColumns
 	}
 	if !hasResidual {
-		scan.Limit = path.limit
+		tableScan.Limit = path.limit
 	} else if !path.hasFewBuckets {
 		path.isOrdered, t.isOrdered = false, false
 	}
 	switch {
 	case path.isOrdered && path.isDescending:
-		scan.Order = kvclient.Descending
+		tableScan.Order = scan.Descending
 	case path.isOrdered:
-		scan.Order = kvclient.Ascending
+		tableScan.Order = scan.Ascending
 	case len(t.order) > 0:
-		scan.Limit = 0
+		tableScan.Limit = 0
 	}
-	return scan
+	return tableScan
 }
 
-func (t *table) scanRange(scan kvclient.Scan, consume func([]byte) error) error {
+func (t *table) scanRange(scan scan.Scan, consume func([]byte) error) error {
 	scan.Memory = t.Memory.Account
 	scanner := t.getExecutor().Scan(t.Context, scan)
 	defer scanner.Close()
@@ -195,7 +196,7 @@ func (t *table) scanRange(scan kvclient.Scan, consume func([]byte) error) error 
 func (t *table) getRows(path *accessPath, consume func([]byte) error) error {
 	reservation := t.NewReservation("a read by key")
 	defer reservation.Release()
-	ctx := kvclient.WithRowMeter(t.Context, reservation.AddEntry)
+	ctx := scan.WithRowMeter(t.Context, reservation.AddEntry)
 	for rest, batchSize := path.ranges, minLookupBatchSize; len(rest) > 0; reservation.Release() {
 		batch := rest[:min(len(rest), batchSize)]
 		keys := make([][]byte, len(batch))

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -39,7 +39,7 @@ type candidate struct {
 }
 
 func (t *table) skipsLockedRows() bool {
-	return t.Transaction != nil && t.readOptions.Policy == kvclient.SkipLocked
+	return t.Transaction != nil && t.readOptions.Policy == txn.SkipLocked
 }
 
 // readUnlockedRows is readStoredRows for the rows that can be locked without a wait.

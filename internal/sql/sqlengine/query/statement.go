@@ -21,6 +21,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -66,9 +68,9 @@ type Statement struct {
 	*scalar.Environment
 	Tables        Tables
 	AutoIncrement AutoIncrement
-	Client        *kvclient.Client
+	Client        *txn.Client
 	// Transaction is nil only for a query whose reads are not validated.
-	Transaction *kvclient.Transaction
+	Transaction *txn.Transaction
 	// SkipsValidation says that a query uses Transaction only to see its writes.
 	SkipsValidation bool
 	// Parsed, if set, limits the validation of a query to the columns that it can read.
@@ -226,7 +228,7 @@ func (s *Statement) ReadsStoredTables() bool { return len(s.storedTables) > 0 }
 // that no transaction could hold.
 func retainForWrite(reservation *scalar.Reservation, rows [][]rowcodec.Value, row []rowcodec.Value) ([][]rowcodec.Value, error) {
 	const encodedBytesPerValue = 16
-	if len(rows) == kvclient.MaxScannedKeys {
+	if len(rows) == scan.MaxScannedKeys {
 		return nil, sqlerror.New(sqlerror.TransactionTooLarge, "statement writes more than %d rows; not applied, use smaller statements", len(rows))
 	}
 	retained, err := reservation.RetainRow(row, encodedBytesPerValue*len(row))

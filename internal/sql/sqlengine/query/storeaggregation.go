@@ -4,7 +4,8 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -34,16 +35,16 @@ func (g *grouping) pushAggregation() {
 	}
 	g.atStores.aggregates, only.aggregation = g.aggregates, &g.atStores
 	g.atStores.countsOnly = len(g.keys) == 0 && len(g.retained) == 0 && (len(only.joinConditions) == 0 || only.isLookup) &&
-		only.readOptions.Policy != kvclient.SkipLocked &&
+		only.readOptions.Policy != txn.SkipLocked &&
 		!slices.ContainsFunc(g.aggregates, func(aggregate *scalar.Aggregate) bool { return !aggregate.CountsRows })
 }
 
 // planAggregation returns nil unless scan can return groups. A locking read needs each row.
 func (t *table) planAggregation(
-	path *accessPath, scan kvclient.Scan, residual []*scalar.Expression,
+	path *accessPath, tableScan scan.Scan, residual []*scalar.Expression,
 ) *protocol.Aggregation {
-	if path.aggregation == nil || len(residual) > 0 || scan.Order != kvclient.Unordered || scan.Limit > 0 ||
-		path.index.Global != nil && !scan.IsCoveredBy(path.index) || t.readOptions.Lock != kvclient.NoLock {
+	if path.aggregation == nil || len(residual) > 0 || tableScan.Order != scan.Unordered || tableScan.Limit > 0 ||
+		path.index.Global != nil && !tableScan.IsCoveredBy(path.index) || t.readOptions.Lock != txn.NoLock {
 		return nil
 	}
 	request := &protocol.Aggregation{GroupColumns: path.aggregation.groupColumns}
@@ -58,7 +59,7 @@ func (t *table) planAggregation(
 }
 
 // attachToScan makes scan pass the first row of each group to consume.
-func (a *storeAggregation) attachToScan(scan *kvclient.Scan, consume func([]byte) error) {
+func (a *storeAggregation) attachToScan(scan *scan.Scan, consume func([]byte) error) {
 	scan.OnGroup = func(group *protocol.RowGroup) error {
 		a.current = group
 		defer func() { a.current = nil }()

@@ -7,7 +7,8 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -63,7 +64,7 @@ type table struct {
 	// aggregation is a further hint, or nil.
 	aggregation *storeAggregation
 
-	readOptions kvclient.ReadOptions
+	readOptions txn.ReadOptions
 	binding     binding
 	tableState
 }
@@ -212,8 +213,8 @@ func (t *table) fillOptionalCache() error {
 	isFixed := t.findKeyableColumns(slices.Concat(t.localConditions, t.joinConditions))
 	areLookupsScans := slices.ContainsFunc(t.schema.Primary.Columns, func(columnIndex int) bool { return !isFixed[columnIndex] })
 	// A subquery would keep rows whose validation TryScans has dropped.
-	if t.readOptions.Lock != kvclient.NoLock || slices.ContainsFunc(t.localConditions, (*scalar.Expression).HasSubquery) {
-		if !areLookupsScans || t.readOptions.Policy != kvclient.Wait {
+	if t.readOptions.Lock != txn.NoLock || slices.ContainsFunc(t.localConditions, (*scalar.Expression).HasSubquery) {
+		if !areLookupsScans || t.readOptions.Policy != txn.Wait {
 			return nil
 		}
 		return t.fillCountedCache()
@@ -221,7 +222,7 @@ func (t *table) fillOptionalCache() error {
 	maxKeyCount := cachedKeysPerLookup * t.runCount
 	if !areLookupsScans {
 		t.nextCachingRun = maxKeyCount
-	} else if maxKeyCount *= t.runCount / lookupsBeforeCaching; maxKeyCount < kvclient.MaxScannedKeys {
+	} else if maxKeyCount *= t.runCount / lookupsBeforeCaching; maxKeyCount < scan.MaxScannedKeys {
 		t.nextCachingRun = 2 * t.runCount
 	}
 	isKept, err := t.Transaction.TryScans(maxKeyCount, func() error { return t.fillCache(maxOptionalCacheBytes, maxKeyCount) })

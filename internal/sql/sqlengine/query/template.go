@@ -6,7 +6,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
@@ -62,7 +63,7 @@ type SelectTemplate struct {
 	// Key is nil unless the conditions fix the primary key.
 	Key                     *KeyCondition
 	LimitIndex, OffsetIndex int
-	ReadOptions             kvclient.ReadOptions
+	ReadOptions             txn.ReadOptions
 
 	// table is copied for each use. Its expressions are inspected but never evaluated.
 	table        table
@@ -94,7 +95,7 @@ func (k *KeyCondition) ConvertKey(schema *rowcodec.Schema, values, row []rowcode
 // BoundScan is the access path of a SelectTemplate for one list of values.
 type BoundScan struct {
 	// Scan lacks its range and its filter.
-	Scan kvclient.Scan
+	Scan scan.Scan
 	// Ranges are in the order of the result.
 	Ranges    []rowcodec.Range
 	Condition *KeyCondition

@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -121,7 +122,7 @@ func (s *scope) readsOneTable() bool {
 func (b *templateBuilder) buildSelect(node *ast.Select, fields []scalar.Field) {
 	only := b.storedTables[0]
 	b.require(b.Parsed.Into == nil && node.Having == nil && !b.output.isDistinct && !b.grouping.isNeeded())
-	b.require(node.Locks == nil || only.readOptions.Lock == kvclient.ForUpdate && only.readOptions.Policy == 0)
+	b.require(node.Locks == nil || only.readOptions.Lock == txn.ForUpdate && only.readOptions.Policy == 0)
 	for _, projection := range b.output.projections {
 		b.require(projection.IsStoredColumnOf(only.source))
 	}

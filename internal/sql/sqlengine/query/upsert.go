@@ -229,7 +229,7 @@ func (u *upsert) findDuplicate(row []rowcodec.Value) (existing []rowcodec.Value,
 func (u *upsert) updateDuplicate(builder *rowBuilder, row []rowcodec.Value, rowNumber int) (kvclient.Result, []rowcodec.Value, error) {
 	existing, _, err := u.findDuplicate(row)
 	if err == nil && existing == nil {
-		err = kvclient.GetConflictError()
+		err = kvclient.ErrConflict
 	}
 	if err != nil {
 		return kvclient.Result{}, nil, err

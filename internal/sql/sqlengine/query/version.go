@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -34,7 +35,7 @@ func (t *table) confirmVersion() error {
 	} else if t.schema.Table.IsWideningKey { // The statement waits for the final definition.
 		return fmt.Errorf("a key of table '%s' is being widened: %w", t.schema.Table.Name, kvclient.ErrStaleSchema)
 	}
-	var executor kvclient.Executor = t.Client
+	var executor txn.Executor = t.Client
 	if t.isValidated() {
 		executor = t.Transaction
 	}

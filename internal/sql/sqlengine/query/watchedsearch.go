@@ -6,7 +6,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -17,7 +18,7 @@ const maxWatchRounds = 30
 const maxCatchUpRounds = 3
 
 // startWatch watches every row that can satisfy the conditions of the only table.
-func (c *change) startWatch() (*kvclient.RowWatch, error) {
+func (c *change) startWatch() (*txn.RowWatch, error) {
 	only := c.targets[0].table
 	path, err := only.planAccess(only.localConditions, false)
 	if err != nil {
@@ -57,13 +58,13 @@ type watchedSearch struct {
 
 // completeMatches returns the rows that match at the commit. It takes those of a search that began
 // after watch, which are locked and unchanged. Other writers wait from its return until that commit.
-func (c *change) completeMatches(watch *kvclient.RowWatch, rows [][]rowcodec.Value) ([][]rowcodec.Value, error) {
+func (c *change) completeMatches(watch *txn.RowWatch, rows [][]rowcodec.Value) ([][]rowcodec.Value, error) {
 	s := &watchedSearch{change: c, table: c.targets[0].table, isLocked: map[string]bool{}}
 	s.setRows(rows)
 	s.reservation = c.NewReservation("UPDATE or DELETE")
 	changedRows := c.NewReservation("the rows that changed during a search")
-	ctx := kvclient.WithRowMeter(c.Context, changedRows.AddEntry)
-	visit := func(changed []kvclient.Row) error {
+	ctx := scan.WithRowMeter(c.Context, changedRows.AddEntry)
+	visit := func(changed []scan.Row) error {
 		defer changedRows.Release()
 		return s.addChanges(changed)
 	}
@@ -88,7 +89,7 @@ func (c *change) completeMatches(watch *kvclient.RowWatch, rows [][]rowcodec.Val
 }
 
 // narrowWatch leaves out the rows that cannot displace one of s.rows. Those are locked, so the last of them can only move forward.
-func (s *watchedSearch) narrowWatch(watch *kvclient.RowWatch) error {
+func (s *watchedSearch) narrowWatch(watch *txn.RowWatch) error {
 	if len(s.rows) == 0 || len(s.rows) < s.matches.limit {
 		return nil
 	}
@@ -107,8 +108,8 @@ func (s *watchedSearch) setRows(rows [][]rowcodec.Value) {
 }
 
 // addChanges replaces s.rows by the best of them and changed.
-func (s *watchedSearch) addChanges(changed []kvclient.Row) error {
-	changed = slices.DeleteFunc(changed, func(row kvclient.Row) bool { return s.isLocked[string(row.Key)] })
+func (s *watchedSearch) addChanges(changed []scan.Row) error {
+	changed = slices.DeleteFunc(changed, func(row scan.Row) bool { return s.isLocked[string(row.Key)] })
 	keys, values := make([][]byte, len(changed)), make([][]byte, len(changed))
 	for index, row := range changed {
 		keys[index], values[index] = row.Key, row.Value
@@ -162,9 +163,9 @@ func (s *watchedSearch) lockNewRows(rows [][]rowcodec.Value) (isUnchanged bool, 
 		return s.isLocked[string(s.table.schema.AppendKey(nil, row))]
 	})
 	if s.Transaction.HasRangeLocks() {
-		s.table.readOptions.Policy = kvclient.NoWait
+		s.table.readOptions.Policy = txn.NoWait
 		isUnchanged, err = s.table.lockIfUnchanged(rows)
-		if s.table.readOptions.Policy = kvclient.Wait; !sqlerror.HasCode(err, sqlerror.LockUnavailable) {
+		if s.table.readOptions.Policy = txn.Wait; !sqlerror.HasCode(err, sqlerror.LockUnavailable) {
 			return isUnchanged, err
 		}
 		s.Transaction.ReleaseRangeLocks()

@@ -1,5 +1,0 @@
-//go:build !race
-
-package kvclient
-
-const slowdownFactor = 1

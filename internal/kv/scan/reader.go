@@ -1,0 +1,101 @@
+// Package scan reads rows from the stores: scans, lists, and the validation and snapshots that make
+// a query consistent. No result depends on the partition boundaries. See docs/queries.md.
+package scan
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// Reader runs scans, reads by key and queries. It is safe for concurrent use.
+type Reader struct {
+	*kvclient.Client
+	// HashKey must stay secret from SQL clients, which could otherwise construct a change that validation misses.
+	HashKey   uint64
+	committer Committer
+	lists     *listScheduler
+	snapshots sharedSnapshots
+}
+
+// NewReader returns a Reader that lasts until client is closed. Only RunQuery uses committer.
+func NewReader(client *kvclient.Client, committer Committer) *Reader {
+	return &Reader{Client: client, HashKey: rand.Uint64() | 1, committer: committer, lists: newListScheduler(promauto.With(client.Config.Metrics))}
+}
+
+// Read returns the successful response to request.
+func (c *Reader) Read(ctx context.Context, schema *rowcodec.Schema, request *protocol.ReadRequest) (*protocol.ReadResponse, error) {
+	return c.ReadInto(c.NewOperation(ctx), schema, request, &protocol.ReadResponse{})
+}
+
+// ReadInto is Read with the caller's operation and memory for the response.
+func (c *Reader) ReadInto(op kvclient.Operation, schema *rowcodec.Schema, request *protocol.ReadRequest, response *protocol.ReadResponse) (*protocol.ReadResponse, error) {
+	if op.Started != nil && op.Started.TakeSuccess(response) {
+		return response, nil
+	}
+	if err := checkMayRead(op.Ctx); err != nil {
+		return nil, err
+	}
+	if pinned := findSnapshot(op.Ctx); pinned != nil && !request.Scan.GetIsSample() {
+		if err := pinned.read(op, schema, request, response); err != nil {
+			return nil, err
+		}
+		return response, nil
+	}
+	tracker := trackRequest(op.Ctx, request)
+	if err := c.SendRead(op, schema, request, response); err != nil {
+		return nil, err
+	}
+	tracker.checkResponse(request, response)
+	return response, nil
+}
+
+// readAll returns a response to each request. It calls retry for each whose first attempt fails.
+// It charges the rows of ListResults to memory, which may be nil, as they arrive.
+func (c *Reader) readAll(
+	ctx context.Context,
+	requests []*protocol.ReadRequest,
+	memory *backgroundMemory,
+	retry func(op kvclient.Operation, index int) (*protocol.ReadResponse, error),
+) ([]*protocol.ReadResponse, error) {
+	start := time.Now()
+	responses := make([]*protocol.ReadResponse, len(requests))
+	addResponse := func(index int, response *protocol.ReadResponse) error {
+		if err := memory.addBytes(len(response.List.GetRows())); err != nil {
+			return err
+		}
+		responses[index] = response
+		return nil
+	}
+	if err := c.tryCurrentReads(ctx, requests, addResponse); err != nil {
+		return nil, err
+	}
+	spent := time.Since(start)
+	var failedIndexes []int
+	for index, response := range responses {
+		if response == nil {
+			failedIndexes = append(failedIndexes, index)
+		}
+	}
+	return responses, kvclient.RunUntilError(len(failedIndexes), func(position int) error {
+		index := failedIndexes[position]
+		response, err := retry(c.NewRetryOperation(ctx, spent), index)
+		if err != nil {
+			return err
+		}
+		return addResponse(index, response)
+	})
+}
+
+// tryCurrentReads is TryReads, unless the reads under ctx need ReadInto.
+func (c *Reader) tryCurrentReads(ctx context.Context, requests []*protocol.ReadRequest, handle func(int, *protocol.ReadResponse) error) error {
+	if findFirstRead(ctx).Disprove(); findSnapshot(ctx) != nil || checkMayRead(ctx) != nil {
+		return nil
+	}
+	return c.TryReads(ctx, requests, handle)
+}

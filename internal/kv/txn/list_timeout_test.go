@@ -1,0 +1,40 @@
+package txn
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+)
+
+// The store ignores holds, and rows of both pieces change before each request.
+func TestListThatWritesDelayUntilTimeoutAsksForSnapshot(t *testing.T) {
+	t.Parallel()
+	store, _ := newListFixture(t, 100, 2)
+	client := store.newClient(kvclient.Config{Timeout: 300 * time.Millisecond})
+	setClusterVersion(client, clusterversion.Latest)
+	store.setReadHook(func(*protocol.ReadRequest) {
+		for id := int64(90); id < 100; id++ {
+			store.mutateLocked(listedTable.newMutation(kvclient.Update, order{0, id, 0, 0, 1}))
+		}
+	})
+	waitUntil(t, "a list sees a change before its timeout", func() bool {
+		var asksForSnapshot bool
+		ctx, cancel := context.WithCancel(t.Context())
+		_ = client.RunQuery(ctx, func(ctx context.Context, reads *scan.ReadSet) error {
+			defer cancel()
+			_, err := listedTable.collectOrders(client.Scan(ctx, newList(listedTable.Primary, 10)))
+			require.Error(t, err)
+			asksForSnapshot = reads.IsAbandoned()
+			return err
+		})
+		return asksForSnapshot
+	})
+	store.setReadHook(nil)
+}

@@ -1,0 +1,141 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+)
+
+// SetReadOnly promises that the transaction will not write. Its lists then run as in an autocommit
+// query. Commit succeeds without a log entry, however the first list's range has changed since, if
+// the other reads were current at that list's instant. A call after the first read has no effect.
+func (t *Transaction) SetReadOnly() {
+	if t.readOnlyReads == nil && t.size.byteCount == 0 {
+		t.readOnlyReads, t.readOnlyCatalog = t.client.NewOptimisticSet(), t.client.Catalog.Load()
+	}
+}
+
+// trackReads returns the context for a read of t.
+func (t *Transaction) trackReads(ctx context.Context) context.Context {
+	if ctx = t.firstRead.Attach(ctx); t.readOnlyReads == nil || t.isReadOnlySnapshot() {
+		return ctx
+	}
+	if set := scan.FindReadSet(ctx); set != nil && set != t.readOnlyReads { // A context has only one set.
+		t.readOnlyReads.Abandon()
+		return ctx
+	}
+	return t.readOnlyReads.Attach(ctx)
+}
+
+// IsBeforeReadOnlyInstant reports whether t is read-only, and no list or snapshot has fixed its instant, as RunReadOnlyQuery
+// requires.
+func (t *Transaction) IsBeforeReadOnlyInstant() bool {
+	return t.readOnlyReads != nil && t.locks == nil && t.readOnlyReads.Anchor.Pieces == nil && !t.readOnlyReads.IsAbandoned()
+}
+
+// isReadOnlySnapshot reports whether t, which may be nil, is running a query on a snapshot.
+func (t *Transaction) isReadOnlySnapshot() bool {
+	return t != nil && t.readOnlyReads != nil && t.readOnlyReads.Snapshot != nil
+}
+
+// RunReadOnlyQuery is Client.RunQuery for a body that reads through t and locks nothing. If it makes the only
+// reads of t, Commit has nothing left to validate. After other reads, Commit validates those of body too, unless
+// they need the range of a list or leave its partitions: that range keeps changing, so body then runs again to find an instant at once.
+// After ErrStaleSchema, the caller must discard the rows of body, or abort t.
+func (t *Transaction) RunReadOnlyQuery(ctx context.Context, body func(context.Context, *scan.ReadSet) error) error {
+	set, mark := t.readOnlyReads, t.markReads()
+	earlierReads := slices.Clip(set.Reads)
+	isFirstQuery := len(earlierReads) == 0 && t.size.byteCount == 0
+	if isFirstQuery {
+		t.readOnlyCatalog = t.client.Catalog.Load() // No read of t precedes this catalog.
+	} else {
+		err := body(ctx, set)
+		set.ListExtents = nil
+		if set.IsAbandoned() || !set.NeedsListedRange() && !set.HasReadOutsideAnchor() || err != nil && !kvclient.MayDependOnRows(err) {
+			return err
+		}
+	}
+	isRetry := !isFirstQuery
+	err := t.client.RunQuery(ctx, func(ctx context.Context, reads *scan.ReadSet) error {
+		if isRetry {
+			t.forgetReads(mark)
+		}
+		t.readOnlyReads, isRetry = reads, true
+		return body(ctx, reads)
+	})
+	set, pinned := t.readOnlyReads, t.readOnlyReads.Snapshot
+	switch set.LargeQuery = (scan.LargeQuery{}); {
+	case err == nil && pinned != nil:
+		t.readOnlyReads = t.client.NewAnchoredSet(earlierReads, pinned.ListCursors())
+	case isFirstQuery && errors.Is(err, kvclient.ErrStaleSchema): // The caller repeats the query, which is then still the first.
+		t.forgetReads(mark)
+		t.readOnlyReads = t.client.NewOptimisticSet()
+	case isFirstQuery:
+		if err == nil {
+			set.ConsistentCount = len(set.Reads)
+		}
+	case err == nil && set.Anchor.Pieces != nil:
+		t.readOnlyReads = t.client.NewAnchoredSet(earlierReads, set.Anchor.Pieces)
+	default:
+		set.Abandon() // It lacks earlierReads.
+	}
+	return err
+}
+
+// readMark is a position in all reads that a transaction has recorded.
+type readMark struct {
+	scanMark
+	rowCheckCount, cachedBytes int
+	totalSize                  transactionSize
+	schemas                    kvclient.SchemaSet
+	hasMixedVersions           bool
+}
+
+func (t *Transaction) markReads() readMark {
+	return readMark{t.markScans(), len(t.rowChecks), t.cachedBytes, t.size, slices.Clone(t.schemas), t.hasMixedVersions}
+}
+
+// forgetReads removes the reads after mark from the validation and the cache of t, which has no writes or locks.
+func (t *Transaction) forgetReads(mark readMark) {
+	t.forgetScans(mark.scanMark)
+	for _, check := range t.rowChecks[mark.rowCheckCount:] {
+		delete(t.reads, string(check.Key))
+	}
+	t.rowChecks, t.cachedBytes, t.size = t.rowChecks[:mark.rowCheckCount], mark.cachedBytes, mark.totalSize
+	t.schemas, t.hasMixedVersions = append(t.schemas[:0], mark.schemas...), mark.hasMixedVersions
+	t.firstRead.Disprove()
+}
+
+// isSerializedAtList reports whether a read-only transaction needs no commit.
+func (t *Transaction) isSerializedAtList(ctx context.Context) bool {
+	if t.readOnlyReads == nil || t.readOnlyReads.IsAbandoned() || len(t.writes.Writes) > 0 || t.startedCommit != nil ||
+		t.locks != nil || t.hasMixedVersions || t.hasReadNewerTable() {
+		return false
+	}
+	if count := t.readOnlyReads.ConsistentCount; count > 0 && count == len(t.readOnlyReads.Reads) {
+		return true
+	}
+	if d := t.readOnlyReads.Anchor.List; d != nil && d.MayOmitEntries() && !t.readOnlyReads.HasValidatedAnchor() {
+		return false
+	}
+	isCurrent, _ := t.readOnlyReads.HoldsAtAnchor(ctx) // The commit meets the error again, or has no need to.
+	return isCurrent
+}
+
+// hasReadNewerTable reports whether t has read a table that was created or changed after readOnlyCatalog. At the
+// list's instant its name may have denoted another table, of which the partitions' logs of changes say nothing.
+func (t *Transaction) hasReadNewerTable() bool {
+	if t.readOnlyCatalog == nil || t.readOnlyCatalog == t.client.Catalog.Load() {
+		return false
+	}
+	return slices.ContainsFunc(t.readOnlyReads.Reads, func(read scan.RecordedRead) bool {
+		table := read.Schema.Table
+		return !slices.ContainsFunc(t.readOnlyCatalog.ListGroupTables(table.GroupId), func(known *rowcodec.Schema) bool {
+			return known.Table.Id == table.Id && known.Table.Version == table.Version
+		})
+	})
+}
