@@ -28,6 +28,7 @@ func newStoreAdminCommands() []*cobra.Command {
 			Use: "remove STORE", Short: "Remove a store that has no replicas from the cluster",
 		}),
 		newStoreForgetCommand(),
+		newCheckStopCommand(),
 	}
 }
 

@@ -19,12 +19,14 @@ type settingsView struct {
 	SpreadValueBytes        uint64  `json:"spread_value_bytes"`
 	IsAutoSplit             bool    `json:"auto_split"`
 	StoreDeadTimeoutSeconds float64 `json:"store_dead_timeout_seconds"`
+	ZoneDeadTimeoutSeconds  float64 `json:"zone_dead_timeout_seconds"`
 }
 
 func newSettingsView(settings *protocol.ClusterSettings) settingsView {
 	return settingsView{
 		settings.ReplicationFactor, settings.MaxPartitionBytes, controller.GetSpreadValueBytes(settings),
 		!settings.AutoSplitDisabled, time.Duration(settings.StoreDeadTimeoutNanoseconds).Seconds(),
+		controller.GetZoneDeadTimeout(settings).Seconds(),
 	}
 }
 
@@ -35,6 +37,7 @@ type settingsFlags struct {
 	spreadValueBytes  *uint64
 	disableAutoSplit  bool
 	storeDeadTimeout  time.Duration
+	zoneDeadTimeout   time.Duration
 }
 
 func (f *settingsFlags) addSettingsFlags(command *cobra.Command) {
@@ -43,6 +46,7 @@ func (f *settingsFlags) addSettingsFlags(command *cobra.Command) {
 	addSplitFlags(command, &f.maxPartitionBytes, &f.disableAutoSplit)
 	addSpreadFlag(command, &f.spreadValueBytes)
 	flags.DurationVar(&f.storeDeadTimeout, "store-dead-timeout", controller.DefaultStoreDeadTimeout, "replace a store's replicas after this long without a heartbeat")
+	flags.DurationVar(&f.zoneDeadTimeout, "zone-dead-timeout", controller.DefaultZoneDeadTimeout, "rebuild the replicas of a zone that is down in the other zones after this long")
 }
 
 func addSplitFlags(command *cobra.Command, maxPartitionBytes *int64, disableAutoSplit *bool) {
@@ -82,6 +86,9 @@ func (f *settingsFlags) applyTo(command *cobra.Command, settings *protocol.Clust
 	}
 	if flags.Changed("store-dead-timeout") {
 		settings.StoreDeadTimeoutNanoseconds = int64(f.storeDeadTimeout)
+	}
+	if flags.Changed("zone-dead-timeout") {
+		settings.ZoneDeadTimeoutNanoseconds = int64(f.zoneDeadTimeout)
 	}
 	return settings
 }

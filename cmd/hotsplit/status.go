@@ -30,6 +30,9 @@ type statusView struct {
 	PartitionCount       uint32           `json:"partitions"`
 	UnderReplicatedCount uint32           `json:"under_replicated"`
 	UnavailableCount     uint32           `json:"unavailable"`
+	StoreRiskCount       uint32           `json:"at_store_risk"`
+	ZoneRiskCount        uint32           `json:"at_zone_risk"`
+	Zones                []zoneView       `json:"zones"`
 	RouterCount          uint32           `json:"routers"`
 	Controllers          []controllerView `json:"controllers"`
 	Stores               []storeView      `json:"stores"`
@@ -69,6 +72,8 @@ type storeView struct {
 	DiskAvailableBytes uint64  `json:"disk_available_bytes"`
 	IsDiskFull         bool    `json:"disk_full"`
 	SlowReason         string  `json:"slow_reason"`
+	Fault              string  `json:"fault"`
+	CriticalCount      uint32  `json:"critical_partitions"`
 	WritesPerSecond    float64 `json:"writes_per_second"`
 	ReadsPerSecond     float64 `json:"reads_per_second"`
 	CoresUsed          float64 `json:"cpu_cores_used"`
@@ -98,8 +103,7 @@ func newStatusCommand() *cobra.Command {
 		view := newStatusView(status)
 		view.Waits = session.listStoreWaits(ctx, status)
 		for index, member := range status.Controllers {
-			probe, err := session.controller.ProbeController(ctx, member.Address, &protocol.ProbeControllerRequest{})
-			view.Controllers[index].IsUp = err == nil && probe.Identity.GetStoreId() == member.ControllerId
+			view.Controllers[index].IsUp = session.isControllerUp(ctx, member)
 		}
 		view.DownNodes = listDownNodes(view, status.DownNodes)
 		if session.isJSON {
@@ -117,13 +121,18 @@ func newStatusCommand() *cobra.Command {
 // getSettledStatus gives the stores time to reach a controller that has just
 // become the leader, which counts each of them as down until its first heartbeat.
 func (s *adminSession) getSettledStatus(ctx context.Context) (*protocol.ClusterStatus, error) {
+	return s.checkStop(ctx, nil, nil)
+}
+
+// checkStop is getSettledStatus with a StopCheck for the given stores and zones.
+func (s *adminSession) checkStop(ctx context.Context, stores, zones []string) (*protocol.ClusterStatus, error) {
 	isAwaited := func(store *protocol.StoreStatus) bool {
 		return store.State == protocol.StoreState_STORE_DOWN && store.HeartbeatAgeNanoseconds == 0
 	}
 	ctx, cancel := s.limitTime(ctx)
 	defer cancel()
 	for startTime := time.Now(); ; {
-		status, err := s.controller.GetFreshStatus(ctx)
+		status, err := s.controller.CheckStop(ctx, stores, zones)
 		if err != nil {
 			return nil, err
 		}
@@ -138,11 +147,17 @@ func (s *adminSession) getSettledStatus(ctx context.Context) (*protocol.ClusterS
 	}
 }
 
+func (s *adminSession) isControllerUp(ctx context.Context, member *protocol.ControllerStatus) bool {
+	probe, err := s.controller.ProbeController(ctx, member.Address, &protocol.ProbeControllerRequest{})
+	return err == nil && probe.Identity.GetStoreId() == member.ControllerId
+}
+
 func newStatusView(status *protocol.ClusterStatus) *statusView {
 	view := &statusView{
 		ClusterID: fmt.Sprintf("%016x", status.ClusterId), Settings: newSettingsView(status.Settings), RouterCount: status.RouterCount,
 		ClusterVersion: max(status.ClusterVersion, 1), UpgradeBlockers: append([]string{}, status.UpgradeBlockers...),
 		PartitionCount: status.PartitionCount, UnderReplicatedCount: status.UnderReplicatedCount, UnavailableCount: status.UnavailableCount,
+		StoreRiskCount: status.StoreRiskCount, ZoneRiskCount: status.ZoneRiskCount, Zones: newZoneViews(status.Zones),
 		Stores: []storeView{}, Operators: []operatorView{}, Jobs: append([]string{}, status.Jobs...), UnavailablePartitions: []unavailableView{},
 	}
 	for _, partition := range status.UnavailablePartitions {
@@ -166,7 +181,7 @@ func newStatusView(status *protocol.ClusterStatus) *statusView {
 			ReplicaCount: store.ReplicaCount, LeaderCount: store.LeaderCount, RecoveringCount: statistics.GetRecoveringCount(), SizeBytes: store.SizeBytes,
 			DiskUsedBytes: statistics.GetDiskUsedBytes(), DiskAvailableBytes: statistics.GetDiskAvailableBytes(), IsDiskFull: statistics.GetDiskFull(),
 			WritesPerSecond: store.WritesPerSecond, ReadsPerSecond: store.ReadsPerSecond, CoresUsed: statistics.GetCpuCoresUsed(), LaggingCount: store.LaggingCount,
-			SlowReason: statistics.GetSlowReason(),
+			SlowReason: statistics.GetSlowReason(), Fault: store.Fault, CriticalCount: store.CriticalCount,
 		})
 		if added := &view.Stores[len(view.Stores)-1]; !added.isRunning() {
 			added.LeaderCount, added.CoresUsed = 0, 0
@@ -190,11 +205,13 @@ func newStatusView(status *protocol.ClusterStatus) *statusView {
 func (v *statusView) printTables(output io.Writer) error {
 	fmt.Fprintf(output, "partitions: %d, under-replicated: %d, unavailable: %d, routers: %d\n",
 		v.PartitionCount, v.UnderReplicatedCount, v.UnavailableCount, v.RouterCount)
+	v.printRisks(output)
 	printDownNodes(output, v.DownNodes)
 	fmt.Fprintln(output)
 	err := printTable(output, "CONTROLLER ROLE STATE", v.Controllers, func(member controllerView) []any {
 		return []any{member.Address, member.Role, map[bool]string{true: "up", false: "down"}[member.IsUp]}
 	})
+	err = errors.Join(err, printZones(output, v.Zones))
 	fmt.Fprintln(output)
 	err = errors.Join(err, printTable(output, "STORE ADDRESS ZONE STATE REPLICAS LEADERS SIZE FREE WRITES/S READS/S CPU", v.Stores, func(store storeView) []any {
 		if !store.isRunning() { // Its last statistics are stale.
@@ -211,6 +228,9 @@ func (v *statusView) printTables(output io.Writer) error {
 	for _, store := range v.Stores {
 		if store.SlowReason != "" && store.State == "up" {
 			fmt.Fprintf(output, "store %d gives up its leaderships: %s\n", store.ID, store.SlowReason)
+		}
+		if store.Fault != "" {
+			fmt.Fprintf(output, "store %d %s, so its replicas are replaced\n", store.ID, store.Fault)
 		}
 	}
 	if len(v.UnavailablePartitions) > 0 {

@@ -94,6 +94,9 @@ const (
 	StoreAction_STORE_ACTION_FORGET StoreAction = 4
 	// STORE_ACTION_FORGET, even if partitions are left without a quorum.
 	StoreAction_STORE_ACTION_FORCE_FORGET StoreAction = 5
+	// Gives up the store's replicas only in the partitions that have a majority without it.
+	// The store may return, and the other partitions keep waiting for it.
+	StoreAction_STORE_ACTION_PARTIAL_FORGET StoreAction = 6
 )
 
 // Enum value maps for StoreAction.
@@ -105,14 +108,16 @@ var (
 		3: "STORE_ACTION_REMOVE",
 		4: "STORE_ACTION_FORGET",
 		5: "STORE_ACTION_FORCE_FORGET",
+		6: "STORE_ACTION_PARTIAL_FORGET",
 	}
 	StoreAction_value = map[string]int32{
-		"STORE_ACTION_UNSPECIFIED":  0,
-		"STORE_ACTION_DRAIN":        1,
-		"STORE_ACTION_UNDRAIN":      2,
-		"STORE_ACTION_REMOVE":       3,
-		"STORE_ACTION_FORGET":       4,
-		"STORE_ACTION_FORCE_FORGET": 5,
+		"STORE_ACTION_UNSPECIFIED":    0,
+		"STORE_ACTION_DRAIN":          1,
+		"STORE_ACTION_UNDRAIN":        2,
+		"STORE_ACTION_REMOVE":         3,
+		"STORE_ACTION_FORGET":         4,
+		"STORE_ACTION_FORCE_FORGET":   5,
+		"STORE_ACTION_PARTIAL_FORGET": 6,
 	}
 )
 
@@ -282,8 +287,10 @@ type ClusterSettings struct {
 	// A first-column value of this size is cut and spread without being hot. Zero turns
 	// that off; absent means the default.
 	SpreadValueBytes *uint64 `protobuf:"varint,10,opt,name=spread_value_bytes,json=spreadValueBytes,proto3,oneof" json:"spread_value_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Replaces the store dead timeout for the stores of a zone that is down. Zero means the default.
+	ZoneDeadTimeoutNanoseconds int64 `protobuf:"varint,20,opt,name=zone_dead_timeout_nanoseconds,json=zoneDeadTimeoutNanoseconds,proto3" json:"zone_dead_timeout_nanoseconds,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -347,6 +354,13 @@ func (x *ClusterSettings) GetStoreDeadTimeoutNanoseconds() int64 {
 func (x *ClusterSettings) GetSpreadValueBytes() uint64 {
 	if x != nil && x.SpreadValueBytes != nil {
 		return *x.SpreadValueBytes
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetZoneDeadTimeoutNanoseconds() int64 {
+	if x != nil {
+		return x.ZoneDeadTimeoutNanoseconds
 	}
 	return 0
 }
@@ -2293,6 +2307,157 @@ func (x *ChangeStoreRequest) GetAction() StoreAction {
 	return StoreAction_STORE_ACTION_UNSPECIFIED
 }
 
+type ZoneStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Without lost stores, and those that have no replicas and do not run.
+	StoreCount   uint32 `protobuf:"varint,2,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`
+	RunningCount uint32 `protobuf:"varint,3,opt,name=running_count,json=runningCount,proto3" json:"running_count,omitempty"`
+	// The available partitions that would become unavailable without this zone.
+	CriticalCount uint32 `protobuf:"varint,4,opt,name=critical_count,json=criticalCount,proto3" json:"critical_count,omitempty"`
+	// Most of its stores are down, so the zone dead timeout applies to them.
+	IsDown bool `protobuf:"varint,5,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
+	// For a zone that is down, the time until its first replicas are rebuilt in other zones.
+	RebuildDelayNanoseconds int64 `protobuf:"varint,6,opt,name=rebuild_delay_nanoseconds,json=rebuildDelayNanoseconds,proto3" json:"rebuild_delay_nanoseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
+func (x *ZoneStatus) Reset() {
+	*x = ZoneStatus{}
+	mi := &file_controller_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneStatus) ProtoMessage() {}
+
+func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
+func (*ZoneStatus) Descriptor() ([]byte, []int) {
+	return file_controller_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ZoneStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ZoneStatus) GetStoreCount() uint32 {
+	if x != nil {
+		return x.StoreCount
+	}
+	return 0
+}
+
+func (x *ZoneStatus) GetRunningCount() uint32 {
+	if x != nil {
+		return x.RunningCount
+	}
+	return 0
+}
+
+func (x *ZoneStatus) GetCriticalCount() uint32 {
+	if x != nil {
+		return x.CriticalCount
+	}
+	return 0
+}
+
+func (x *ZoneStatus) GetIsDown() bool {
+	if x != nil {
+		return x.IsDown
+	}
+	return false
+}
+
+func (x *ZoneStatus) GetRebuildDelayNanoseconds() int64 {
+	if x != nil {
+		return x.RebuildDelayNanoseconds
+	}
+	return 0
+}
+
+// StopCheck describes the cluster without some stores.
+type StopCheck struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StoreIds []uint64               `protobuf:"varint,1,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	// The partitions with a voter on one of them, in which the other working, caught-up voters are no majority.
+	BlockingCount uint32 `protobuf:"varint,2,opt,name=blocking_count,json=blockingCount,proto3" json:"blocking_count,omitempty"`
+	// The 20 of those with the lowest ids.
+	BlockingPartitions []*UnavailablePartition `protobuf:"bytes,3,rep,name=blocking_partitions,json=blockingPartitions,proto3" json:"blocking_partitions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *StopCheck) Reset() {
+	*x = StopCheck{}
+	mi := &file_controller_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopCheck) ProtoMessage() {}
+
+func (x *StopCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopCheck.ProtoReflect.Descriptor instead.
+func (*StopCheck) Descriptor() ([]byte, []int) {
+	return file_controller_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *StopCheck) GetStoreIds() []uint64 {
+	if x != nil {
+		return x.StoreIds
+	}
+	return nil
+}
+
+func (x *StopCheck) GetBlockingCount() uint32 {
+	if x != nil {
+		return x.BlockingCount
+	}
+	return 0
+}
+
+func (x *StopCheck) GetBlockingPartitions() []*UnavailablePartition {
+	if x != nil {
+		return x.BlockingPartitions
+	}
+	return nil
+}
+
 type StoreStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -2314,13 +2479,17 @@ type StoreStatus struct {
 	LaggingCount uint32 `protobuf:"varint,20,opt,name=lagging_count,json=laggingCount,proto3" json:"lagging_count,omitempty"`
 	// For a store that is not running, the partitions for which STORE_ACTION_FORGET is refused.
 	RequiredReplicaCount uint32 `protobuf:"varint,21,opt,name=required_replica_count,json=requiredReplicaCount,proto3" json:"required_replica_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Why the store is drained although it runs, or empty.
+	Fault string `protobuf:"bytes,22,opt,name=fault,proto3" json:"fault,omitempty"`
+	// The available partitions that would become unavailable without this store.
+	CriticalCount uint32 `protobuf:"varint,23,opt,name=critical_count,json=criticalCount,proto3" json:"critical_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_controller_proto_msgTypes[29]
+	mi := &file_controller_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2501,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[29]
+	mi := &file_controller_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2514,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{29}
+	return file_controller_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoreStatus) GetStoreId() uint64 {
@@ -2446,6 +2615,20 @@ func (x *StoreStatus) GetRequiredReplicaCount() uint32 {
 	return 0
 }
 
+func (x *StoreStatus) GetFault() string {
+	if x != nil {
+		return x.Fault
+	}
+	return ""
+}
+
+func (x *StoreStatus) GetCriticalCount() uint32 {
+	if x != nil {
+		return x.CriticalCount
+	}
+	return 0
+}
+
 type ControllerStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ControllerId  uint64                 `protobuf:"varint,1,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
@@ -2458,7 +2641,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_controller_proto_msgTypes[30]
+	mi := &file_controller_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2653,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[30]
+	mi := &file_controller_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2666,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{30}
+	return file_controller_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ControllerStatus) GetControllerId() uint64 {
@@ -2535,7 +2718,7 @@ type OperatorStatus struct {
 
 func (x *OperatorStatus) Reset() {
 	*x = OperatorStatus{}
-	mi := &file_controller_proto_msgTypes[31]
+	mi := &file_controller_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2730,7 @@ func (x *OperatorStatus) String() string {
 func (*OperatorStatus) ProtoMessage() {}
 
 func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[31]
+	mi := &file_controller_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2743,7 @@ func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorStatus.ProtoReflect.Descriptor instead.
 func (*OperatorStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{31}
+	return file_controller_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OperatorStatus) GetOperatorId() uint64 {
@@ -2636,14 +2819,17 @@ func (x *OperatorStatus) GetTargetStoreIds() []uint64 {
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// First waits until each store has sent another heartbeat or counts as down.
-	IsFresh       bool `protobuf:"varint,1,opt,name=is_fresh,json=isFresh,proto3" json:"is_fresh,omitempty"`
+	IsFresh bool `protobuf:"varint,1,opt,name=is_fresh,json=isFresh,proto3" json:"is_fresh,omitempty"`
+	// Stores, as in ChangeStoreRequest, and zones for ClusterStatus.stop_check.
+	StoppedStores []string `protobuf:"bytes,2,rep,name=stopped_stores,json=stoppedStores,proto3" json:"stopped_stores,omitempty"`
+	StoppedZones  []string `protobuf:"bytes,3,rep,name=stopped_zones,json=stoppedZones,proto3" json:"stopped_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_controller_proto_msgTypes[32]
+	mi := &file_controller_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2841,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[32]
+	mi := &file_controller_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2854,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{32}
+	return file_controller_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetStatusRequest) GetIsFresh() bool {
@@ -2676,6 +2862,20 @@ func (x *GetStatusRequest) GetIsFresh() bool {
 		return x.IsFresh
 	}
 	return false
+}
+
+func (x *GetStatusRequest) GetStoppedStores() []string {
+	if x != nil {
+		return x.StoppedStores
+	}
+	return nil
+}
+
+func (x *GetStatusRequest) GetStoppedZones() []string {
+	if x != nil {
+		return x.StoppedZones
+	}
+	return nil
 }
 
 type ClusterStatus struct {
@@ -2704,14 +2904,21 @@ type ClusterStatus struct {
 	// A new leader still awaits reports, so store states and partition counts are not yet known.
 	IsCollectingReports bool `protobuf:"varint,40,opt,name=is_collecting_reports,json=isCollectingReports,proto3" json:"is_collecting_reports,omitempty"`
 	// As of the latest load sample.
-	DownNodes     []*NodeLiveness `protobuf:"bytes,41,rep,name=down_nodes,json=downNodes,proto3" json:"down_nodes,omitempty"`
+	DownNodes []*NodeLiveness `protobuf:"bytes,41,rep,name=down_nodes,json=downNodes,proto3" json:"down_nodes,omitempty"`
+	// The available partitions that would not survive the loss of one more store.
+	StoreRiskCount uint32 `protobuf:"varint,50,opt,name=store_risk_count,json=storeRiskCount,proto3" json:"store_risk_count,omitempty"`
+	// The same for one more zone. Zero if there is only one zone.
+	ZoneRiskCount uint32        `protobuf:"varint,51,opt,name=zone_risk_count,json=zoneRiskCount,proto3" json:"zone_risk_count,omitempty"`
+	Zones         []*ZoneStatus `protobuf:"bytes,52,rep,name=zones,proto3" json:"zones,omitempty"`
+	// Present if the request names stores to stop.
+	StopCheck     *StopCheck `protobuf:"bytes,53,opt,name=stop_check,json=stopCheck,proto3" json:"stop_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_controller_proto_msgTypes[33]
+	mi := &file_controller_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2930,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[33]
+	mi := &file_controller_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2943,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{33}
+	return file_controller_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -2851,6 +3058,34 @@ func (x *ClusterStatus) GetDownNodes() []*NodeLiveness {
 	return nil
 }
 
+func (x *ClusterStatus) GetStoreRiskCount() uint32 {
+	if x != nil {
+		return x.StoreRiskCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetZoneRiskCount() uint32 {
+	if x != nil {
+		return x.ZoneRiskCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetZones() []*ZoneStatus {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetStopCheck() *StopCheck {
+	if x != nil {
+		return x.StopCheck
+	}
+	return nil
+}
+
 type NodeLiveness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "store", "controller" or "router".
@@ -2866,7 +3101,7 @@ type NodeLiveness struct {
 
 func (x *NodeLiveness) Reset() {
 	*x = NodeLiveness{}
-	mi := &file_controller_proto_msgTypes[34]
+	mi := &file_controller_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +3113,7 @@ func (x *NodeLiveness) String() string {
 func (*NodeLiveness) ProtoMessage() {}
 
 func (x *NodeLiveness) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[34]
+	mi := &file_controller_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +3126,7 @@ func (x *NodeLiveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeLiveness.ProtoReflect.Descriptor instead.
 func (*NodeLiveness) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{34}
+	return file_controller_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeLiveness) GetKind() string {
@@ -2935,7 +3170,7 @@ type UnavailablePartition struct {
 
 func (x *UnavailablePartition) Reset() {
 	*x = UnavailablePartition{}
-	mi := &file_controller_proto_msgTypes[35]
+	mi := &file_controller_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3182,7 @@ func (x *UnavailablePartition) String() string {
 func (*UnavailablePartition) ProtoMessage() {}
 
 func (x *UnavailablePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[35]
+	mi := &file_controller_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3195,7 @@ func (x *UnavailablePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailablePartition.ProtoReflect.Descriptor instead.
 func (*UnavailablePartition) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{35}
+	return file_controller_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UnavailablePartition) GetPartitionId() uint64 {
@@ -3003,7 +3238,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_controller_proto_msgTypes[36]
+	mi := &file_controller_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3250,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[36]
+	mi := &file_controller_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3263,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{36}
+	return file_controller_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListPartitionsRequest) GetStart() []byte {
@@ -3066,7 +3301,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_controller_proto_msgTypes[37]
+	mi := &file_controller_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3313,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[37]
+	mi := &file_controller_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3326,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{37}
+	return file_controller_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -3131,7 +3366,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_controller_proto_msgTypes[38]
+	mi := &file_controller_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3143,7 +3378,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[38]
+	mi := &file_controller_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3391,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{38}
+	return file_controller_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListPartitionsResponse) GetPartitions() []*PartitionStatus {
@@ -3178,7 +3413,7 @@ type ListHotValuesRequest struct {
 
 func (x *ListHotValuesRequest) Reset() {
 	*x = ListHotValuesRequest{}
-	mi := &file_controller_proto_msgTypes[39]
+	mi := &file_controller_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3425,7 @@ func (x *ListHotValuesRequest) String() string {
 func (*ListHotValuesRequest) ProtoMessage() {}
 
 func (x *ListHotValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[39]
+	mi := &file_controller_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3438,7 @@ func (x *ListHotValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHotValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListHotValuesRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{39}
+	return file_controller_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListHotValuesRequest) GetGroupId() uint32 {
@@ -3245,7 +3480,7 @@ type HotValue struct {
 
 func (x *HotValue) Reset() {
 	*x = HotValue{}
-	mi := &file_controller_proto_msgTypes[40]
+	mi := &file_controller_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3492,7 @@ func (x *HotValue) String() string {
 func (*HotValue) ProtoMessage() {}
 
 func (x *HotValue) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[40]
+	mi := &file_controller_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3505,7 @@ func (x *HotValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotValue.ProtoReflect.Descriptor instead.
 func (*HotValue) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{40}
+	return file_controller_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HotValue) GetGroupId() uint32 {
@@ -3353,7 +3588,7 @@ type ListHotValuesResponse struct {
 
 func (x *ListHotValuesResponse) Reset() {
 	*x = ListHotValuesResponse{}
-	mi := &file_controller_proto_msgTypes[41]
+	mi := &file_controller_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3600,7 @@ func (x *ListHotValuesResponse) String() string {
 func (*ListHotValuesResponse) ProtoMessage() {}
 
 func (x *ListHotValuesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[41]
+	mi := &file_controller_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3613,7 @@ func (x *ListHotValuesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHotValuesResponse.ProtoReflect.Descriptor instead.
 func (*ListHotValuesResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{41}
+	return file_controller_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListHotValuesResponse) GetValues() []*HotValue {
@@ -3412,7 +3647,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_controller_proto_msgTypes[42]
+	mi := &file_controller_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +3659,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[42]
+	mi := &file_controller_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +3672,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{42}
+	return file_controller_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ClusterEvent) GetEventId() uint64 {
@@ -3526,7 +3761,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_controller_proto_msgTypes[43]
+	mi := &file_controller_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3538,7 +3773,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[43]
+	mi := &file_controller_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3551,7 +3786,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{43}
+	return file_controller_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListEventsRequest) GetAfterId() uint64 {
@@ -3591,7 +3826,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_controller_proto_msgTypes[44]
+	mi := &file_controller_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3838,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[44]
+	mi := &file_controller_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3851,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{44}
+	return file_controller_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListEventsResponse) GetEvents() []*ClusterEvent {
@@ -3644,7 +3879,7 @@ type ProbeControllerRequest struct {
 
 func (x *ProbeControllerRequest) Reset() {
 	*x = ProbeControllerRequest{}
-	mi := &file_controller_proto_msgTypes[45]
+	mi := &file_controller_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3656,7 +3891,7 @@ func (x *ProbeControllerRequest) String() string {
 func (*ProbeControllerRequest) ProtoMessage() {}
 
 func (x *ProbeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[45]
+	mi := &file_controller_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3669,7 +3904,7 @@ func (x *ProbeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ProbeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{45}
+	return file_controller_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ProbeControllerRequest) GetForgetAddresses() []string {
@@ -3725,7 +3960,7 @@ type ProbeControllerResponse struct {
 
 func (x *ProbeControllerResponse) Reset() {
 	*x = ProbeControllerResponse{}
-	mi := &file_controller_proto_msgTypes[46]
+	mi := &file_controller_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3972,7 @@ func (x *ProbeControllerResponse) String() string {
 func (*ProbeControllerResponse) ProtoMessage() {}
 
 func (x *ProbeControllerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[46]
+	mi := &file_controller_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3985,7 @@ func (x *ProbeControllerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeControllerResponse.ProtoReflect.Descriptor instead.
 func (*ProbeControllerResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{46}
+	return file_controller_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ProbeControllerResponse) GetIdentity() *StoreIdentity {
@@ -3807,7 +4042,7 @@ type JoinControllerRequest struct {
 
 func (x *JoinControllerRequest) Reset() {
 	*x = JoinControllerRequest{}
-	mi := &file_controller_proto_msgTypes[47]
+	mi := &file_controller_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3819,7 +4054,7 @@ func (x *JoinControllerRequest) String() string {
 func (*JoinControllerRequest) ProtoMessage() {}
 
 func (x *JoinControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[47]
+	mi := &file_controller_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +4067,7 @@ func (x *JoinControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinControllerRequest.ProtoReflect.Descriptor instead.
 func (*JoinControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{47}
+	return file_controller_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *JoinControllerRequest) GetIdentity() *StoreIdentity {
@@ -3851,7 +4086,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_controller_proto_msgTypes[48]
+	mi := &file_controller_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3863,7 +4098,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[48]
+	mi := &file_controller_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,7 +4111,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{48}
+	return file_controller_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RemoveControllerRequest) GetAddress() string {
@@ -3899,14 +4134,15 @@ const file_controller_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x05 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x06 \x01(\tR\ferrorMessage\"\x0f\n" +
-	"\rControllerAck\"\xaf\x02\n" +
+	"\rControllerAck\"\xf2\x02\n" +
 	"\x0fClusterSettings\x12-\n" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\x12.\n" +
 	"\x13max_partition_bytes\x18\x02 \x01(\x04R\x11maxPartitionBytes\x12.\n" +
 	"\x13auto_split_disabled\x18\x03 \x01(\bR\x11autoSplitDisabled\x12C\n" +
 	"\x1estore_dead_timeout_nanoseconds\x18\x04 \x01(\x03R\x1bstoreDeadTimeoutNanoseconds\x121\n" +
 	"\x12spread_value_bytes\x18\n" +
-	" \x01(\x04H\x00R\x10spreadValueBytes\x88\x01\x01B\x15\n" +
+	" \x01(\x04H\x00R\x10spreadValueBytes\x88\x01\x01\x12A\n" +
+	"\x1dzone_dead_timeout_nanoseconds\x18\x14 \x01(\x03R\x1azoneDeadTimeoutNanosecondsB\x15\n" +
 	"\x13_spread_value_bytes\"k\n" +
 	"\x11ListRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -4048,7 +4284,20 @@ const file_controller_proto_rawDesc = "" +
 	"\x05store\x18\x02 \x01(\tR\x05store\"Y\n" +
 	"\x12ChangeStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12-\n" +
-	"\x06action\x18\x02 \x01(\x0e2\x15.hotsplit.StoreActionR\x06action\"\xab\x04\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x15.hotsplit.StoreActionR\x06action\"\xe2\x01\n" +
+	"\n" +
+	"ZoneStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vstore_count\x18\x02 \x01(\rR\n" +
+	"storeCount\x12#\n" +
+	"\rrunning_count\x18\x03 \x01(\rR\frunningCount\x12%\n" +
+	"\x0ecritical_count\x18\x04 \x01(\rR\rcriticalCount\x12\x17\n" +
+	"\ais_down\x18\x05 \x01(\bR\x06isDown\x12:\n" +
+	"\x19rebuild_delay_nanoseconds\x18\x06 \x01(\x03R\x17rebuildDelayNanoseconds\"\xa0\x01\n" +
+	"\tStopCheck\x12\x1b\n" +
+	"\tstore_ids\x18\x01 \x03(\x04R\bstoreIds\x12%\n" +
+	"\x0eblocking_count\x18\x02 \x01(\rR\rblockingCount\x12O\n" +
+	"\x13blocking_partitions\x18\x03 \x03(\v2\x1e.hotsplit.UnavailablePartitionR\x12blockingPartitions\"\xe8\x04\n" +
 	"\vStoreStatus\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -4067,7 +4316,9 @@ const file_controller_proto_rawDesc = "" +
 	"\x11writes_per_second\x18\v \x01(\x01R\x0fwritesPerSecond\x12(\n" +
 	"\x10reads_per_second\x18\f \x01(\x01R\x0ereadsPerSecond\x12#\n" +
 	"\rlagging_count\x18\x14 \x01(\rR\flaggingCount\x124\n" +
-	"\x16required_replica_count\x18\x15 \x01(\rR\x14requiredReplicaCount\"\x7f\n" +
+	"\x16required_replica_count\x18\x15 \x01(\rR\x14requiredReplicaCount\x12\x14\n" +
+	"\x05fault\x18\x16 \x01(\tR\x05fault\x12%\n" +
+	"\x0ecritical_count\x18\x17 \x01(\rR\rcriticalCount\"\x7f\n" +
 	"\x10ControllerStatus\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\x04R\fcontrollerId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -4085,9 +4336,11 @@ const file_controller_proto_rawDesc = "" +
 	"\bprogress\x18\b \x03(\v2\x16.hotsplit.CopyProgressR\bprogress\x12(\n" +
 	"\x10source_store_ids\x18\t \x03(\x04R\x0esourceStoreIds\x12(\n" +
 	"\x10target_store_ids\x18\n" +
-	" \x03(\x04R\x0etargetStoreIds\"-\n" +
+	" \x03(\x04R\x0etargetStoreIds\"y\n" +
 	"\x10GetStatusRequest\x12\x19\n" +
-	"\bis_fresh\x18\x01 \x01(\bR\aisFresh\"\x8c\x06\n" +
+	"\bis_fresh\x18\x01 \x01(\bR\aisFresh\x12%\n" +
+	"\x0estopped_stores\x18\x02 \x03(\tR\rstoppedStores\x12#\n" +
+	"\rstopped_zones\x18\x03 \x03(\tR\fstoppedZones\"\xbe\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x125\n" +
@@ -4107,7 +4360,12 @@ const file_controller_proto_rawDesc = "" +
 	"\x10upgrade_blockers\x18\x1f \x03(\tR\x0fupgradeBlockers\x122\n" +
 	"\x15is_collecting_reports\x18( \x01(\bR\x13isCollectingReports\x125\n" +
 	"\n" +
-	"down_nodes\x18) \x03(\v2\x16.hotsplit.NodeLivenessR\tdownNodes\"\x84\x01\n" +
+	"down_nodes\x18) \x03(\v2\x16.hotsplit.NodeLivenessR\tdownNodes\x12(\n" +
+	"\x10store_risk_count\x182 \x01(\rR\x0estoreRiskCount\x12&\n" +
+	"\x0fzone_risk_count\x183 \x01(\rR\rzoneRiskCount\x12*\n" +
+	"\x05zones\x184 \x03(\v2\x14.hotsplit.ZoneStatusR\x05zones\x122\n" +
+	"\n" +
+	"stop_check\x185 \x01(\v2\x13.hotsplit.StopCheckR\tstopCheck\"\x84\x01\n" +
 	"\fNodeLiveness\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -4196,14 +4454,15 @@ const file_controller_proto_rawDesc = "" +
 	"STORE_DEAD\x10\x02\x12\x12\n" +
 	"\x0eSTORE_DRAINING\x10\x03\x12\x0e\n" +
 	"\n" +
-	"STORE_LOST\x10\x04*\xae\x01\n" +
+	"STORE_LOST\x10\x04*\xcf\x01\n" +
 	"\vStoreAction\x12\x1c\n" +
 	"\x18STORE_ACTION_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12STORE_ACTION_DRAIN\x10\x01\x12\x18\n" +
 	"\x14STORE_ACTION_UNDRAIN\x10\x02\x12\x17\n" +
 	"\x13STORE_ACTION_REMOVE\x10\x03\x12\x17\n" +
 	"\x13STORE_ACTION_FORGET\x10\x04\x12\x1d\n" +
-	"\x19STORE_ACTION_FORCE_FORGET\x10\x05B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\x19STORE_ACTION_FORCE_FORGET\x10\x05\x12\x1f\n" +
+	"\x1bSTORE_ACTION_PARTIAL_FORGET\x10\x06B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_controller_proto_rawDescOnce sync.Once
@@ -4218,7 +4477,7 @@ func file_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_controller_proto_goTypes = []any{
 	(StoreState)(0),                       // 0: hotsplit.StoreState
 	(StoreAction)(0),                      // 1: hotsplit.StoreAction
@@ -4251,92 +4510,97 @@ var file_controller_proto_goTypes = []any{
 	(*MergePartitions)(nil),               // 28: hotsplit.MergePartitions
 	(*MovePartitions)(nil),                // 29: hotsplit.MovePartitions
 	(*ChangeStoreRequest)(nil),            // 30: hotsplit.ChangeStoreRequest
-	(*StoreStatus)(nil),                   // 31: hotsplit.StoreStatus
-	(*ControllerStatus)(nil),              // 32: hotsplit.ControllerStatus
-	(*OperatorStatus)(nil),                // 33: hotsplit.OperatorStatus
-	(*GetStatusRequest)(nil),              // 34: hotsplit.GetStatusRequest
-	(*ClusterStatus)(nil),                 // 35: hotsplit.ClusterStatus
-	(*NodeLiveness)(nil),                  // 36: hotsplit.NodeLiveness
-	(*UnavailablePartition)(nil),          // 37: hotsplit.UnavailablePartition
-	(*ListPartitionsRequest)(nil),         // 38: hotsplit.ListPartitionsRequest
-	(*PartitionStatus)(nil),               // 39: hotsplit.PartitionStatus
-	(*ListPartitionsResponse)(nil),        // 40: hotsplit.ListPartitionsResponse
-	(*ListHotValuesRequest)(nil),          // 41: hotsplit.ListHotValuesRequest
-	(*HotValue)(nil),                      // 42: hotsplit.HotValue
-	(*ListHotValuesResponse)(nil),         // 43: hotsplit.ListHotValuesResponse
-	(*ClusterEvent)(nil),                  // 44: hotsplit.ClusterEvent
-	(*ListEventsRequest)(nil),             // 45: hotsplit.ListEventsRequest
-	(*ListEventsResponse)(nil),            // 46: hotsplit.ListEventsResponse
-	(*ProbeControllerRequest)(nil),        // 47: hotsplit.ProbeControllerRequest
-	(*ProbeControllerResponse)(nil),       // 48: hotsplit.ProbeControllerResponse
-	(*JoinControllerRequest)(nil),         // 49: hotsplit.JoinControllerRequest
-	(*RemoveControllerRequest)(nil),       // 50: hotsplit.RemoveControllerRequest
-	(*Route)(nil),                         // 51: hotsplit.Route
-	(*Replica)(nil),                       // 52: hotsplit.Replica
-	(*Catalog)(nil),                       // 53: hotsplit.Catalog
-	(*Database)(nil),                      // 54: hotsplit.Database
-	(*TableGroup)(nil),                    // 55: hotsplit.TableGroup
-	(*Table)(nil),                         // 56: hotsplit.Table
-	(*Column)(nil),                        // 57: hotsplit.Column
-	(*Index)(nil),                         // 58: hotsplit.Index
-	(*StoreStatistics)(nil),               // 59: hotsplit.StoreStatistics
-	(*CopyProgress)(nil),                  // 60: hotsplit.CopyProgress
-	(*PartitionLoad)(nil),                 // 61: hotsplit.PartitionLoad
-	(*NodeAddress)(nil),                   // 62: hotsplit.NodeAddress
-	(*StoreIdentity)(nil),                 // 63: hotsplit.StoreIdentity
+	(*ZoneStatus)(nil),                    // 31: hotsplit.ZoneStatus
+	(*StopCheck)(nil),                     // 32: hotsplit.StopCheck
+	(*StoreStatus)(nil),                   // 33: hotsplit.StoreStatus
+	(*ControllerStatus)(nil),              // 34: hotsplit.ControllerStatus
+	(*OperatorStatus)(nil),                // 35: hotsplit.OperatorStatus
+	(*GetStatusRequest)(nil),              // 36: hotsplit.GetStatusRequest
+	(*ClusterStatus)(nil),                 // 37: hotsplit.ClusterStatus
+	(*NodeLiveness)(nil),                  // 38: hotsplit.NodeLiveness
+	(*UnavailablePartition)(nil),          // 39: hotsplit.UnavailablePartition
+	(*ListPartitionsRequest)(nil),         // 40: hotsplit.ListPartitionsRequest
+	(*PartitionStatus)(nil),               // 41: hotsplit.PartitionStatus
+	(*ListPartitionsResponse)(nil),        // 42: hotsplit.ListPartitionsResponse
+	(*ListHotValuesRequest)(nil),          // 43: hotsplit.ListHotValuesRequest
+	(*HotValue)(nil),                      // 44: hotsplit.HotValue
+	(*ListHotValuesResponse)(nil),         // 45: hotsplit.ListHotValuesResponse
+	(*ClusterEvent)(nil),                  // 46: hotsplit.ClusterEvent
+	(*ListEventsRequest)(nil),             // 47: hotsplit.ListEventsRequest
+	(*ListEventsResponse)(nil),            // 48: hotsplit.ListEventsResponse
+	(*ProbeControllerRequest)(nil),        // 49: hotsplit.ProbeControllerRequest
+	(*ProbeControllerResponse)(nil),       // 50: hotsplit.ProbeControllerResponse
+	(*JoinControllerRequest)(nil),         // 51: hotsplit.JoinControllerRequest
+	(*RemoveControllerRequest)(nil),       // 52: hotsplit.RemoveControllerRequest
+	(*Route)(nil),                         // 53: hotsplit.Route
+	(*Replica)(nil),                       // 54: hotsplit.Replica
+	(*Catalog)(nil),                       // 55: hotsplit.Catalog
+	(*Database)(nil),                      // 56: hotsplit.Database
+	(*TableGroup)(nil),                    // 57: hotsplit.TableGroup
+	(*Table)(nil),                         // 58: hotsplit.Table
+	(*Column)(nil),                        // 59: hotsplit.Column
+	(*Index)(nil),                         // 60: hotsplit.Index
+	(*StoreStatistics)(nil),               // 61: hotsplit.StoreStatistics
+	(*CopyProgress)(nil),                  // 62: hotsplit.CopyProgress
+	(*PartitionLoad)(nil),                 // 63: hotsplit.PartitionLoad
+	(*NodeAddress)(nil),                   // 64: hotsplit.NodeAddress
+	(*StoreIdentity)(nil),                 // 65: hotsplit.StoreIdentity
 }
 var file_controller_proto_depIdxs = []int32{
-	51, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
+	53, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
 	7,  // 1: hotsplit.ListRoutesResponse.page:type_name -> hotsplit.RoutePage
-	52, // 2: hotsplit.RoutePage.stores:type_name -> hotsplit.Replica
-	53, // 3: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
-	53, // 4: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
-	51, // 5: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
-	54, // 6: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
-	55, // 7: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
+	54, // 2: hotsplit.RoutePage.stores:type_name -> hotsplit.Replica
+	55, // 3: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
+	55, // 4: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
+	53, // 5: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
+	56, // 6: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
+	57, // 7: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
 	19, // 8: hotsplit.ChangeSchemaRequest.create_table:type_name -> hotsplit.CreateTable
 	21, // 9: hotsplit.ChangeSchemaRequest.rename_table:type_name -> hotsplit.RenameTable
 	22, // 10: hotsplit.ChangeSchemaRequest.add_column:type_name -> hotsplit.AddColumn
 	23, // 11: hotsplit.ChangeSchemaRequest.create_index:type_name -> hotsplit.CreateIndex
 	24, // 12: hotsplit.ChangeSchemaRequest.drop_index:type_name -> hotsplit.DropIndex
-	56, // 13: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
+	58, // 13: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
 	18, // 14: hotsplit.ChangeSchemaRequest.revoke_blocks:type_name -> hotsplit.RevokeBlocks
 	20, // 15: hotsplit.ChangeSchemaRequest.alter_table:type_name -> hotsplit.AlterTable
 	21, // 16: hotsplit.ChangeSchemaRequest.check_free_name:type_name -> hotsplit.RenameTable
 	17, // 17: hotsplit.ChangeSchemaRequest.drop_tables:type_name -> hotsplit.DropTables
 	21, // 18: hotsplit.ChangeSchemaRequest.expected_name:type_name -> hotsplit.RenameTable
 	21, // 19: hotsplit.DropTables.tables:type_name -> hotsplit.RenameTable
-	56, // 20: hotsplit.CreateTable.table:type_name -> hotsplit.Table
-	56, // 21: hotsplit.AlterTable.table:type_name -> hotsplit.Table
-	57, // 22: hotsplit.AddColumn.column:type_name -> hotsplit.Column
-	58, // 23: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
+	58, // 20: hotsplit.CreateTable.table:type_name -> hotsplit.Table
+	58, // 21: hotsplit.AlterTable.table:type_name -> hotsplit.Table
+	59, // 22: hotsplit.AddColumn.column:type_name -> hotsplit.Column
+	60, // 23: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
 	27, // 24: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
 	28, // 25: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
 	29, // 26: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
 	1,  // 27: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
-	0,  // 28: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
-	59, // 29: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
-	60, // 30: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
-	4,  // 31: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
-	32, // 32: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
-	31, // 33: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
-	33, // 34: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
-	37, // 35: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
-	36, // 36: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
-	51, // 37: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
-	61, // 38: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
-	39, // 39: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
-	42, // 40: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
-	44, // 41: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
-	62, // 42: hotsplit.ProbeControllerRequest.surveyed_stores:type_name -> hotsplit.NodeAddress
-	63, // 43: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
-	51, // 44: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
-	63, // 45: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	39, // 28: hotsplit.StopCheck.blocking_partitions:type_name -> hotsplit.UnavailablePartition
+	0,  // 29: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
+	61, // 30: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
+	62, // 31: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
+	4,  // 32: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
+	34, // 33: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
+	33, // 34: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
+	35, // 35: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
+	39, // 36: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
+	38, // 37: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
+	31, // 38: hotsplit.ClusterStatus.zones:type_name -> hotsplit.ZoneStatus
+	32, // 39: hotsplit.ClusterStatus.stop_check:type_name -> hotsplit.StopCheck
+	53, // 40: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
+	63, // 41: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
+	41, // 42: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
+	44, // 43: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
+	46, // 44: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
+	64, // 45: hotsplit.ProbeControllerRequest.surveyed_stores:type_name -> hotsplit.NodeAddress
+	65, // 46: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
+	53, // 47: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
+	65, // 48: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_controller_proto_init() }
@@ -4381,7 +4645,7 @@ func file_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_proto_rawDesc), len(file_controller_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -137,10 +137,12 @@ type StoreRecord struct {
 	Draining bool                   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Another store has taken its address. Unlike forgotten, this is undone if
 	// the original data directory returns.
-	Superseded    bool `protobuf:"varint,7,opt,name=superseded,proto3" json:"superseded,omitempty"`
-	Forgotten     bool `protobuf:"varint,8,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Superseded bool `protobuf:"varint,7,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	Forgotten  bool `protobuf:"varint,8,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// See STORE_ACTION_PARTIAL_FORGET.
+	PartiallyForgotten bool `protobuf:"varint,9,opt,name=partially_forgotten,json=partiallyForgotten,proto3" json:"partially_forgotten,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreRecord) Reset() {
@@ -225,6 +227,13 @@ func (x *StoreRecord) GetSuperseded() bool {
 func (x *StoreRecord) GetForgotten() bool {
 	if x != nil {
 		return x.Forgotten
+	}
+	return false
+}
+
+func (x *StoreRecord) GetPartiallyForgotten() bool {
+	if x != nil {
+		return x.PartiallyForgotten
 	}
 	return false
 }
@@ -844,6 +853,101 @@ func (x *PurgeRecord) GetIndexId() uint32 {
 	return 0
 }
 
+// StoreDowntime holds a store's recent outages. Times are Unix nanoseconds on the writer's clock.
+type StoreDowntime struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	IsDown  bool                   `protobuf:"varint,2,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
+	// When the current outage began, or the last one ended.
+	ChangeTime   int64  `protobuf:"varint,3,opt,name=change_time,json=changeTime,proto3" json:"change_time,omitempty"`
+	FailureCount uint32 `protobuf:"varint,4,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	// The total duration of the outages that have ended.
+	EndedNanoseconds int64 `protobuf:"varint,5,opt,name=ended_nanoseconds,json=endedNanoseconds,proto3" json:"ended_nanoseconds,omitempty"`
+	IsDead           bool  `protobuf:"varint,6,opt,name=is_dead,json=isDead,proto3" json:"is_dead,omitempty"`
+	IsCrashLooping   bool  `protobuf:"varint,7,opt,name=is_crash_looping,json=isCrashLooping,proto3" json:"is_crash_looping,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *StoreDowntime) Reset() {
+	*x = StoreDowntime{}
+	mi := &file_controllerstate_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreDowntime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreDowntime) ProtoMessage() {}
+
+func (x *StoreDowntime) ProtoReflect() protoreflect.Message {
+	mi := &file_controllerstate_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreDowntime.ProtoReflect.Descriptor instead.
+func (*StoreDowntime) Descriptor() ([]byte, []int) {
+	return file_controllerstate_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StoreDowntime) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *StoreDowntime) GetIsDown() bool {
+	if x != nil {
+		return x.IsDown
+	}
+	return false
+}
+
+func (x *StoreDowntime) GetChangeTime() int64 {
+	if x != nil {
+		return x.ChangeTime
+	}
+	return 0
+}
+
+func (x *StoreDowntime) GetFailureCount() uint32 {
+	if x != nil {
+		return x.FailureCount
+	}
+	return 0
+}
+
+func (x *StoreDowntime) GetEndedNanoseconds() int64 {
+	if x != nil {
+		return x.EndedNanoseconds
+	}
+	return 0
+}
+
+func (x *StoreDowntime) GetIsDead() bool {
+	if x != nil {
+		return x.IsDead
+	}
+	return false
+}
+
+func (x *StoreDowntime) GetIsCrashLooping() bool {
+	if x != nil {
+		return x.IsCrashLooping
+	}
+	return false
+}
+
 var File_controllerstate_proto protoreflect.FileDescriptor
 
 const file_controllerstate_proto_rawDesc = "" +
@@ -858,7 +962,7 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\fnext_task_id\x18\x06 \x01(\x04R\n" +
 	"nextTaskId\x124\n" +
 	"\x16removed_controller_ids\x18\a \x03(\x04R\x14removedControllerIds\x12*\n" +
-	"\x11removed_store_ids\x18\b \x03(\x04R\x0fremovedStoreIds\"\xe0\x01\n" +
+	"\x11removed_store_ids\x18\b \x03(\x04R\x0fremovedStoreIds\"\x91\x02\n" +
 	"\vStoreRecord\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x18\n" +
@@ -869,7 +973,8 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\a \x01(\bR\n" +
 	"superseded\x12\x1c\n" +
-	"\tforgotten\x18\b \x01(\bR\tforgotten\"\xa2\x01\n" +
+	"\tforgotten\x18\b \x01(\bR\tforgotten\x12/\n" +
+	"\x13partially_forgotten\x18\t \x01(\bR\x12partiallyForgotten\"\xa2\x01\n" +
 	"\vGroupRecord\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x126\n" +
 	"\x17initial_partition_count\x18\x02 \x01(\rR\x15initialPartitionCount\x12\x1a\n" +
@@ -937,7 +1042,16 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\x11unbuilt_index_ids\x18$ \x03(\rR\x0funbuiltIndexIds\"O\n" +
 	"\vPurgeRecord\x12%\n" +
 	"\x05table\x18\x01 \x01(\v2\x0f.hotsplit.TableR\x05table\x12\x19\n" +
-	"\bindex_id\x18\x02 \x01(\rR\aindexIdB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\bindex_id\x18\x02 \x01(\rR\aindexId\"\xf9\x01\n" +
+	"\rStoreDowntime\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x17\n" +
+	"\ais_down\x18\x02 \x01(\bR\x06isDown\x12\x1f\n" +
+	"\vchange_time\x18\x03 \x01(\x03R\n" +
+	"changeTime\x12#\n" +
+	"\rfailure_count\x18\x04 \x01(\rR\ffailureCount\x12+\n" +
+	"\x11ended_nanoseconds\x18\x05 \x01(\x03R\x10endedNanoseconds\x12\x17\n" +
+	"\ais_dead\x18\x06 \x01(\bR\x06isDead\x12(\n" +
+	"\x10is_crash_looping\x18\a \x01(\bR\x0eisCrashLoopingB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_controllerstate_proto_rawDescOnce sync.Once
@@ -951,7 +1065,7 @@ func file_controllerstate_proto_rawDescGZIP() []byte {
 	return file_controllerstate_proto_rawDescData
 }
 
-var file_controllerstate_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_controllerstate_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_controllerstate_proto_goTypes = []any{
 	(*ClusterRecord)(nil),       // 0: hotsplit.ClusterRecord
 	(*StoreRecord)(nil),         // 1: hotsplit.StoreRecord
@@ -960,27 +1074,28 @@ var file_controllerstate_proto_goTypes = []any{
 	(*OperatorRecord)(nil),      // 4: hotsplit.OperatorRecord
 	(*JobRecord)(nil),           // 5: hotsplit.JobRecord
 	(*PurgeRecord)(nil),         // 6: hotsplit.PurgeRecord
-	(*ClusterSettings)(nil),     // 7: hotsplit.ClusterSettings
-	(*Descriptor)(nil),          // 8: hotsplit.Descriptor
-	(*Table)(nil),               // 9: hotsplit.Table
-	(*KeySpan)(nil),             // 10: hotsplit.KeySpan
-	(*ChangeSchemaRequest)(nil), // 11: hotsplit.ChangeSchemaRequest
-	(*RenameTable)(nil),         // 12: hotsplit.RenameTable
-	(*AlterTable)(nil),          // 13: hotsplit.AlterTable
+	(*StoreDowntime)(nil),       // 7: hotsplit.StoreDowntime
+	(*ClusterSettings)(nil),     // 8: hotsplit.ClusterSettings
+	(*Descriptor)(nil),          // 9: hotsplit.Descriptor
+	(*Table)(nil),               // 10: hotsplit.Table
+	(*KeySpan)(nil),             // 11: hotsplit.KeySpan
+	(*ChangeSchemaRequest)(nil), // 12: hotsplit.ChangeSchemaRequest
+	(*RenameTable)(nil),         // 13: hotsplit.RenameTable
+	(*AlterTable)(nil),          // 14: hotsplit.AlterTable
 }
 var file_controllerstate_proto_depIdxs = []int32{
-	7,  // 0: hotsplit.ClusterRecord.settings:type_name -> hotsplit.ClusterSettings
-	8,  // 1: hotsplit.OperatorRecord.partition:type_name -> hotsplit.Descriptor
-	8,  // 2: hotsplit.OperatorRecord.right:type_name -> hotsplit.Descriptor
-	9,  // 3: hotsplit.JobRecord.dropped_tables:type_name -> hotsplit.Table
+	8,  // 0: hotsplit.ClusterRecord.settings:type_name -> hotsplit.ClusterSettings
+	9,  // 1: hotsplit.OperatorRecord.partition:type_name -> hotsplit.Descriptor
+	9,  // 2: hotsplit.OperatorRecord.right:type_name -> hotsplit.Descriptor
+	10, // 3: hotsplit.JobRecord.dropped_tables:type_name -> hotsplit.Table
 	6,  // 4: hotsplit.JobRecord.purges:type_name -> hotsplit.PurgeRecord
-	10, // 5: hotsplit.JobRecord.merge_span:type_name -> hotsplit.KeySpan
-	8,  // 6: hotsplit.JobRecord.moved_partitions:type_name -> hotsplit.Descriptor
-	11, // 7: hotsplit.JobRecord.pending_change:type_name -> hotsplit.ChangeSchemaRequest
-	9,  // 8: hotsplit.JobRecord.renamed_tables:type_name -> hotsplit.Table
-	12, // 9: hotsplit.JobRecord.previous_name:type_name -> hotsplit.RenameTable
-	13, // 10: hotsplit.JobRecord.pending_alter:type_name -> hotsplit.AlterTable
-	9,  // 11: hotsplit.PurgeRecord.table:type_name -> hotsplit.Table
+	11, // 5: hotsplit.JobRecord.merge_span:type_name -> hotsplit.KeySpan
+	9,  // 6: hotsplit.JobRecord.moved_partitions:type_name -> hotsplit.Descriptor
+	12, // 7: hotsplit.JobRecord.pending_change:type_name -> hotsplit.ChangeSchemaRequest
+	10, // 8: hotsplit.JobRecord.renamed_tables:type_name -> hotsplit.Table
+	13, // 9: hotsplit.JobRecord.previous_name:type_name -> hotsplit.RenameTable
+	14, // 10: hotsplit.JobRecord.pending_alter:type_name -> hotsplit.AlterTable
+	10, // 11: hotsplit.PurgeRecord.table:type_name -> hotsplit.Table
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
@@ -1003,7 +1118,7 @@ func file_controllerstate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controllerstate_proto_rawDesc), len(file_controllerstate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,11 +29,12 @@ type RouterReport struct {
 	// Random for each process start.
 	BootId uint64 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// Increases with each report, so that a repeated one counts once.
-	Sequence      uint64           `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	IsStopping    bool             `protobuf:"varint,4,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	Statements    *StatementCounts `protobuf:"bytes,5,opt,name=statements,proto3" json:"statements,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sequence       uint64           `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	IsStopping     bool             `protobuf:"varint,4,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	Statements     *StatementCounts `protobuf:"bytes,5,opt,name=statements,proto3" json:"statements,omitempty"`
+	StoreLatencies []*StoreLatency  `protobuf:"bytes,6,rep,name=store_latencies,json=storeLatencies,proto3" json:"store_latencies,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RouterReport) Reset() {
@@ -97,6 +98,13 @@ func (x *RouterReport) GetIsStopping() bool {
 func (x *RouterReport) GetStatements() *StatementCounts {
 	if x != nil {
 		return x.Statements
+	}
+	return nil
+}
+
+func (x *RouterReport) GetStoreLatencies() []*StoreLatency {
+	if x != nil {
+		return x.StoreLatencies
 	}
 	return nil
 }
@@ -612,6 +620,8 @@ type StoreLoad struct {
 	// The part of load that highlighted values cause.
 	HotLoad       float32 `protobuf:"fixed32,8,opt,name=hot_load,json=hotLoad,proto3" json:"hot_load,omitempty"`
 	SlowReason    string  `protobuf:"bytes,9,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
+	Zone          string  `protobuf:"bytes,10,opt,name=zone,proto3" json:"zone,omitempty"`
+	Fault         string  `protobuf:"bytes,11,opt,name=fault,proto3" json:"fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +719,20 @@ func (x *StoreLoad) GetSlowReason() string {
 	return ""
 }
 
+func (x *StoreLoad) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *StoreLoad) GetFault() string {
+	if x != nil {
+		return x.Fault
+	}
+	return ""
+}
+
 type GetOverviewRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -761,9 +785,13 @@ type Overview struct {
 	Operators    []*OperatorStatus `protobuf:"bytes,9,rep,name=operators,proto3" json:"operators,omitempty"`
 	LatestEvents []*ClusterEvent   `protobuf:"bytes,10,rep,name=latest_events,json=latestEvents,proto3" json:"latest_events,omitempty"`
 	// The most important events of all samples, oldest first.
-	MajorEvents   []*ClusterEvent `protobuf:"bytes,11,rep,name=major_events,json=majorEvents,proto3" json:"major_events,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MajorEvents []*ClusterEvent `protobuf:"bytes,11,rep,name=major_events,json=majorEvents,proto3" json:"major_events,omitempty"`
+	// As in ClusterStatus.
+	StoreRiskCount uint32        `protobuf:"varint,12,opt,name=store_risk_count,json=storeRiskCount,proto3" json:"store_risk_count,omitempty"`
+	ZoneRiskCount  uint32        `protobuf:"varint,13,opt,name=zone_risk_count,json=zoneRiskCount,proto3" json:"zone_risk_count,omitempty"`
+	Zones          []*ZoneStatus `protobuf:"bytes,14,rep,name=zones,proto3" json:"zones,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
@@ -873,11 +901,147 @@ func (x *Overview) GetMajorEvents() []*ClusterEvent {
 	return nil
 }
 
+func (x *Overview) GetStoreRiskCount() uint32 {
+	if x != nil {
+		return x.StoreRiskCount
+	}
+	return 0
+}
+
+func (x *Overview) GetZoneRiskCount() uint32 {
+	if x != nil {
+		return x.ZoneRiskCount
+	}
+	return 0
+}
+
+func (x *Overview) GetZones() []*ZoneStatus {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+// StoreLatency counts the short reads that a router has sent to one store since its previous report.
+type StoreLatency struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	StoreId      uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	RequestCount uint32                 `protobuf:"varint,2,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	// Those that took slowness.LateResponseDelay or longer, or timed out.
+	LateCount     uint32 `protobuf:"varint,3,opt,name=late_count,json=lateCount,proto3" json:"late_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreLatency) Reset() {
+	*x = StoreLatency{}
+	mi := &file_monitoring_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreLatency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreLatency) ProtoMessage() {}
+
+func (x *StoreLatency) ProtoReflect() protoreflect.Message {
+	mi := &file_monitoring_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreLatency.ProtoReflect.Descriptor instead.
+func (*StoreLatency) Descriptor() ([]byte, []int) {
+	return file_monitoring_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StoreLatency) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *StoreLatency) GetRequestCount() uint32 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *StoreLatency) GetLateCount() uint32 {
+	if x != nil {
+		return x.LateCount
+	}
+	return 0
+}
+
+type RouterReportResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Stores that get too few requests to be measured. The router sends each probe_count probes until its next report.
+	ProbedStores  []*NodeAddress `protobuf:"bytes,1,rep,name=probed_stores,json=probedStores,proto3" json:"probed_stores,omitempty"`
+	ProbeCount    uint32         `protobuf:"varint,2,opt,name=probe_count,json=probeCount,proto3" json:"probe_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouterReportResponse) Reset() {
+	*x = RouterReportResponse{}
+	mi := &file_monitoring_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouterReportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouterReportResponse) ProtoMessage() {}
+
+func (x *RouterReportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_monitoring_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouterReportResponse.ProtoReflect.Descriptor instead.
+func (*RouterReportResponse) Descriptor() ([]byte, []int) {
+	return file_monitoring_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RouterReportResponse) GetProbedStores() []*NodeAddress {
+	if x != nil {
+		return x.ProbedStores
+	}
+	return nil
+}
+
+func (x *RouterReportResponse) GetProbeCount() uint32 {
+	if x != nil {
+		return x.ProbeCount
+	}
+	return 0
+}
+
 var File_monitoring_proto protoreflect.FileDescriptor
 
 const file_monitoring_proto_rawDesc = "" +
 	"\n" +
-	"\x10monitoring.proto\x12\bhotsplit\x1a\x10controller.proto\"\xb9\x01\n" +
+	"\x10monitoring.proto\x12\bhotsplit\x1a\x10controller.proto\x1a\fsurvey.proto\"\xfa\x01\n" +
 	"\fRouterReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1a\n" +
@@ -886,7 +1050,8 @@ const file_monitoring_proto_rawDesc = "" +
 	"isStopping\x129\n" +
 	"\n" +
 	"statements\x18\x05 \x01(\v2\x19.hotsplit.StatementCountsR\n" +
-	"statements\"`\n" +
+	"statements\x12?\n" +
+	"\x0fstore_latencies\x18\x06 \x03(\v2\x16.hotsplit.StoreLatencyR\x0estoreLatencies\"`\n" +
 	"\x0fStatementCounts\x12\x14\n" +
 	"\x05reads\x18\x01 \x03(\x04R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x03(\x04R\x06writes\x12\x1f\n" +
@@ -935,7 +1100,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\bend_time\x18\x02 \x01(\x03R\aendTime\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\x03R\x04step\"I\n" +
 	"\x17ListLoadSamplesResponse\x12.\n" +
-	"\asamples\x18\x01 \x03(\v2\x14.hotsplit.LoadSampleR\asamples\"\x8d\x02\n" +
+	"\asamples\x18\x01 \x03(\v2\x14.hotsplit.LoadSampleR\asamples\"\xb7\x02\n" +
 	"\tStoreLoad\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -947,8 +1112,11 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x04load\x18\a \x01(\x02R\x04load\x12\x19\n" +
 	"\bhot_load\x18\b \x01(\x02R\ahotLoad\x12\x1f\n" +
 	"\vslow_reason\x18\t \x01(\tR\n" +
-	"slowReason\"\x14\n" +
-	"\x12GetOverviewRequest\"\x8a\x05\n" +
+	"slowReason\x12\x12\n" +
+	"\x04zone\x18\n" +
+	" \x01(\tR\x04zone\x12\x14\n" +
+	"\x05fault\x18\v \x01(\tR\x05fault\"\x14\n" +
+	"\x12GetOverviewRequest\"\x88\x06\n" +
 	"\bOverview\x12,\n" +
 	"\x06sample\x18\x01 \x01(\v2\x14.hotsplit.LoadSampleR\x06sample\x122\n" +
 	"\x15is_collecting_reports\x18\x02 \x01(\bR\x13isCollectingReports\x12'\n" +
@@ -963,10 +1131,22 @@ const file_monitoring_proto_rawDesc = "" +
 	"\toperators\x18\t \x03(\v2\x18.hotsplit.OperatorStatusR\toperators\x12;\n" +
 	"\rlatest_events\x18\n" +
 	" \x03(\v2\x16.hotsplit.ClusterEventR\flatestEvents\x129\n" +
-	"\fmajor_events\x18\v \x03(\v2\x16.hotsplit.ClusterEventR\vmajorEvents\x1a=\n" +
+	"\fmajor_events\x18\v \x03(\v2\x16.hotsplit.ClusterEventR\vmajorEvents\x12(\n" +
+	"\x10store_risk_count\x18\f \x01(\rR\x0estoreRiskCount\x12&\n" +
+	"\x0fzone_risk_count\x18\r \x01(\rR\rzoneRiskCount\x12*\n" +
+	"\x05zones\x18\x0e \x03(\v2\x14.hotsplit.ZoneStatusR\x05zones\x1a=\n" +
 	"\x0fGroupNamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"m\n" +
+	"\fStoreLatency\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12#\n" +
+	"\rrequest_count\x18\x02 \x01(\rR\frequestCount\x12\x1d\n" +
+	"\n" +
+	"late_count\x18\x03 \x01(\rR\tlateCount\"s\n" +
+	"\x14RouterReportResponse\x12:\n" +
+	"\rprobed_stores\x18\x01 \x03(\v2\x15.hotsplit.NodeAddressR\fprobedStores\x12\x1f\n" +
+	"\vprobe_count\x18\x02 \x01(\rR\n" +
+	"probeCountB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_monitoring_proto_rawDescOnce sync.Once
@@ -980,7 +1160,7 @@ func file_monitoring_proto_rawDescGZIP() []byte {
 	return file_monitoring_proto_rawDescData
 }
 
-var file_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_monitoring_proto_goTypes = []any{
 	(*RouterReport)(nil),            // 0: hotsplit.RouterReport
 	(*StatementCounts)(nil),         // 1: hotsplit.StatementCounts
@@ -992,29 +1172,36 @@ var file_monitoring_proto_goTypes = []any{
 	(*StoreLoad)(nil),               // 7: hotsplit.StoreLoad
 	(*GetOverviewRequest)(nil),      // 8: hotsplit.GetOverviewRequest
 	(*Overview)(nil),                // 9: hotsplit.Overview
-	nil,                             // 10: hotsplit.Overview.GroupNamesEntry
-	(*ClusterEvent)(nil),            // 11: hotsplit.ClusterEvent
-	(*NodeLiveness)(nil),            // 12: hotsplit.NodeLiveness
-	(*OperatorStatus)(nil),          // 13: hotsplit.OperatorStatus
+	(*StoreLatency)(nil),            // 10: hotsplit.StoreLatency
+	(*RouterReportResponse)(nil),    // 11: hotsplit.RouterReportResponse
+	nil,                             // 12: hotsplit.Overview.GroupNamesEntry
+	(*ClusterEvent)(nil),            // 13: hotsplit.ClusterEvent
+	(*NodeLiveness)(nil),            // 14: hotsplit.NodeLiveness
+	(*OperatorStatus)(nil),          // 15: hotsplit.OperatorStatus
+	(*ZoneStatus)(nil),              // 16: hotsplit.ZoneStatus
+	(*NodeAddress)(nil),             // 17: hotsplit.NodeAddress
 }
 var file_monitoring_proto_depIdxs = []int32{
 	1,  // 0: hotsplit.RouterReport.statements:type_name -> hotsplit.StatementCounts
-	3,  // 1: hotsplit.LoadSample.groups:type_name -> hotsplit.GroupLoad
-	4,  // 2: hotsplit.LoadSample.values:type_name -> hotsplit.ValueLoad
-	11, // 3: hotsplit.LoadSample.events:type_name -> hotsplit.ClusterEvent
-	2,  // 4: hotsplit.ListLoadSamplesResponse.samples:type_name -> hotsplit.LoadSample
-	2,  // 5: hotsplit.Overview.sample:type_name -> hotsplit.LoadSample
-	12, // 6: hotsplit.Overview.down_nodes:type_name -> hotsplit.NodeLiveness
-	7,  // 7: hotsplit.Overview.stores:type_name -> hotsplit.StoreLoad
-	10, // 8: hotsplit.Overview.group_names:type_name -> hotsplit.Overview.GroupNamesEntry
-	13, // 9: hotsplit.Overview.operators:type_name -> hotsplit.OperatorStatus
-	11, // 10: hotsplit.Overview.latest_events:type_name -> hotsplit.ClusterEvent
-	11, // 11: hotsplit.Overview.major_events:type_name -> hotsplit.ClusterEvent
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 1: hotsplit.RouterReport.store_latencies:type_name -> hotsplit.StoreLatency
+	3,  // 2: hotsplit.LoadSample.groups:type_name -> hotsplit.GroupLoad
+	4,  // 3: hotsplit.LoadSample.values:type_name -> hotsplit.ValueLoad
+	13, // 4: hotsplit.LoadSample.events:type_name -> hotsplit.ClusterEvent
+	2,  // 5: hotsplit.ListLoadSamplesResponse.samples:type_name -> hotsplit.LoadSample
+	2,  // 6: hotsplit.Overview.sample:type_name -> hotsplit.LoadSample
+	14, // 7: hotsplit.Overview.down_nodes:type_name -> hotsplit.NodeLiveness
+	7,  // 8: hotsplit.Overview.stores:type_name -> hotsplit.StoreLoad
+	12, // 9: hotsplit.Overview.group_names:type_name -> hotsplit.Overview.GroupNamesEntry
+	15, // 10: hotsplit.Overview.operators:type_name -> hotsplit.OperatorStatus
+	13, // 11: hotsplit.Overview.latest_events:type_name -> hotsplit.ClusterEvent
+	13, // 12: hotsplit.Overview.major_events:type_name -> hotsplit.ClusterEvent
+	16, // 13: hotsplit.Overview.zones:type_name -> hotsplit.ZoneStatus
+	17, // 14: hotsplit.RouterReportResponse.probed_stores:type_name -> hotsplit.NodeAddress
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_monitoring_proto_init() }
@@ -1023,13 +1210,14 @@ func file_monitoring_proto_init() {
 		return
 	}
 	file_controller_proto_init()
+	file_survey_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_monitoring_proto_rawDesc), len(file_monitoring_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

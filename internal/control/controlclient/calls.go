@@ -95,7 +95,12 @@ func (c *Client) GetStatus(ctx context.Context) (*protocol.ClusterStatus, error)
 // GetFreshStatus is GetStatus from heartbeats that arrive after the call. It waits up to
 // 2.5 s for a store that has just stopped.
 func (c *Client) GetFreshStatus(ctx context.Context) (*protocol.ClusterStatus, error) {
-	request := &protocol.GetStatusRequest{IsFresh: true}
+	return c.CheckStop(ctx, nil, nil)
+}
+
+// CheckStop is GetFreshStatus with a StopCheck for the given stores and zones.
+func (c *Client) CheckStop(ctx context.Context, stores, zones []string) (*protocol.ClusterStatus, error) {
+	request := &protocol.GetStatusRequest{IsFresh: true, StoppedStores: stores, StoppedZones: zones}
 	return callLeader[protocol.ClusterStatus](ctx, c, protocol.MethodGetStatus, requestTimeout, request)
 }
 

@@ -45,9 +45,9 @@ func (h *storeHandler) handleHeartbeat(ctx context.Context, request *protocol.St
 		return nil, err
 	}
 	now := time.Now()
-	state.isDead = false
 	// After a controller failover the boot id is unknown, and the leaders' reports are current.
 	isRestarted := state.bootID != 0 && state.bootID != request.BootId
+	h.state.stores.recordHeartbeat(state, isRestarted)
 	if isRestarted && request.Full && len(request.Partitions)+len(request.Followers) < h.state.directory.replicaCounts[state.record.StoreId] {
 		state.inventory = newStartInventory(request, now)
 	}

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -16,6 +17,7 @@ type metrics struct {
 	operatorSeconds *prometheus.HistogramVec
 
 	leader, stores, partitions, routers, operators *prometheus.Desc
+	faultyStores, zoneStores, zonePartitions       *prometheus.Desc
 }
 
 func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
@@ -28,11 +30,15 @@ func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
 		operatorSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: prefix + "operator_seconds", Help: "Duration of a split, merge, move or leader transfer.", Buckets: prometheus.ExponentialBuckets(0.004, 4, 10),
 		}, []string{"kind", "outcome"}),
-		leader:     prometheus.NewDesc(prefix+"leader", "1 on the leading controller, otherwise 0.", nil, nil),
-		stores:     prometheus.NewDesc(prefix+"stores", "Stores in each state.", []string{"state"}, nil),
-		partitions: prometheus.NewDesc(prefix+"partitions", "Partitions: all, under_replicated or unavailable.", []string{"state"}, nil),
-		routers:    prometheus.NewDesc(prefix+"routers", "Routers that watch the catalog.", nil, nil),
-		operators:  prometheus.NewDesc(prefix+"operators", "Splits, merges and moves in progress.", nil, nil),
+		leader:       prometheus.NewDesc(prefix+"leader", "1 on the leading controller, otherwise 0.", nil, nil),
+		stores:       prometheus.NewDesc(prefix+"stores", "Stores in each state.", []string{"state"}, nil),
+		partitions:   prometheus.NewDesc(prefix+"partitions", "Partitions: all, under_replicated, unavailable, at_store_risk or at_zone_risk.", []string{"state"}, nil),
+		routers:      prometheus.NewDesc(prefix+"routers", "Routers that watch the catalog.", nil, nil),
+		operators:    prometheus.NewDesc(prefix+"operators", "Splits, merges and moves in progress.", nil, nil),
+		faultyStores: prometheus.NewDesc(prefix+"faulty_stores", "Stores that are slow, keep failing or cannot reach their peers.", nil, nil),
+		zoneStores:   prometheus.NewDesc(prefix+"zone_stores", "Stores of a zone: all or running.", []string{"zone", "state"}, nil),
+		zonePartitions: prometheus.NewDesc(prefix+"zone_critical_partitions",
+			"Partitions that would become unavailable without a zone.", []string{"zone"}, nil),
 	}
 	if registerer != nil {
 		registerer.MustRegister(m, m.planSeconds, m.operatorSeconds)
@@ -42,7 +48,7 @@ func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
 
 // Describe implements prometheus.Collector.
 func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{m.leader, m.stores, m.partitions, m.routers, m.operators} {
+	for _, description := range []*prometheus.Desc{m.leader, m.stores, m.partitions, m.routers, m.operators, m.faultyStores, m.zoneStores, m.zonePartitions} {
 		descriptions <- description
 	}
 }
@@ -63,8 +69,20 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 		return
 	}
 	storeCounts := map[protocol.StoreState]uint32{}
+	var faultyCount uint32
 	for _, storeStatus := range status.Stores {
 		storeCounts[storeStatus.State]++
+		if storeStatus.Fault != "" || isStoreRunning(storeStatus) && storeStatus.Statistics.GetSlowReason() != "" {
+			faultyCount++
+		}
+	}
+	sendGauge(m.faultyStores, faultyCount)
+	for _, zone := range status.Zones {
+		if utf8.ValidString(zone.Name) { // Prometheus refuses other labels.
+			sendGauge(m.zoneStores, zone.StoreCount, zone.Name, "all")
+			sendGauge(m.zoneStores, zone.RunningCount, zone.Name, "running")
+			sendGauge(m.zonePartitions, zone.CriticalCount, zone.Name)
+		}
 	}
 	for state := range protocol.StoreState_name {
 		sendGauge(m.stores, storeCounts[protocol.StoreState(state)], FormatStoreState(protocol.StoreState(state)))
@@ -72,6 +90,8 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	sendGauge(m.partitions, status.PartitionCount, "all")
 	sendGauge(m.partitions, status.UnderReplicatedCount, "under_replicated")
 	sendGauge(m.partitions, status.UnavailableCount, "unavailable")
+	sendGauge(m.partitions, status.StoreRiskCount, "at_store_risk")
+	sendGauge(m.partitions, status.ZoneRiskCount, "at_zone_risk")
 	sendGauge(m.routers, status.RouterCount)
 	sendGauge(m.operators, uint32(len(status.Operators)))
 }

@@ -44,6 +44,7 @@ func (m *monitor) observeCluster(sample *protocol.LoadSample) *protocol.Overview
 	overview.IsCollectingReports = isCollecting || conditions[nodeUp] > 0 && !sample.HasLoad
 	if !overview.IsCollectingReports {
 		sample.UnavailableCount, overview.UnderReplicatedCount = status.UnavailableCount, status.UnderReplicatedCount
+		overview.StoreRiskCount, overview.ZoneRiskCount, overview.Zones = status.StoreRiskCount, status.ZoneRiskCount, status.Zones
 	}
 	loadhistory.RecordStatements(sample, m.routers.takeStatements())
 	events, _ := m.state.selectEvents(&protocol.ListEventsRequest{AfterId: m.lastEventID})
@@ -62,7 +63,7 @@ func (m *monitor) observeNodes(overview *protocol.Overview, status *protocol.Clu
 		load := &protocol.StoreLoad{
 			StoreId: store.StoreId, Address: store.Address, State: FormatStoreState(store.State),
 			ReplicaCount: store.ReplicaCount, LeaderCount: store.LeaderCount, SizeBytes: store.SizeBytes,
-			SlowReason: store.Statistics.GetSlowReason(),
+			SlowReason: store.Statistics.GetSlowReason(), Zone: store.Zone, Fault: store.Fault,
 		}
 		if store.State != protocol.StoreState_STORE_LOST {
 			condition := m.classifyStore(store)

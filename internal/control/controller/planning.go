@@ -38,9 +38,9 @@ func (s *scheduler) runPlanner() {
 	for s.state.planRequests.wait(s.state.ctx, min(max(planInterval, (routinePauseFactor-urgentPauseFactor)*duration), maxPlanInterval)) {
 		startTime := time.Now()
 		s.state.mu.Lock()
-		s.updateLiveness(startTime.Sub(lastRoundTime) - (1+urgentPauseFactor)*duration)
+		s.state.updateLiveness(startTime.Sub(lastRoundTime) - (1+urgentPauseFactor)*duration)
 		lastRoundTime = startTime
-		s.state.updateIsolation()
+		s.state.updateFaults()
 		s.operators.cancelBlockedOperators()
 		if s.state.stores.isAwaitingReports() {
 			s.state.mu.Unlock()
@@ -68,20 +68,6 @@ func (s *scheduler) runPlanner() {
 	}
 }
 
-// updateLiveness marks stores dead. Silence does not count while this process
-// was paused or heard from no store at all: then the fault is likely its own.
-func (s *scheduler) updateLiveness(sinceLastRound time.Duration) {
-	if sinceLastRound > storeDownTimeout || s.state.stores.countRunningStores() == 0 {
-		s.state.stores.observingSince = time.Now()
-	}
-	for _, state := range s.state.stores.byID {
-		if !state.isDead && s.state.stores.getLiveness(state) == protocol.StoreState_STORE_DEAD {
-			state.isDead = true
-			s.state.queueEventLocked(newStoreEvent(state.record, "is dead; replacing its replicas"))
-		}
-	}
-}
-
 // isAwaitingReports reports whether a store that may be running has yet to
 // describe itself to this service. The caller holds mu.
 func (t *storeTable) isAwaitingReports() bool {
@@ -89,7 +75,7 @@ func (t *storeTable) isAwaitingReports() bool {
 		return false
 	}
 	for _, state := range t.byID {
-		if !isLost(state.record) && !state.isDead && (state.fullReportTime.IsZero() || !state.isRunning()) {
+		if !isLost(state.record) && !state.downtime.isDown && (state.fullReportTime.IsZero() || !state.isRunning()) {
 			return true
 		}
 	}
@@ -109,7 +95,7 @@ func (s *clusterState) fillView(view *placement.Cluster) {
 	for _, state := range s.stores.listStores() {
 		view.Stores = append(view.Stores, placement.Store{
 			ID: state.record.StoreId, Zone: state.record.Zone, Machine: state.record.Machine,
-			State: s.stores.getPlacementState(state), IsDraining: state.record.Draining, IsIsolated: state.isIsolated,
+			State: s.stores.getPlacementState(state), IsDraining: state.record.Draining, Fault: state.fault,
 			Statistics: state.statistics,
 		})
 	}
@@ -144,6 +130,8 @@ func (t *storeTable) getPlacementState(state *storeState) placement.StoreState {
 		return placement.StoreLost
 	case liveness == protocol.StoreState_STORE_DEAD:
 		return placement.StoreDead
+	case liveness == protocol.StoreState_STORE_DOWN && t.measureSilence(state) > t.getDemotionTimeout():
+		return placement.StoreAbsent
 	case liveness == protocol.StoreState_STORE_DOWN || state.statistics.GetStopping():
 		return placement.StoreUnavailable
 	default:

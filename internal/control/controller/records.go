@@ -31,6 +31,7 @@ const (
 	pinTag           = 'p' // Start and end key: KeySpan.
 	routeTag         = 'r' // Start key: Route.
 	storeTag         = 's' // Store id: StoreRecord.
+	downtimeTag      = 't' // Store id: StoreDowntime.
 	substitutionTag  = 'u' // Partition id: WitnessQuery with a granted substitution.
 	sharedStoreTag   = 'w' // NodeAddress with catalogCopier.sharedStoreID.
 	// The monitor loads the records from livenessTag on.
@@ -165,6 +166,8 @@ func (s *service) loadRecord(tag byte, value []byte) error {
 		return decodeRecord(value, func(node *protocol.NodeAddress) { s.copier.sharedStoreID = node.StoreId })
 	case substitutionTag:
 		return decodeRecord(value, func(query *protocol.WitnessQuery) { s.state.substitutions[query.Partition.PartitionId] = query })
+	case downtimeTag:
+		return decodeRecord(value, s.state.installDowntime)
 	case storeTag:
 		return decodeRecord(value, func(record *protocol.StoreRecord) { s.state.stores.byID[record.StoreId] = &storeState{record: record} })
 	}

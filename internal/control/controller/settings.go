@@ -19,6 +19,7 @@ const (
 	DefaultReplicationFactor = 3
 	DefaultSpreadValueBytes  = 64 << 20
 	DefaultStoreDeadTimeout  = 30 * time.Second
+	DefaultZoneDeadTimeout   = 6 * time.Hour
 )
 
 const minPartitionBytes = 16 << 10
@@ -33,6 +34,7 @@ func completeSettings(settings *protocol.ClusterSettings) (*protocol.ClusterSett
 		MaxPartitionBytes:           cmp.Or(settings.GetMaxPartitionBytes(), placement.DefaultMaxPartitionBytes),
 		AutoSplitDisabled:           settings.GetAutoSplitDisabled(),
 		StoreDeadTimeoutNanoseconds: cmp.Or(settings.GetStoreDeadTimeoutNanoseconds(), int64(DefaultStoreDeadTimeout)),
+		ZoneDeadTimeoutNanoseconds:  int64(GetZoneDeadTimeout(settings)),
 	}
 	switch factor := settings.ReplicationFactor; {
 	case factor != 1 && factor != 3 && factor != 5:
@@ -44,8 +46,15 @@ func completeSettings(settings *protocol.ClusterSettings) (*protocol.ClusterSett
 			"invalid spread size %d: expected 0 or at least %d bytes", spreadValueBytes, minPartitionBytes)
 	case time.Duration(settings.StoreDeadTimeoutNanoseconds) < storeDownTimeout:
 		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid store dead timeout %v: expected at least %v", time.Duration(settings.StoreDeadTimeoutNanoseconds), storeDownTimeout)
+	case GetZoneDeadTimeout(settings) < storeDownTimeout:
+		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid zone dead timeout %v: expected at least %v", GetZoneDeadTimeout(settings), storeDownTimeout)
 	}
 	return settings, nil
+}
+
+// GetZoneDeadTimeout returns the setting, or its default if settings has none.
+func GetZoneDeadTimeout(settings *protocol.ClusterSettings) time.Duration {
+	return cmp.Or(time.Duration(settings.GetZoneDeadTimeoutNanoseconds()), DefaultZoneDeadTimeout)
 }
 
 // GetSpreadValueBytes returns the setting, or its default if settings has none.
@@ -66,10 +75,10 @@ func newPlacementConfig(settings *protocol.ClusterSettings) placement.Config {
 
 // FormatSettings describes settings in one line.
 func FormatSettings(settings *protocol.ClusterSettings) string {
-	return fmt.Sprintf("replication factor %d, max partition size %s, spread size %s, auto-split %t, store dead timeout %v",
+	return fmt.Sprintf("replication factor %d, max partition size %s, spread size %s, auto-split %t, store dead timeout %v, zone dead timeout %v",
 		settings.GetReplicationFactor(), humanize.IBytes(settings.GetMaxPartitionBytes()),
 		humanize.IBytes(GetSpreadValueBytes(settings)),
-		!settings.GetAutoSplitDisabled(), time.Duration(settings.GetStoreDeadTimeoutNanoseconds()))
+		!settings.GetAutoSplitDisabled(), time.Duration(settings.GetStoreDeadTimeoutNanoseconds()), GetZoneDeadTimeout(settings))
 }
 
 func (s *clusterState) setSettings(ctx context.Context, request *protocol.ClusterSettings) (*protocol.ControllerAck, error) {

@@ -65,7 +65,7 @@ func newClusterState(term *leaderTerm) *clusterState {
 		substitutions:  map[uint64]*protocol.WitnessQuery{},
 	}
 	s.stores = storeTable{
-		byID: map[uint64]*storeState{}, startTime: term.startTime,
+		byID: map[uint64]*storeState{}, zoneOutages: map[string]zoneOutage{}, startTime: term.startTime,
 		getCluster: func() *protocol.ClusterRecord { return s.cluster },
 	}
 	s.directory = newDirectory(s.watchers.queueRoute)

@@ -52,17 +52,20 @@ func (m *monitor) getStatus(ctx context.Context, request *protocol.GetStatusRequ
 	for _, entry := range m.state.directory.byID {
 		m.state.stores.addPartitionStatus(status, stores, entry, now)
 	}
-	unavailable := status.UnavailablePartitions
-	slices.SortFunc(unavailable, func(a, b *protocol.UnavailablePartition) int {
-		return cmp.Compare(a.PartitionId, b.PartitionId)
-	})
-	status.UnavailablePartitions = unavailable[:min(len(unavailable), maxListedPartitionCount)]
-	return status, nil
+	status.UnavailablePartitions = selectListedPartitions(status.UnavailablePartitions)
+	var err error
+	status.StopCheck, err = m.state.checkStop(request)
+	return status, err
+}
+
+func selectListedPartitions(partitions []*protocol.UnavailablePartition) []*protocol.UnavailablePartition {
+	slices.SortFunc(partitions, func(a, b *protocol.UnavailablePartition) int { return cmp.Compare(a.PartitionId, b.PartitionId) })
+	return partitions[:min(len(partitions), maxListedPartitionCount)]
 }
 
 // newStatus returns a status without stores and partitions. route is the controller group's. The caller holds mu.
 func (m *monitor) newStatus(route *protocol.Route) *protocol.ClusterStatus {
-	status := &protocol.ClusterStatus{ClusterId: m.state.clusterID, RouterCount: uint32(m.state.watchers.getRouterCount())}
+	status := &protocol.ClusterStatus{ClusterId: m.state.clusterID, RouterCount: uint32(m.state.watchers.getRouterCount()), Zones: m.state.listZones()}
 	for _, member := range route.GetPartition().GetReplicas() {
 		status.Controllers = append(status.Controllers, &protocol.ControllerStatus{
 			ControllerId: member.StoreId, Address: member.Address, Leader: member.StoreId == route.LeaderStoreId, Voter: member.IsNewVoter(),
@@ -94,7 +97,7 @@ func (t *storeTable) addStoreStatus(status *protocol.ClusterStatus) map[uint64]*
 		record := state.record
 		storeStatus := &protocol.StoreStatus{
 			StoreId: record.StoreId, Address: record.Address, Zone: record.Zone, Machine: record.Machine,
-			State: t.getLiveness(state), Statistics: state.statistics,
+			State: t.getLiveness(state), Statistics: state.statistics, Fault: state.fault,
 		}
 		if !state.heartbeatTime.IsZero() {
 			storeStatus.HeartbeatAgeNanoseconds = int64(now.Sub(state.heartbeatTime))
@@ -134,21 +137,19 @@ func (t *storeTable) addPartitionStatus(status *protocol.ClusterStatus, stores m
 			voterCount++
 		}
 		storeStatus, state := stores[replica.StoreId], t.byID[replica.StoreId]
-		if storeStatus == nil {
+		if storeStatus == nil || state == nil {
 			continue
 		}
-		isRunning := isStoreRunning(storeStatus)
-		_, isRecovering := slices.BinarySearch(state.recoveringIDs, partition.PartitionId)
+		isRunning, isWorking := isStoreRunning(storeStatus), state.isWorking(partition.PartitionId, now)
 		if replica.IsOldVoter() { // A joint configuration needs a majority of these too.
 			oldVoterCount++
-			if isRunning && !isRecovering {
+			if isWorking {
 				workingOldVoterCount++
 			}
 		}
-		if replica.IsNewVoter() && isRunning && !isRecovering {
+		if replica.IsNewVoter() && isWorking {
 			workingStoreIDs = append(workingStoreIDs, replica.StoreId)
-			isMissing := state.inventory.lacksReplica(partition.PartitionId, now)
-			if isMissing || slices.Contains(entry.laggingStoreIDs, replica.StoreId) {
+			if entry.isLagging(state, now) {
 				laggingCount++
 				storeStatus.LaggingCount++
 			}
@@ -179,6 +180,8 @@ func (t *storeTable) addPartitionStatus(status *protocol.ClusterStatus, stores m
 		status.UnavailablePartitions = append(status.UnavailablePartitions, &protocol.UnavailablePartition{
 			PartitionId: partition.PartitionId, LeaderStoreId: leaderStoreID, VoterStoreIds: partition.ListVoterStoreIDs(), WorkingStoreIds: append([]uint64(nil), workingStoreIDs...),
 		})
+	} else {
+		t.addRisks(status, stores, entry, now)
 	}
 }
 

@@ -148,6 +148,7 @@ func (u *update) removeStore(state *storeState) error {
 	cluster := u.editCluster()
 	cluster.RemovedStoreIds = append(cluster.RemovedStoreIds[max(0, len(cluster.RemovedStoreIds)-retainedRemovedStoreCount+1):], storeID)
 	u.deleteRecord(newIDKey(storeTag, storeID))
+	u.deleteRecord(newIDKey(downtimeTag, storeID))
 	u.addEvent(newStoreEvent(state.record, "was removed"))
 	u.afterCommit(func() {
 		delete(s.stores.byID, storeID)

@@ -32,9 +32,10 @@ type storeState struct {
 	heartbeatTime    time.Time // Zero before the first heartbeat.
 	fullReportTime   time.Time // Zero while a full report is required.
 	copyTime         time.Time // When a copy to the store last advanced.
-	isDead           bool      // As last logged.
 	cutOffTime       time.Time // Since when isCutOff holds, or zero.
-	isIsolated       bool      // See updateIsolation.
+	fault            string    // Why the planner drains it, or "". See updateFaults.
+
+	downtime, savedDowntime downtime
 }
 
 func (s *storeState) isRunning() bool {
@@ -61,7 +62,9 @@ type storeTable struct {
 	startTime    time.Time // Of the term.
 	// observingSince is when this service last began to receive heartbeats
 	// without interruption. Earlier silence does not count against a store.
-	observingSince time.Time
+	observingSince    time.Time
+	lastHeartbeatTime time.Time             // Of any store.
+	zoneOutages       map[string]zoneOutage // By zone.
 }
 
 // getLiveness returns the state of a store, ignoring a drain.
@@ -71,16 +74,11 @@ func (t *storeTable) getLiveness(state *storeState) protocol.StoreState {
 		return protocol.StoreState_STORE_LOST
 	case state.isRunning():
 		return protocol.StoreState_STORE_UP
-	case state.isDead || t.measureSilence(state) > time.Duration(t.getCluster().Settings.StoreDeadTimeoutNanoseconds):
+	case state.downtime.isDead:
 		return protocol.StoreState_STORE_DEAD
 	default:
 		return protocol.StoreState_STORE_DOWN
 	}
-}
-
-// measureSilence returns for how long a store could have sent a heartbeat but has not.
-func (t *storeTable) measureSilence(state *storeState) time.Duration {
-	return min(time.Since(state.heartbeatTime), time.Since(state.registrationTime), time.Since(t.observingSince))
 }
 
 // listStores returns the stores in id order.

@@ -172,6 +172,7 @@ func (s *clusterState) flushChanges() {
 			}
 			u.deleteEndedOperators()
 			u.deleteEndedSubstitutions()
+			u.saveDowntimes()
 			for _, event := range s.events.queued {
 				u.addEvent(event)
 			}

@@ -28,6 +28,7 @@ func (r *round) balanceStores() {
 	if len(r.activeStores) < 2 || hasLoadFallen || r.now < r.loadChangeTime+routineDelay {
 		return
 	}
+	r.restoreLeaderCounts()
 	r.recordImbalances()
 	for _, source := range r.listSources() {
 		r.indexReplicas()
@@ -155,7 +156,7 @@ func (r *round) listMoveCandidates(source *store) []moveCandidate {
 	receivers := r.listReceivers(source)
 	candidates := make([]moveCandidate, len(receivers))
 	for _, p := range source.partitions {
-		if !r.canBalance(p) || !canSendCopy(p) || p.hasSlowVoter() {
+		if !r.canBalance(p) || !canSendCopy(p) || p.isDegraded() {
 			continue
 		}
 		moved, leaderUsage := r.getReplicaUsage(p)

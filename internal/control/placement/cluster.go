@@ -26,6 +26,9 @@ const (
 	// StoreUnavailable missed heartbeats or is stopping. It keeps its replicas
 	// and receives no new ones.
 	StoreUnavailable
+	// StoreAbsent has been silent for long enough to stop voting. It keeps its
+	// replicas as learners, because it or its whole zone is expected to return.
+	StoreAbsent
 	// StoreDead has been silent for long enough to replace its replicas. It
 	// may still return.
 	StoreDead
@@ -42,8 +45,8 @@ type Store struct {
 	State   StoreState
 	// IsDraining asks for all replicas to be moved away.
 	IsDraining bool
-	// IsIsolated is set for a store that cannot reach its peers. The planner drains it.
-	IsIsolated bool
+	// Fault is set for a store that runs but must be drained, for example "cannot reach its peers".
+	Fault string
 	// Statistics is from the latest heartbeat and may be nil.
 	Statistics *protocol.StoreStatistics
 }

@@ -95,7 +95,7 @@ func (r *round) canMerge(left, right *partition) bool {
 // canStartMerge requires every replica to be up, because a merge freezes the
 // right partition until all its replicas have applied the freeze.
 func (r *round) canStartMerge(p *partition) bool {
-	return p.isStable && !p.hasSlowVoter() && r.canStartOperator(p, routineClass) &&
+	return p.isStable && !p.isDegraded() && r.canStartOperator(p, routineClass) &&
 		!slices.ContainsFunc(p.voters, func(s *store) bool { return s.mergingCount >= maxMergingReplicas })
 }
 

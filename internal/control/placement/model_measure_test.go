@@ -149,15 +149,15 @@ func (m *model) listValuePartitions(values ...uint64) []Partition {
 
 // countStores returns the number of stores with a voter and with a leader of
 // the partitions.
-func countStores(partitions []Partition) (voterStoreCount, leaderStoreCount int) {
-	voters, leaders := map[uint64]bool{}, map[uint64]bool{}
+func countStores(partitions []Partition) (replicaStoreCount, leaderStoreCount int) {
+	members, leaders := map[uint64]bool{}, map[uint64]bool{}
 	for _, p := range partitions {
 		leaders[p.Route.LeaderStoreId] = true
-		for _, storeID := range listVoters(p.Route.Partition) {
-			voters[storeID] = true
+		for _, replica := range p.Route.Partition.Replicas {
+			members[replica.StoreId] = true
 		}
 	}
-	return len(voters), len(leaders)
+	return len(members), len(leaders)
 }
 
 func (m *model) getPeerCounts() []float64 {

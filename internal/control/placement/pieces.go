@@ -55,8 +55,10 @@ func (r *round) countPieces(set *pieceSet) {
 		return
 	}
 	set.counts = make([]pieceCounts, len(r.stores))
+	voterCount := 0
 	for index := range set.partitions {
 		set.addPlacement(set.partitions[index].placement, 1)
+		voterCount += set.partitions[index].getVoterCount()
 	}
 	// A value with many pieces on each store gets slack, so that balancing can move them.
 	getShare := func(count, storeCount int) int32 {
@@ -64,7 +66,7 @@ func (r *round) countPieces(set *pieceSet) {
 		return int32(share + share/8)
 	}
 	set.limits = pieceCounts{
-		replicaCount: getShare(len(set.partitions)*set.partitions[0].group.ReplicaCount, len(r.activeStores)),
+		replicaCount: getShare(voterCount, len(r.activeStores)),
 		leaderCount:  getShare(len(set.partitions), r.leaderStoreCount),
 	}
 }

@@ -34,13 +34,11 @@ func (r *round) repairPartitions() {
 	var damaged, conflicting []*partition
 	for index := range r.partitions {
 		p := &r.partitions[index]
-		if !r.canStartOperator(p, repairClass) || r.now < p.history.nextRepairTime {
+		if !r.canStartOperator(p, repairClass) || !p.isStable && r.demoteVoters(p) || r.now < p.history.nextRepairTime {
 			continue
 		}
 		if !p.isStable {
-			if !r.demoteLostVoter(p) {
-				damaged = append(damaged, p)
-			}
+			damaged = append(damaged, p)
 			continue
 		}
 		minConflictCount, isKnown := minConflictCounts[len(p.voters)]
@@ -57,7 +55,7 @@ func (r *round) repairPartitions() {
 		if searchCount >= maxRepairSearchCount || r.isAtOperatorLimit() {
 			return
 		}
-		if !canSendCopy(p) {
+		if !canSendCopy(p) && !r.canPromoteLearner(p) {
 			continue
 		}
 		searchCount++
@@ -92,48 +90,6 @@ func (r *round) recordRepairEnd(p *partition) {
 
 func (r *round) hasStalledRepair(s *store) bool { return r.now < s.history.stallHoldEndTime }
 
-// demoteLostVoter makes the lost one of three voters a learner, and reports whether
-// it did. That copies nothing, so it does not queue behind the repair. While the lost
-// store is a voter, a restart of either other one blocks the partition until the
-// operator forgets the store.
-func (r *round) demoteLostVoter(p *partition) bool {
-	lost := p.findLostVoter()
-	if lost == nil || r.isAtOperatorLimit() {
-		return false
-	}
-	target := placement{voters: removeStore(p.voters, lost)}
-	if p.leader != lost {
-		target.leader = p.leader
-	}
-	learnerIDs := []uint64{lost.ID}
-	for _, replica := range p.descriptor.Replicas {
-		// The copy of a cancelled move continues, and the repair promotes it.
-		if replica.Role == protocol.ReplicaRole_ROLE_LEARNER && r.getStore(replica.StoreId).State != StoreLost {
-			learnerIDs = append(learnerIDs, replica.StoreId)
-		}
-	}
-	r.addRepair(p, target, Operator{Learners: learnerIDs, Reason: r.describeDamage(p, false)})
-	return true
-}
-
-// findLostVoter returns the store that demoteLostVoter would demote, or nil.
-func (p *partition) findLostVoter() *store {
-	lostIndex := slices.IndexFunc(p.voters, func(s *store) bool { return s.State == StoreLost })
-	if lostIndex < 0 || len(p.voters) != 3 || p.descriptor.IsJoint() {
-		return nil
-	}
-	return p.voters[lostIndex]
-}
-
-// cancelForDemotion cancels the copy or the scan that a demotion would wait for. That counts as no failure.
-func (r *round) cancelForDemotion(p *partition) {
-	isSlow := p.operator.Kind == Move || p.operator.Kind == Split && len(p.operator.SplitKeys) == 0
-	if lost := p.findLostVoter(); isSlow && lost != nil && !slices.Contains(p.operator.Learners, lost.ID) {
-		p.history.hasPendingResult, p.history.repairTargetIDs = false, nil
-		r.cancelOperator(p)
-	}
-}
-
 // getMinConflictCount returns the conflicts of the best possible placement.
 func (r *round) getMinConflictCount(replicaCount int) int {
 	var voters []*store
@@ -157,7 +113,7 @@ func (r *round) repairMembership(p *partition) {
 	for _, replica := range p.descriptor.Replicas {
 		switch s := r.getStore(replica.StoreId); {
 		case s.State == StoreLost:
-		case s.State == StoreDead || (s.State == StoreUnavailable && !replica.IsNewVoter()):
+		case s.State == StoreDead || (s.State != StoreUp && !replica.IsNewVoter()):
 			absent = append(absent, s)
 		case !replica.IsNewVoter():
 			learners = append(learners, s)
@@ -168,19 +124,21 @@ func (r *round) repairMembership(p *partition) {
 		}
 	}
 	// A learner may already hold the data, so it is promoted before any other
-	// store is considered.
+	// store is considered, unless an awaited one is in a better zone.
 	for _, s := range learners {
-		if s.isActive() && !r.hasStalledRepair(s) && len(kept) < p.group.ReplicaCount {
+		isBetter := func(awaited *store) bool { return countConflictsWith(awaited, kept) < countConflictsWith(s, kept) }
+		if s.isActive() && !r.hasStalledRepair(s) && len(kept) < p.group.ReplicaCount && !slices.ContainsFunc(p.awaitedLearners, isBetter) {
 			kept = append(kept, s)
 		}
 	}
 	for len(kept) > p.group.ReplicaCount {
 		kept = removeStore(kept, findWorstVoter(kept))
 	}
+	p.awaitedLearners = p.awaitedLearners[:min(len(p.awaitedLearners), p.group.ReplicaCount-len(kept))]
 	selector := r.newSelector(p)
 	selector.avoidsStalledTargets = true
 	target := selector.selectPlacement(kept)
-	if len(target.voters) < p.group.ReplicaCount {
+	if len(target.voters) < p.getVoterCount() {
 		selector.ignoresFullHold = true // A missing replica is worse than another move for space.
 		target = selector.selectPlacement(kept)
 	}
@@ -190,13 +148,16 @@ func (r *round) repairMembership(p *partition) {
 
 	// Without a spare store, a draining voter stays, and a dead one becomes a
 	// learner: a restarted replica waits for reports from voters only.
-	missingCount := p.group.ReplicaCount - len(target.voters)
+	missingCount := p.getVoterCount() - len(target.voters)
 	target.voters = append(target.voters, draining[:min(missingCount, len(draining))]...)
+	slices.SortStableFunc(absent, func(a, b *store) int {
+		return slices.Index(p.awaitedLearners, b) - slices.Index(p.awaitedLearners, a)
+	})
 	absent = absent[:min(p.group.ReplicaCount-len(target.voters), len(absent))]
 	if hasMembership(p.descriptor, target.voters, absent) || len(target.voters) == 0 {
 		p.history.nextRepairTime = r.now + repairSearchInterval
-	} else if canStartCopies(p, target) {
-		reason := r.describeDamage(p, len(target.voters) < p.group.ReplicaCount)
+	} else if canStartCopies(p, target) || canStartPromotions(p, target) {
+		reason := r.describeDamage(p, len(target.voters) < p.getVoterCount())
 		r.addRepair(p, target, Operator{Learners: listStoreIDs(absent), Reason: reason})
 	}
 }
@@ -231,8 +192,10 @@ func (r *round) describeDamage(p *partition, lacksStore bool) string {
 			reason = fmt.Sprintf("store %d is lost", s.ID)
 		case s.State == StoreDead:
 			reason = fmt.Sprintf("store %d is dead", s.ID)
-		case s.IsIsolated:
-			reason = fmt.Sprintf("store %d cannot reach its peers", s.ID)
+		case s.State == StoreAbsent:
+			reason = fmt.Sprintf("store %d is down", s.ID)
+		case s.Fault != "":
+			reason = fmt.Sprintf("store %d %s", s.ID, s.Fault)
 		case s.IsDraining:
 			reason = fmt.Sprintf("store %d is draining", s.ID)
 		}

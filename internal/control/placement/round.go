@@ -60,8 +60,11 @@ type partition struct {
 	placement
 	// operator is running or was planned in this round.
 	operator *Operator
-	// isStable is set if all replicas are voters on active stores and there are
-	// as many as the replication factor.
+	// awaitedLearners are demoted voters whose stores are expected to return. No other
+	// store replaces them, and every move keeps them.
+	awaitedLearners []*store
+	// isStable is set if all other replicas are voters on active stores, and there are
+	// as many replicas as the replication factor.
 	isStable bool
 }
 
@@ -141,6 +144,9 @@ func (r *round) addPartitions() {
 			}
 		}
 		p.voters = slices.Clip(r.voterBuffer[firstVoterIndex:])
+		if len(p.voters) < group.ReplicaCount {
+			r.setAwaitedLearners(p)
+		}
 		r.addUsage(p, 1)
 	}
 	r.partitionBuffer, r.growthPerSecond = r.partitions, slope/max(1, r.totalLoad)
@@ -207,7 +213,9 @@ func (r *round) findPartitions(keys span) []partition {
 func (r *round) addUsage(p *partition, factor float64) {
 	p.set.addPlacement(p.placement, int32(factor))
 	followerUsage, leaderUsage := r.getReplicaUsage(p)
+	leaderShare := factor / float64(len(p.voters))
 	for _, s := range p.voters {
+		s.leaderShare += leaderShare
 		if s == p.leader {
 			s.usage.add(leaderUsage, factor)
 			s.currentLoad += factor * p.currentLoad.getLeaderCost()
@@ -282,6 +290,9 @@ func (r *round) postponeRoutineWork() { r.routineStartTime = r.now + routineDela
 // addMove completes operator as a Move or TransferLeader to target and adds it.
 func (r *round) addMove(p *partition, target placement, operator Operator) {
 	operator.Kind, operator.Voters = Move, listStoreIDs(target.voters)
+	if operator.Learners == nil {
+		operator.Learners = listStoreIDs(p.awaitedLearners)
+	}
 	isNew := func(s *store) bool { return p.descriptor.FindReplicaOnStore(s.ID) == nil }
 	if p.isStable && !slices.ContainsFunc(target.voters, isNew) {
 		operator.Kind = TransferLeader
@@ -327,8 +338,10 @@ func canStartCopies(p *partition, target placement) bool {
 	return true
 }
 
-// hasSlowVoter reports whether a change of membership could make requests wait for a slow store.
-func (p *partition) hasSlowVoter() bool { return slices.ContainsFunc(p.voters, (*store).isSlow) }
+// isDegraded reports whether a change of membership could make requests wait, because a member is slow or down.
+func (p *partition) isDegraded() bool {
+	return len(p.awaitedLearners) > 0 || slices.ContainsFunc(p.voters, (*store).isSlow)
+}
 
 func canSendCopy(p *partition) bool {
 	return p.leader == nil || p.leader.copyCount < maxCopiesPerStore

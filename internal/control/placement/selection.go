@@ -126,7 +126,7 @@ func (a rank) isBetter(b rank) bool {
 		cmp.Compare(a.cost, b.cost)) < 0
 }
 
-// selectPlacement extends kept to the replication factor, or as far as there
+// selectPlacement extends kept to partition.getVoterCount, or as far as there
 // are stores, and chooses the leader. Current members are preferred by the
 // objective's margin.
 func (s selector) selectPlacement(kept []*store) placement {
@@ -136,7 +136,7 @@ func (s selector) selectPlacement(kept []*store) placement {
 	defer s.addUsage(p, 1)
 
 	target := placement{voters: slices.Clone(kept)}
-	for len(target.voters) < p.group.ReplicaCount {
+	for len(target.voters) < p.getVoterCount() {
 		// The first store, or the one that replaces the leader, may have to lead.
 		added := &followerUsage
 		if len(target.voters) == len(kept) && !slices.Contains(kept, p.leader) {
@@ -183,7 +183,7 @@ func (s selector) selectStore(voters []*store, added *usage) *store {
 	var best *store
 	var bestRank rank
 	for _, candidate := range s.stores {
-		candidateRank := rank{conflictCount: countConflictsWith(candidate, voters)}
+		candidateRank := rank{conflictCount: countConflictsWith(candidate, voters) + countConflictsWith(candidate, p.awaitedLearners)}
 		if best != nil && candidateRank.conflictCount > bestRank.conflictCount {
 			continue
 		}
@@ -282,7 +282,12 @@ func countConflicts(voters []*store) int {
 // and tolerates the loss of a zone or machine equally well.
 func isSafeMove(p *partition, target placement) bool {
 	return target.leader != nil && len(target.voters) >= len(p.voters) &&
-		countConflicts(target.voters) <= countConflicts(p.voters)
+		p.countMemberConflicts(target.voters) <= p.countMemberConflicts(p.voters)
+}
+
+// countMemberConflicts is countConflicts for voters and the awaited learners.
+func (p *partition) countMemberConflicts(voters []*store) int {
+	return countConflicts(append(slices.Clip(voters), p.awaitedLearners...))
 }
 
 func removeStore(stores []*store, removed *store) []*store {

@@ -45,8 +45,8 @@ func (r *round) spreadPieces(set *pieceSet, class operatorClass) (isPending bool
 	var origins []placement
 	for index := range set.partitions {
 		p := &set.partitions[index]
-		if !r.canStartOperator(p, class) || r.isManuallyPlaced(p) || len(p.voters) != p.group.ReplicaCount ||
-			(class != urgentClass && !p.isStable) {
+		if !r.canStartOperator(p, class) || r.isManuallyPlaced(p) || len(p.voters) != p.getVoterCount() ||
+			(class != urgentClass && (!p.isStable || len(p.awaitedLearners) > 0 && !set.isHot)) {
 			isPending = isPending || p.operator != nil
 			continue
 		}

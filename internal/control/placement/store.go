@@ -15,6 +15,8 @@ type store struct {
 	index, zoneNumber, machineNumber int
 	// usage counts every running and planned move as complete.
 	usage usage
+	// leaderShare is the leader count that an even choice among each partition's voters would give.
+	leaderShare float64
 	// currentLoad is the load by the latest reports. usage holds its average.
 	currentLoad float64
 	// availableBytes counts arriving replicas, but not leaving ones, whose space
@@ -52,18 +54,26 @@ type storeHistory struct {
 	nextSearchTime time.Duration
 	overloadCount  int
 
+	// See round.restoreLeaderCounts.
+	hasUnevenLeaders     bool
+	nextLeaderSearchTime time.Duration
+
 	nextReliefTime, fullHoldEndTime, stallHoldEndTime time.Duration
 
 	// See round.applyCPUPenalties.
 	utilization, congestion, cpuPenalty float64
 }
 
-// maxCopiesPerStore limits the snapshots of moves that are not urgent.
-const maxCopiesPerStore = 4
+const (
+	// maxCopiesPerStore limits the snapshots of moves that are not urgent.
+	maxCopiesPerStore = 4
+	// maxPromotionsPerStore replaces it for learners, which catch up with or without an operator.
+	maxPromotionsPerStore = 16
+)
 
 func (r *round) addStore(reported Store) *store {
 	s := &store{Store: reported, index: len(r.stores), availableBytes: math.Inf(1)}
-	s.IsDraining = s.IsDraining || s.IsIsolated
+	s.IsDraining = s.IsDraining || s.Fault != ""
 	s.zoneNumber = internName(r.zoneNumbers, s.Zone)
 	if s.Machine == "" {
 		s.Machine = "store " + strconv.FormatUint(s.ID, 10)
@@ -114,14 +124,16 @@ func (s *store) isActive() bool {
 }
 
 // canLead reports whether the store may receive leaderships.
-func (s *store) canLead() bool { return s.isActive() && !s.refusesWrites() && !s.isSlow() }
+func (s *store) canLead() bool {
+	return s.isActive() && !s.refusesWrites() && !s.isSlow() && !s.Statistics.GetIsCatchingUp()
+}
 
 // isSlow reports whether the store is handing over its leaderships by itself.
 func (s *store) isSlow() bool { return s.Statistics.GetSlowReason() != "" }
 
 // canKeepReplicas reports whether the store's voters may stay.
 func (s *store) canKeepReplicas() bool {
-	return s.State <= StoreUnavailable && !s.IsDraining
+	return s.State <= StoreAbsent && !s.IsDraining
 }
 
 func (s *store) canReceive(sizeBytes uint64) bool { return !s.wasFull && s.hasSpaceFor(sizeBytes) }

@@ -1,0 +1,77 @@
+package placement
+
+import (
+	"fmt"
+	"math"
+)
+
+// A store's share of leaderships is one for each n replicas that it has in partitions with n voters.
+// Its leader count is restored from leaderShareTolerance off that share, until it is within leaderShareGoal.
+const (
+	leaderShareTolerance = 0.25
+	leaderShareGoal      = 0.1
+)
+
+// getLeaderSurplus returns the distance of the store's leader count from its share, as a fraction of the share.
+func (s *store) getLeaderSurplus(addedCount float64) float64 {
+	return (s.usage[leaderCountDimension] + addedCount - s.leaderShare) / max(s.leaderShare, minBalancedLeaderCount)
+}
+
+// restoreLeaderCounts returns leaderships to stores that have lost them in an outage. Load balancing does so
+// only until the loads are within its tolerance, and a store that leads most partitions makes its own failure
+// delay most requests. No transfer worsens the loads by enough for load balancing to undo it.
+func (r *round) restoreLeaderCounts() {
+	hasDeficit := false
+	for _, s := range r.activeStores {
+		distance := math.Abs(s.getLeaderSurplus(0))
+		s.history.hasUnevenLeaders = s.canLead() && s.leaderShare >= minBalancedLeaderCount &&
+			(distance > leaderShareTolerance || s.history.hasUnevenLeaders && distance > leaderShareGoal)
+		hasDeficit = hasDeficit || s.lacksLeaders()
+	}
+	for _, source := range r.activeStores {
+		if source.getLeaderSurplus(0) <= 0 || !hasDeficit && !source.history.hasUnevenLeaders ||
+			r.now < source.history.nextLeaderSearchTime {
+			continue
+		}
+		if r.transferSurplusLeaders(source) == 0 {
+			source.history.nextLeaderSearchTime = r.now + balanceSearchInterval
+		}
+	}
+}
+
+func (s *store) lacksLeaders() bool { return s.history.hasUnevenLeaders && s.getLeaderSurplus(0) < 0 }
+
+func (r *round) transferSurplusLeaders(source *store) (transferCount int) {
+	r.indexReplicas()
+	for _, p := range source.partitions {
+		if transferCount == maxOperatorsPerStore || r.isAtOperatorLimit() {
+			break
+		}
+		if p.leader != source || !r.canBalance(p) {
+			continue
+		}
+		if receiver := r.findLeaderReceiver(p); receiver != nil {
+			reason := fmt.Sprintf("store %d leads %.0f partitions and store %d leads %.0f",
+				source.ID, source.usage[leaderCountDimension], receiver.ID, receiver.usage[leaderCountDimension])
+			p.history.startCooldown(r.now)
+			r.addMove(p, placement{p.voters, receiver}, Operator{Reason: reason})
+			transferCount++
+		}
+	}
+	return transferCount
+}
+
+// findLeaderReceiver returns the voter that is furthest below its share, or nil if no transfer helps.
+func (r *round) findLeaderReceiver(p *partition) (best *store) {
+	source, leadership := p.leader, getLeadershipUsage(r.getReplicaUsage(p))
+	maxLoad := source.usage[loadDimension] + r.objective.margins[loadDimension]/2 - leadership[loadDimension]
+	for _, s := range p.voters {
+		isEligible := (source.history.hasUnevenLeaders || s.lacksLeaders()) && s.canLead() &&
+			s.getLeaderSurplus(1) <= source.getLeaderSurplus(-1) && s.usage[loadDimension] <= maxLoad
+		if isEligible && (best == nil || s.getLeaderSurplus(0) < best.getLeaderSurplus(0)) &&
+			r.keepsPiecesSpread(p, placement{p.voters, s}) {
+			best = s
+		}
+	}
+	return best
+}
