@@ -76,9 +76,8 @@ type Controller struct {
 	hasJoined       atomic.Bool
 	witnessWarnings rate.Sometimes
 	requests        requestCounts
-	// outboundHandoverTimes holds, by controller id, when superviseOutboundCalls last handed
-	// over to it. Only that function uses it, in one term at a time.
-	outboundHandoverTimes map[uint64]time.Time
+	// outboundHandoverTimes holds, by controller id, the time.Time of the last tryOutboundHandover.
+	outboundHandoverTimes sync.Map
 
 	failed    chan error
 	cancel    context.CancelFunc
@@ -103,7 +102,6 @@ func Open(config Config) (*Controller, error) {
 	c.client = controlclient.New(c.pool, config.InitialAddresses)
 	c.standby = standby{controller: c, lock: make(semaphore, 1)}
 	c.standby.restartDelay()
-	c.outboundHandoverTimes = map[uint64]time.Time{}
 	c.witnessWarnings.Interval = bootstrapLogInterval
 	if identity != nil {
 		if !IsController(identity) {

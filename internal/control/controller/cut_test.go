@@ -13,7 +13,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
@@ -176,37 +175,29 @@ func (c *testCluster) startRouterReports(router *testNode) (stop func()) {
 
 func TestControllerThatIsCutFromMostStoresHandsOver(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
-		knownissue.Expect(c.t, "controller_cut_from_most_stores_keeps_leading", func() error {
-			first := []*testNode{c.findLeader()}
-			isOutbound, isInbound := matchRequests(first, c.stores[:2]), matchRequests(c.stores[:2], first)
-			c.network.SetInterceptor(func(frame simnet.Frame) bool { return isOutbound(frame) || isInbound(frame) })
-			if time.Sleep(time.Minute); c.findLeader() == first[0] {
-				return knownissue.NewViolation("%s still leads, cut from 2 of 3 stores", first[0].name)
-			}
-			return nil
-		})
+		first := []*testNode{c.findLeader()}
+		isOutbound, isInbound := matchRequests(first, c.stores[:2]), matchRequests(c.stores[:2], first)
+		c.network.SetInterceptor(func(frame simnet.Frame) bool { return isOutbound(frame) || isInbound(frame) })
+		time.Sleep(10 * time.Second)
+		require.NotEqual(c.t, first[0].name, c.findLeader().name)
+		c.assertStableLeader()
 	})
 }
 
 // The stores can call only the first leader, and the routers only the other controllers.
 func TestHandoversDoNotDelayRepair(t *testing.T) {
 	runCluster(t, 4, func(c *testCluster) {
-		knownissue.Expect(c.t, "repeated_handovers_delay_repair", func() error {
-			const timeout = 30 * time.Second
-			require.NoError(c.t, c.changeSettings(func(settings *protocol.ClusterSettings) { settings.StoreDeadTimeoutNanoseconds = int64(timeout) }))
-			c.fillTable(c.createTable("orders", "", 4))
-			c.waitUntilSettled()
-			router, first := newTestNode("reporter"), c.findLeader()
-			defer c.startRouterReports(router)()
-			isFromRouter, isFromStore := matchRequests([]*testNode{router}, []*testNode{first}), matchRequests(c.stores, c.listControllersExcept(first))
-			c.network.SetInterceptor(func(frame simnet.Frame) bool { return isFromRouter(frame) || isFromStore(frame) })
-			c.stores[3].kill()
-			start := time.Now()
-			c.waitForStore(c.stores[3].identity.StoreId, "is empty", hasNoReplicas)
-			if duration := time.Since(start); duration > timeout+5*time.Second {
-				return knownissue.NewViolation("the repair took %v with a dead timeout of %v", duration, timeout)
-			}
-			return nil
-		})
+		const timeout = 30 * time.Second
+		require.NoError(c.t, c.changeSettings(func(settings *protocol.ClusterSettings) { settings.StoreDeadTimeoutNanoseconds = int64(timeout) }))
+		c.fillTable(c.createTable("orders", "", 4))
+		c.waitUntilSettled()
+		router, first := newTestNode("reporter"), c.findLeader()
+		defer c.startRouterReports(router)()
+		isFromRouter, isFromStore := matchRequests([]*testNode{router}, []*testNode{first}), matchRequests(c.stores, c.listControllersExcept(first))
+		c.network.SetInterceptor(func(frame simnet.Frame) bool { return isFromRouter(frame) || isFromStore(frame) })
+		c.stores[3].kill()
+		start := time.Now()
+		c.waitForStore(c.stores[3].identity.StoreId, "is empty", hasNoReplicas)
+		require.LessOrEqual(c.t, time.Since(start), timeout+5*time.Second)
 	})
 }

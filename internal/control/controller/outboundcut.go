@@ -19,9 +19,7 @@ const followerSurveyTimeout = 400 * time.Millisecond
 func (m *membership) superviseOutboundCalls() {
 	c, ctx := m.state.controller, m.state.ctx
 	missedCounts := map[uint64]int{} // By controller id.
-	attemptTimes := map[uint64]time.Time{}
-	defer maps.Copy(c.outboundHandoverTimes, attemptTimes) // Within a term, a failed transfer is repeated.
-	var silent []*protocol.Replica                         // In the last survey of all stores.
+	var silent []*protocol.Replica   // In the last survey of all stores.
 	for round := 0; wait.Sleep(ctx, memberProbeInterval) == nil; round++ {
 		stores, previous := m.state.listRunningStores(), missedCounts
 		missedCounts = map[uint64]int{}
@@ -38,27 +36,46 @@ func (m *membership) superviseOutboundCalls() {
 		request.SurveyedStores = stores
 		for index, probe := range c.sendProbes(ctx, listAddresses(group), request) {
 			member := group.Replicas[index]
-			if probe.GetIdentity().GetStoreId() != member.StoreId || member.StoreId == c.identity.Load().StoreId ||
-				!isVoterOn(group, member.StoreId) || 2*int(probe.ReachableStoreCount) <= len(stores) {
+			if !c.isOtherVoter(group, member, probe) || 2*int(probe.ReachableStoreCount) <= len(stores) {
 				continue
 			}
 			missedCounts[member.StoreId] = previous[member.StoreId] + 1
-			// A successor that the stores or routers cannot call returns the leadership.
-			if missedCounts[member.StoreId] >= missedProbeCount && time.Since(c.outboundHandoverTimes[member.StoreId]) > m.getHandoverInterval() {
-				m.state.logger.Warn("handing over the leadership, because only another controller can call the stores", "successor", member.Address)
-				attemptTimes[member.StoreId] = time.Now()
-				m.transferLeadership(group, member)
+			if missedCounts[member.StoreId] >= missedProbeCount && m.tryOutboundHandover(group, member) {
 				break
 			}
 		}
 	}
 }
 
-func (s *clusterState) listRunningStores() (stores []*protocol.NodeAddress) {
+// isOtherVoter reports whether member is a voter other than this controller, and has answered with probe.
+func (c *Controller) isOtherVoter(group *protocol.Descriptor, member *protocol.Replica, probe *protocol.ProbeControllerResponse) bool {
+	return probe.GetIdentity().GetStoreId() == member.StoreId && member.StoreId != c.identity.Load().StoreId && isVoterOn(group, member.StoreId)
+}
+
+// tryOutboundHandover returns false if an earlier term has recently chosen successor, which returns the
+// leadership if the stores or routers cannot call it. Within a term, a failed transfer is repeated.
+func (m *membership) tryOutboundHandover(group *protocol.Descriptor, successor *protocol.Replica) bool {
+	times := &m.state.controller.outboundHandoverTimes
+	value, _ := times.Load(successor.StoreId)
+	if last, _ := value.(time.Time); last.Before(m.state.startTime) && time.Since(last) <= m.getHandoverInterval() {
+		return false
+	}
+	m.state.logger.Warn("handing over the leadership, because another controller can call more stores", "successor", successor.Address)
+	times.Store(successor.StoreId, time.Now())
+	m.transferLeadership(group, successor)
+	return true
+}
+
+func (s *clusterState) listRunningStores() []*protocol.NodeAddress {
+	return s.listStoreAddresses((*storeState).isRunning)
+}
+
+// listStoreAddresses omits lost stores, and calls isListed under mu.
+func (s *clusterState) listStoreAddresses(isListed func(*storeState) bool) (stores []*protocol.NodeAddress) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, state := range s.stores.listStores() {
-		if s.stores.getLiveness(state) == protocol.StoreState_STORE_UP {
+		if !isLost(state.record) && isListed(state) {
 			stores = append(stores, &protocol.NodeAddress{StoreId: state.record.StoreId, Address: state.record.Address})
 		}
 	}

@@ -8,13 +8,10 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
 
-// isWorking reports whether the store runs and its replica of a partition can vote. It accepts a nil state.
-func (s *storeState) isWorking(partitionID uint64, now time.Time) bool {
-	if s == nil || isLost(s.record) || now.Sub(s.heartbeatTime) >= storeDownTimeout {
-		return false
-	}
-	_, isRecovering := slices.BinarySearch(s.recoveringIDs, partitionID)
-	return !isRecovering
+// isRecovering reports whether the store's replica of a partition cannot vote yet.
+func (s *storeState) isRecovering(partitionID uint64) bool {
+	_, isFound := slices.BinarySearch(s.recoveringIDs, partitionID)
+	return isFound
 }
 
 // isLagging reports whether the store's replica needs a snapshot or is behind its leader's log.
@@ -30,7 +27,8 @@ func (t *storeTable) appendReliableStores(stores []*storeState, entry *directory
 	}
 	for _, replica := range entry.route.Partition.Replicas {
 		state := t.byID[replica.StoreId]
-		if replica.Role != protocol.ReplicaRole_ROLE_LEARNER && state.isWorking(entry.route.Partition.PartitionId, now) &&
+		isRunning := state != nil && !isLost(state.record) && now.Sub(state.heartbeatTime) < storeDownTimeout
+		if isRunning && replica.Role != protocol.ReplicaRole_ROLE_LEARNER && !state.isRecovering(entry.route.Partition.PartitionId) &&
 			!state.statistics.GetStopping() && !entry.isLagging(state, now) && !slices.Contains(unreachableIDs, replica.StoreId) {
 			stores = append(stores, state)
 		}

@@ -80,6 +80,7 @@ func (s *service) startServing() {
 	s.state.startGoroutine(s.scheduler.runPlanner)
 	s.state.startGoroutine(s.members.superviseMembers)
 	s.state.startGoroutine(s.members.superviseOutboundCalls)
+	s.state.startGoroutine(s.members.superviseUnheardStores)
 	s.state.startGoroutine(s.upgrader.runUpgrade)
 	s.state.startGoroutine(s.namedLocks.expireLocks)
 	s.monitor.start()

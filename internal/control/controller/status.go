@@ -140,7 +140,8 @@ func (t *storeTable) addPartitionStatus(status *protocol.ClusterStatus, stores m
 		if storeStatus == nil || state == nil {
 			continue
 		}
-		isRunning, isWorking := isStoreRunning(storeStatus), state.isWorking(partition.PartitionId, now)
+		isRunning := isStoreRunning(storeStatus)
+		isWorking := isRunning && !state.isRecovering(partition.PartitionId)
 		if replica.IsOldVoter() { // A joint configuration needs a majority of these too.
 			oldVoterCount++
 			if isWorking {

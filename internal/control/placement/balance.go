@@ -18,6 +18,8 @@ const (
 	// A store is overloaded from overloadFactor times the mean load.
 	overloadFactor   = 1.15
 	maxOverloadCount = 4
+	// disruptionDuration lets leaderships return, and the average loads follow them.
+	disruptionDuration = 3 * averagingTime
 )
 
 // balanceStores evens out average load, size and leaders. On each store it
@@ -53,13 +55,22 @@ func (r *round) recordLoadChange() {
 	}
 }
 
+// recordDisruption keeps balancing from copying to or from stores whose usage an outage has distorted.
+func (r *round) recordDisruption(stores ...*store) {
+	for _, s := range stores {
+		s.history.disruptionEndTime = r.now + disruptionDuration
+	}
+}
+
+func (r *round) isDisrupted(s *store) bool { return r.now < s.history.disruptionEndTime }
+
 // canBalance excludes a partition whose load is rising: its move would delay the split that it may need.
 func (r *round) canBalance(p *partition) bool {
 	if p.currentLoad.getTotal() > overloadFactor*p.history.averageLoad.getTotal()+minHotCost {
 		return false
 	}
 	return r.now >= p.history.cooldownEndTime && r.isSettled(p) && p.isStable && p.leader != nil &&
-		r.canStartOperator(p, routineClass) && !r.isManuallyPlaced(p)
+		r.canStartOperator(p, routineClass) && !r.isManuallyPlaced(p) && !slices.ContainsFunc(p.voters, p.leader.isCutFrom)
 }
 
 // addBestMove adds the candidate with the largest gain for each copy, if any has a gain.
@@ -112,6 +123,9 @@ func (r *round) listTransfers(source *store) iter.Seq2[*partition, placement] {
 // listReplicaMoves yields the safe moves of the most promising replicas away from source.
 func (r *round) listReplicaMoves(source *store) iter.Seq2[*partition, placement] {
 	return func(yield func(*partition, placement) bool) {
+		if r.isDisrupted(source) {
+			return
+		}
 		for _, candidate := range r.listMoveCandidates(source) {
 			p := candidate.partition
 			s := r.newSelector(p)
@@ -176,7 +190,7 @@ func (r *round) listMoveCandidates(source *store) []moveCandidate {
 // listReceivers returns the least used stores in each dimension, and a few others.
 func (r *round) listReceivers(source *store) (receivers []*store) {
 	available := slices.DeleteFunc(slices.Clone(r.activeStores), func(s *store) bool {
-		return s.copyCount >= maxCopiesPerStore || !s.canReceive(0) || s.isSlow()
+		return s.copyCount >= maxCopiesPerStore || !s.canReceive(0) || s.isSlow() || r.isDisrupted(s)
 	})
 	// With as many zones as replicas, a replica can move only within its zone.
 	inZone := slices.DeleteFunc(slices.Clone(available), func(s *store) bool { return s.zoneNumber != source.zoneNumber })
@@ -208,7 +222,7 @@ func (r *round) recordFailedSearch(source *store) {
 	history := source.history
 	history.nextSearchTime = r.now + balanceSearchInterval
 	history.overloadCount++
-	if !r.isOverloaded(source) {
+	if !r.isOverloaded(source) || r.isDisrupted(source) {
 		history.overloadCount = 0
 	}
 	if history.overloadCount < maxOverloadCount || len(source.partitions) == 0 {

@@ -157,6 +157,9 @@ func (r *round) repairMembership(p *partition) {
 	if hasMembership(p.descriptor, target.voters, absent) || len(target.voters) == 0 {
 		p.history.nextRepairTime = r.now + repairSearchInterval
 	} else if canStartCopies(p, target) || canStartPromotions(p, target) {
+		if canStartPromotions(p, target) {
+			r.recordDisruption(target.voters...)
+		}
 		reason := r.describeDamage(p, len(target.voters) < p.getVoterCount())
 		r.addRepair(p, target, Operator{Learners: listStoreIDs(absent), Reason: reason})
 	}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -58,6 +59,9 @@ type storeHistory struct {
 	hasUnevenLeaders     bool
 	nextLeaderSearchTime time.Duration
 
+	// See round.recordDisruption.
+	disruptionEndTime time.Duration
+
 	nextReliefTime, fullHoldEndTime, stallHoldEndTime time.Duration
 
 	// See round.applyCPUPenalties.
@@ -86,6 +90,9 @@ func (r *round) addStore(reported Store) *store {
 	if s.history = r.storeHistories[s.ID]; s.history == nil {
 		s.history = &storeHistory{}
 		r.storeHistories[s.ID] = s.history
+	}
+	if s.State != StoreUp || len(s.Statistics.GetUnreachableStoreIds()) > 0 {
+		r.recordDisruption(s)
 	}
 	s.wasFull = r.now < s.history.fullHoldEndTime
 	r.stores = append(r.stores, s)
@@ -126,6 +133,10 @@ func (s *store) isActive() bool {
 // canLead reports whether the store may receive leaderships.
 func (s *store) canLead() bool {
 	return s.isActive() && !s.refusesWrites() && !s.isSlow() && !s.Statistics.GetIsCatchingUp()
+}
+
+func (s *store) isCutFrom(peer *store) bool {
+	return slices.Contains(s.Statistics.GetUnreachableStoreIds(), peer.ID)
 }
 
 // isSlow reports whether the store is handing over its leaderships by itself.

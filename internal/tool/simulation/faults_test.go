@@ -39,6 +39,9 @@ var allFaults = []fault{
 	{"empty-disk", (*injector).eraseDisk},
 	{"damaged-disk", (*injector).damageDisk},
 	{"cloned-disk", (*injector).runClone},
+	{"zone-outage", (*injector).stopZone},
+	{"zone-cut", (*injector).cutZones},
+	{"crash-loop", (*injector).crashRepeatedly},
 }
 
 // injector holds the state that concurrent faults share.

@@ -1,0 +1,198 @@
+package simulation
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+func useThreeZones(o *clusterOptions) {
+	shortenDeadTimeout(o)
+	o.storeCount, o.zoneCount, o.partitionCount = 6, 3, 12
+	o.storeConfig.LogRetentionBytes, o.storeConfig.CatchUpRetentionBytes = 0, 0
+}
+
+func listZone(nodes []*node, zone string) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.zone != zone })
+}
+
+// cutZonePower stops the stores and the controller of a zone.
+func (c *cluster) cutZonePower(zone string) (restore func()) {
+	var restores []func()
+	for _, n := range listZone(c.listServers(), zone) {
+		restores = append(restores, n.cutPower())
+	}
+	return combineFunctions(restores...)
+}
+
+func (c *cluster) checkStop(stores, zones []string) (status *protocol.ClusterStatus) {
+	waitUntil("get the status", stepTimeout, func() (err error) {
+		ctx, cancel := newCallContext()
+		defer cancel()
+		status, err = c.control.CheckStop(ctx, stores, zones)
+		return err
+	})
+	return status
+}
+
+func (c *cluster) getStatus() *protocol.ClusterStatus { return c.checkStop(nil, nil) }
+
+// mapNextReplicaIDs returns values that grow with each replica that is added to a partition.
+func (c *cluster) mapNextReplicaIDs() map[uint64]uint64 {
+	nextIDs := map[uint64]uint64{}
+	for _, status := range c.listPartitions() {
+		nextIDs[status.Route.Partition.PartitionId] = status.Route.Partition.NextReplicaId
+	}
+	return nextIDs
+}
+
+// requireNoCopies fails if action adds a replica or makes a store copy one.
+func (c *cluster) requireNoCopies(action func()) {
+	before, chunkCount := c.mapNextReplicaIDs(), c.counts["snapshot-chunks"]
+	action()
+	if after := c.mapNextReplicaIDs(); !maps.Equal(before, after) || c.counts["snapshot-chunks"] > chunkCount {
+		failf("%d snapshot chunks were sent, and the next replica ids changed from %v to %v", c.counts["snapshot-chunks"]-chunkCount, before, after)
+	}
+}
+
+// requireRisk fails unless expectedCount partitions depend on one store, on one zone, and on the given zone.
+func (c *cluster) requireRisk(zone string, expectedCount uint32) {
+	status := c.checkStop(nil, []string{zone})
+	counts := []uint32{status.StoreRiskCount, status.ZoneRiskCount, status.StopCheck.BlockingCount}
+	if slices.Min(counts) != expectedCount || slices.Max(counts) != expectedCount || status.UnavailableCount > 0 {
+		failf("the risk counts are %v and %d partitions are unavailable, expected %d and none", counts, status.UnavailableCount, expectedCount)
+	}
+}
+
+func TestZonesRebootInTurnWithoutCopies(t *testing.T) {
+	runWithControllers(t, 1, useThreeZones, func(s *scenario) {
+		s.workloads.stop()
+		defer s.probeWrites(50*time.Millisecond, drawProbeID)()
+		s.requireNoCopies(func() {
+			for index := range 3 {
+				nextZone := fmt.Sprint("zone", (index+1)%3)
+				restore := s.cutZonePower(fmt.Sprint("zone", index))
+				time.Sleep(20 * time.Second)
+				s.requireRisk(nextZone, s.getStatus().PartitionCount)
+				restore()
+				waitUntil("recover", recoveryTimeout, s.checkHealth)
+				s.requireRisk(nextZone, 0)
+			}
+		})
+	})
+}
+
+func TestZoneIsRebuiltAfterItsTimeoutDespiteFailovers(t *testing.T) {
+	const zoneTimeout = 40 * time.Second
+	runWithControllers(t, 1, func(o *clusterOptions) {
+		useThreeZones(o)
+		o.settings.ZoneDeadTimeoutNanoseconds = int64(zoneTimeout)
+	}, func(s *scenario) {
+		s.workloads.stop()
+		s.requireNoCopies(func() {
+			for _, n := range listZone(s.stores, "zone0") {
+				n.kill()
+			}
+			for _, n := range s.controllers {
+				time.Sleep(zoneTimeout / 4)
+				n.cutPower()()
+			}
+			time.Sleep(zoneTimeout / 8)
+		})
+		time.Sleep(zoneTimeout / 4)
+		if status := s.getStatus(); status.UnderReplicatedCount > 0 || status.ZoneRiskCount != status.PartitionCount {
+			failf("%d of %d partitions are under-replicated and %d depend on one zone", status.UnderReplicatedCount, status.PartitionCount, status.ZoneRiskCount)
+		}
+	})
+}
+
+// The planner spreads the pieces of a manual split like those of a hot value.
+func TestPiecesAreSpreadWhileAZoneIsDown(t *testing.T) {
+	runWithControllers(t, 1, useThreeZones, func(s *scenario) {
+		defer s.cutZonePower("zone0")()
+		time.Sleep(10 * time.Second)
+		defer s.probeWrites(20*time.Millisecond, func() rowID { return rowID{table: "counters", seller: hotSeller, id: drawProbeID().id} })()
+		before := s.mapNextReplicaIDs()
+		requireSuccess("split", s.changePartitions(s.newHotSplitRequest(hotSeller, 8), stepTimeout))
+		time.Sleep(3 * time.Second)
+		leaders := map[uint64]bool{}
+		for _, status := range s.listPartitions() {
+			partition := status.Route.Partition
+			if before[partition.PartitionId] == 0 {
+				leaders[status.Route.LeaderStoreId] = true
+			}
+			if len(partition.Replicas) != 3 || len(partition.ListVoterStoreIDs()) != 2 {
+				failf("expected two voters and a learner: %s", formatRoute(status.Route))
+			}
+		}
+		if len(leaders) != 4 {
+			failf("the pieces have the leaders %v, expected all four running stores", leaders)
+		}
+	})
+}
+
+func TestCutBetweenZonesStartsNoRepair(t *testing.T) {
+	runWithControllers(t, 1, func(o *clusterOptions) { useThreeZones(o); o.storeCount, o.partitionCount = 9, 36 }, func(s *scenario) {
+		s.workloads.stop()
+		defer s.probeWrites(50*time.Millisecond, drawProbeID)()
+		s.requireNoCopies(func() {
+			first, second, third := listZone(s.listServers(), "zone0"), listZone(s.listServers(), "zone1"), listZone(s.stores, "zone2")
+			for _, sides := range [][2][]*node{{first, second}, {third, slices.Concat(first[1:], second[1:])}} {
+				heal := s.cut(sides[0], sides[1])
+				time.Sleep(20 * time.Second)
+				if status := s.getStatus(); status.UnavailableCount > 0 {
+					failf("the status calls %v unavailable", status.UnavailablePartitions)
+				}
+				heal()
+				waitUntil("recover", recoveryTimeout, s.checkHealth)
+			}
+		})
+	})
+}
+
+// With a spare store, the repair never ends.
+func TestRebootBesideADeadStoreNeedsNoOperator(t *testing.T) {
+	runWithControllers(t, 4, func(o *clusterOptions) { o.storeCount = chooseOne(3, 4) }, func(s *scenario) {
+		s.workloads.stop()
+		s.move(s.parentID, 1, 2, 3)
+		s.intercept = isSnapshotChunk
+		defer s.getStore(3).cutPower()()
+		for _, delay := range []time.Duration{12 * time.Second, 25 * time.Second} {
+			time.Sleep(delay)
+			s.getStore(chooseOne[uint64](1, 2)).cutPower()()
+			requireWithin("a write after the reboot", restartTimeout, s.writeWatchedRow)
+		}
+	})
+}
+
+// stopZone takes all servers if the cluster has no zones.
+func (j *injector) stopZone() {
+	var restores []func()
+	for _, n := range listZone(j.listServers(), chooseOne(j.stores...).zone) {
+		if !j.isBusy[n.name] {
+			j.isBusy[n.name] = true
+			restores = append(restores, n.cutPower(), func() { j.isBusy[n.name] = false })
+		}
+	}
+	time.Sleep(chooseOne(0, 5*time.Second))
+	holdFault(combineFunctions(restores...))
+}
+
+func (j *injector) cutZones() {
+	holdFault(j.cut(listZone(j.listServers(), "zone0"), listZone(j.listServers(), chooseOne("zone1", "zone2"))))
+}
+
+func (j *injector) crashRepeatedly() {
+	j.withNode(j.stores, func(n *node) {
+		for range 4 {
+			n.kill()
+			time.Sleep(chooseOne(0, time.Second, 3*time.Second))
+			n.start()
+			time.Sleep(chooseOne(100*time.Millisecond, time.Second))
+		}
+	})
+}
