@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -17,6 +18,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/backfill"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
 func TestRetriesApplyOnce(t *testing.T) {
@@ -262,15 +264,30 @@ func TestCommitOverManyPartitionsOutlastsTheTimeout(t *testing.T) {
 		store.split(getSellerPrefix(seller))
 		mutations = append(mutations, plainTable.newMutation(kvclient.Insert, order{seller}))
 	}
-	client := store.newClient(kvclient.Config{Timeout: timeout})
-	must(0, backfill.NewRunner(client.Client, nil).PushSchema(t.Context(), plainTable.Table))
-	store.setFaults(func(request *protocol.WriteRequest) writeFault {
-		if request.GetStep().GetAction() == protocol.TransactionStep_PREPARE {
-			time.Sleep(timeout * 11 / 10 / partCount)
+	must(0, backfill.NewRunner(store.newClient(kvclient.Config{}).Client, nil).PushSchema(t.Context(), plainTable.Table))
+	// The commit runs on a simulated clock and network, so that the machine's load does not count against its timeout.
+	synctest.Test(t, func(t *testing.T) {
+		network, server := simnet.New(), transport.NewServer(nil)
+		defer server.Close()
+		server.Handle(protocol.MethodWrite, func(call transport.Call) {
+			var request protocol.WriteRequest
+			must(0, request.UnmarshalVT(call.Payload))
+			if request.GetStep().GetAction() == protocol.TransactionStep_PREPARE {
+				time.Sleep(timeout * 11 / 10 / partCount)
+			}
+			store.handleWrite(call)
+		})
+		server.Serve(must(network.NewHost("127.0.0.1").Listen(store.address)))
+		pool := transport.NewPool(network.NewHost("router"))
+		defer pool.Close()
+		client := NewClient(kvclient.Config{Pool: pool, Directory: store, Timeout: timeout})
+		defer client.Close()
+		start := time.Now()
+		if result, err := client.Mutate(t.Context(), mutations...); err != nil || result.AffectedRows != partCount {
+			t.Fatalf("Mutate returned %v, %v; expected %d rows", result, err, partCount)
 		}
-		return faultNone
+		if duration := time.Since(start); duration <= timeout {
+			t.Errorf("the commit took %v, expected more than the timeout of %v", duration, timeout)
+		}
 	})
-	if result, err := client.Mutate(t.Context(), mutations...); err != nil || result.AffectedRows != partCount {
-		t.Fatalf("Mutate returned %v, %v; expected %d rows", result, err, partCount)
-	}
 }
