@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/hotsplit/hotsplit/internal/base/hlc"
+import (
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+)
 
 // GetWriteTimestamp returns the timestamp of the entry's write at index. It is zero before cluster version 4.
 func (m *LogEntry) GetWriteTimestamp(index int) hlc.Timestamp {
@@ -9,3 +13,12 @@ func (m *LogEntry) GetWriteTimestamp(index int) hlc.Timestamp {
 	}
 	return hlc.Timestamp(m.CommitTimestamp) + hlc.Timestamp(index)
 }
+
+// Methods of package barrier, served by stores.
+const (
+	MethodTakeBarrier  Method = 10 // TakeBarrierRequest, TakeBarrierResponse.
+	MethodBarrierRound Method = 11 // BarrierRoundRequest, BarrierRoundResponse.
+)
+
+// MaxBarrierPause is how long a store waits for the end of a barrier's pause.
+const MaxBarrierPause = 250 * time.Millisecond

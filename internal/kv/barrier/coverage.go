@@ -1,0 +1,109 @@
+package barrier
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+)
+
+// The ranges whose leaders are changing are requested again, after delays that double between these bounds.
+const (
+	minCoverDelay = 5 * time.Millisecond
+	maxCoverDelay = 320 * time.Millisecond
+)
+
+// coverageProof states which table groups only participants lead.
+//
+// Invariant: while every participant's watch is intact, no other store can commit an entry in a covered table
+// group. Participants hold a quorum of each of its partitions, so another leader would need a participant's vote.
+type coverageProof struct {
+	watchID   uint64
+	storeIDs  []uint64 // The participants, in ascending order.
+	isCovered map[uint32]bool
+}
+
+// proveCoverage extends the proof to those requested table groups whose partitions are all available.
+func (c *Coordinator) proveCoverage(ctx context.Context, timestamp uint64) error {
+	var groupIDs []uint32
+	for _, w := range c.waiters {
+		for _, id := range w.request.TableGroupIds {
+			if !c.proof.isCovered[id] {
+				groupIDs = append(groupIDs, id)
+			}
+		}
+	}
+	if len(groupIDs) == 0 {
+		return nil
+	}
+	slices.Sort(groupIDs)
+	groupIDs = slices.Compact(groupIDs)
+	gaps, err := c.findGaps(ctx, timestamp, groupIDs)
+	if err != nil {
+		return err
+	}
+	// A leader may have taken over another store's entries since the pause.
+	if err := checkIntact(c.runRound(ctx, &protocol.BarrierRoundRequest{Round: protocol.BarrierRoundRequest_CHECK}, roundTimeout)); err != nil {
+		return err
+	}
+	for _, id := range groupIDs {
+		c.proof.isCovered[id] = true
+	}
+	for _, gap := range gaps {
+		delete(c.proof.isCovered, hashvector.GetGroupID(gap.Start))
+	}
+	return nil
+}
+
+// findGaps returns the ranges of groupIDs that no participant leads.
+func (c *Coordinator) findGaps(ctx context.Context, timestamp uint64, groupIDs []uint32) (gaps []*protocol.KeySpan, err error) {
+	for _, id := range groupIDs {
+		start, end := hashvector.GetGroupSpan(id)
+		gaps = append(gaps, &protocol.KeySpan{Start: start, End: end})
+	}
+	for delay := minCoverDelay; ; delay *= 2 {
+		request := &protocol.BarrierRoundRequest{Round: protocol.BarrierRoundRequest_COVER, StoreIds: c.proof.storeIDs, Timestamp: timestamp, Spans: gaps}
+		replies, err := c.runRound(ctx, request, roundTimeout)
+		if err != nil {
+			return nil, err
+		}
+		var covered []*protocol.KeySpan
+		for _, received := range replies {
+			covered = append(covered, received.Spans...)
+		}
+		if gaps = subtractSpans(gaps, covered); len(gaps) == 0 || delay > maxCoverDelay {
+			return gaps, nil
+		}
+		if err := wait.Sleep(ctx, delay); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// subtractSpans returns the parts of spans, which are ascending and disjoint, that are in none of removed. It sorts removed.
+func subtractSpans(spans, removed []*protocol.KeySpan) (rest []*protocol.KeySpan) {
+	slices.SortFunc(removed, func(left, right *protocol.KeySpan) int { return bytes.Compare(left.Start, right.Start) })
+	var position []byte // All keys below it are handled.
+	advance := func(key []byte) {
+		if bytes.Compare(key, position) > 0 {
+			position = key
+		}
+	}
+	keepUpTo := func(end []byte) {
+		if bytes.Compare(position, end) < 0 {
+			rest = append(rest, &protocol.KeySpan{Start: position, End: end})
+		}
+	}
+	for _, span := range spans {
+		for advance(span.Start); len(removed) > 0 && bytes.Compare(removed[0].Start, span.End) < 0; removed = removed[1:] {
+			keepUpTo(removed[0].Start)
+			advance(removed[0].End)
+		}
+		keepUpTo(span.End)
+	}
+	return rest
+}

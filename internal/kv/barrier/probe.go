@@ -1,0 +1,87 @@
+package barrier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+const probeTimeout = time.Second
+
+// probeResult is what a probe has learned of one store.
+type probeResult struct {
+	hasReplied, hasFailed bool
+	// What any of its peers has reported.
+	isActive, isInactive bool
+}
+
+// probeStores chooses the participants, in ascending order, and returns the delay that their rate limits
+// require. No write waits for it, and a wrong choice only fails the attempt.
+func (c *Coordinator) probeStores(ctx context.Context) (storeIDs []uint64, delay time.Duration, err error) {
+	// After a failure, every other attempt includes the slow stores, which a quorum may need.
+	isLeftOut := func(result probeResult) bool {
+		return result.isInactive && !result.isActive && (c.failureCount == 0 || c.failureCount%2 == 1)
+	}
+	results, delay := c.collectProbes(ctx, isLeftOut)
+	for _, storeID := range slices.Sorted(maps.Keys(c.addresses)) {
+		switch result := results[storeID]; {
+		case result.hasReplied && !isLeftOut(result):
+			storeIDs = append(storeIDs, storeID)
+		case result.isActive:
+			return nil, 0, fmt.Errorf("barrier: store %d is live, but does not reply to the coordinator", storeID)
+		}
+	}
+	if len(storeIDs) == 0 {
+		c.failureCount++
+		return nil, 0, errors.New("barrier: no live store replies to the coordinator")
+	}
+	maps.DeleteFunc(c.addresses, func(storeID uint64, _ string) bool { return !results[storeID].hasReplied })
+	return storeIDs, delay, nil
+}
+
+// collectProbes probes the known stores and those that they name, until all have replied or are left out.
+func (c *Coordinator) collectProbes(ctx context.Context, isLeftOut func(probeResult) bool) (results map[uint64]probeResult, delay time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	results, queue := map[uint64]probeResult{}, newReplyQueue()
+	update := func(change func(*probeResult), storeIDs ...uint64) {
+		for _, storeID := range storeIDs {
+			result := results[storeID]
+			change(&result)
+			results[storeID] = result
+		}
+	}
+	request := &protocol.BarrierRoundRequest{StoreIds: slices.Sorted(maps.Keys(c.addresses))}
+	probedIDs := slices.Clone(request.StoreIds)
+	for _, storeID := range probedIDs {
+		c.sendRequest(queue, storeID, request)
+	}
+	isAwaited := func(storeID uint64) bool {
+		result := results[storeID]
+		return !result.hasReplied && !result.hasFailed && !isLeftOut(result)
+	}
+	for slices.ContainsFunc(probedIDs, isAwaited) {
+		replies, err := queue.takeReplies(ctx)
+		if err != nil {
+			break
+		}
+		for _, received := range replies {
+			update(func(r *probeResult) { r.hasReplied, r.hasFailed = received.err == nil, received.err != nil }, received.storeID)
+			update(func(r *probeResult) { r.isActive = true }, received.GetActiveStoreIds()...)
+			update(func(r *probeResult) { r.isInactive = true }, received.GetInactiveStoreIds()...)
+			delay = max(delay, time.Duration(received.GetDelayNanoseconds()))
+			for _, store := range received.GetUnknownStores() {
+				if c.addresses[store.StoreId] == "" {
+					c.addresses[store.StoreId], probedIDs = store.Address, append(probedIDs, store.StoreId)
+					c.sendRequest(queue, store.StoreId, request)
+				}
+			}
+		}
+	}
+	return results, delay
+}
