@@ -111,9 +111,9 @@ func (r *modelReplica) toggleVoter(storeID uint64) {
 }
 
 func (r *modelReplica) appendEntry(voterIDs []uint64, timestamp uint64) {
-	r.log = append(slices.Clip(r.log), &modelEntry{term: r.term, voterIDs: voterIDs, timestamp: timestamp, proposalTime: time.Now()})
+	r.log = append(r.log, &modelEntry{term: r.term, voterIDs: voterIDs, timestamp: timestamp, proposalTime: time.Now()})
 	r.store.ceiling = r.store.clock
-	term, log := r.term, r.log
+	term, log := r.term, slices.Clip(r.log)
 	r.callVoters(func(voter *modelReplica) bool {
 		if voter.raiseTerm(term); voter.term > term {
 			return false

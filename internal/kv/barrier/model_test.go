@@ -32,6 +32,7 @@ type model struct {
 	mu          sync.Mutex // Held by each event.
 	random      *rand.Rand
 	omittedRule string
+	eventRates  [7]float64 // For each case of injectEvent. Each seed stresses other faults.
 	stores      map[uint64]*modelStore
 	commits     []*modelEntry
 	barriers    []modelEntry // proposalTime and commitTime are those of the request and the response.
@@ -112,7 +113,7 @@ func (s *modelStore) handleRound(request *protocol.BarrierRoundRequest, response
 	case protocol.BarrierRoundRequest_PAUSE:
 		response.Clock, response.IsIntact = s.clock, response.IsIntact || !m.hasRule("report-new-watch")
 		s.watches[request.WatchId], s.pauseIDs[request.PauseId] = request.StoreIds, true
-		m.scheduleEvent(m.drawDelay(protocol.MaxBarrierPause), func() { delete(s.pauseIDs, request.PauseId) }) // No timer is trusted.
+		m.scheduleEvent(m.drawDelay(m.drawDelay(protocol.MaxBarrierPause)), func() { delete(s.pauseIDs, request.PauseId) }) // No timer is trusted.
 	case protocol.BarrierRoundRequest_RESUME:
 		response.IsIntact = response.IsIntact && (s.pauseIDs[request.PauseId] || !m.hasRule("report-expiry"))
 		if delete(s.pauseIDs, request.PauseId); m.hasRule("raise-clock") {
@@ -161,7 +162,10 @@ func newModel(seed uint64, omittedRule string) *model {
 		for partition, entry := range firstEntries {
 			s.replicas[partition] = &modelReplica{store: s, partition: partition, log: []*modelEntry{entry}}
 		}
-		m.stores[id] = s
+		m.stores[id], s.isHidden = s, m.random.IntN(5) == 0
+	}
+	for index, maxRate := range []float64{1, 1, 0.5, 0.2, 0.1, 0.02, 0.05} {
+		m.eventRates[index] = maxRate / float64(int(1)<<(2*m.random.IntN(4)))
 	}
 	return m
 }
@@ -169,24 +173,26 @@ func newModel(seed uint64, omittedRule string) *model {
 func (m *model) injectEvent() {
 	s := m.drawStore()
 	r := s.replicas[m.random.IntN(modelPartitionCount)]
-	switch choice := m.random.IntN(1000); {
-	case choice < 700:
-		r.proposeWrite()
-	case choice < 880:
+	switch choice := m.random.IntN(len(m.eventRates)); {
+	case m.random.Float64() > m.eventRates[choice]:
+		for id := uint64(1); id <= modelStoreCount; id++ {
+			m.stores[id].replicas[r.partition].proposeWrite()
+		}
+	case choice == 0:
 		s.clock += m.random.Uint64N(1000)
-	case choice < 940:
+	case choice == 1:
 		r.toggleVoter(m.drawStore().id)
-	case choice < 975:
+	case choice == 2:
 		r.startCampaign()
-	case choice < 985:
+	case choice == 3:
 		s.clock, s.pauseIDs, s.watches = s.ceiling, map[uint64]bool{}, map[uint64][]uint64{}
 		s.startCount++
 		for _, restarted := range s.replicas {
 			restarted.isLeader = false
 		}
-	case choice < 995:
-		s.maxDelay = []time.Duration{1, 1, 15, 100}[m.random.IntN(4)] * time.Millisecond
-	case choice < 997: // A zone is lost, or returns.
+	case choice == 4:
+		s.maxDelay = []time.Duration{1, 1, 1, 10, 10, 100}[m.random.IntN(6)] * time.Millisecond
+	case choice == 5: // A zone is lost, or returns.
 		for id, other := range m.stores {
 			other.side = 0
 			if id%3 == s.id%3 && r.partition == 0 {
@@ -194,14 +200,14 @@ func (m *model) injectEvent() {
 			}
 		}
 	default:
-		s.isHidden = !s.isHidden
+		s.isHidden = m.random.IntN(4) == 0
 	}
 }
 
 func (m *model) requestBarriers(ctx context.Context, coordinator *Coordinator) {
 	for ctx.Err() == nil {
 		m.mu.Lock()
-		hint, delay := &protocol.Replica{StoreId: m.drawStore().id, Address: "address"}, m.drawDelay(60*time.Millisecond)
+		hint, delay := &protocol.Replica{StoreId: m.drawStore().id, Address: "address"}, m.drawDelay(20*time.Millisecond)
 		m.mu.Unlock()
 		time.Sleep(delay)
 		start := time.Now()
@@ -238,7 +244,11 @@ func runModel(t *testing.T, seed uint64, omittedRule string) *model {
 		coordinator := NewCoordinator(m.sendRound)
 		go coordinator.Run(ctx)
 		time.AfterFunc(time.Millisecond/2, func() { m.requestBarriers(ctx, coordinator) })
-		for range 3000 {
+		m.mu.Lock()
+		m.stores[1].replicas[0].startCampaign()
+		m.stores[4].replicas[1].startCampaign()
+		m.mu.Unlock()
+		for range 1000 {
 			time.Sleep(time.Millisecond)
 			m.mu.Lock()
 			m.injectEvent()
