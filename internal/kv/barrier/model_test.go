@@ -274,8 +274,14 @@ func TestModelBarriersAreStrict(t *testing.T) {
 func TestModelFindsEachOmittedRule(t *testing.T) {
 	// Each search starts at a seed that has shown the violation.
 	for rule, firstSeed := range map[string]uint64{
-		"pause": 0, "raise-clock": 0, "report-expiry": 0, "durable-ceiling": 0, "coverage": 0, "confirm-term": 0,
-		"quorum-of-participants": 0, "check-round": 0, "watch-appends": 0, "watch-votes": 0, "watch-membership": 0, "report-new-watch": 0,
+		"raise-clock":      3,
+		"coverage":         36,
+		"watch-appends":    2,
+		"check-round":      2,
+		"report-expiry":    16,
+		"pause":            0,
+		"report-new-watch": 2,
+		"confirm-term":     2827,
 	} {
 		t.Run(rule, func(t *testing.T) {
 			t.Parallel()

@@ -43,29 +43,34 @@ func (c *Client) WaitForLocks(op *Operation, holders []*protocol.LockHolder) err
 
 // ResolveLock ends the transaction of holder in the partition of its key.
 func (c *Client) ResolveLock(op *Operation, holder *protocol.LockHolder) error {
-	resolution, err := c.abortUnlessCommitted(op, holder.Transaction)
+	record := &protocol.TransactionRecord{Transaction: holder.Transaction}
+	resolution, err := c.abortUnlessCommitted(op, record)
 	if err == nil {
-		_, err = c.sendStep(op, resolution, holder.Transaction, holder.Key)
+		_, err = c.WriteIdempotent(op, newResolutionRequest(resolution, record, holder.Key), nil)
 	}
 	return err
 }
 
-// abortUnlessCommitted decides the transaction and returns the action that
+// abortUnlessCommitted decides the transaction, sets record.CommitTimestamp and returns the action that
 // resolves it. It also reports an abort for one that has committed and been
 // forgotten, which has nothing left to resolve.
-func (c *Client) abortUnlessCommitted(op *Operation, transaction *protocol.TransactionRef) (protocol.TransactionStep_Action, error) {
-	response, err := c.sendStep(op, protocol.TransactionStep_ABORT, transaction, transaction.GetPrimaryKey())
+func (c *Client) abortUnlessCommitted(op *Operation, record *protocol.TransactionRecord) (protocol.TransactionStep_Action, error) {
+	request := NewStepRequest(protocol.TransactionStep_ABORT, record.Transaction, record.Transaction.GetPrimaryKey())
+	response, err := c.WriteIdempotent(op, request, nil)
 	if errors.Is(err, ErrStaleSchema) {
 		err = nil // The primary's table group is deleted, so DropTable has finished every commit that it recorded.
 	}
 	if response.GetCommitted() {
+		record.CommitTimestamp = response.CommitTimestamp
 		return protocol.TransactionStep_RESOLVE_COMMITTED, err
 	}
 	return protocol.TransactionStep_RESOLVE_ABORTED, err
 }
 
-func (c *Client) sendStep(op *Operation, action protocol.TransactionStep_Action, transaction *protocol.TransactionRef, key []byte) (*protocol.WriteResponse, error) {
-	return c.WriteIdempotent(op, NewStepRequest(action, transaction, key), nil)
+func newResolutionRequest(resolution protocol.TransactionStep_Action, record *protocol.TransactionRecord, key []byte) *protocol.WriteRequest {
+	request := NewStepRequest(resolution, record.Transaction, key)
+	request.GetStep().CommitTimestamp = record.CommitTimestamp
+	return request
 }
 
 func NewStepRequest(
@@ -87,7 +92,7 @@ func (c *Client) FinishTransaction(
 ) {
 	var err error
 	if resolution == protocol.TransactionStep_UNSPECIFIED {
-		resolution, err = c.abortUnlessCommitted(new(c.NewOperation(c.Background)), record.Transaction)
+		resolution, err = c.abortUnlessCommitted(new(c.NewOperation(c.Background)), record)
 	}
 	if err == nil {
 		timeout := c.Config.Timeout
@@ -121,7 +126,7 @@ func (c *Client) ResolveSpans(
 	return RunUntilError(len(record.PreparedSpans), func(index int) error {
 		span := record.PreparedSpans[index]
 		for key := span.Start; bytes.Compare(key, span.End) < 0; {
-			request := NewStepRequest(resolution, record.Transaction, key)
+			request := newResolutionRequest(resolution, record, key)
 			request.LockOwner, request.BlockedSince = lockOwner, blockedSince
 			response, err := c.WriteIdempotent(&Operation{Ctx: c.Background, Deadline: time.Now().Add(timeout)}, request, nil)
 			if errors.Is(err, ErrStaleSchema) {

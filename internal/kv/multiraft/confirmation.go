@@ -40,7 +40,7 @@ func (c *confirmation) hasAskedQuorum() bool { return c.hasQuorum(c.asked) }
 
 func (c *confirmation) canAsk(index int) bool {
 	m := c.members[index]
-	return !c.isDone() && m.peer != nil && m.Role != protocol.ReplicaRole_ROLE_LEARNER && !c.asked.contains(index)
+	return !c.isDone() && m.peer != nil && m.Role != protocol.ReplicaRole_ROLE_LEARNER && !(c.asked | c.answered).contains(index)
 }
 
 func (c *confirmation) recordRequest(index int) { c.asked |= 1 << index }

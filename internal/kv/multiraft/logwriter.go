@@ -123,8 +123,10 @@ func (n *Node) takeLogQueue(spare *logQueue) *logQueue {
 	defer n.unlock()
 	queue := n.logQueue
 	queue.isDue = true // Suppresses a wake-up of this goroutine by itself.
-	proposers := n.proposerGroups
-	n.proposerGroups = nil
+	var proposers []*Group
+	if len(n.barrier.pauseIDs) == 0 {
+		proposers, n.proposerGroups = n.proposerGroups, nil
+	}
 	for _, g := range proposers {
 		g.proposePending()
 	}

@@ -121,6 +121,7 @@ type Node struct {
 	logReader       logReader
 	performance     performanceMonitor
 	rejoin          rejoinState
+	barrier         barrierState
 	entryCacheBytes int64
 	logWriteStart   time.Time // Zero unless a log write is in progress.
 	appliers        *applyScheduler

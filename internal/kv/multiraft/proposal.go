@@ -119,6 +119,7 @@ func (g *Group) proposeEntry(proposals []*Proposal, timestamp hlc.Timestamp) (bo
 	if g.applied < g.announceIndex || entry.Control.ExpectedGeneration != g.partition.Generation {
 		return false, nil
 	}
+	g.node.barrier.recordMembership(membership)
 	change := describeChange(g.partition, membership)
 	change.Context = data
 	return true, g.raw.ProposeConfChange(change)

@@ -28,6 +28,8 @@ type Read struct {
 	Owner ReadOwner
 	// Timestamp, unless zero, makes the read index cover all commits at or below it. Requires cluster version 4.
 	Timestamp hlc.Timestamp
+	// StoreIDs, unless nil, are the only stores that may confirm, in ascending order.
+	StoreIDs []uint64
 
 	index uint64 // That read index. Guarded by Node.mu.
 
@@ -76,13 +78,23 @@ type readTicket struct {
 }
 
 // ConfirmLeadership starts read. It returns false, and does not call the owner,
-// unless the replica is leading.
+// unless the replica is leading and read.StoreIDs allow a quorum.
 func (g *Group) ConfirmLeadership(read *Read) bool {
 	status := g.status.Load()
 	if !status.Leading {
 		return false
 	}
 	read.group, read.status, read.confirmation = g, status, confirmation{members: status.members}
+	if read.StoreIDs != nil {
+		for index, m := range status.members {
+			if !containsStore(read.StoreIDs, m.StoreId) {
+				read.answered |= 1 << index
+			}
+		}
+		if !read.hasQuorum(^read.answered) {
+			return false
+		}
+	}
 	if read.Timestamp == 0 {
 		g.node.reads.askQuorum(read)
 		return true

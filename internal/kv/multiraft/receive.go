@@ -68,6 +68,9 @@ func (n *Node) receiveMessage(p *peer, wire *protocol.RaftMessage) {
 	}
 	sender := g.identifySender(p, wire.From)
 	if sender != nil && isWellFormed(wire) && g.admitMessage(sender, wire) {
+		if kind := raftpb.MessageType(wire.Type); (kind == raftpb.MsgApp || kind == raftpb.MsgVote) && wire.Term >= g.hardState.Term {
+			n.barrier.recordContact(p.storeID)
+		}
 		g.step(decodeMessage(wire))
 		if repeated := g.substitution.repeatResponse(wire); repeated != nil {
 			g.step(repeated)

@@ -172,6 +172,7 @@ func (p *snapshotPull) run(ctx context.Context) error {
 			return err
 		}
 	}
+	s.node.RecordSnapshotSource(source.StoreId)
 	start := time.Now()
 	p.totalBytes.Store(uint64(max(header.Applied.SizeBytes, 0)))
 	spool := s.newSpool(header.State.Partition)

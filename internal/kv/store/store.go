@@ -181,6 +181,7 @@ func (s *Store) setServerIdentity(server *transport.Server) {
 func (s *Store) registerHandlers(server *transport.Server) {
 	server.Handle(protocol.MethodWrite, s.handleWrite)
 	server.Handle(protocol.MethodRead, s.handleRead)
+	s.serveBarriers(server)
 	server.Handle(protocol.MethodLock, s.handleLock)
 	handleTask(s, server, protocol.MethodTakeLocks, s.exportLocks)
 	transport.HandleUnary(server, protocol.MethodAdmin, func(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {

@@ -96,7 +96,8 @@ type commitAttempt struct {
 	schemas         kvclient.SchemaSet
 	work            workload
 	result          kvclient.Result
-	onlyLocksRanges bool // See protocol.TransactionStep.
+	commitTimestamp uint64 // Of a two-phase commit.
+	onlyLocksRanges bool   // See protocol.TransactionStep.
 	// A part whose mutation fails returns no digests. hasUncomparedRanges then says that the error may come
 	// from a stale scan, and the next attempt has confirmsError.
 	hasUncomparedRanges, confirmsError bool
@@ -126,6 +127,7 @@ func (a *commitAttempt) run(op *kvclient.Operation) (err error) {
 		case err != nil:
 			return err
 		case response.Failure == nil:
+			a.commitTimestamp = response.CommitTimestamp
 			a.result.Add(kvclient.Result{AffectedRows: response.AffectedRows, FoundRows: response.FoundRows})
 			return nil
 		case response.Detail.GetExceedsBudget():
@@ -432,7 +434,7 @@ func (a *commitAttempt) finish(err error) {
 		locks.Finish()
 		return
 	}
-	client, record := a.client, &protocol.TransactionRecord{Transaction: a.transaction, PreparedSpans: a.preparedSpans}
+	client, record := a.client, &protocol.TransactionRecord{Transaction: a.transaction, PreparedSpans: a.preparedSpans, CommitTimestamp: a.commitTimestamp}
 	resolution := protocol.TransactionStep_RESOLVE_ABORTED
 	switch {
 	case err == nil:
