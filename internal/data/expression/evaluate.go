@@ -3,6 +3,7 @@ package expression
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -25,6 +26,8 @@ type Evaluator struct {
 	// Meter, if not nil, gets the size of each value that is evaluated, which the time of an evaluation
 	// is proportional to. Its error ends the evaluation. Replicas must agree on these sizes, so they never change.
 	Meter func(byteCount int) error
+	// UpdateTimeLimit, unless zero, is the current time. ON UPDATE does not lower a stored time that precedes it.
+	UpdateTimeLimit time.Time
 
 	schema *rowcodec.Schema
 	// Match decodes columns from encodedRow on demand. Assign uses row instead.
@@ -66,6 +69,9 @@ func (e *Evaluator) Assign(buffer []byte, schema *rowcodec.Schema, assignments, 
 		e.requireWellFormed(columnIndex < uint64(len(e.row)) && !slices.Contains(schema.Primary.Columns, int(columnIndex)))
 		value := e.evaluate(&assignments, 0)
 		if e.err == nil && (!isOnUpdate || !slices.Equal(e.row, e.originalRow)) {
+			if isOnUpdate {
+				value = e.advanceUpdateTime(value, e.row[columnIndex])
+			}
 			e.row[columnIndex], e.err = schema.Columns[columnIndex].Convert(value, 1)
 		}
 	}

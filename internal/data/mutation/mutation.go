@@ -9,6 +9,7 @@ package mutation
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -62,6 +63,9 @@ type Evaluator struct {
 	oldValues, newValues []rowcodec.Value
 	oldKey, newKey, row  []byte
 }
+
+// SetUpdateTimeLimit sets expression.Evaluator.UpdateTimeLimit.
+func (e *Evaluator) SetUpdateTimeLimit(limit time.Time) { e.expressions.UpdateTimeLimit = limit }
 
 // SetMeter sets the expression.Evaluator.Meter of filters and assignments.
 func (e *Evaluator) SetMeter(meter func(byteCount int) error) { e.expressions.Meter = meter }

@@ -222,6 +222,7 @@ func (a *Applier) evaluateMutations(request *protocol.WriteRequest, response *pr
 	if err := a.verifyReads(request, response); err != nil {
 		return err
 	}
+	a.setUpdateTimeLimit(request)
 	for index, encoded := range request.Mutations {
 		result, err := a.applyMutation(encoded)
 		if encoded.MustChange && result.AffectedRows == 0 && (err == nil || toRefusal(err).isSQLError()) {

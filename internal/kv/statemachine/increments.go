@@ -155,6 +155,7 @@ func (a *Applier) evaluateIncrement(schema *rowcodec.Schema, update *protocol.Mu
 	}
 	stored, startedAt, batchTimestamp := []byte(nil), e.timestamp, uint64(a.Timestamp)
 	if len(batch) > 0 {
+		update = a.expressions.AdvanceUpdateTimes(schema, update, batch[0].Value)
 		if batch.isFull() || !batch.admitsUpdate(&a.expressions, schema, update) {
 			return false, nil // The members' locks refuse it.
 		}
@@ -162,6 +163,8 @@ func (a *Applier) evaluateIncrement(schema *rowcodec.Schema, update *protocol.Mu
 	} else if stored, err = e.writeSet.get(e.state, key); err != nil ||
 		a.expressions.UpdateRow(schema, update.Filter, update.Assignments, stored) == nil {
 		return false, err
+	} else {
+		update = a.expressions.AdvanceUpdateTimes(schema, update, stored)
 	}
 	// Only the constants of such an update change the row, and only once.
 	if expression.HasNullOperand(schema, stored, update.Increments) {

@@ -153,6 +153,7 @@ func (t *Transaction) upgradeIncrement(
 		return false, err
 	}
 	current := rows[0].Value
+	t.expressions.UpdateTimeLimit = t.client.Config.Now()
 	updated := t.expressions.UpdateRow(schema, replayed.filter, replayed.assignments, current)
 	if updated == nil {
 		return false, kvclient.ErrConflict

@@ -1,9 +1,8 @@
 package sqlengine
 
 import (
+	"fmt"
 	"testing"
-
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func TestSharedIncrementsKeepTheLaterUpdateTime(t *testing.T) {
@@ -11,22 +10,30 @@ func TestSharedIncrementsKeepTheLaterUpdateTime(t *testing.T) {
 	f := startFixture(t)
 	first, second := f.connectToNewDatabase(t, "shop"), f.connect(t, 0, "root")
 	first.mustRun("CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, updated_at TIMESTAMP(6) DEFAULT NOW(6) ON UPDATE NOW(6))")
+	first.mustRun("CREATE TABLE totals (name CHAR(1) PRIMARY KEY, total INT, updated_at DATETIME(6) ON UPDATE NOW(6))")
 	first.mustRun("INSERT INTO stock (id, quantity) VALUES (1, 100)")
-	for _, c := range []*client{first, second} {
-		c.mustRun("BEGIN")
-		c.mustRun(decrement)
-	}
-	second.mustRun("COMMIT")
-	second.mustRun("SELECT updated_at INTO @previous FROM shop.stock WHERE id = 1")
-	first.mustRun("COMMIT")
-	second.expect("SELECT quantity FROM shop.stock WHERE id = 1", "98")
-	knownissue.Expect(t, "shared_increment_reverses_update_time", func() error {
-		isReversed, err := second.run("SELECT updated_at < @previous FROM shop.stock WHERE id = 1")
-		if err != nil || isReversed != "1" {
-			return err
+	first.mustRun("INSERT INTO totals VALUES ('a', 0, NOW(6))")
+	for index, variant := range []struct{ isTwoPhase, readsOwnWrite bool }{{}, {isTwoPhase: true}, {readsOwnWrite: true}} {
+		for _, c := range []*client{first, second} {
+			c.mustRun("BEGIN")
+			if c.mustRun(decrement); variant.isTwoPhase { // One of the two rows is prepared.
+				c.mustRun("UPDATE shop.totals SET total = total + 1 WHERE name = 'a'")
+			}
 		}
-		return knownissue.NewViolation("updated_at of quantity 98 is earlier than that of quantity 99")
-	})
+		second.mustRun("COMMIT")
+		second.mustRun("SELECT s.updated_at, t.updated_at INTO @stock, @totals FROM shop.stock s, shop.totals t")
+		if variant.readsOwnWrite {
+			first.mustRun("SELECT updated_at FROM stock WHERE id = 1")
+		}
+		first.mustRun("COMMIT")
+		second.expect("SELECT quantity FROM shop.stock WHERE updated_at > @stock", fmt.Sprint(98-2*index))
+		if variant.isTwoPhase {
+			second.expect("SELECT total FROM shop.totals WHERE updated_at > @totals", "2")
+		}
+	}
+	first.mustRun("UPDATE stock SET updated_at = NOW(6) + INTERVAL 1 HOUR")
+	first.mustRun(decrement)
+	first.expect("SELECT updated_at <= NOW(6) FROM stock", "1")
 }
 
 func TestSharedIncrementStoresAllItsConstants(t *testing.T) {
