@@ -986,6 +986,71 @@ func (x *IndexStep) GetEndsBeforeLock() bool {
 	return false
 }
 
+// HistoryStep deletes undo records that no reader needs. With neither oldest_timestamp nor stops,
+// it only carries its entry's records_history. Requires cluster version 4.
+type HistoryStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The step is refused at any other Descriptor.generation.
+	PartitionGeneration uint64 `protobuf:"varint,1,opt,name=partition_generation,json=partitionGeneration,proto3" json:"partition_generation,omitempty"`
+	// Deletes the older generation of undo records unless a read at this hlc.Timestamp needs it, and then starts a new one.
+	OldestTimestamp uint64 `protobuf:"fixed64,2,opt,name=oldest_timestamp,json=oldestTimestamp,proto3" json:"oldest_timestamp,omitempty"`
+	// Deletes all undo records and ends their recording, unless the entry has records_history.
+	Stops         bool `protobuf:"varint,3,opt,name=stops,proto3" json:"stops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryStep) Reset() {
+	*x = HistoryStep{}
+	mi := &file_command_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryStep) ProtoMessage() {}
+
+func (x *HistoryStep) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryStep.ProtoReflect.Descriptor instead.
+func (*HistoryStep) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HistoryStep) GetPartitionGeneration() uint64 {
+	if x != nil {
+		return x.PartitionGeneration
+	}
+	return 0
+}
+
+func (x *HistoryStep) GetOldestTimestamp() uint64 {
+	if x != nil {
+		return x.OldestTimestamp
+	}
+	return 0
+}
+
+func (x *HistoryStep) GetStops() bool {
+	if x != nil {
+		return x.Stops
+	}
+	return false
+}
+
 // WriteCost is the work of evaluating a request. Each written key counts KeyOverheadBytes more than its size.
 type WriteCost struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1000,7 +1065,7 @@ type WriteCost struct {
 
 func (x *WriteCost) Reset() {
 	*x = WriteCost{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1077,7 @@ func (x *WriteCost) String() string {
 func (*WriteCost) ProtoMessage() {}
 
 func (x *WriteCost) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1090,7 @@ func (x *WriteCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCost.ProtoReflect.Descriptor instead.
 func (*WriteCost) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WriteCost) GetRowBytes() uint64 {
@@ -1080,6 +1145,7 @@ type WriteRequest struct {
 	//	*WriteRequest_DropTableId
 	//	*WriteRequest_Backfill
 	//	*WriteRequest_Purge
+	//	*WriteRequest_History
 	//	*WriteRequest_Barrier
 	//	*WriteRequest_RaiseCeiling
 	//	*WriteRequest_TableLock
@@ -1112,7 +1178,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1190,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1203,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteRequest) GetKey() []byte {
@@ -1250,6 +1316,15 @@ func (x *WriteRequest) GetPurge() *IndexStep {
 	if x != nil {
 		if x, ok := x.Command.(*WriteRequest_Purge); ok {
 			return x.Purge
+		}
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetHistory() *HistoryStep {
+	if x != nil {
+		if x, ok := x.Command.(*WriteRequest_History); ok {
+			return x.History
 		}
 	}
 	return nil
@@ -1371,6 +1446,10 @@ type WriteRequest_Purge struct {
 	Purge *IndexStep `protobuf:"bytes,14,opt,name=purge,proto3,oneof"`
 }
 
+type WriteRequest_History struct {
+	History *HistoryStep `protobuf:"bytes,40,opt,name=history,proto3,oneof"`
+}
+
 type WriteRequest_Barrier struct {
 	Barrier *BarrierStep `protobuf:"bytes,15,opt,name=barrier,proto3,oneof"`
 }
@@ -1394,6 +1473,8 @@ func (*WriteRequest_Backfill) isWriteRequest_Command() {}
 
 func (*WriteRequest_Purge) isWriteRequest_Command() {}
 
+func (*WriteRequest_History) isWriteRequest_Command() {}
+
 func (*WriteRequest_Barrier) isWriteRequest_Command() {}
 
 func (*WriteRequest_RaiseCeiling) isWriteRequest_Command() {}
@@ -1414,7 +1495,7 @@ type LockHolder struct {
 
 func (x *LockHolder) Reset() {
 	*x = LockHolder{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1507,7 @@ func (x *LockHolder) String() string {
 func (*LockHolder) ProtoMessage() {}
 
 func (x *LockHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1520,7 @@ func (x *LockHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHolder.ProtoReflect.Descriptor instead.
 func (*LockHolder) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockHolder) GetTransaction() *TransactionRef {
@@ -1476,7 +1557,7 @@ type LockHorizon struct {
 
 func (x *LockHorizon) Reset() {
 	*x = LockHorizon{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1569,7 @@ func (x *LockHorizon) String() string {
 func (*LockHorizon) ProtoMessage() {}
 
 func (x *LockHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1582,7 @@ func (x *LockHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHorizon.ProtoReflect.Descriptor instead.
 func (*LockHorizon) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LockHorizon) GetGeneration() uint64 {
@@ -1541,7 +1622,7 @@ type FailureDetail struct {
 
 func (x *FailureDetail) Reset() {
 	*x = FailureDetail{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1634,7 @@ func (x *FailureDetail) String() string {
 func (*FailureDetail) ProtoMessage() {}
 
 func (x *FailureDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1647,7 @@ func (x *FailureDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailureDetail.ProtoReflect.Descriptor instead.
 func (*FailureDetail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FailureDetail) GetSqlCode() uint32 {
@@ -1639,7 +1720,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1732,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1745,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransactionRecord) GetTransaction() *TransactionRef {
@@ -1725,7 +1806,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1818,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1831,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriteResponse) GetFailure() *Failure {
@@ -1871,7 +1952,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1964,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1977,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScanRequest) GetSelection() *Selection {
@@ -1973,7 +2054,7 @@ type Aggregation struct {
 
 func (x *Aggregation) Reset() {
 	*x = Aggregation{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2066,7 @@ func (x *Aggregation) String() string {
 func (*Aggregation) ProtoMessage() {}
 
 func (x *Aggregation) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2079,7 @@ func (x *Aggregation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aggregation.ProtoReflect.Descriptor instead.
 func (*Aggregation) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Aggregation) GetGroupColumns() []uint32 {
@@ -2028,7 +2109,7 @@ type Aggregate struct {
 
 func (x *Aggregate) Reset() {
 	*x = Aggregate{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2121,7 @@ func (x *Aggregate) String() string {
 func (*Aggregate) ProtoMessage() {}
 
 func (x *Aggregate) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2134,7 @@ func (x *Aggregate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aggregate.ProtoReflect.Descriptor instead.
 func (*Aggregate) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Aggregate) GetFunction() AggregateFunction {
@@ -2090,7 +2171,7 @@ type RowGroup struct {
 
 func (x *RowGroup) Reset() {
 	*x = RowGroup{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2183,7 @@ func (x *RowGroup) String() string {
 func (*RowGroup) ProtoMessage() {}
 
 func (x *RowGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2196,7 @@ func (x *RowGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowGroup.ProtoReflect.Descriptor instead.
 func (*RowGroup) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RowGroup) GetFirstRow() []byte {
@@ -2151,7 +2232,7 @@ type PartialAggregate struct {
 
 func (x *PartialAggregate) Reset() {
 	*x = PartialAggregate{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2244,7 @@ func (x *PartialAggregate) String() string {
 func (*PartialAggregate) ProtoMessage() {}
 
 func (x *PartialAggregate) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2257,7 @@ func (x *PartialAggregate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialAggregate.ProtoReflect.Descriptor instead.
 func (*PartialAggregate) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PartialAggregate) GetValueCount() uint64 {
@@ -2242,7 +2323,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2335,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2348,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadRequest) GetKey() []byte {
@@ -2424,7 +2505,7 @@ type WatchStep struct {
 
 func (x *WatchStep) Reset() {
 	*x = WatchStep{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2517,7 @@ func (x *WatchStep) String() string {
 func (*WatchStep) ProtoMessage() {}
 
 func (x *WatchStep) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2530,7 @@ func (x *WatchStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchStep.ProtoReflect.Descriptor instead.
 func (*WatchStep) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchStep) GetCursor() *ChangeCursor {
@@ -2479,7 +2560,7 @@ type ChangeCursor struct {
 
 func (x *ChangeCursor) Reset() {
 	*x = ChangeCursor{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2572,7 @@ func (x *ChangeCursor) String() string {
 func (*ChangeCursor) ProtoMessage() {}
 
 func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2585,7 @@ func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCursor.ProtoReflect.Descriptor instead.
 func (*ChangeCursor) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeCursor) GetLogId() uint64 {
@@ -2540,7 +2621,7 @@ type ChangeCheck struct {
 
 func (x *ChangeCheck) Reset() {
 	*x = ChangeCheck{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2633,7 @@ func (x *ChangeCheck) String() string {
 func (*ChangeCheck) ProtoMessage() {}
 
 func (x *ChangeCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2646,7 @@ func (x *ChangeCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCheck.ProtoReflect.Descriptor instead.
 func (*ChangeCheck) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeCheck) GetCursor() *ChangeCursor {
@@ -2621,7 +2702,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2714,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2727,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadResponse) GetFailure() *Failure {
@@ -2792,7 +2873,7 @@ type PinResult struct {
 
 func (x *PinResult) Reset() {
 	*x = PinResult{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2885,7 @@ func (x *PinResult) String() string {
 func (*PinResult) ProtoMessage() {}
 
 func (x *PinResult) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +2898,7 @@ func (x *PinResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinResult.ProtoReflect.Descriptor instead.
 func (*PinResult) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PinResult) GetPartition() *Descriptor {
@@ -2871,7 +2952,7 @@ type PreparedWrite struct {
 
 func (x *PreparedWrite) Reset() {
 	*x = PreparedWrite{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2964,7 @@ func (x *PreparedWrite) String() string {
 func (*PreparedWrite) ProtoMessage() {}
 
 func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +2977,7 @@ func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
 func (*PreparedWrite) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PreparedWrite) GetKey() []byte {
@@ -2956,7 +3037,7 @@ type PreparedIncrement struct {
 
 func (x *PreparedIncrement) Reset() {
 	*x = PreparedIncrement{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3049,7 @@ func (x *PreparedIncrement) String() string {
 func (*PreparedIncrement) ProtoMessage() {}
 
 func (x *PreparedIncrement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3062,7 @@ func (x *PreparedIncrement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedIncrement.ProtoReflect.Descriptor instead.
 func (*PreparedIncrement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PreparedIncrement) GetUpdate() *Mutation {
@@ -3040,7 +3121,7 @@ type CommittedIncrement struct {
 
 func (x *CommittedIncrement) Reset() {
 	*x = CommittedIncrement{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3133,7 @@ func (x *CommittedIncrement) String() string {
 func (*CommittedIncrement) ProtoMessage() {}
 
 func (x *CommittedIncrement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3146,7 @@ func (x *CommittedIncrement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedIncrement.ProtoReflect.Descriptor instead.
 func (*CommittedIncrement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CommittedIncrement) GetTimestamp() uint64 {
@@ -3108,7 +3189,7 @@ type PreparedFragment struct {
 
 func (x *PreparedFragment) Reset() {
 	*x = PreparedFragment{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3201,7 @@ func (x *PreparedFragment) String() string {
 func (*PreparedFragment) ProtoMessage() {}
 
 func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3214,7 @@ func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedFragment.ProtoReflect.Descriptor instead.
 func (*PreparedFragment) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PreparedFragment) GetTransaction() *TransactionRef {
@@ -3261,13 +3342,17 @@ const file_command_proto_rawDesc = "" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12#\n" +
 	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12\x19\n" +
 	"\bindex_id\x18\x03 \x01(\rR\aindexId\x12(\n" +
-	"\x10ends_before_lock\x18\x04 \x01(\bR\x0eendsBeforeLock\"h\n" +
+	"\x10ends_before_lock\x18\x04 \x01(\bR\x0eendsBeforeLock\"\x81\x01\n" +
+	"\vHistoryStep\x121\n" +
+	"\x14partition_generation\x18\x01 \x01(\x04R\x13partitionGeneration\x12)\n" +
+	"\x10oldest_timestamp\x18\x02 \x01(\x06R\x0foldestTimestamp\x12\x14\n" +
+	"\x05stops\x18\x03 \x01(\bR\x05stops\"h\n" +
 	"\tWriteCost\x12\x1b\n" +
 	"\trow_bytes\x18\x01 \x01(\x04R\browBytes\x12\x1f\n" +
 	"\vindex_bytes\x18\x02 \x01(\x04R\n" +
 	"indexBytes\x12\x1d\n" +
 	"\n" +
-	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\xcc\b\n" +
+	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\xff\b\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\rrequired_term\x18\x02 \x01(\x04R\frequiredTerm\x12\x18\n" +
@@ -3286,6 +3371,7 @@ const file_command_proto_rawDesc = "" +
 	"\rdrop_table_id\x18\f \x01(\rH\x00R\vdropTableId\x121\n" +
 	"\bbackfill\x18\r \x01(\v2\x13.hotsplit.IndexStepH\x00R\bbackfill\x12+\n" +
 	"\x05purge\x18\x0e \x01(\v2\x13.hotsplit.IndexStepH\x00R\x05purge\x121\n" +
+	"\ahistory\x18( \x01(\v2\x15.hotsplit.HistoryStepH\x00R\ahistory\x121\n" +
 	"\abarrier\x18\x0f \x01(\v2\x15.hotsplit.BarrierStepH\x00R\abarrier\x12<\n" +
 	"\rraise_ceiling\x18F \x01(\v2\x15.hotsplit.CeilingStepH\x00R\fraiseCeiling\x128\n" +
 	"\n" +
@@ -3496,7 +3582,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_command_proto_goTypes = []any{
 	(MutationKind)(0),           // 0: hotsplit.MutationKind
 	(ScanOrder)(0),              // 1: hotsplit.ScanOrder
@@ -3511,45 +3597,46 @@ var file_command_proto_goTypes = []any{
 	(*TransactionRef)(nil),      // 10: hotsplit.TransactionRef
 	(*TransactionStep)(nil),     // 11: hotsplit.TransactionStep
 	(*IndexStep)(nil),           // 12: hotsplit.IndexStep
-	(*WriteCost)(nil),           // 13: hotsplit.WriteCost
-	(*WriteRequest)(nil),        // 14: hotsplit.WriteRequest
-	(*LockHolder)(nil),          // 15: hotsplit.LockHolder
-	(*LockHorizon)(nil),         // 16: hotsplit.LockHorizon
-	(*FailureDetail)(nil),       // 17: hotsplit.FailureDetail
-	(*TransactionRecord)(nil),   // 18: hotsplit.TransactionRecord
-	(*WriteResponse)(nil),       // 19: hotsplit.WriteResponse
-	(*ScanRequest)(nil),         // 20: hotsplit.ScanRequest
-	(*Aggregation)(nil),         // 21: hotsplit.Aggregation
-	(*Aggregate)(nil),           // 22: hotsplit.Aggregate
-	(*RowGroup)(nil),            // 23: hotsplit.RowGroup
-	(*PartialAggregate)(nil),    // 24: hotsplit.PartialAggregate
-	(*ReadRequest)(nil),         // 25: hotsplit.ReadRequest
-	(*WatchStep)(nil),           // 26: hotsplit.WatchStep
-	(*ChangeCursor)(nil),        // 27: hotsplit.ChangeCursor
-	(*ChangeCheck)(nil),         // 28: hotsplit.ChangeCheck
-	(*ReadResponse)(nil),        // 29: hotsplit.ReadResponse
-	(*PinResult)(nil),           // 30: hotsplit.PinResult
-	(*PreparedWrite)(nil),       // 31: hotsplit.PreparedWrite
-	(*PreparedIncrement)(nil),   // 32: hotsplit.PreparedIncrement
-	(*CommittedIncrement)(nil),  // 33: hotsplit.CommittedIncrement
-	(*PreparedFragment)(nil),    // 34: hotsplit.PreparedFragment
-	(*ColumnIncrement)(nil),     // 35: hotsplit.ColumnIncrement
-	(*Table)(nil),               // 36: hotsplit.Table
-	(*BarrierStep)(nil),         // 37: hotsplit.BarrierStep
-	(*CeilingStep)(nil),         // 38: hotsplit.CeilingStep
-	(*TableLockStep)(nil),       // 39: hotsplit.TableLockStep
-	(*Failure)(nil),             // 40: hotsplit.Failure
-	(*BarrierResult)(nil),       // 41: hotsplit.BarrierResult
-	(*ListStep)(nil),            // 42: hotsplit.ListStep
-	(*PinStep)(nil),             // 43: hotsplit.PinStep
-	(*TableLockCheck)(nil),      // 44: hotsplit.TableLockCheck
-	(*TermReport)(nil),          // 45: hotsplit.TermReport
-	(*ListResult)(nil),          // 46: hotsplit.ListResult
-	(*Descriptor)(nil),          // 47: hotsplit.Descriptor
+	(*HistoryStep)(nil),         // 13: hotsplit.HistoryStep
+	(*WriteCost)(nil),           // 14: hotsplit.WriteCost
+	(*WriteRequest)(nil),        // 15: hotsplit.WriteRequest
+	(*LockHolder)(nil),          // 16: hotsplit.LockHolder
+	(*LockHorizon)(nil),         // 17: hotsplit.LockHorizon
+	(*FailureDetail)(nil),       // 18: hotsplit.FailureDetail
+	(*TransactionRecord)(nil),   // 19: hotsplit.TransactionRecord
+	(*WriteResponse)(nil),       // 20: hotsplit.WriteResponse
+	(*ScanRequest)(nil),         // 21: hotsplit.ScanRequest
+	(*Aggregation)(nil),         // 22: hotsplit.Aggregation
+	(*Aggregate)(nil),           // 23: hotsplit.Aggregate
+	(*RowGroup)(nil),            // 24: hotsplit.RowGroup
+	(*PartialAggregate)(nil),    // 25: hotsplit.PartialAggregate
+	(*ReadRequest)(nil),         // 26: hotsplit.ReadRequest
+	(*WatchStep)(nil),           // 27: hotsplit.WatchStep
+	(*ChangeCursor)(nil),        // 28: hotsplit.ChangeCursor
+	(*ChangeCheck)(nil),         // 29: hotsplit.ChangeCheck
+	(*ReadResponse)(nil),        // 30: hotsplit.ReadResponse
+	(*PinResult)(nil),           // 31: hotsplit.PinResult
+	(*PreparedWrite)(nil),       // 32: hotsplit.PreparedWrite
+	(*PreparedIncrement)(nil),   // 33: hotsplit.PreparedIncrement
+	(*CommittedIncrement)(nil),  // 34: hotsplit.CommittedIncrement
+	(*PreparedFragment)(nil),    // 35: hotsplit.PreparedFragment
+	(*ColumnIncrement)(nil),     // 36: hotsplit.ColumnIncrement
+	(*Table)(nil),               // 37: hotsplit.Table
+	(*BarrierStep)(nil),         // 38: hotsplit.BarrierStep
+	(*CeilingStep)(nil),         // 39: hotsplit.CeilingStep
+	(*TableLockStep)(nil),       // 40: hotsplit.TableLockStep
+	(*Failure)(nil),             // 41: hotsplit.Failure
+	(*BarrierResult)(nil),       // 42: hotsplit.BarrierResult
+	(*ListStep)(nil),            // 43: hotsplit.ListStep
+	(*PinStep)(nil),             // 44: hotsplit.PinStep
+	(*TableLockCheck)(nil),      // 45: hotsplit.TableLockCheck
+	(*TermReport)(nil),          // 46: hotsplit.TermReport
+	(*ListResult)(nil),          // 47: hotsplit.ListResult
+	(*Descriptor)(nil),          // 48: hotsplit.Descriptor
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
-	35, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
+	36, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
 	7,  // 2: hotsplit.RowCheck.digest:type_name -> hotsplit.Digest
 	6,  // 3: hotsplit.RangeCheck.selection:type_name -> hotsplit.Selection
 	7,  // 4: hotsplit.RangeCheck.digest:type_name -> hotsplit.Digest
@@ -3560,64 +3647,65 @@ var file_command_proto_depIdxs = []int32{
 	8,  // 9: hotsplit.WriteRequest.row_checks:type_name -> hotsplit.RowCheck
 	9,  // 10: hotsplit.WriteRequest.range_checks:type_name -> hotsplit.RangeCheck
 	11, // 11: hotsplit.WriteRequest.step:type_name -> hotsplit.TransactionStep
-	36, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
+	37, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
 	12, // 13: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
 	12, // 14: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
-	37, // 15: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
-	38, // 16: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
-	39, // 17: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
-	13, // 18: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
-	10, // 19: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
-	15, // 20: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
-	16, // 21: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
-	10, // 22: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
-	5,  // 23: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	40, // 24: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
-	17, // 25: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
-	7,  // 26: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
-	18, // 27: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
-	15, // 28: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
-	41, // 29: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
-	13, // 30: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
-	6,  // 31: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
-	1,  // 32: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
-	21, // 33: hotsplit.ScanRequest.aggregation:type_name -> hotsplit.Aggregation
-	22, // 34: hotsplit.Aggregation.aggregates:type_name -> hotsplit.Aggregate
-	2,  // 35: hotsplit.Aggregate.function:type_name -> hotsplit.AggregateFunction
-	24, // 36: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
-	20, // 37: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
-	16, // 38: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
-	27, // 39: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
-	28, // 40: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	42, // 41: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
-	43, // 42: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
-	26, // 43: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
-	44, // 44: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
-	27, // 45: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
-	27, // 46: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
-	6,  // 47: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	40, // 48: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	17, // 49: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	7,  // 50: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	27, // 51: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	45, // 52: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	46, // 53: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
-	23, // 54: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
-	30, // 55: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
-	47, // 56: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
-	15, // 57: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
-	32, // 58: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
-	4,  // 59: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	33, // 60: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
-	35, // 61: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
-	10, // 62: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	31, // 63: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	6,  // 64: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	13, // 15: hotsplit.WriteRequest.history:type_name -> hotsplit.HistoryStep
+	38, // 16: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
+	39, // 17: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
+	40, // 18: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
+	14, // 19: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
+	10, // 20: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
+	16, // 21: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
+	17, // 22: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
+	10, // 23: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
+	5,  // 24: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
+	41, // 25: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	18, // 26: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
+	7,  // 27: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
+	19, // 28: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
+	16, // 29: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
+	42, // 30: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
+	14, // 31: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
+	6,  // 32: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
+	1,  // 33: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
+	22, // 34: hotsplit.ScanRequest.aggregation:type_name -> hotsplit.Aggregation
+	23, // 35: hotsplit.Aggregation.aggregates:type_name -> hotsplit.Aggregate
+	2,  // 36: hotsplit.Aggregate.function:type_name -> hotsplit.AggregateFunction
+	25, // 37: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
+	21, // 38: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
+	17, // 39: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
+	28, // 40: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
+	29, // 41: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
+	43, // 42: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	44, // 43: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
+	27, // 44: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
+	45, // 45: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
+	28, // 46: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
+	28, // 47: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
+	6,  // 48: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
+	41, // 49: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	18, // 50: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	7,  // 51: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	28, // 52: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
+	46, // 53: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	47, // 54: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	24, // 55: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
+	31, // 56: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
+	48, // 57: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
+	16, // 58: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
+	33, // 59: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	4,  // 60: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	34, // 61: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
+	36, // 62: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
+	10, // 63: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	32, // 64: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	6,  // 65: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3633,12 +3721,13 @@ func file_command_proto_init() {
 	file_querypin_proto_init()
 	file_rowlock_proto_init()
 	file_tablelock_proto_init()
-	file_command_proto_msgTypes[10].OneofWrappers = []any{
+	file_command_proto_msgTypes[11].OneofWrappers = []any{
 		(*WriteRequest_Step)(nil),
 		(*WriteRequest_SetSchema)(nil),
 		(*WriteRequest_DropTableId)(nil),
 		(*WriteRequest_Backfill)(nil),
 		(*WriteRequest_Purge)(nil),
+		(*WriteRequest_History)(nil),
 		(*WriteRequest_Barrier)(nil),
 		(*WriteRequest_RaiseCeiling)(nil),
 		(*WriteRequest_TableLock)(nil),
@@ -3649,7 +3738,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

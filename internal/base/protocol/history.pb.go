@@ -114,6 +114,131 @@ func (*RetainHistoryResponse) Descriptor() ([]byte, []int) {
 	return file_history_proto_rawDescGZIP(), []int{1}
 }
 
+// HistoryState describes the undo records of a partition. It exists while every write adds one.
+type HistoryState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order. Each applies up to the start of the next, and the first starts at or below the partition's start.
+	Horizons []*Horizon `protobuf:"bytes,1,rep,name=horizons,proto3" json:"horizons,omitempty"`
+	// The storage.Generation that gets new records.
+	Generation        uint32 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	HasCurrentRecords bool   `protobuf:"varint,3,opt,name=has_current_records,json=hasCurrentRecords,proto3" json:"has_current_records,omitempty"`
+	// No record of the other generation has a higher timestamp. Zero if it has no records.
+	OlderBound    uint64 `protobuf:"fixed64,4,opt,name=older_bound,json=olderBound,proto3" json:"older_bound,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryState) Reset() {
+	*x = HistoryState{}
+	mi := &file_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryState) ProtoMessage() {}
+
+func (x *HistoryState) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryState.ProtoReflect.Descriptor instead.
+func (*HistoryState) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HistoryState) GetHorizons() []*Horizon {
+	if x != nil {
+		return x.Horizons
+	}
+	return nil
+}
+
+func (x *HistoryState) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *HistoryState) GetHasCurrentRecords() bool {
+	if x != nil {
+		return x.HasCurrentRecords
+	}
+	return false
+}
+
+func (x *HistoryState) GetOlderBound() uint64 {
+	if x != nil {
+		return x.OlderBound
+	}
+	return 0
+}
+
+// Horizon is the lowest hlc.Timestamp at which the keys from start on can be read.
+type Horizon struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Horizon) Reset() {
+	*x = Horizon{}
+	mi := &file_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Horizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Horizon) ProtoMessage() {}
+
+func (x *Horizon) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
+func (*Horizon) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Horizon) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Horizon) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
@@ -122,7 +247,18 @@ const file_history_proto_rawDesc = "" +
 	"\x14RetainHistoryRequest\x12)\n" +
 	"\x10oldest_timestamp\x18\x01 \x01(\x06R\x0foldestTimestamp\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.hotsplit.KeySpanR\x05spans\"\x17\n" +
-	"\x15RetainHistoryResponseB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\x15RetainHistoryResponse\"\xae\x01\n" +
+	"\fHistoryState\x12-\n" +
+	"\bhorizons\x18\x01 \x03(\v2\x11.hotsplit.HorizonR\bhorizons\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\rR\n" +
+	"generation\x12.\n" +
+	"\x13has_current_records\x18\x03 \x01(\bR\x11hasCurrentRecords\x12\x1f\n" +
+	"\volder_bound\x18\x04 \x01(\x06R\n" +
+	"olderBound\"=\n" +
+	"\aHorizon\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestampB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_history_proto_rawDescOnce sync.Once
@@ -136,19 +272,22 @@ func file_history_proto_rawDescGZIP() []byte {
 	return file_history_proto_rawDescData
 }
 
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_history_proto_goTypes = []any{
 	(*RetainHistoryRequest)(nil),  // 0: hotsplit.RetainHistoryRequest
 	(*RetainHistoryResponse)(nil), // 1: hotsplit.RetainHistoryResponse
-	(*KeySpan)(nil),               // 2: hotsplit.KeySpan
+	(*HistoryState)(nil),          // 2: hotsplit.HistoryState
+	(*Horizon)(nil),               // 3: hotsplit.Horizon
+	(*KeySpan)(nil),               // 4: hotsplit.KeySpan
 }
 var file_history_proto_depIdxs = []int32{
-	2, // 0: hotsplit.RetainHistoryRequest.spans:type_name -> hotsplit.KeySpan
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: hotsplit.RetainHistoryRequest.spans:type_name -> hotsplit.KeySpan
+	3, // 1: hotsplit.HistoryState.horizons:type_name -> hotsplit.Horizon
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -163,7 +302,7 @@ func file_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -375,8 +375,10 @@ type AppliedState struct {
 	// This many writes of the entry after index are also applied. An entry that writes
 	// too many bytes for one batch is committed in parts. It is zero in a snapshot.
 	PartialWriteCount uint32 `protobuf:"varint,6,opt,name=partial_write_count,json=partialWriteCount,proto3" json:"partial_write_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// No stored write has a higher hlc.Timestamp.
+	NewestTimestamp uint64 `protobuf:"fixed64,7,opt,name=newest_timestamp,json=newestTimestamp,proto3" json:"newest_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AppliedState) Reset() {
@@ -447,6 +449,13 @@ func (x *AppliedState) GetChangeIndex() uint64 {
 func (x *AppliedState) GetPartialWriteCount() uint32 {
 	if x != nil {
 		return x.PartialWriteCount
+	}
+	return 0
+}
+
+func (x *AppliedState) GetNewestTimestamp() uint64 {
+	if x != nil {
+		return x.NewestTimestamp
 	}
 	return 0
 }
@@ -1038,7 +1047,7 @@ const file_replica_proto_rawDesc = "" +
 	"mergeRight\x12#\n" +
 	"\rmerge_aborted\x18\x03 \x01(\bR\fmergeAborted\x12\x1d\n" +
 	"\n" +
-	"frozen_for\x18\x04 \x01(\x04R\tfrozenFor\"\xc9\x01\n" +
+	"frozen_for\x18\x04 \x01(\x04R\tfrozenFor\"\xf4\x01\n" +
 	"\fAppliedState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x14\n" +
@@ -1047,7 +1056,8 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12!\n" +
 	"\fchange_index\x18\x05 \x01(\x04R\vchangeIndex\x12.\n" +
-	"\x13partial_write_count\x18\x06 \x01(\rR\x11partialWriteCount\"\xed\x03\n" +
+	"\x13partial_write_count\x18\x06 \x01(\rR\x11partialWriteCount\x12)\n" +
+	"\x10newest_timestamp\x18\a \x01(\x06R\x0fnewestTimestamp\"\xed\x03\n" +
 	"\x0fSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +

@@ -154,6 +154,7 @@ func (m *AppliedState) CloneVT() *AppliedState {
 	r.SizeBytes = m.SizeBytes
 	r.ChangeIndex = m.ChangeIndex
 	r.PartialWriteCount = m.PartialWriteCount
+	r.NewestTimestamp = m.NewestTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -607,6 +608,9 @@ func (this *AppliedState) EqualVT(that *AppliedState) bool {
 		return false
 	}
 	if this.PartialWriteCount != that.PartialWriteCount {
+		return false
+	}
+	if this.NewestTimestamp != that.NewestTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1141,6 +1145,12 @@ func (m *AppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NewestTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NewestTimestamp))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.PartialWriteCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartialWriteCount))
@@ -1844,6 +1854,9 @@ func (m *AppliedState) SizeVT() (n int) {
 	}
 	if m.PartialWriteCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartialWriteCount))
+	}
+	if m.NewestTimestamp != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2665,6 +2678,16 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestTimestamp", wireType)
+			}
+			m.NewestTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NewestTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4545,6 +4568,16 @@ func (m *AppliedState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestTimestamp", wireType)
+			}
+			m.NewestTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NewestTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

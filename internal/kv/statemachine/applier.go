@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/invariants"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
@@ -28,6 +29,8 @@ type Applier struct {
 	// Timestamp is that of the commit whose rows are being written. The store sets it to that of the
 	// request before each Apply. A resolution replaces it with its transaction's, which is lower.
 	Timestamp hlc.Timestamp
+	// RecordsHistory makes Apply call StartHistory. The store sets it to that of the request's entry.
+	RecordsHistory bool
 
 	// runBytes is the size of the rows and the new fragments that the run holds.
 	runBytes          int
@@ -35,6 +38,10 @@ type Applier struct {
 	unsavedFragments  unsavedFragments
 	memory            memoryGrant
 
+	changeSets []ChangeSet // Of the last request.
+	changes    []Change    // Backs changeSets.
+
+	undoWriter  storage.UndoWriter
 	metadata    metadataWriter
 	writeSet    writeSet
 	evaluator   mutation.Evaluator
@@ -50,7 +57,7 @@ type evaluation struct {
 	state        *State
 	partition    *protocol.Descriptor
 	timestamp    int64
-	writeSet     *writeSet
+	applier      *Applier
 	firstWrite   int // The index of the request's first write in writeSet.
 	writtenBytes int
 	memory       *memoryGrant
@@ -60,10 +67,9 @@ type evaluation struct {
 
 	sharedKeys [][]byte // The readKeys that a successful prepare does not write.
 
-	transactionID []byte            // Its own locks do not block the request.
-	writer        protocol.WriterID // Set with the first change that is logged.
+	transactionID []byte // Its own locks do not block the request.
 	isPreparing   bool
-	inserter      *Applier                  // Set while an insert is evaluated.
+	isInserting   bool                      // Set while an insert is evaluated.
 	readKeys      [][]byte                  // Collected only if isPreparing.
 	increments    []*protocol.PreparedWrite // Those that the request prepares, or commits into a batch.
 }
@@ -93,6 +99,7 @@ func (a *Applier) Batch() *storage.Batch {
 func (a *Applier) Commit() error {
 	defer a.memory.release()
 	a.current, a.runBytes = evaluation{}, 0
+	a.resetChangeSets()
 	batch := a.metadata.batch
 	if err := errors.Join(a.saveFragments(), a.writeSet.flush(batch)); err != nil || batch.Empty() {
 		return err
@@ -117,10 +124,14 @@ func (a *Applier) IsRunFull() bool {
 // entries. An error is a storage error, after which the Applier is unusable.
 func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp int64, request *protocol.WriteRequest) (response *protocol.WriteResponse, sizeDelta int64, err error) {
 	a.current = evaluation{
-		state: state, partition: partition, timestamp: timestamp, writeSet: &a.writeSet, firstWrite: len(a.writeSet.Writes),
+		state: state, partition: partition, timestamp: timestamp, applier: a, firstWrite: len(a.writeSet.Writes),
 		memory: &a.memory, budget: request.Budget,
 	}
 	a.writeSet.values, a.memory.usedBytes = a.writeSet.values[:0], 0
+	state.changes.requestStart = state.changes.end.Load()
+	if a.resetChangeSets(); a.RecordsHistory {
+		a.StartHistory(state)
+	}
 	if a.current.firstWrite == 0 {
 		clear(state.lastRunKeys[:])
 	}
@@ -142,14 +153,13 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 		a.HasFailedCheck = a.HasFailedCheck || response.Detail.GetExceedsBudget()
 		a.writeSet.Truncate(a.current.firstWrite)
 	}
-	for index := a.current.firstWrite; index < len(a.writeSet.Writes); index++ {
-		write := &a.writeSet.Writes[index]
-		sizeDelta += write.Annotation
-		a.current.recordChange(write.Key, write.Value)
-		state.watches.notifyWatches(write.Key, write.Value, timestamp)
-		word, bit := state.getRunKeyBit(write.Key)
-		*word |= bit
-		a.uncommittedWrites = state.rows.recordWrite(a.uncommittedWrites, write.Key, write.Value)
+	if invariants.Enabled {
+		a.assertOldValues()
+	}
+	sizeDelta = a.buildChangeSets()
+	if err := a.publishChangeSets(state, timestamp); err != nil {
+		a.memory.release()
+		return nil, 0, err
 	}
 	a.releaseSupersededRows()
 	if hasExpired && request.GetDropTableId() == 0 {
@@ -208,6 +218,8 @@ func (a *Applier) evaluate(request *protocol.WriteRequest) (response *protocol.W
 		response.ResumeKey, err = a.backfillPage(request.Key, command.Backfill)
 	case *protocol.WriteRequest_Purge:
 		response.ResumeKey, err = a.purgePage(request.Key, command.Purge)
+	case *protocol.WriteRequest_History:
+		err = a.evaluateHistoryStep(command.History)
 	default:
 		err = fmt.Errorf("%w: %T", protocol.ErrUnknownCommand, command)
 	}
@@ -291,8 +303,8 @@ func (a *Applier) applyMutation(encoded *protocol.Mutation) (mutation.Result, er
 		}
 	}
 	if encoded.Kind == protocol.MutationKind_MUTATION_INSERT {
-		a.current.inserter = a
-		defer func() { a.current.inserter = nil }()
+		a.current.isInserting = true
+		defer func() { a.current.isInserting = false }()
 	}
 	a.current.probedBytes = 0
 	result, err := a.evaluator.Apply(&a.current, &mutation.Mutation{
@@ -331,15 +343,15 @@ func (e *evaluation) Get(schema *rowcodec.Schema, key []byte) ([]byte, error) {
 	if isIndexEntry(schema, key) {
 		e.probedBytes += uint64(len(key) + protocol.KeyOverheadBytes)
 	}
-	if e.inserter != nil && e.inserter.SkipsChecks {
+	if e.isInserting && e.applier.SkipsChecks {
 		return nil, nil
 	}
-	value, err := e.writeSet.get(e.state, key)
+	value, err := e.applier.writeSet.get(e.state, key)
 	if err != nil {
 		return nil, err
 	}
-	if e.inserter != nil && value != nil {
-		e.inserter.HasFailedCheck = true
+	if e.isInserting && value != nil {
+		e.applier.HasFailedCheck = true
 	}
 	return value, e.chargeRead(len(value))
 }
@@ -358,13 +370,6 @@ func (e *evaluation) Set(schema *rowcodec.Schema, key, oldValue, value []byte) e
 	if err := e.chargeWrite(schema, key, value); err != nil {
 		return err
 	}
-	e.writeSet.Add(key, value, getStoredSize(key, value)-getStoredSize(key, oldValue))
+	e.applier.addWrite(key, oldValue, value)
 	return nil
-}
-
-func getStoredSize(key, value []byte) int64 {
-	if value == nil {
-		return 0
-	}
-	return int64(len(key) + len(value))
 }

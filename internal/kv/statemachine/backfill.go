@@ -53,7 +53,7 @@ func (a *Applier) purgePage(start []byte, step *protocol.IndexStep) (resumeKey [
 		return nil, newInvalidRequest("purge of table %d, index %d needs a known table and a key layout", step.TableId, step.IndexId)
 	}
 	return a.visitPage(start, step.IndexId, a.current.partition.Layout, nil, func(key, value []byte) error {
-		return a.current.Set(nil, key, value, nil)
+		return a.current.Set(nil, key, a.writeSet.copyValue(value), nil)
 	})
 }
 

@@ -50,6 +50,8 @@ type changeLog struct {
 	valueSegmentCount atomic.Int32
 
 	end atomic.Uint64 // The position of the next entry. Written under mu.
+	// requestStart is the end before the request that is being applied. Only Apply uses it.
+	requestStart uint64
 
 	// mu guards the rest. Segments are only appended to, so a read may keep their entries.
 	mu                sync.Mutex
@@ -60,29 +62,32 @@ type changeLog struct {
 	listedTables      []listedTable
 }
 
-// recordChange must be called for each key that a request sets, or deletes with a nil value.
-func (e *evaluation) recordChange(key, value []byte) {
-	e.addChange(change{key: key, value: value, isDeleted: value == nil})
+// logChanges consumes a ChangeSet for the change log and the key cache.
+func (s *State) logChanges(set *ChangeSet, leaderTime int64) {
+	for _, changed := range set.Changes {
+		s.logChange(change{key: changed.Key, value: changed.NewValue, isDeleted: changed.NewValue == nil}, set.TransactionID, leaderTime)
+	}
 }
 
-// addChange logs changed as a write of the current request.
-func (e *evaluation) addChange(changed change) {
-	changes := e.state.changes
-	logID := changes.id.Load()
-	switch {
+// logBatchedIncrement logs a commit that joins the batch of the row at key. Its ChangeSet follows when the batch ends.
+func (s *State) logBatchedIncrement(key, transactionID []byte, leaderTime int64) {
+	s.logChange(change{key: key}, transactionID, leaderTime)
+}
+
+func (s *State) logChange(changed change, transactionID []byte, leaderTime int64) {
+	changes := s.changes
+	switch logID := changes.id.Load(); {
 	case logID == 0:
 		return
-	case e.writer != 0:
-	case e.transactionID != nil:
-		e.writer = protocol.NewTwoPhaseWriterID(e.transactionID)
+	case len(transactionID) > 0:
+		changed.writer = protocol.NewTwoPhaseWriterID(transactionID)
 	default:
-		e.writer = protocol.NewLocalWriterID(logID, changes.end.Load())
+		changed.writer = protocol.NewLocalWriterID(logID, changes.requestStart)
 	}
 	changes.mu.Lock()
 	defer changes.mu.Unlock()
-	changed.writer = e.writer
-	e.state.keys.recordChange(changed)
-	changes.addChange(changed, e.timestamp)
+	s.keys.recordChange(changed)
+	changes.addChange(changed, leaderTime)
 }
 
 // restartChangeLog must be called when the partition's span changes. Reads in progress then lose their cursors.

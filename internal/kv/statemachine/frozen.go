@@ -49,11 +49,9 @@ func (f *FrozenState) PlanRead(request *protocol.ReadRequest) (ReadPlan, *protoc
 		err = newInvalidRequest("the request at key %x is no read of pinned partition %d", request.Key, f.partition.PartitionId)
 	}
 	if err != nil {
-		response, _ := toReadResponse(nil, err)
-		return ReadPlan{}, response
+		return refuseRead(err)
 	}
-	state := &State{tables: tables, keys: &cachedKeys{}, changes: &changeLog{}}
-	return state.PlanRead(f.partition, request)
+	return newUncachedState(tables).PlanRead(f.partition, request)
 }
 
 // addMissingTable returns the tables as they would be had the partition received encoded, which may be empty.

@@ -160,7 +160,7 @@ func (a *Applier) evaluateIncrement(schema *rowcodec.Schema, update *protocol.Mu
 			return false, nil // The members' locks refuse it.
 		}
 		stored, startedAt, batchTimestamp = batch[0].Value, batch[0].Increment.BatchStartedAt, batch[0].Increment.BatchTimestamp
-	} else if stored, err = e.writeSet.get(e.state, key); err != nil ||
+	} else if stored, err = a.writeSet.get(e.state, key); err != nil ||
 		a.expressions.UpdateRow(schema, update.Filter, update.Assignments, stored) == nil {
 		return false, err
 	} else {
@@ -212,7 +212,7 @@ func (a *Applier) finishIncrement(write *protocol.PreparedWrite, isCommitted boo
 		return err
 	}
 	if isCommitted { // The write of the stored row will name only the last member.
-		a.current.addChange(change{key: write.Key})
+		state.logBatchedIncrement(write.Key, a.current.transactionID, a.current.timestamp)
 	}
 	carrier := state.locks.findBatch(write.Key).findCarrier().Increment
 	carrier.CommittedRow, carrier.Commits = row, commits

@@ -51,7 +51,7 @@ func (a *Applier) writeBatchVersions(write *protocol.PreparedWrite, finalRow []b
 	timestamp, transactionID, previousRow := a.Timestamp, a.current.transactionID, write.Value
 	for index, row := range rows {
 		a.Timestamp, a.current.transactionID = hlc.Timestamp(commits[index].Timestamp), commits[index].TransactionId
-		a.writeSet.Add(write.Key, row, int64(len(row)-len(previousRow)))
+		a.addWrite(write.Key, previousRow, row)
 		previousRow = row
 	}
 	a.Timestamp, a.current.transactionID = timestamp, transactionID

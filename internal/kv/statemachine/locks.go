@@ -200,7 +200,14 @@ func (s *State) checkReadLocks(partition *protocol.Descriptor, request *protocol
 	if request.Scan == nil && len(request.MoreKeys) == 0 && !s.locks.mayLock(request.Key) {
 		return nil
 	}
-	return s.checkLocksUpTo(partition, request.Horizon, func(fragment *protocol.PreparedFragment) []byte {
+	horizon := request.Horizon
+	if request.ReadTimestamp != 0 {
+		horizon = nil
+	}
+	return s.checkLocksUpTo(partition, horizon, func(fragment *protocol.PreparedFragment) []byte {
+		if request.ReadTimestamp != 0 && fragment.PrepareTimestamp > request.ReadTimestamp {
+			return nil // It commits above the read.
+		}
 		return findWriteInRead(fragment, request)
 	})
 }

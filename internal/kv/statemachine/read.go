@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -34,6 +35,7 @@ type ReadPlan struct {
 	changes     *changePlan            // Nil unless the request is a ChangeCheck.
 	cacheMiss   CacheMiss              // Receives the row of a point read of one key.
 	ceilingMiss CacheMiss              // Receives the ceiling that probePrefix finds.
+	generations []storage.Generation   // Those whose undo records the read needs.
 }
 
 // IsPointRead reports whether request is cheap enough to run in line with others.
@@ -45,6 +47,19 @@ func IsPointRead(request *protocol.ReadRequest) bool {
 // schemas and locks. A non-nil response is the answer to the request: a refusal,
 // or a cached row.
 func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadRequest) (ReadPlan, *protocol.ReadResponse) {
+	if request.ReadTimestamp != 0 {
+		return s.planHistoricalRead(partition, request)
+	}
+	return s.planCurrentRead(partition, request)
+}
+
+// refuseRead returns the results of PlanRead for a refusal.
+func refuseRead(refused error) (ReadPlan, *protocol.ReadResponse) {
+	response, _ := toReadResponse(nil, refused)
+	return ReadPlan{}, response
+}
+
+func (s *State) planCurrentRead(partition *protocol.Descriptor, request *protocol.ReadRequest) (ReadPlan, *protocol.ReadResponse) {
 	plan := ReadPlan{partition: partition, request: request}
 	var err error
 	switch {
@@ -180,6 +195,9 @@ func (p *ReadPlan) NewIterator(database *storage.Database) (*storage.Iterator, e
 // Execute reads from iterator, which must be unbounded or from NewIterator, and
 // opened on the applied state that PlanRead checked. An error is a storage error.
 func (p ReadPlan) Execute(iterator *storage.Iterator) (response *protocol.ReadResponse, err error) {
+	if len(p.generations) > 0 {
+		iterator.SetTimestamp(hlc.Timestamp(p.request.ReadTimestamp), p.generations)
+	}
 	switch scan := p.request.Scan; {
 	case p.changes != nil:
 		isChanged, err := p.changes.findChange(iterator)

@@ -77,9 +77,9 @@ func (r *rowWatches) readWatch(
 	}, nil
 }
 
-// notifyWatches must be called for each key that a request sets, or deletes with a nil value.
-func (r *rowWatches) notifyWatches(key, value []byte, timestamp int64) {
-	if !r.hasWatches.Load() || value == nil {
+// notifyWatches consumes a ChangeSet.
+func (r *rowWatches) notifyWatches(set *ChangeSet, timestamp int64) {
+	if !r.hasWatches.Load() {
 		return
 	}
 	r.mu.Lock()
@@ -88,10 +88,13 @@ func (r *rowWatches) notifyWatches(key, value []byte, timestamp int64) {
 		if w.idleSince == 0 {
 			w.idleSince = timestamp
 		}
-		if w.selection.ContainsKey(key) {
+		for _, changed := range set.Changes {
+			if changed.NewValue == nil || len(w.keys) > maxWatchBytes || !w.selection.ContainsKey(changed.Key) {
+				continue
+			}
 			// After an error, the router evaluates the row and gets that error itself.
-			if isMatch, err := w.evaluator.Match(w.schema, w.selection.Filter, value); isMatch || err != nil {
-				w.keys = protocol.AppendPackedRow(w.keys, protocol.PackedRow{Key: key})
+			if isMatch, err := w.evaluator.Match(w.schema, w.selection.Filter, changed.NewValue); isMatch || err != nil {
+				w.keys = protocol.AppendPackedRow(w.keys, protocol.PackedRow{Key: changed.Key})
 			}
 		}
 		return len(w.keys) > maxWatchBytes || timestamp-w.idleSince > int64(maxWatchIdleTime)

@@ -33,12 +33,13 @@ func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, 
 	}
 	for _, piece := range pieces[1:] {
 		child := newState(piece.PartitionId)
-		child.outcomes = maps.Clone(state.outcomes)
+		child.start, child.outcomes = piece.Start, maps.Clone(state.outcomes)
 		for _, id := range ids {
 			a.saveOutcome(child, id, child.outcomes[id])
 		}
 		child.rows.shareEpoch(&state.rows)
 		a.copyMetadata(child, state, piece)
+		a.splitHistory(child, state, piece)
 		if err := a.addClippedFragments(child, fragments, piece); err != nil {
 			return nil, err
 		}
@@ -49,6 +50,7 @@ func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, 
 			}
 		}
 	}
+	a.splitHistory(state, state, pieces[0])
 	for _, record := range state.records {
 		if !belongsTo(record, pieces[0]) {
 			a.deleteRecord(state, record.Transaction.Id)
@@ -83,6 +85,7 @@ func (a *Applier) Merge(left, right *State, merged *protocol.Descriptor) (*State
 	}
 	left.rows.startEpoch()
 	a.copyMetadata(left, right, merged)
+	a.mergeHistory(left, right)
 	if err := a.addClippedFragments(left, fragments, merged); err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kv/storage"
@@ -23,6 +24,7 @@ const (
 	kindBarrier       = 'b' // No identifier.
 	kindDeduplication = 'd' // Session and slot.
 	kindExpiryFloor   = 'e' // No identifier.
+	kindHistory       = 'h' // No identifier.
 	kindPrepared      = 'p' // Transaction id, and for each part after the first its index.
 	kindRecord        = 'r' // Transaction id.
 	kindTable         = 't' // Table id.
@@ -33,6 +35,7 @@ var metadataPrefix = append(hashvector.AppendGroupPrefix(nil, hashvector.LocalGr
 // State is the in-memory copy of a partition's metadata span.
 type State struct {
 	prefix []byte // The start of the metadata span.
+	start  []byte // The partition's first key.
 	tables map[uint32]table
 
 	// Invariant: a request issued below expiryFloor, or the commit of a
@@ -49,6 +52,9 @@ type State struct {
 	abridged    abridgedFragments
 	// extraPartCounts has, by transaction id, how many keys a saved fragment has beyond its first. No read uses it.
 	extraPartCounts map[string]int
+
+	history         *protocol.HistoryState // Nil unless the partition records history.
+	newestTimestamp hlc.Timestamp
 
 	barrier     *protocol.BarrierState // Of the newest backup, or nil.
 	keys        *cachedKeys            // Replaced whenever the partition's span changes.
@@ -79,10 +85,15 @@ func newState(partitionID uint64) *State {
 	}
 }
 
+// newUncachedState returns a State that only plans reads of tables, without any cache.
+func newUncachedState(tables map[uint32]table) *State {
+	return &State{tables: tables, keys: &cachedKeys{}, changes: &changeLog{}}
+}
+
 // Load reads the state of a partition, which may be new and empty.
 func Load(reader storage.Reader, partition *protocol.Descriptor) (*State, error) {
 	state := newState(partition.PartitionId)
-	state.rows.layout = partition.Layout
+	state.start, state.rows.layout = partition.Start, partition.Layout
 	start, end := GetMetadataSpan(partition.PartitionId)
 	iterator, err := storage.NewSpanIterator(reader, storage.Span{Start: start, End: end})
 	if err != nil {
@@ -120,6 +131,9 @@ func (s *State) loadEntry(key, value []byte) error {
 	case kind == kindBarrier:
 		s.barrier = &protocol.BarrierState{}
 		return s.barrier.UnmarshalVT(value)
+	case kind == kindHistory:
+		s.history = &protocol.HistoryState{}
+		return s.history.UnmarshalVT(value)
 	case kind == kindRecord:
 		record := &protocol.TransactionRecord{}
 		s.records[string(identifier)] = record

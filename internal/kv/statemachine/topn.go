@@ -130,6 +130,9 @@ func (t *topKeys) collectBackward(firstKey []byte) error {
 		if key := c.iterator.Key(); bytes.Compare(key, firstKey) < 0 || bytes.Compare(key[c.vectorLength:], c.lower) < 0 {
 			break
 		}
+		if c.iterator.IsAbsent() {
+			continue
+		}
 		if err := t.addCurrentKey(); err != nil {
 			return err
 		}

@@ -170,9 +170,9 @@ func (a *Applier) prepareWrites(request *protocol.WriteRequest) error {
 		if pending.IsSuperseded {
 			continue
 		}
-		prepared := &protocol.PreparedWrite{Key: pending.Key, Value: pending.Value, Deleted: pending.Value == nil, SizeDelta: pending.Annotation}
+		prepared := &protocol.PreparedWrite{Key: pending.Key, Value: pending.Value, Deleted: pending.Value == nil, SizeDelta: pending.Annotation.sizeDelta}
 		for index := pending.Previous; index >= a.current.firstWrite; index = a.writeSet.Writes[index].Previous {
-			prepared.SizeDelta += a.writeSet.Writes[index].Annotation
+			prepared.SizeDelta += a.writeSet.Writes[index].Annotation.sizeDelta
 		}
 		fragment.Writes = append(fragment.Writes, prepared)
 	}
@@ -211,18 +211,13 @@ func (a *Applier) resolveFragment(transactionID []byte, isCommitted bool) (err e
 		if isCommitted || prepared.Increment != nil {
 			a.memory.addBytes(len(prepared.Key) + len(prepared.Value) + writeMemoryBytes)
 		}
-		switch {
-		case prepared.Increment != nil:
-			if err := a.finishIncrement(prepared, isCommitted); err != nil {
-				return err
-			}
-		case !isCommitted:
-		case prepared.Deleted:
-			a.writeSet.Add(prepared.Key, nil, prepared.SizeDelta)
-		case prepared.Value == nil:
-			a.writeSet.Add(prepared.Key, []byte{}, prepared.SizeDelta)
-		default:
-			a.writeSet.Add(prepared.Key, prepared.Value, prepared.SizeDelta)
+		if prepared.Increment != nil {
+			err = a.finishIncrement(prepared, isCommitted)
+		} else if isCommitted {
+			err = a.addResolvedWrite(prepared)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

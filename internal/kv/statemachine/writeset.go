@@ -16,12 +16,12 @@ const maxRetainedWrites = 8192
 // Only the last write of each key reaches Pebble, so a hot row costs one
 // memtable entry for each run instead of one for each request.
 type writeSet struct {
-	mutation.Buffer[int64] // Each write is annotated with its change in stored bytes.
-	reader                 storage.KeyReader
+	mutation.Buffer[writeOrigin]
+	reader storage.KeyReader
 
 	values []byte // Copies of the values that the current request has read.
 
-	sorted []*mutation.Write[int64] // A buffer of flush.
+	sorted []*mutation.Write[writeOrigin] // A buffer of flush.
 
 	// Scans need the pending writes in key order. They are rare, so this batch
 	// is filled on demand, with Writes[:indexedCount].
@@ -68,7 +68,7 @@ func (w *writeSet) newIterator() (*storage.Iterator, error) {
 	return storage.NewIterator(w.indexedBatch)
 }
 
-func addWrite(batch *storage.Batch, pending *mutation.Write[int64]) error {
+func addWrite(batch *storage.Batch, pending *mutation.Write[writeOrigin]) error {
 	switch {
 	case pending.IsSuperseded:
 		return nil
@@ -86,7 +86,7 @@ func (w *writeSet) flush(batch *storage.Batch) (err error) {
 			w.sorted = append(w.sorted, pending)
 		}
 	}
-	slices.SortFunc(w.sorted, func(left, right *mutation.Write[int64]) int { return bytes.Compare(left.Key, right.Key) })
+	slices.SortFunc(w.sorted, func(left, right *mutation.Write[writeOrigin]) int { return bytes.Compare(left.Key, right.Key) })
 	for _, pending := range w.sorted {
 		if err == nil {
 			err = addWrite(batch, pending)
@@ -100,7 +100,7 @@ func (w *writeSet) flush(batch *storage.Batch) (err error) {
 	}
 	w.indexedBatch, w.indexedCount = nil, 0
 	if cap(w.Writes) > maxRetainedWrites {
-		w.Buffer, w.sorted = mutation.Buffer[int64]{}, nil
+		w.Buffer, w.sorted = mutation.Buffer[writeOrigin]{}, nil
 	} else {
 		w.Truncate(0)
 	}
