@@ -128,9 +128,12 @@ type RaftBatch struct {
 	// The newest cluster version that the sender supports.
 	BinaryVersion uint32 `protobuf:"varint,13,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
 	// The sender's wall clock in Unix nanoseconds. Present once in each heartbeat interval.
-	WallTime      int64 `protobuf:"fixed64,40,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WallTime int64 `protobuf:"fixed64,40,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	// Set while a reader of the whole cluster needs history: the hlc.Timestamp of its last renewal, and the remaining time.
+	HistoryLeaseVersion     uint64 `protobuf:"fixed64,50,opt,name=history_lease_version,json=historyLeaseVersion,proto3" json:"history_lease_version,omitempty"`
+	HistoryLeaseNanoseconds int64  `protobuf:"varint,51,opt,name=history_lease_nanoseconds,json=historyLeaseNanoseconds,proto3" json:"history_lease_nanoseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *RaftBatch) Reset() {
@@ -278,6 +281,20 @@ func (x *RaftBatch) GetBinaryVersion() uint32 {
 func (x *RaftBatch) GetWallTime() int64 {
 	if x != nil {
 		return x.WallTime
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetHistoryLeaseVersion() uint64 {
+	if x != nil {
+		return x.HistoryLeaseVersion
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetHistoryLeaseNanoseconds() int64 {
+	if x != nil {
+		return x.HistoryLeaseNanoseconds
 	}
 	return 0
 }
@@ -935,7 +952,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\xa4\x05\n" +
+	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\x94\x06\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -956,7 +973,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x10echoed_timestamp\x18\x0f \x01(\x03R\x0fechoedTimestamp\x12=\n" +
 	"\vperformance\x18\x10 \x01(\v2\x1b.hotsplit.PerformanceReportR\vperformance\x12%\n" +
 	"\x0ebinary_version\x18\r \x01(\rR\rbinaryVersion\x12\x1b\n" +
-	"\twall_time\x18( \x01(\x10R\bwallTime\"\xd4\x03\n" +
+	"\twall_time\x18( \x01(\x10R\bwallTime\x122\n" +
+	"\x15history_lease_version\x182 \x01(\x06R\x13historyLeaseVersion\x12:\n" +
+	"\x19history_lease_nanoseconds\x183 \x01(\x03R\x17historyLeaseNanoseconds\"\xd4\x03\n" +
 	"\vRaftMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +

@@ -41,6 +41,8 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.Performance = m.Performance.CloneVT()
 	r.BinaryVersion = m.BinaryVersion
 	r.WallTime = m.WallTime
+	r.HistoryLeaseVersion = m.HistoryLeaseVersion
+	r.HistoryLeaseNanoseconds = m.HistoryLeaseNanoseconds
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RaftMessage, len(rhs))
 		for k, v := range rhs {
@@ -340,6 +342,12 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 		return false
 	}
 	if this.WallTime != that.WallTime {
+		return false
+	}
+	if this.HistoryLeaseVersion != that.HistoryLeaseVersion {
+		return false
+	}
+	if this.HistoryLeaseNanoseconds != that.HistoryLeaseNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -688,6 +696,21 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryLeaseNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryLeaseNanoseconds))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.HistoryLeaseVersion != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryLeaseVersion))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.WallTime != 0 {
 		i -= 8
@@ -1477,6 +1500,12 @@ func (m *RaftBatch) SizeVT() (n int) {
 	if m.WallTime != 0 {
 		n += 10
 	}
+	if m.HistoryLeaseVersion != 0 {
+		n += 10
+	}
+	if m.HistoryLeaseNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryLeaseNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2079,6 +2108,35 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryLeaseVersion", wireType)
+			}
+			m.HistoryLeaseVersion = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryLeaseVersion = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryLeaseNanoseconds", wireType)
+			}
+			m.HistoryLeaseNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryLeaseNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4031,6 +4089,35 @@ func (m *RaftBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryLeaseVersion", wireType)
+			}
+			m.HistoryLeaseVersion = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryLeaseVersion = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryLeaseNanoseconds", wireType)
+			}
+			m.HistoryLeaseNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryLeaseNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -58,6 +58,8 @@ type Config struct {
 	Host     Host
 	Now      func() time.Time
 	Logger   *slog.Logger
+	// HistoryLease, if set, is shared with the peers.
+	HistoryLease *GossipedLease
 	// Clock is that of the store's transport.Server. Nil selects a new one.
 	Clock *hlc.Clock
 	// IgnoresPhysicalTime keeps Now out of Clock. A controller sets it, because it may have no peer to expose a wrong time.

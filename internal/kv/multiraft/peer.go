@@ -149,6 +149,7 @@ func (n *Node) sendBatch(p *peer) {
 	batch.Healthy = n.lastTick.Sub(p.lastHeard) < peerTimeout && !n.stalled.Load()
 	batch.HeartbeatsRequired = p.groupCount > 0
 	n.lineage.completeBatch(&p.lineage, batch)
+	n.config.HistoryLease.completeBatch(batch)
 	n.stampBatch(p)
 
 	messages := batch.Messages
@@ -203,6 +204,7 @@ func (n *Node) hearPeer(p *peer, batch *protocol.RaftBatch) {
 	}
 	p.lastHeard = now
 	n.measureBatch(p, batch, now)
+	n.config.HistoryLease.receiveBatch(batch)
 	if batch.WallTime != 0 {
 		p.clockOrigin = n.getOrigin(batch.WallTime)
 	}

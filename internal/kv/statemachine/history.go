@@ -169,3 +169,10 @@ func (s *State) getHorizon(start, end []byte) (timestamp hlc.Timestamp) {
 	}
 	return timestamp
 }
+
+// GetHistoryKey returns the metadata key of a partition's HistoryState. Replicas may differ in that key and in their
+// undo records, on which no write depends: deleting them together only raises a replica's horizon.
+func GetHistoryKey(partitionID uint64) []byte {
+	prefix, _ := GetMetadataSpan(partitionID)
+	return append(prefix, kindHistory)
+}

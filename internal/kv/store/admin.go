@@ -109,7 +109,7 @@ func (s *Store) createReplica(ctx context.Context, create *protocol.CreateReplic
 		}
 		batch := s.db.NewBatch()
 		defer batch.Close()
-		state, applied, err := s.putNewReplica(batch, partition, 0)
+		state, applied, err := s.putNewReplica(batch, partition, 0, 0)
 		if err == nil {
 			err = batch.Commit(pebble.NoSync)
 		}

@@ -113,12 +113,20 @@ func (q *read) Admit() {
 	q.isAdmitted = true
 	if q.readsPin() {
 		q.Confirm(0)
-	} else if required, readIndex := q.replica.group.DelegateConfirmation(q.request.FollowerStoreId); required != nil {
+	} else if required, readIndex := q.delegateConfirmation(); required != nil {
 		q.requiredReport = required
 		q.Confirm(readIndex)
 	} else if !q.replica.group.ConfirmLeadership(&q.confirmation) {
 		q.Reject()
 	}
+}
+
+// delegateConfirmation returns nil for a read at a timestamp, which must also raise the clocks of a quorum.
+func (q *read) delegateConfirmation() (required *protocol.TermReport, readIndex uint64) {
+	if q.confirmation.Timestamp != 0 {
+		return nil, 0
+	}
+	return q.replica.group.DelegateConfirmation(q.request.FollowerStoreId)
 }
 
 // Shed implements admission.Owner.

@@ -65,6 +65,10 @@ func (r *replica) applyUnlessStopped(first *multiraft.Entry, apply func() (int, 
 // commitEntry is commitEntries for a control entry, whose changes are in Store.applier.
 func (r *replica) commitEntry(entry *multiraft.Entry, evaluate func() error) error {
 	return r.commitEntries(r.store.applier, func() (*multiraft.Entry, error) {
+		// The left neighbour may absorb a frozen replica at any later index.
+		if entry.RecordsHistory && r.state.Load().FrozenFor == 0 {
+			r.store.applier.StartHistory(r.machine)
+		}
 		err := evaluate()
 		if entry.Control.GetMembership() == nil {
 			r.changeIndex = entry.Index
@@ -102,6 +106,7 @@ func (r *replica) commitEntries(applier *statemachine.Applier, evaluate func() (
 	}
 	r.appliedIndex.Store(entry.Index)
 	r.appliedTerm = entry.Term
+	r.history.isRecording.Store(r.machine.RecordsHistory())
 	r.readWaiters = slices.DeleteFunc(r.readWaiters, func(waiter *read) bool {
 		return waiter.readIndex <= entry.Index && r.store.spawn(waiter.waitForApply)
 	})

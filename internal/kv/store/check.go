@@ -17,6 +17,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 const (
@@ -87,9 +88,13 @@ func (s *Store) computeChecksum(ctx context.Context, v view, scannedKeyCount *at
 		record = append(binary.AppendUvarint(record, uint64(len(value))), value...)
 		_, _ = hasher.Write(record) // Never fails.
 	}
-	for _, span := range getReplicatedSpans(v.state.Partition) {
+	historyKey := statemachine.GetHistoryKey(v.state.Partition.PartitionId)
+	for _, span := range []storage.Span{getMetadataSpan(v.state.Partition), getRowSpan(v.state.Partition)} {
 		result.KeyCount, result.SizeBytes = 0, 0 // Only the last span, the rows, is counted.
 		err := s.scanSpan(ctx, v.snapshot, span, func(key, value []byte) bool {
+			if bytes.Equal(key, historyKey) {
+				return true
+			}
 			hashPair(hasher, key, value)
 			hashPair(portableHasher, key, statemachine.GetPortableValue(key, value))
 			scannedKeyCount.Add(1)

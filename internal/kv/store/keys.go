@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // The store's own records have the keys
@@ -36,11 +38,22 @@ func getRecordKey(partitionID uint64, kind byte) []byte {
 	return append(binary.BigEndian.AppendUint64(getRecordPrefix(), partitionID), kind)
 }
 
-// getReplicatedSpans returns the spans that replicas of partition have in common,
-// in key order: its metadata and its rows.
+// getReplicatedSpans returns the spans that a copy of partition consists of,
+// in key order: its metadata, its undo records and its rows.
 func getReplicatedSpans(partition *protocol.Descriptor) []pebble.KeyRange {
+	return slices.Concat([]storage.Span{getMetadataSpan(partition)}, getUndoSpans(partition), []storage.Span{getRowSpan(partition)})
+}
+
+func getMetadataSpan(partition *protocol.Descriptor) storage.Span {
 	start, end := statemachine.GetMetadataSpan(partition.PartitionId)
-	return []pebble.KeyRange{{Start: start, End: end}, getRowSpan(partition)}
+	return storage.Span{Start: start, End: end}
+}
+
+func getUndoSpans(partition *protocol.Descriptor) (spans []storage.Span) {
+	for generation := range storage.Generation(storage.GenerationCount) {
+		spans = append(spans, storage.GetUndoSpan(generation, getRowSpan(partition)))
+	}
+	return spans
 }
 
 func getRowSpan(partition *protocol.Descriptor) pebble.KeyRange {

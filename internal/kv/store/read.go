@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
@@ -71,6 +72,11 @@ func (s *Store) handleRead(call transport.Call) {
 func (q *read) start(payload []byte) {
 	if err := q.request.UnmarshalVTUnsafe(payload); err != nil {
 		q.refuse(newInvalidFailure(err))
+		return
+	}
+	// The sender's frame has raised the clock. A higher timestamp would advance the clocks of the whole cluster.
+	if q.confirmation.Timestamp = hlc.Timestamp(q.request.ReadTimestamp); q.confirmation.Timestamp != 0 && q.confirmation.Timestamp > q.store.clock.Get() {
+		q.refuse(newInvalidFailure(fmt.Errorf("read_timestamp %v is above the clock of the sender", q.confirmation.Timestamp)))
 		return
 	}
 	if q.request.Pin != nil {

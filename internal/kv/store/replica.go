@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/kv/hotspot"
@@ -83,6 +84,7 @@ type replica struct {
 	snapshotHold snapshotHold
 	listRate     listRate
 	locks        lockTransfer
+	history      replicaHistory
 	// throttledUntil is the time, since Store.start, until which fewer writes are
 	// admitted so that a new member can catch up.
 	throttledUntil atomic.Int64
@@ -113,7 +115,10 @@ func (r *replica) getRoute() *protocol.Route {
 }
 
 func (r *replica) getAppliedState() *protocol.AppliedState {
-	return &protocol.AppliedState{ReplicaId: r.replicaID, Index: r.appliedIndex.Load(), Term: r.appliedTerm, SizeBytes: r.sizeBytes.Load(), ChangeIndex: r.changeIndex}
+	return &protocol.AppliedState{
+		ReplicaId: r.replicaID, Index: r.appliedIndex.Load(), Term: r.appliedTerm, SizeBytes: r.sizeBytes.Load(), ChangeIndex: r.changeIndex,
+		NewestTimestamp: uint64(r.machine.GetNewestTimestamp()),
+	}
 }
 
 // stop ends the replica's service and leaves its data in place.
@@ -140,6 +145,7 @@ func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.App
 		if machine, err = statemachine.Load(s.db, partition); err != nil {
 			return nil, fmt.Errorf("load partition %d: %w", partition.PartitionId, err)
 		}
+		machine.RestoreNewestTimestamp(hlc.Timestamp(applied.NewestTimestamp))
 		if partition.PartitionId != protocol.ControllerPartitionID { // Which is not read by key.
 			machine.UseRowCache(s.rowCache)
 		}
@@ -158,6 +164,8 @@ func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.App
 	r.checks.start(applied.Index)
 	r.sizeBytes.Store(applied.SizeBytes)
 	config.Partition, config.AppliedIndex, config.AppliedTerm, config.StateMachine = partition, applied.Index, applied.Term, r
+	config.RecordsHistory = r.recordsHistory
+	r.history.isRecording.Store(machine.RecordsHistory())
 	r.applyMu.Lock() // The group may have entries to apply before AddGroup returns.
 	defer r.applyMu.Unlock()
 	if r.group, err = s.node.AddGroup(config); err != nil {
@@ -168,11 +176,11 @@ func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.App
 }
 
 // putNewReplica adds the records of a new partition to batch.
-func (s *Store) putNewReplica(batch *pebble.Batch, partition *protocol.Descriptor, sizeBytes int64) (*protocol.ReplicaState, *protocol.AppliedState, error) {
+func (s *Store) putNewReplica(batch *pebble.Batch, partition *protocol.Descriptor, sizeBytes int64, newestTimestamp hlc.Timestamp) (*protocol.ReplicaState, *protocol.AppliedState, error) {
 	state := &protocol.ReplicaState{Partition: partition}
 	applied := &protocol.AppliedState{
 		ReplicaId: partition.FindReplicaOnStore(s.config.Identity.StoreId).ReplicaId,
-		Index:     initialIndex, Term: initialTerm, SizeBytes: sizeBytes,
+		Index:     initialIndex, Term: initialTerm, SizeBytes: sizeBytes, NewestTimestamp: uint64(newestTimestamp),
 	}
 	return state, applied, errors.Join(
 		putRecord(batch, getRecordKey(partition.PartitionId, kindState), state),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 )
 
 const (
@@ -138,10 +139,10 @@ func (i *snapshotInstaller) installSnapshot(ctx context.Context, state *protocol
 		return err
 	}
 	// The old replica may be wider, if it missed a split. Its other rows go too.
-	replaced, isReplacement := partition.CloneVT(), false
+	var old *replica
+	replaced := partition.CloneVT()
 	err := i.waitForSpan(ctx, partition, applied.Index, func() {
-		if old := i.store.replicas.get(partition.PartitionId); old != nil {
-			isReplacement = true
+		if old = i.store.replicas.get(partition.PartitionId); old != nil {
 			old.stop()
 			if end := old.getPartition().End; bytes.Compare(end, replaced.End) > 0 {
 				replaced.End = end
@@ -157,8 +158,8 @@ func (i *snapshotInstaller) installSnapshot(ctx context.Context, state *protocol
 	// its span must be durable before it. A destroyed replica holds its span until
 	// they are. A replaced one needs a flush, which also keeps the ingest from
 	// overlapping the memtable and so from stalling all writes.
-	if err = i.store.node.SyncLog(); err == nil && isReplacement {
-		err = i.store.flush(i.store.ctx)
+	if err = i.store.node.SyncLog(); err == nil && old != nil {
+		err = errors.Join(old.deleteHistory(), i.store.flush(i.store.ctx))
 	}
 	if err == nil {
 		err = i.store.excises.runExcise(func() error {
@@ -176,4 +177,18 @@ func (i *snapshotInstaller) installSnapshot(ctx context.Context, state *protocol
 		i.store.fail(fmt.Errorf("install snapshot of partition %d: %w", partition.PartitionId, err))
 	}
 	return err
+}
+
+// deleteHistory deletes the undo records of a stopped replica, because an ingest can excise only its rows.
+// After a crash before the ingest, the replica is valid and has no history.
+func (r *replica) deleteHistory() error {
+	if !r.history.isRecording.Load() {
+		return nil
+	}
+	batch := r.store.database.NewBatch()
+	err := batch.Delete(statemachine.GetHistoryKey(r.id), nil)
+	for _, span := range getUndoSpans(r.getPartition()) {
+		err = errors.Join(err, batch.DeleteRange(span.Start, span.End, nil))
+	}
+	return errors.Join(err, r.store.database.CommitBatch(batch))
 }

@@ -190,7 +190,10 @@ func (p *snapshotPull) run(ctx context.Context) error {
 		return err
 	}
 	copyDuration := time.Since(start)
-	applied := &protocol.AppliedState{ReplicaId: notice.To, Index: header.Applied.Index, Term: header.Applied.Term, SizeBytes: spool.rowBytes, ChangeIndex: header.Applied.ChangeIndex}
+	applied := &protocol.AppliedState{
+		ReplicaId: notice.To, Index: header.Applied.Index, Term: header.Applied.Term, SizeBytes: spool.rowBytes,
+		ChangeIndex: header.Applied.ChangeIndex, NewestTimestamp: header.Applied.NewestTimestamp,
+	}
 	if err := s.installer.installSnapshot(ctx, header.State, applied, spool); err != nil {
 		return err
 	}
@@ -227,7 +230,7 @@ func (p *snapshotPull) copyChunks(ctx context.Context, source *protocol.Replica,
 			if err := spool.addChunk(chunk); err != nil {
 				return err
 			}
-			p.copiedBytes.Store(uint64(spool.rowBytes))
+			p.copiedBytes.Store(uint64(spool.copiedBytes))
 		}
 		return nil
 	})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 const (
@@ -26,15 +28,14 @@ const (
 
 // spool writes the keys of a snapshot to table files.
 type spool struct {
-	store     *Store
-	metadata  pebble.KeyRange
-	rows      pebble.KeyRange
-	paths     []string
-	writer    *sstable.Writer
-	fileBytes int
-	hasRows   bool
-	rowBytes  int64
-	decoded   []byte
+	store       *Store
+	spans       []storage.Span // From getReplicatedSpans, without those that are complete.
+	paths       []string
+	writer      *sstable.Writer
+	fileBytes   int
+	rowBytes    int64
+	copiedBytes int64 // Shows progress, also through the undo records.
+	decoded     []byte
 	// partialValue holds the parts of a large value that have arrived.
 	partialValue []byte
 	// relay is nil unless other learners may copy the files.
@@ -46,8 +47,7 @@ type spool struct {
 
 func (s *Store) newSpool(partition *protocol.Descriptor) *spool {
 	s.layouts.addPartition(partition)
-	spans := getReplicatedSpans(partition)
-	return &spool{store: s, metadata: spans[0], rows: spans[1]}
+	return &spool{store: s, spans: getReplicatedSpans(partition)}
 }
 
 // startFile ends the current file and starts another. The first holds the
@@ -62,7 +62,7 @@ func (s *spool) startFile() error {
 	}
 	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.store.writerOptions)
 	if len(s.paths) == 1 {
-		return s.writer.DeleteRange(s.metadata.Start, s.metadata.End)
+		return s.writer.DeleteRange(s.spans[0].Start, s.spans[0].End)
 	}
 	return nil
 }
@@ -145,15 +145,18 @@ func (s *spool) decodeRows(chunk *protocol.SnapshotResponse) (err error) {
 
 func (s *spool) addRow(key, value []byte) error {
 	byteCount := len(key) + len(value)
-	if containsKey(s.rows, key) {
-		if !s.hasRows || s.fileBytes >= spoolFileBytes {
-			if err := s.startFile(); err != nil {
-				return err
-			}
+	spanIndex := slices.IndexFunc(s.spans, func(span storage.Span) bool { return containsKey(span, key) })
+	if spanIndex < 0 {
+		return fmt.Errorf("snapshot key %x is outside the partition, or out of order", key)
+	}
+	// A file that covered two spans would overlap the keys of other partitions.
+	if s.spans = s.spans[spanIndex:]; spanIndex > 0 || s.fileBytes >= spoolFileBytes && len(s.paths) > 1 {
+		if err := s.startFile(); err != nil {
+			return err
 		}
-		s.hasRows, s.rowBytes = true, s.rowBytes+int64(byteCount)
-	} else if !containsKey(s.metadata, key) {
-		return fmt.Errorf("snapshot key %x is outside the partition", key)
+	}
+	if s.copiedBytes += int64(byteCount); len(s.spans) == 1 {
+		s.rowBytes += int64(byteCount)
 	}
 	s.fileBytes += byteCount
 	return s.writer.Set(key, value)
@@ -166,7 +169,7 @@ func (s *spool) addFileChunk(chunk *protocol.FileChunk) (err error) {
 		}
 	}
 	s.relayedChecksum = crc32.Update(s.relayedChecksum, crc32.IEEETable, chunk.Data)
-	s.rowBytes += int64(len(chunk.Data)) // Shows progress until the size is known.
+	s.copiedBytes += int64(len(chunk.Data))
 	if _, err = s.relayedFile.Write(chunk.Data); err != nil || chunk.End == nil {
 		return err
 	}

@@ -69,7 +69,7 @@ func (r *replica) applySplit(entry *multiraft.Entry, split *protocol.Split) erro
 		}
 		r.sizeBytes.Store(sizes[0])
 		for index := 1; index < len(pieces) && err == nil; index++ {
-			states[index], applied[index], err = s.putNewReplica(s.applier.Batch(), pieces[index], sizes[index])
+			states[index], applied[index], err = s.putNewReplica(s.applier.Batch(), pieces[index], sizes[index], machines[index].GetNewestTimestamp())
 		}
 		return err
 	})

@@ -81,6 +81,8 @@ type Store struct {
 	version      savedVersion
 	clock        hlc.Clock
 
+	historyLeases historyLeases
+
 	maintenanceWakeup chan struct{}
 	isPebbleBehind    atomic.Bool
 	diskFull          atomic.Bool
@@ -135,7 +137,7 @@ func Open(config Config) (*Store, error) {
 		Now: config.Now, Logger: config.Logger, GetCPUUtilization: config.GetCPUUtilization, LeaseReads: config.LeaseReads,
 		GetWorkload: s.newWorkloadReader(), GetClusterVersion: s.GetClusterVersion, AdmitWrites: s.admitFollowerWrites,
 		Workers: s.workers, EntryCacheBytes: config.MemoryBytes * entryCachePercent / 100,
-		Clock: &s.clock, IgnoresPhysicalTime: config.IgnoresPhysicalTime,
+		Clock: &s.clock, IgnoresPhysicalTime: config.IgnoresPhysicalTime, HistoryLease: &s.historyLeases.gossip,
 	})
 	s.pacer = scanPacer{requestCount: &s.requestCount, cpuCount: config.CPUCount}
 	s.exports = exports{engine: &s.engine, replicas: &s.replicas, node: s.node}
@@ -156,6 +158,7 @@ func Open(config Config) (*Store, error) {
 	s.spawn(s.runMaintenance)
 	s.spawn(s.runResumer)
 	s.spawn(s.runReclaimer)
+	s.spawn(s.runHistoryCollector)
 	s.spawn(s.runHeartbeats)
 	s.spawn(s.runLockExpiry)
 	s.spawn(s.valueSurveys.run)
@@ -187,6 +190,7 @@ func (s *Store) registerHandlers(server *transport.Server) {
 	transport.HandleUnary(server, protocol.MethodAdmin, func(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 		return s.Admin(ctx, request), nil
 	})
+	handleTask(s, server, protocol.MethodRetainHistory, s.serveRetainHistory)
 	handleTask(s, server, protocol.MethodInspect, s.inspect)
 	handleTask(s, server, protocol.MethodSurvey, s.serveSurvey)
 	handleTask(s, server, protocol.MethodExport, s.exports.serveExport)

@@ -91,7 +91,7 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 	if failure != nil {
 		return failure
 	}
-	if w.request.GetSetSchema() == nil { // A schema reaches each partition once; the planner must not follow it.
+	if w.request.GetSetSchema() == nil && w.request.GetHistory() == nil { // These reach each partition once; the planner must not follow them.
 		r.recordWrite(&w.request, len(payload))
 	}
 	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w}
@@ -117,10 +117,10 @@ func (w *write) dispatchSchemaChange() {
 }
 
 // isAllowedOnFullDisk reports whether request adds no rows. Reads need a table's current schema,
-// and drops and purges are the way to free space.
+// and drops, purges and history steps are the way to free space.
 func isAllowedOnFullDisk(request *protocol.WriteRequest) bool {
 	return statemachine.IsValidation(request) || statemachine.IsCleanup(request) ||
-		request.GetSetSchema() != nil || request.GetDropTableId() != 0 || request.GetPurge() != nil
+		request.GetSetSchema() != nil || request.GetDropTableId() != 0 || request.GetPurge() != nil || request.GetHistory() != nil
 }
 
 func (w *write) propose() {

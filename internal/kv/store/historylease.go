@@ -1,0 +1,145 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
+)
+
+// readLeaseDuration is that of protocol.ReadRequest.RetainsHistory.
+const readLeaseDuration = 10 * time.Second
+
+// leaseSet holds readers' leases on history. Its size does not depend on the number of
+// readers, because it merges the leases that expire in the same second. Times are since Store.start.
+type leaseSet struct {
+	// isActive is set by add, and cleared by the first getOldest after all leases have expired. Written under mu.
+	isActive atomic.Bool
+
+	mu     sync.Mutex
+	leases []historyLease // Guarded by mu.
+}
+
+type historyLease struct {
+	oldestTimestamp hlc.Timestamp
+	expiry          time.Duration
+}
+
+func (l *leaseSet) add(added historyLease) {
+	added.expiry = added.expiry.Truncate(time.Second) + time.Second
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if index := slices.IndexFunc(l.leases, func(lease historyLease) bool { return lease.expiry == added.expiry }); index >= 0 {
+		l.leases[index].oldestTimestamp = min(l.leases[index].oldestTimestamp, added.oldestTimestamp)
+	} else {
+		l.leases = append(l.leases, added)
+	}
+	l.isActive.Store(true)
+}
+
+// getOldest deletes the expired leases, and returns the lowest timestamp of the others, or zero without any.
+func (l *leaseSet) getOldest(now time.Duration) hlc.Timestamp {
+	if !l.isActive.Load() {
+		return 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.leases = slices.DeleteFunc(l.leases, func(lease historyLease) bool { return lease.expiry <= now }); len(l.leases) == 0 {
+		l.leases = nil
+		l.isActive.Store(false)
+		return 0
+	}
+	return slices.MinFunc(l.leases, func(left, right historyLease) int {
+		return cmp.Compare(left.oldestTimestamp, right.oldestTimestamp)
+	}).oldestTimestamp
+}
+
+// historyLeases is the leases that are not those of one replica. None is durable. A lost
+// lease can make a read fail with BELOW_HORIZON, but cannot change its rows.
+type historyLeases struct {
+	cluster leaseSet // Those on all keys.
+	all     leaseSet // Those of cluster and of every replica.
+	// gossip makes a store record from its first election on, before any reader has reached it.
+	gossip multiraft.GossipedLease
+	// hasSetting is set once the store has the cluster setting history-retention, which is retentionPeriod.
+	hasSetting      atomic.Bool
+	retentionPeriod atomic.Int64
+}
+
+func (s *Store) addLease(leases *leaseSet, oldestTimestamp hlc.Timestamp, duration time.Duration) {
+	lease := historyLease{cmp.Or(oldestTimestamp, s.clock.Get(), 1), time.Since(s.start) + duration}
+	leases.add(lease)
+	s.historyLeases.all.add(lease)
+}
+
+// retainHistory keeps all partitions readable from oldestTimestamp on, for protocol.HistoryLeaseDuration, as far as they
+// are now. Zero stands for the store's clock. Each entry that gets its timestamp after the call records history.
+func (s *Store) retainHistory(oldestTimestamp hlc.Timestamp) {
+	s.addLease(&s.historyLeases.cluster, oldestTimestamp, protocol.HistoryLeaseDuration)
+	s.historyLeases.gossip.Renew(s.clock.Advance(0, 1), protocol.HistoryLeaseDuration)
+}
+
+// retainHistory is Store.retainHistory for one replica.
+func (r *replica) retainHistory(oldestTimestamp hlc.Timestamp) {
+	r.store.addLease(&r.history.leases, oldestTimestamp, protocol.HistoryLeaseDuration)
+}
+
+// getOldestRetainedTimestamp returns the lowest timestamp of any lease on the store, or zero without any.
+func (s *Store) getOldestRetainedTimestamp() hlc.Timestamp {
+	return s.historyLeases.all.getOldest(time.Since(s.start))
+}
+
+// recordsHistory implements multiraft.GroupConfig.RecordsHistory.
+func (r *replica) recordsHistory() bool {
+	leases := &r.store.historyLeases
+	return (r.history.leases.isActive.Load() || leases.cluster.isActive.Load() || leases.gossip.IsActive()) && !r.store.diskFull.Load()
+}
+
+// setHistoryRetention takes the cluster setting history-retention.
+func (s *Store) setHistoryRetention(period time.Duration) {
+	if s.historyLeases.retentionPeriod.Swap(int64(period)) != int64(period) {
+		s.renewSettingLease()
+	}
+	s.historyLeases.hasSetting.Store(true)
+}
+
+func (s *Store) renewSettingLease() {
+	if period := hlc.Timestamp(s.historyLeases.retentionPeriod.Load()); period != 0 {
+		s.retainHistory(max(s.clock.Get(), period+1) - period)
+	}
+}
+
+// serveRetainHistory also makes the partitions of request.Spans that the store leads start to record.
+// That is replicated, so a later leader continues although it has no lease.
+func (s *Store) serveRetainHistory(ctx context.Context, request *protocol.RetainHistoryRequest) (*protocol.RetainHistoryResponse, error) {
+	if len(request.Spans) == 0 {
+		s.retainHistory(hlc.Timestamp(request.OldestTimestamp))
+	}
+	var steps []*protocol.WriteRequest
+	isRetained := map[*replica]bool{}
+	for _, span := range request.Spans {
+		if bytes.Compare(span.Start, span.End) >= 0 {
+			return nil, fmt.Errorf("retain history: span [%x, %x) is empty", span.Start, span.End)
+		}
+		for _, r := range s.replicas.listOverlapping(&protocol.Descriptor{Start: span.Start, End: span.End}) {
+			if isRetained[r] {
+				continue
+			}
+			isRetained[r] = true
+			r.retainHistory(hlc.Timestamp(request.OldestTimestamp))
+			if status := r.group.GetStatus(); status.Leading && !r.history.isRecording.Load() && r.recordsHistory() {
+				steps = append(steps, newHistoryRequest(r.getPartition(), status.Term, &protocol.HistoryStep{}))
+			}
+		}
+	}
+	s.writeHistorySteps(ctx, steps)
+	return &protocol.RetainHistoryResponse{}, nil
+}
