@@ -54,8 +54,11 @@ type undoCursor struct {
 
 func (h *historyView) isUndone() bool { return h.recordTimestamp != 0 }
 
+// replacesRow reports whether the value of key is getOldValue. A key that was deleted at or below timestamp has only lower records.
+func (h *historyView) replacesRow() bool { return h.isUndone() || !h.isAtRow }
+
 func (h *historyView) getOldValue() []byte {
-	if len(h.record) == 0 {
+	if !h.isUndone() || len(h.record) == 0 {
 		return nil
 	}
 	return h.record[1:]
@@ -188,9 +191,9 @@ func (h *historyView) seekRecord(cursor *undoCursor, key []byte) {
 	}
 }
 
-// findRecord sets record for key, and leaves the cursors without a position.
+// findRecord sets record for key, and leaves the cursors without a position. Without a record, the caller seeks rows to key.
 func (h *historyView) findRecord(key []byte) error {
-	h.direction, h.recordTimestamp = 0, 0
+	h.direction, h.recordTimestamp, h.isAtRow = 0, 0, true
 	if h.openCursors() == nil {
 		for index := range h.cursors {
 			h.seekRecord(&h.cursors[index], key)

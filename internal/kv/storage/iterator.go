@@ -103,12 +103,12 @@ func (i *Iterator) Key() []byte {
 // IsAbsent reports whether the current key had no value at the Iterator's timestamp. Moves stop at
 // such keys, so that the caller can count them and seek past them. It is false without SetTimestamp.
 func (i *Iterator) IsAbsent() bool {
-	return i.history != nil && i.history.isUndone() && i.history.getOldValue() == nil
+	return i.history != nil && i.history.replacesRow() && i.history.getOldValue() == nil
 }
 
 // GetValue returns the current value, which is valid until the next move. It is nil only if IsAbsent.
 func (i *Iterator) GetValue() ([]byte, error) {
-	if i.history != nil && i.history.isUndone() {
+	if i.history != nil && i.history.replacesRow() {
 		return i.history.getOldValue(), nil
 	}
 	value, err := i.rows.ValueAndErr()
