@@ -36,6 +36,7 @@ func (s *Store) handleBarrierRound(call transport.Call) {
 	timestamp := hlc.Timestamp(request.Timestamp)
 	switch request.Round {
 	case protocol.BarrierRoundRequest_PROBE:
+		s.retainHistory(0)
 		call.Reply(s.node.ProbeForBarrier(request.StoreIds))
 	case protocol.BarrierRoundRequest_PAUSE:
 		call.Reply(s.node.PauseProposals(request))
