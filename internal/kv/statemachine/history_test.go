@@ -296,6 +296,7 @@ func TestReadsAtTimestampsMatchReplayedCommits(t *testing.T) {
 			for _, partition := range m.partitions {
 				m.collectHistory(partition.Start, true)
 			}
+			require.NoError(t, m.applier.Commit())
 			m.requireNoUndoRecords()
 		})
 	}
