@@ -14,7 +14,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // balanceCount is above the limit of the reads that a query validates.
@@ -176,10 +175,5 @@ func TestStreamedSnapshotBesideARollingRestart(t *testing.T) {
 	}
 	amountSum, err := readRows(withFirstRow, 0)
 	require.Zero(t, amountSum)
-	knownissue.Expect(t, "rolling_restart_fails_streamed_query", func() error {
-		if err == nil || checkErrorCode(err, sqlerror.Retryable) != nil {
-			return err
-		}
-		return knownissue.NewViolation("%v", err)
-	})
+	require.NoError(t, err)
 }

@@ -1008,8 +1008,10 @@ type Catalog struct {
 	TableIdsWithOldBlocks []uint32 `protobuf:"varint,30,rep,packed,name=table_ids_with_old_blocks,json=tableIdsWithOldBlocks,proto3" json:"table_ids_with_old_blocks,omitempty"`
 	// The cluster version rose from 1 to a later one than 2.
 	SkippedVersion_2 bool `protobuf:"varint,7,opt,name=skipped_version_2,json=skippedVersion2,proto3" json:"skipped_version_2,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// By table id: the hlc.Timestamp since which the table has had its version, if that followed cluster version 4.
+	VersionTimestamps map[uint32]uint64 `protobuf:"bytes,50,rep,name=version_timestamps,json=versionTimestamps,proto3" json:"version_timestamps,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Catalog) Reset() {
@@ -1105,6 +1107,13 @@ func (x *Catalog) GetSkippedVersion_2() bool {
 	return false
 }
 
+func (x *Catalog) GetVersionTimestamps() map[uint32]uint64 {
+	if x != nil {
+		return x.VersionTimestamps
+	}
+	return nil
+}
+
 var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
@@ -1191,7 +1200,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x18requested_last_hash_bits\x18\x06 \x01(\rR\x15requestedLastHashBits\"<\n" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
-	"\tcollation\x18\x02 \x01(\tR\tcollation\"\x8a\x03\n" +
+	"\tcollation\x18\x02 \x01(\tR\tcollation\"\xa9\x04\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x120\n" +
@@ -1203,7 +1212,11 @@ const file_catalog_proto_rawDesc = "" +
 	"privileges\x12-\n" +
 	"\x12privileges_version\x18\x06 \x01(\x04R\x11privilegesVersion\x128\n" +
 	"\x19table_ids_with_old_blocks\x18\x1e \x03(\rR\x15tableIdsWithOldBlocks\x12*\n" +
-	"\x11skipped_version_2\x18\a \x01(\bR\x0fskippedVersion2*\xf2\x02\n" +
+	"\x11skipped_version_2\x18\a \x01(\bR\x0fskippedVersion2\x12W\n" +
+	"\x12version_timestamps\x182 \x03(\v2(.hotsplit.Catalog.VersionTimestampsEntryR\x11versionTimestamps\x1aD\n" +
+	"\x16VersionTimestampsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01*\xf2\x02\n" +
 	"\bTypeKind\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTYPE_TINYINT\x10\x01\x12\x11\n" +
@@ -1242,7 +1255,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_catalog_proto_goTypes = []any{
 	(TypeKind)(0),         // 0: hotsplit.TypeKind
 	(ColumnCheck_Kind)(0), // 1: hotsplit.ColumnCheck.Kind
@@ -1255,7 +1268,8 @@ var file_catalog_proto_goTypes = []any{
 	(*TableGroup)(nil),    // 8: hotsplit.TableGroup
 	(*Database)(nil),      // 9: hotsplit.Database
 	(*Catalog)(nil),       // 10: hotsplit.Catalog
-	(*KeyLayout)(nil),     // 11: hotsplit.KeyLayout
+	nil,                   // 11: hotsplit.Catalog.VersionTimestampsEntry
+	(*KeyLayout)(nil),     // 12: hotsplit.KeyLayout
 }
 var file_catalog_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.ColumnType.kind:type_name -> hotsplit.TypeKind
@@ -1263,19 +1277,20 @@ var file_catalog_proto_depIdxs = []int32{
 	4,  // 2: hotsplit.Column.checks:type_name -> hotsplit.ColumnCheck
 	1,  // 3: hotsplit.ColumnCheck.kind:type_name -> hotsplit.ColumnCheck.Kind
 	6,  // 4: hotsplit.Index.global:type_name -> hotsplit.GlobalIndex
-	11, // 5: hotsplit.Table.layout:type_name -> hotsplit.KeyLayout
+	12, // 5: hotsplit.Table.layout:type_name -> hotsplit.KeyLayout
 	3,  // 6: hotsplit.Table.columns:type_name -> hotsplit.Column
 	5,  // 7: hotsplit.Table.indexes:type_name -> hotsplit.Index
-	11, // 8: hotsplit.TableGroup.layout:type_name -> hotsplit.KeyLayout
+	12, // 8: hotsplit.TableGroup.layout:type_name -> hotsplit.KeyLayout
 	2,  // 9: hotsplit.TableGroup.partition_column_types:type_name -> hotsplit.ColumnType
 	9,  // 10: hotsplit.Catalog.databases:type_name -> hotsplit.Database
 	8,  // 11: hotsplit.Catalog.groups:type_name -> hotsplit.TableGroup
 	7,  // 12: hotsplit.Catalog.tables:type_name -> hotsplit.Table
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 13: hotsplit.Catalog.version_timestamps:type_name -> hotsplit.Catalog.VersionTimestampsEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -1290,7 +1305,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

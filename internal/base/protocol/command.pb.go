@@ -2867,8 +2867,10 @@ type PinResult struct {
 	LastStartedAt int64 `protobuf:"fixed64,4,opt,name=last_started_at,json=lastStartedAt,proto3" json:"last_started_at,omitempty"`
 	// If set, holds have delayed the partition's writes too much lately, and the next can start after this time.
 	HoldDelayNanoseconds int64 `protobuf:"varint,5,opt,name=hold_delay_nanoseconds,json=holdDelayNanoseconds,proto3" json:"hold_delay_nanoseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With ReadRequest.retains_history, which pins nothing: the version of each table, by id.
+	TableVersions map[uint32]uint64 `protobuf:"bytes,6,rep,name=table_versions,json=tableVersions,proto3" json:"table_versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PinResult) Reset() {
@@ -2934,6 +2936,13 @@ func (x *PinResult) GetHoldDelayNanoseconds() int64 {
 		return x.HoldDelayNanoseconds
 	}
 	return 0
+}
+
+func (x *PinResult) GetTableVersions() map[uint32]uint64 {
+	if x != nil {
+		return x.TableVersions
+	}
+	return nil
 }
 
 // PreparedWrite is a change of one storage key.
@@ -3514,13 +3523,17 @@ const file_command_proto_rawDesc = "" +
 	"\x04list\x18\x15 \x01(\v2\x14.hotsplit.ListResultR\x04list\x12&\n" +
 	"\x0fis_prefix_empty\x18\x19 \x01(\bR\risPrefixEmpty\x12*\n" +
 	"\x06groups\x18\x1f \x03(\v2\x12.hotsplit.RowGroupR\x06groups\x12%\n" +
-	"\x03pin\x182 \x01(\v2\x13.hotsplit.PinResultR\x03pin\"\xe8\x01\n" +
+	"\x03pin\x182 \x01(\v2\x13.hotsplit.PinResultR\x03pin\"\xf9\x02\n" +
 	"\tPinResult\x122\n" +
 	"\tpartition\x18\x01 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12.\n" +
 	"\aholders\x18\x03 \x03(\v2\x14.hotsplit.LockHolderR\aholders\x12&\n" +
 	"\x0flast_started_at\x18\x04 \x01(\x10R\rlastStartedAt\x124\n" +
-	"\x16hold_delay_nanoseconds\x18\x05 \x01(\x03R\x14holdDelayNanoseconds\"\xab\x01\n" +
+	"\x16hold_delay_nanoseconds\x18\x05 \x01(\x03R\x14holdDelayNanoseconds\x12M\n" +
+	"\x0etable_versions\x18\x06 \x03(\v2&.hotsplit.PinResult.TableVersionsEntryR\rtableVersions\x1a@\n" +
+	"\x12TableVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xab\x01\n" +
 	"\rPreparedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -3582,7 +3595,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_command_proto_goTypes = []any{
 	(MutationKind)(0),           // 0: hotsplit.MutationKind
 	(ScanOrder)(0),              // 1: hotsplit.ScanOrder
@@ -3620,23 +3633,24 @@ var file_command_proto_goTypes = []any{
 	(*PreparedIncrement)(nil),   // 33: hotsplit.PreparedIncrement
 	(*CommittedIncrement)(nil),  // 34: hotsplit.CommittedIncrement
 	(*PreparedFragment)(nil),    // 35: hotsplit.PreparedFragment
-	(*ColumnIncrement)(nil),     // 36: hotsplit.ColumnIncrement
-	(*Table)(nil),               // 37: hotsplit.Table
-	(*BarrierStep)(nil),         // 38: hotsplit.BarrierStep
-	(*CeilingStep)(nil),         // 39: hotsplit.CeilingStep
-	(*TableLockStep)(nil),       // 40: hotsplit.TableLockStep
-	(*Failure)(nil),             // 41: hotsplit.Failure
-	(*BarrierResult)(nil),       // 42: hotsplit.BarrierResult
-	(*ListStep)(nil),            // 43: hotsplit.ListStep
-	(*PinStep)(nil),             // 44: hotsplit.PinStep
-	(*TableLockCheck)(nil),      // 45: hotsplit.TableLockCheck
-	(*TermReport)(nil),          // 46: hotsplit.TermReport
-	(*ListResult)(nil),          // 47: hotsplit.ListResult
-	(*Descriptor)(nil),          // 48: hotsplit.Descriptor
+	nil,                         // 36: hotsplit.PinResult.TableVersionsEntry
+	(*ColumnIncrement)(nil),     // 37: hotsplit.ColumnIncrement
+	(*Table)(nil),               // 38: hotsplit.Table
+	(*BarrierStep)(nil),         // 39: hotsplit.BarrierStep
+	(*CeilingStep)(nil),         // 40: hotsplit.CeilingStep
+	(*TableLockStep)(nil),       // 41: hotsplit.TableLockStep
+	(*Failure)(nil),             // 42: hotsplit.Failure
+	(*BarrierResult)(nil),       // 43: hotsplit.BarrierResult
+	(*ListStep)(nil),            // 44: hotsplit.ListStep
+	(*PinStep)(nil),             // 45: hotsplit.PinStep
+	(*TableLockCheck)(nil),      // 46: hotsplit.TableLockCheck
+	(*TermReport)(nil),          // 47: hotsplit.TermReport
+	(*ListResult)(nil),          // 48: hotsplit.ListResult
+	(*Descriptor)(nil),          // 49: hotsplit.Descriptor
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
-	36, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
+	37, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
 	7,  // 2: hotsplit.RowCheck.digest:type_name -> hotsplit.Digest
 	6,  // 3: hotsplit.RangeCheck.selection:type_name -> hotsplit.Selection
 	7,  // 4: hotsplit.RangeCheck.digest:type_name -> hotsplit.Digest
@@ -3647,25 +3661,25 @@ var file_command_proto_depIdxs = []int32{
 	8,  // 9: hotsplit.WriteRequest.row_checks:type_name -> hotsplit.RowCheck
 	9,  // 10: hotsplit.WriteRequest.range_checks:type_name -> hotsplit.RangeCheck
 	11, // 11: hotsplit.WriteRequest.step:type_name -> hotsplit.TransactionStep
-	37, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
+	38, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
 	12, // 13: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
 	12, // 14: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
 	13, // 15: hotsplit.WriteRequest.history:type_name -> hotsplit.HistoryStep
-	38, // 16: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
-	39, // 17: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
-	40, // 18: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
+	39, // 16: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
+	40, // 17: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
+	41, // 18: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
 	14, // 19: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
 	10, // 20: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
 	16, // 21: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
 	17, // 22: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
 	10, // 23: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
 	5,  // 24: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	41, // 25: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	42, // 25: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
 	18, // 26: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
 	7,  // 27: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
 	19, // 28: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
 	16, // 29: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
-	42, // 30: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
+	43, // 30: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
 	14, // 31: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
 	6,  // 32: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
 	1,  // 33: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
@@ -3677,35 +3691,36 @@ var file_command_proto_depIdxs = []int32{
 	17, // 39: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
 	28, // 40: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
 	29, // 41: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	43, // 42: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
-	44, // 43: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
+	44, // 42: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	45, // 43: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
 	27, // 44: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
-	45, // 45: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
+	46, // 45: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
 	28, // 46: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
 	28, // 47: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
 	6,  // 48: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	41, // 49: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	42, // 49: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
 	18, // 50: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
 	7,  // 51: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
 	28, // 52: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	46, // 53: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	47, // 54: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	47, // 53: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	48, // 54: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
 	24, // 55: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
 	31, // 56: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
-	48, // 57: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
+	49, // 57: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
 	16, // 58: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
-	33, // 59: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
-	4,  // 60: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	34, // 61: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
-	36, // 62: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
-	10, // 63: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	32, // 64: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	6,  // 65: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	36, // 59: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
+	33, // 60: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	4,  // 61: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	34, // 62: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
+	37, // 63: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
+	10, // 64: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	32, // 65: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	6,  // 66: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3738,7 +3753,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

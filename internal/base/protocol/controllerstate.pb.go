@@ -590,8 +590,10 @@ type JobRecord struct {
 	// The work that precedes pending_alter, in this order.
 	ChecksRows      bool     `protobuf:"varint,35,opt,name=checks_rows,json=checksRows,proto3" json:"checks_rows,omitempty"`
 	UnbuiltIndexIds []uint32 `protobuf:"varint,36,rep,packed,name=unbuilt_index_ids,json=unbuiltIndexIds,proto3" json:"unbuilt_index_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The dropped groups that snapshots may still read after the job is done. Requires cluster version 4.
+	RetainedGroupIds []uint32 `protobuf:"varint,50,rep,packed,name=retained_group_ids,json=retainedGroupIds,proto3" json:"retained_group_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -795,6 +797,13 @@ func (x *JobRecord) GetChecksRows() bool {
 func (x *JobRecord) GetUnbuiltIndexIds() []uint32 {
 	if x != nil {
 		return x.UnbuiltIndexIds
+	}
+	return nil
+}
+
+func (x *JobRecord) GetRetainedGroupIds() []uint32 {
+	if x != nil {
+		return x.RetainedGroupIds
 	}
 	return nil
 }
@@ -1006,7 +1015,7 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\x05right\x18\r \x01(\v2\x14.hotsplit.DescriptorR\x05right\x124\n" +
 	"\x16start_unix_nanoseconds\x18\x0e \x01(\x03R\x14startUnixNanoseconds\x12$\n" +
 	"\x0efirst_child_id\x18\x0f \x01(\x04R\ffirstChildId\x125\n" +
-	"\x17interim_leader_store_id\x18\x10 \x01(\x04R\x14interimLeaderStoreId\"\xab\b\n" +
+	"\x17interim_leader_store_id\x18\x10 \x01(\x04R\x14interimLeaderStoreId\"\xd9\b\n" +
 	"\tJobRecord\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x15\n" +
@@ -1039,7 +1048,8 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\rpending_alter\x18\" \x01(\v2\x14.hotsplit.AlterTableR\fpendingAlter\x12\x1f\n" +
 	"\vchecks_rows\x18# \x01(\bR\n" +
 	"checksRows\x12*\n" +
-	"\x11unbuilt_index_ids\x18$ \x03(\rR\x0funbuiltIndexIds\"O\n" +
+	"\x11unbuilt_index_ids\x18$ \x03(\rR\x0funbuiltIndexIds\x12,\n" +
+	"\x12retained_group_ids\x182 \x03(\rR\x10retainedGroupIds\"O\n" +
 	"\vPurgeRecord\x12%\n" +
 	"\x05table\x18\x01 \x01(\v2\x0f.hotsplit.TableR\x05table\x12\x19\n" +
 	"\bindex_id\x18\x02 \x01(\rR\aindexId\"\xf9\x01\n" +

@@ -29,7 +29,9 @@ type RetainHistoryRequest struct {
 	// The oldest hlc.Timestamp at which the sender reads. Zero means the store's clock.
 	OldestTimestamp uint64 `protobuf:"fixed64,1,opt,name=oldest_timestamp,json=oldestTimestamp,proto3" json:"oldest_timestamp,omitempty"`
 	// Empty means all keys of the cluster. The store then passes the lease on to its peers.
-	Spans         []*KeySpan `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	Spans []*KeySpan `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	// Starts no lease.
+	OnlyReports   bool `protobuf:"varint,3,opt,name=only_reports,json=onlyReports,proto3" json:"only_reports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,10 +80,19 @@ func (x *RetainHistoryRequest) GetSpans() []*KeySpan {
 	return nil
 }
 
+func (x *RetainHistoryRequest) GetOnlyReports() bool {
+	if x != nil {
+		return x.OnlyReports
+	}
+	return false
+}
+
 type RetainHistoryResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With only_reports: the lowest timestamp of the store's leases, or zero without any.
+	OldestTimestamp uint64 `protobuf:"fixed64,1,opt,name=oldest_timestamp,json=oldestTimestamp,proto3" json:"oldest_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RetainHistoryResponse) Reset() {
@@ -112,6 +123,13 @@ func (x *RetainHistoryResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RetainHistoryResponse.ProtoReflect.Descriptor instead.
 func (*RetainHistoryResponse) Descriptor() ([]byte, []int) {
 	return file_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RetainHistoryResponse) GetOldestTimestamp() uint64 {
+	if x != nil {
+		return x.OldestTimestamp
+	}
+	return 0
 }
 
 // HistoryState describes the undo records of a partition. It exists while every write adds one.
@@ -243,11 +261,13 @@ var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
 	"\n" +
-	"\rhistory.proto\x12\bhotsplit\x1a\rcommand.proto\"j\n" +
+	"\rhistory.proto\x12\bhotsplit\x1a\rcommand.proto\"\x8d\x01\n" +
 	"\x14RetainHistoryRequest\x12)\n" +
 	"\x10oldest_timestamp\x18\x01 \x01(\x06R\x0foldestTimestamp\x12'\n" +
-	"\x05spans\x18\x02 \x03(\v2\x11.hotsplit.KeySpanR\x05spans\"\x17\n" +
-	"\x15RetainHistoryResponse\"\xae\x01\n" +
+	"\x05spans\x18\x02 \x03(\v2\x11.hotsplit.KeySpanR\x05spans\x12!\n" +
+	"\fonly_reports\x18\x03 \x01(\bR\vonlyReports\"B\n" +
+	"\x15RetainHistoryResponse\x12)\n" +
+	"\x10oldest_timestamp\x18\x01 \x01(\x06R\x0foldestTimestamp\"\xae\x01\n" +
 	"\fHistoryState\x12-\n" +
 	"\bhorizons\x18\x01 \x03(\v2\x11.hotsplit.HorizonR\bhorizons\x12\x1e\n" +
 	"\n" +

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -69,7 +70,7 @@ func (s *clusterState) listRunningJobs() (jobs []*job) {
 }
 
 func isRunning(record *protocol.JobRecord) bool {
-	return !record.Done || len(record.Purges) > 0
+	return !record.Done || len(record.Purges) > 0 || len(record.RetainedGroupIds) > 0
 }
 
 func isManual(record *protocol.JobRecord) bool {
@@ -209,17 +210,23 @@ func (r *jobRunner) launchJob(current *job) {
 			}
 		}
 		schemaChange.runPurges()
+		schemaChange.deleteRetainedGroups()
 	})
 }
 
 func (r *jobRunner) finishJob(current *job, jobErr error) error {
+	hasReaders := r.state.mayHaveReaders(r.state.getJobRecord(current).DroppedGroupIds, math.MaxUint64)
 	return r.state.updateJob(current, func(u *update, record *protocol.JobRecord) {
 		if refusal := sqlerror.From(jobErr); refusal != nil {
 			record.ErrorCode, record.ErrorMessage = uint32(refusal.Code), refusal.Message
 		}
 		u.addJobEvent(record)
 		for _, groupID := range record.DroppedGroupIds {
-			u.deleteGroupRecords(groupID)
+			if hasReaders {
+				record.RetainedGroupIds = append(record.RetainedGroupIds, groupID)
+			} else {
+				u.deleteGroupRecords(groupID)
+			}
 		}
 		current.reclaimDeadline = u.state.getReclaimDeadline(record)
 		record.Done, record.ResumeKey, record.RenamedTables, record.PreviousName = true, nil, nil, nil

@@ -96,6 +96,7 @@ func (u *update) addSingletonWrites() (*catalog.Snapshot, error) {
 	if u.catalog == nil {
 		return nil, nil
 	}
+	u.stampTableVersions()
 	if size := u.catalog.SizeVT(); size > maxCatalogBytes {
 		return nil, sqlerror.New(sqlerror.CapacityExceeded, "the catalog would have %d bytes, above the limit of %d; not applied", size, maxCatalogBytes)
 	}

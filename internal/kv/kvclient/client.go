@@ -82,6 +82,8 @@ type Config struct {
 	Timeout time.Duration
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	// RefreshCatalog is a linearizable read. If it is nil, a snapshot of whole tables cannot read one that has changed since.
+	RefreshCatalog func(context.Context) (*catalog.Snapshot, error)
 }
 
 // Client sends requests to the stores. It is safe for concurrent use.

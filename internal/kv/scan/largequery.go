@@ -50,7 +50,7 @@ type LargeQuery struct {
 	// requiresSnapshot makes an abandoned set end its attempt, instead of streaming unvalidated rows.
 	requiresSnapshot bool
 	scannedSpans     []kvclient.KeySpan // Guarded by ReadSet.mu.
-	Snapshot         *snapshotView
+	Snapshot         *Snapshot
 	// hasVaryingSpans says that the previous attempt read other spans, so the next would probably miss a snapshot of these.
 	hasVaryingSpans bool
 	// isComplete says that the snapshot has all extents, and needsExtents that the attempt ended for lack of that.
@@ -175,22 +175,12 @@ func (c *Reader) runOnSpans(
 		if err != nil {
 			return err
 		}
-		set = &ReadSet{Client: c}
-		set.requiresSnapshot, set.Snapshot, set.isComplete = true, taken, taken.hasSpans(possibleSpans...)
-		set.sent, set.isStreaming = sent, sent.sentCount > 0
-		set.Abandon()
-		err = body(context.WithValue(set.Attach(ctx), snapshotKey{}, taken), set)
-		taken.release()
-		if set.HasUpgradedLock && (err == nil || kvclient.MayDependOnRows(err)) {
-			err = errNewSnapshot
-		}
-		if sent.sentCount > 0 && (err == nil && sent.producedCount < sent.sentCount || errors.Is(err, kvclient.ErrStaleSchema)) {
-			return ErrSentRowsChanged
-		}
+		set, err = c.runAttempt(ctx, taken, taken.hasSpans(possibleSpans...), sent, body)
+		taken.Release()
 		if sent.startAttempt() {
 			lossCount = 0
 		}
-		switch missedKey := taken.getMissedKey(); {
+		switch missedKey := taken.takeMissedKey(); {
 		case err == nil:
 			return nil
 		case missedKey != nil:
@@ -205,12 +195,6 @@ func (c *Reader) runOnSpans(
 			return err
 		}
 	}
-}
-
-func (s *snapshotView) getMissedKey() []byte {
-	s.missMu.Lock()
-	defer s.missMu.Unlock()
-	return s.missedKey
 }
 
 func (e *Extent) AppendSpans(spans []kvclient.KeySpan) []kvclient.KeySpan {
@@ -251,4 +235,22 @@ func (e *Extent) ExcludesRow(row Row) bool {
 		}
 		return maySelectRow(schema, NewSelection(Scan{Schema: schema, Range: keys}), key)
 	})
+}
+
+// runAttempt calls body once on taken. isComplete lets it send rows before it has ended.
+func (c *Reader) runAttempt(
+	ctx context.Context, taken *Snapshot, isComplete bool, sent *sentRows, body func(context.Context, *ReadSet) error,
+) (*ReadSet, error) {
+	set := &ReadSet{Client: c}
+	set.requiresSnapshot, set.Snapshot, set.isComplete = true, taken, isComplete
+	set.sent, set.isStreaming = sent, sent.sentCount > 0
+	set.Abandon()
+	err := body(taken.Attach(set.Attach(ctx)), set)
+	if set.HasUpgradedLock && (err == nil || kvclient.MayDependOnRows(err)) {
+		err = errNewSnapshot
+	}
+	if sent.sentCount > 0 && (err == nil && sent.producedCount < sent.sentCount || errors.Is(err, kvclient.ErrStaleSchema)) {
+		err = ErrSentRowsChanged
+	}
+	return set, err
 }

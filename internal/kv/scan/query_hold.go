@@ -28,7 +28,7 @@ func (c *Reader) runUnderHold(ctx context.Context, spans []kvclient.KeySpan, min
 		if err = body(set.Attach(ctx), set); err == nil && !set.IsAbandoned() {
 			changed, _, err = c.findChangedReads(ctx, set.listRangeReads())
 		}
-		hold.release()
+		hold.Release()
 		if set.IsAbandoned() {
 			break
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/barrier"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -21,11 +22,14 @@ type Reader struct {
 	committer Committer
 	lists     *listScheduler
 	snapshots sharedSnapshots
+	barriers  *barrier.Client
 }
 
 // NewReader returns a Reader that lasts until client is closed. Only RunQuery uses committer.
 func NewReader(client *kvclient.Client, committer Committer) *Reader {
-	return &Reader{Client: client, HashKey: rand.Uint64() | 1, committer: committer, lists: newListScheduler(promauto.With(client.Config.Metrics))}
+	c := &Reader{Client: client, HashKey: rand.Uint64() | 1, committer: committer, lists: newListScheduler(promauto.With(client.Config.Metrics))}
+	c.barriers = barrier.NewClient(client.Config.Pool, c.listStoreTargets)
+	return c
 }
 
 // Read returns the successful response to request.
@@ -41,7 +45,7 @@ func (c *Reader) ReadInto(op kvclient.Operation, schema *rowcodec.Schema, reques
 	if err := checkMayRead(op.Ctx); err != nil {
 		return nil, err
 	}
-	if pinned := findSnapshot(op.Ctx); pinned != nil && !request.Scan.GetIsSample() {
+	if pinned := FindSnapshot(op.Ctx); pinned != nil && !request.Scan.GetIsSample() {
 		if err := pinned.read(op, schema, request, response); err != nil {
 			return nil, err
 		}
@@ -94,8 +98,8 @@ func (c *Reader) readAll(
 
 // tryCurrentReads is TryReads, unless the reads under ctx need ReadInto.
 func (c *Reader) tryCurrentReads(ctx context.Context, requests []*protocol.ReadRequest, handle func(int, *protocol.ReadResponse) error) error {
-	if findFirstRead(ctx).Disprove(); findSnapshot(ctx) != nil || checkMayRead(ctx) != nil {
-		return nil
+	if findFirstRead(ctx).Disprove(); FindSnapshot(ctx) != nil || checkMayRead(ctx) != nil {
+		return nil //nolint:nilerr // The caller repeats the requests with ReadInto.
 	}
 	return c.TryReads(ctx, requests, handle)
 }

@@ -92,9 +92,9 @@ func (c *Reader) validateOnSnapshot(ctx context.Context, reads []*RecordedRead) 
 		}
 		changed, _, err := c.checkRetainedReads(ctx, groupReads(reads, false), false)
 		if err == nil {
-			_, _, err = c.compareReads(context.WithValue(ctx, snapshotKey{}, taken), changed, time.Time{})
+			_, _, err = c.compareReads(taken.Attach(ctx), changed, time.Time{})
 		}
-		if taken.release(); !errors.Is(err, errSnapshotLost) || lossCount == maxLostSnapshots {
+		if taken.Release(); !errors.Is(err, errSnapshotLost) || lossCount == maxLostSnapshots {
 			return err
 		}
 	}
@@ -205,7 +205,7 @@ func (c *Reader) compareRows(ctx context.Context, schema *rowcodec.Schema, reads
 	for index, read := range reads {
 		keys[index] = read.RowCheck.Key
 	}
-	isCurrent := findSnapshot(ctx) == nil
+	isCurrent := FindSnapshot(ctx) == nil
 	return compared, c.visitRows(ctx, schema, keys, nil, isCurrent, func(index int, row []byte, version PartitionVersion, cursor *protocol.ChangeCursor) error {
 		read := reads[index]
 		if !MatchesRowCheck(read.RowCheck, schema, row) {
@@ -221,7 +221,7 @@ func (c *Reader) compareRows(ctx context.Context, schema *rowcodec.Schema, reads
 // compareDigest is compareReads for one scan. It returns at least one page.
 func (c *Reader) compareDigest(ctx context.Context, read *RecordedRead) (pages []*RecordedRead, err error) {
 	var digest protocol.Digest
-	isCurrent := findSnapshot(ctx) == nil
+	isCurrent := FindSnapshot(ctx) == nil
 	for start := read.Selection.Start; pages == nil || bytes.Compare(start, read.Selection.End) < 0; {
 		scan := &protocol.ScanRequest{
 			Selection: read.Selection.WithSpan(start, read.Selection.End), CountOnly: true, ComputeDigest: true, DigestHashKey: read.HashKey,

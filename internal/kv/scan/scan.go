@@ -147,7 +147,7 @@ func (c *Reader) NewScanner(ctx context.Context, transaction Transaction, scan S
 			findFirstRead(ctx).Disprove() // The rounds of a list are shared with other sessions.
 		}
 	}
-	if s.schema = scan.Schema; scan.Order == Descending && transaction != nil && transaction.IsReadOnly() && findSnapshot(ctx) != nil && scan.Limit <= MaxQueryKeys {
+	if s.schema = scan.Schema; scan.Order == Descending && transaction != nil && transaction.IsReadOnly() && FindSnapshot(ctx) != nil && scan.Limit <= MaxQueryKeys {
 		s.pinnedListRowCount = cmp.Or(scan.Limit, FirstRoundRows)
 	}
 	switch isList := s.list != nil; {

@@ -25,22 +25,18 @@ type snapshotCall struct {
 	userCount int // Guarded by sharedSnapshots.mu.
 
 	done  chan struct{} // Closed once the fields below are set.
-	taken *snapshot
-	err   error
-}
-
-// snapshotView is one query's use of a snapshot.
-type snapshotView struct {
-	*snapshot
-	call *snapshotCall
-
-	missMu    sync.Mutex
-	missedKey []byte // A key of a read outside spans. Guarded by missMu.
+	taken snapshotSource
+	// freshTime is a time before which taken has every acknowledged write.
+	freshTime time.Time
+	err       error
 }
 
 // acquireSnapshot returns a snapshot of spans, which UniteSpans has returned, whose instant
 // follows the call. The caller releases it. keptHoldDuration is as in takeSnapshot.
-func (c *Reader) acquireSnapshot(ctx context.Context, spans []kvclient.KeySpan, keptHoldDuration time.Duration) (*snapshotView, error) {
+func (c *Reader) acquireSnapshot(ctx context.Context, spans []kvclient.KeySpan, keptHoldDuration time.Duration) (*Snapshot, error) {
+	if len(spans) == 0 {
+		return &Snapshot{Release: func() {}}, nil
+	}
 	for start, isRetry := time.Now(), false; ; isRetry = true {
 		call := c.joinSnapshotCall(spans, keptHoldDuration)
 		select {
@@ -50,8 +46,8 @@ func (c *Reader) acquireSnapshot(ctx context.Context, spans []kvclient.KeySpan, 
 			return nil, new(c.NewOperation(ctx)).CheckDeadline("no snapshot")
 		}
 		// A call that began earlier may lack an acknowledged write, or have used up its timeout.
-		if call.err == nil && (isRetry || !call.taken.lastRoundTime.Before(start)) {
-			return &snapshotView{snapshot: call.taken, call: call}, nil
+		if call.err == nil && (isRetry || !call.freshTime.Before(start)) {
+			return &Snapshot{spanSet: slices.Clone(spans), source: call.taken, Release: func() { c.snapshots.leaveCall(call) }}, nil
 		}
 		c.snapshots.leaveCall(call)
 		if call.err != nil && (isRetry || !sqlerror.HasCode(call.err, sqlerror.Retryable) || time.Since(start) >= snapshotTimeout/2) {
@@ -59,8 +55,6 @@ func (c *Reader) acquireSnapshot(ctx context.Context, spans []kvclient.KeySpan, 
 		}
 	}
 }
-
-func (v *snapshotView) release() { v.client.snapshots.leaveCall(v.call) }
 
 // joinSnapshotCall returns the call that is taking a snapshot of spans, which it starts if there is none.
 func (c *Reader) joinSnapshotCall(spans []kvclient.KeySpan, keptHoldDuration time.Duration) *snapshotCall {
@@ -82,7 +76,7 @@ func (c *Reader) joinSnapshotCall(spans []kvclient.KeySpan, keptHoldDuration tim
 }
 
 func (c *Reader) runSnapshotCall(ctx context.Context, call *snapshotCall, spans []kvclient.KeySpan, keptHoldDuration time.Duration) {
-	call.taken, call.err = c.takeSnapshot(ctx, spans, keptHoldDuration)
+	call.taken, call.freshTime, call.err = c.takeSnapshot(ctx, spans, keptHoldDuration)
 	c.snapshots.mu.Lock()
 	c.snapshots.removeCall(call)
 	c.snapshots.mu.Unlock()

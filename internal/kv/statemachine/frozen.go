@@ -73,3 +73,12 @@ func (f *FrozenState) addMissingTable(encoded []byte) (map[uint32]table, error) 
 	}
 	return map[uint32]table{definition.Id: {definition: definition, schema: schema}}, nil
 }
+
+// ListTableVersions returns the version of each table by its id. That of a dropped table is above all others.
+func (s *State) ListTableVersions() map[uint32]uint64 {
+	versions := make(map[uint32]uint64, len(s.tables))
+	for id, known := range s.tables {
+		versions[id] = known.definition.Version
+	}
+	return versions
+}

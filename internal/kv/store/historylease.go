@@ -120,6 +120,9 @@ func (s *Store) renewSettingLease() {
 // serveRetainHistory also makes the partitions of request.Spans that the store leads start to record.
 // That is replicated, so a later leader continues although it has no lease.
 func (s *Store) serveRetainHistory(ctx context.Context, request *protocol.RetainHistoryRequest) (*protocol.RetainHistoryResponse, error) {
+	if request.OnlyReports {
+		return &protocol.RetainHistoryResponse{OldestTimestamp: uint64(s.getOldestRetainedTimestamp())}, nil
+	}
 	if len(request.Spans) == 0 {
 		s.retainHistory(hlc.Timestamp(request.OldestTimestamp))
 	}

@@ -55,6 +55,9 @@ func (q *read) startPinStep() {
 			q.refuse(failure)
 			return
 		}
+		if q.request.RetainsHistory {
+			q.store.addLease(&r.history.leases, q.confirmation.Timestamp, readLeaseDuration)
+		}
 		q.replica, q.confirmation.Owner, q.holdDelay = r, q, r.snapshotHold.join(step)
 		q.submit()
 	case protocol.PinStep_READ, protocol.PinStep_COPY:
@@ -114,7 +117,9 @@ func (q *read) planPin() plannedRead {
 		Partition: r.getPartition(), StoreId: r.store.config.Identity.StoreId, HoldDelayNanoseconds: int64(q.holdDelay),
 	}
 	r.machine.AddPreparedWriters(q.request.Pin.SpanBounds, result)
-	if len(result.Holders) == 0 && !r.store.exports.queries.addPin(q.request.Pin.SnapshotId, r) {
+	if q.request.RetainsHistory { // The router reads at a timestamp, and needs no pin.
+		result.TableVersions = r.machine.ListTableVersions()
+	} else if len(result.Holders) == 0 && !r.store.exports.queries.addPin(q.request.Pin.SnapshotId, r) {
 		return plannedRead{response: &protocol.ReadResponse{Failure: newPinLimitFailure()}}
 	}
 	return plannedRead{response: &protocol.ReadResponse{Pin: result, ChangeCursor: r.machine.GetChangeCursor()}}

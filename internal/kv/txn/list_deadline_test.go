@@ -19,7 +19,7 @@ func TestListEndsAtItsTimeout(t *testing.T) {
 	const timeout, maxListCount = 300 * time.Millisecond, 50
 	store, _ := newListFixture(t, 100, 2)
 	client := store.newClient(kvclient.Config{Timeout: timeout})
-	setClusterVersion(client, clusterversion.Latest)
+	setClusterVersion(client, clusterversion.V3)
 	defer store.setReadHook(nil)
 	knownissue.Expect(t, "list_outlasts_timeout", func() error {
 		for range maxListCount { // A list that sees no change in time ends as it should.

@@ -39,7 +39,7 @@ func newListFixture(t *testing.T, orderCount, pieceCount int) (*fakeStore, *Clie
 	)
 	store.splitSeller(pieceCount)
 	client := store.newClient(kvclient.Config{})
-	setClusterVersion(client, clusterversion.Latest)
+	setClusterVersion(client, clusterversion.V3)
 	return store, client
 }
 

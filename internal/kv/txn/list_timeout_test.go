@@ -18,7 +18,7 @@ func TestListThatWritesDelayUntilTimeoutAsksForSnapshot(t *testing.T) {
 	t.Parallel()
 	store, _ := newListFixture(t, 100, 2)
 	client := store.newClient(kvclient.Config{Timeout: 300 * time.Millisecond})
-	setClusterVersion(client, clusterversion.Latest)
+	setClusterVersion(client, clusterversion.V3)
 	store.setReadHook(func(*protocol.ReadRequest) {
 		for id := int64(90); id < 100; id++ {
 			store.mutateLocked(listedTable.newMutation(kvclient.Update, order{0, id, 0, 0, 1}))

@@ -120,7 +120,7 @@ func TestSlowQueryOfBusyRowsRunsOnSnapshot(t *testing.T) {
 			f := newJoinFixture(t)
 			writer := f.client
 			f.client = f.store.newClient(kvclient.Config{Timeout: 3 * time.Second})
-			setClusterVersion(f.client, clusterversion.Latest)
+			setClusterVersion(f.client, clusterversion.V3)
 			var amounts [2]int64
 			err := f.client.RunQuery(t.Context(), func(ctx context.Context, _ *scan.ReadSet) error {
 				if hasScan {

@@ -5,22 +5,24 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
 )
+
+// This file serves READ ONLY transactions below cluster version 4. RunSnapshotQuery replaces it.
 
 // SetReadOnly promises that the transaction will not write. Its lists then run as in an autocommit
 // query. Commit succeeds without a log entry, however the first list's range has changed since, if
 // the other reads were current at that list's instant. A call after the first read has no effect.
 func (t *Transaction) SetReadOnly() {
-	if t.readOnlyReads == nil && t.size.byteCount == 0 {
+	if t.readOnlyReads == nil && t.size.byteCount == 0 && !t.client.HasTimestamps() {
 		t.readOnlyReads, t.readOnlyCatalog = t.client.NewOptimisticSet(), t.client.Catalog.Load()
 	}
 }
 
 // trackReads returns the context for a read of t.
 func (t *Transaction) trackReads(ctx context.Context) context.Context {
+	t.hasLeftSnapshot = t.hasLeftSnapshot || !t.isInSnapshotQuery
 	if ctx = t.firstRead.Attach(ctx); t.readOnlyReads == nil || t.isReadOnlySnapshot() {
 		return ctx
 	}
@@ -69,6 +71,7 @@ func (t *Transaction) RunReadOnlyQuery(ctx context.Context, body func(context.Co
 	})
 	set, pinned := t.readOnlyReads, t.readOnlyReads.Snapshot
 	switch set.LargeQuery = (scan.LargeQuery{}); {
+	case err == nil && pinned != nil && pinned.ListCursors() == nil: // The cluster version has risen, and set is abandoned.
 	case err == nil && pinned != nil:
 		t.readOnlyReads = t.client.NewAnchoredSet(earlierReads, pinned.ListCursors())
 	case isFirstQuery && errors.Is(err, kvclient.ErrStaleSchema): // The caller repeats the query, which is then still the first.
@@ -84,30 +87,6 @@ func (t *Transaction) RunReadOnlyQuery(ctx context.Context, body func(context.Co
 		set.Abandon() // It lacks earlierReads.
 	}
 	return err
-}
-
-// readMark is a position in all reads that a transaction has recorded.
-type readMark struct {
-	scanMark
-	rowCheckCount, cachedBytes int
-	totalSize                  transactionSize
-	schemas                    kvclient.SchemaSet
-	hasMixedVersions           bool
-}
-
-func (t *Transaction) markReads() readMark {
-	return readMark{t.markScans(), len(t.rowChecks), t.cachedBytes, t.size, slices.Clone(t.schemas), t.hasMixedVersions}
-}
-
-// forgetReads removes the reads after mark from the validation and the cache of t, which has no writes or locks.
-func (t *Transaction) forgetReads(mark readMark) {
-	t.forgetScans(mark.scanMark)
-	for _, check := range t.rowChecks[mark.rowCheckCount:] {
-		delete(t.reads, string(check.Key))
-	}
-	t.rowChecks, t.cachedBytes, t.size = t.rowChecks[:mark.rowCheckCount], mark.cachedBytes, mark.totalSize
-	t.schemas, t.hasMixedVersions = append(t.schemas[:0], mark.schemas...), mark.hasMixedVersions
-	t.firstRead.Disprove()
 }
 
 // isSerializedAtList reports whether a read-only transaction needs no commit.
@@ -133,9 +112,6 @@ func (t *Transaction) hasReadNewerTable() bool {
 		return false
 	}
 	return slices.ContainsFunc(t.readOnlyReads.Reads, func(read scan.RecordedRead) bool {
-		table := read.Schema.Table
-		return !slices.ContainsFunc(t.readOnlyCatalog.ListGroupTables(table.GroupId), func(known *rowcodec.Schema) bool {
-			return known.Table.Id == table.Id && known.Table.Version == table.Version
-		})
+		return !scan.HasTableVersion(t.readOnlyCatalog, read.Schema.Table)
 	})
 }

@@ -59,7 +59,7 @@ func newShortcutFixture(t *testing.T, indexes ...*protocol.Index) *shortcutFixtu
 	f.store.split(getSellerPrefix(0))
 	f.store.split(getSellerPrefix(1))
 	f.client = f.store.newClient(kvclient.Config{})
-	setClusterVersion(f.client, clusterversion.Latest)
+	setClusterVersion(f.client, clusterversion.V3)
 	f.writeRows(kvclient.Insert, firstRow, siblingRow, secondRow)
 	return f
 }

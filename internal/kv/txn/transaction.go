@@ -59,6 +59,10 @@ type Transaction struct {
 	readOnlyCatalog *catalog.Snapshot // The Client's catalog at that call, or at the start of the first query.
 	firstRead       scan.FirstRead
 
+	snapshot scan.TransactionSnapshot
+	// hasLeftSnapshot is set by a write, and by a read without isInSnapshotQuery.
+	hasLeftSnapshot, isInSnapshotQuery bool
+
 	// The context of the Mutate call in progress, for transactionStorage.
 	ctx           context.Context
 	isBlindInsert bool
@@ -316,6 +320,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	if t.commitBuffers == nil {
 		return sqlerror.New(sqlerror.Unknown, "transaction is already finished")
 	}
+	defer t.snapshot.Release()
 	if err := t.upgradeUndoneIncrements(ctx); err != nil {
 		t.Rollback()
 		t.commitBuffers = nil
@@ -359,6 +364,9 @@ func (t *Transaction) Commit(ctx context.Context) error {
 
 // planCommit builds t.work, once, and reports whether it must be sent to the stores.
 func (t *Transaction) planCommit() (isNeeded bool, err error) {
+	if t.HasTakenSnapshot() && t.CanReadSnapshot() {
+		return false, nil
+	}
 	if !t.isPlanned {
 		if err := cmp.Or(t.size.check(), t.checkTableVersions()); err != nil {
 			return false, err

@@ -39,6 +39,7 @@ func (t *Transaction) SetOptions(options TransactionOptions) {
 // Rollback discards the writes and releases the locks. It does nothing after Commit.
 func (t *Transaction) Rollback() {
 	if t.commitBuffers != nil {
+		t.snapshot.Release()
 		t.ReleaseRangeLocks()
 		t.locks.releaseAll()
 		t.locks = nil

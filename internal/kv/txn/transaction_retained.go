@@ -46,6 +46,9 @@ func (t *Transaction) AreReadsUnchanged(ctx context.Context, set *scan.ReadSet) 
 
 // retainChecks establishes the invariant of this file.
 func (t *Transaction) retainChecks(ctx context.Context, set *scan.ReadSet) error {
+	if t.HasTakenSnapshot() && (t.size.hasUnrecordedReads || t.size.hasUnrecordedRanges) {
+		return t.size.check()
+	}
 	for _, check := range t.rowChecks {
 		if t.needsRetention(check) {
 			if err := t.retainRowCheck(ctx, set, check); err != nil {

@@ -35,6 +35,7 @@ func (t *Transaction) Mutate(ctx context.Context, mutations ...kvclient.Mutation
 	savepoint, readCount := t.GetSavepoint(), len(t.reads)
 	defer func() { t.resolveDuplicateCandidates(mutations, err) }()
 	t.firstRead.Disprove()
+	t.hasLeftSnapshot = true
 	isIncrement, readColumns := false, rowcodec.ColumnSet(0)
 	if t.options.LocksRows && len(mutations) == 1 {
 		readColumns = t.getReadColumns(mutations[0].Key)

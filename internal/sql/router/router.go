@@ -106,6 +106,7 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 		return nil, fmt.Errorf("open router: load the catalog from %v: %w", config.Controllers, err)
 	}
 	r.closers = append(r.closers, watcher.Close)
+	kv.Config.RefreshCatalog = watcher.Refresh
 	if err := kv.LoadRoutes(ctx); err != nil {
 		return nil, fmt.Errorf("open router: load the partition map from %v: %w", config.Controllers, err)
 	}

@@ -87,6 +87,15 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 	if !statement.ReadsStoredTables() {
 		return consume(statement, relation)
 	}
+	validated := &scalar.Relation{Fields: relation.Fields, Run: func(emit func([]rowcodec.Value) error) error {
+		return x.emitValidatedRows(node, statement, relation, emit)
+	}}
+	if x.isPastQuery() { // The past cannot change, so it is no part of a transaction.
+		if statement.Transaction = nil; statement.IsLocking {
+			return errMixedTimes
+		}
+		return consume(statement, validated)
+	}
 	if err := x.checkAutocommitKnown(); err != nil {
 		return err
 	}
@@ -103,6 +112,7 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 		consume = consumeAsStatement(consume)
 	}
 	switch reads := x.getRetainedReads(); {
+	case isValidatedByCommit && !statement.IsLocking && x.readsSnapshot():
 	case reads != nil:
 		statement.Context = reads.Attach(x.ctx)
 		return consume(statement, &scalar.Relation{Fields: relation.Fields, Run: func(emit func([]rowcodec.Value) error) error {
@@ -117,9 +127,7 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 		}
 		return consume(statement, relation)
 	}
-	return consume(statement, &scalar.Relation{Fields: relation.Fields, Run: func(emit func([]rowcodec.Value) error) error {
-		return x.emitValidatedRows(node, statement, relation, emit)
-	}})
+	return consume(statement, validated)
 }
 
 // validateRetainedReads follows a query that has ended with queryErr. That outcome stands only if reads are unchanged.
@@ -131,7 +139,7 @@ func (x *execution) validateRetainedReads(transaction *txn.Transaction, reads *s
 	if !isUnchanged {
 		return cmp.Or[error](err, errSnapshotChanged)
 	}
-	return queryErr
+	return cmp.Or(x.checkNoTableAdded(), queryErr)
 }
 
 // consumeAsStatement returns a consumer that makes the reads of consume one statement of the query's transaction.
@@ -157,7 +165,16 @@ func (x *execution) emitValidatedRows(node ast.Query, first *query.Statement, re
 	var heldRows [][]rowcodec.Value
 	statement, isRetry := first, false
 	runQuery := x.engine.kv.RunQuery
-	if !first.SkipsValidation {
+	planned := x.snapshot
+	if x.isPastQuery() {
+		runQuery = func(ctx context.Context, body func(context.Context, *scan.ReadSet) error) error {
+			return x.engine.kv.RunPastQuery(ctx, x.pastTimestamp, body)
+		}
+	} else if !first.SkipsValidation && x.readsSnapshot() {
+		runQuery = func(ctx context.Context, body func(context.Context, *scan.ReadSet) error) error {
+			return first.Transaction.RunSnapshotQuery(ctx, planned, body)
+		}
+	} else if !first.SkipsValidation {
 		runQuery = first.Transaction.RunReadOnlyQuery
 	}
 	err := runQuery(x.ctx, func(ctx context.Context, reads *scan.ReadSet) (err error) {
@@ -167,6 +184,8 @@ func (x *execution) emitValidatedRows(node ast.Query, first *query.Statement, re
 			statement.Parsed, statement.Transaction, statement.SkipsValidation = first.Parsed, first.Transaction, first.SkipsValidation
 			if relation, err = x.compileQuery(statement, node); err != nil {
 				return err
+			} else if x.snapshot != planned && reads.Snapshot != nil { // The snapshot may lack the entries of a newer index.
+				return kvclient.ErrStaleSchema
 			}
 		}
 		statement.Context, heldRows, isRetry, reads.ListExtents = ctx, nil, true, statement.ListExtents

@@ -26,6 +26,11 @@ func testSnapshot(t *testing.T, f *fixture, c *client) {
 			other.mustRun("REPLACE INTO a VALUES (5, RAND() * 1000), (6, 0), (7, 0)")
 			c.expect("SELECT n FROM b WHERE id = 1", "10")
 			other.mustRun(change)
+			if c.hasConsistentSnapshot() {
+				c.expect("SELECT n FROM b WHERE id = 1", "10")
+				c.mustRun("COMMIT")
+				continue
+			}
 			c.expect("SELECT n FROM b WHERE id = 1", "error 1213")
 			c.mustRun("UNLOCK TABLES")
 			c.expect("SELECT n FROM b WHERE id = 1", "10")

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -58,6 +59,10 @@ type execution struct {
 	snapshot   *catalog.Snapshot
 	// isCatalogUnconfirmed says that the latest refresh of snapshot failed.
 	isCatalogUnconfirmed bool
+	// usesSnapshotCatalog is set by selectCatalog.
+	usesSnapshotCatalog bool
+	// pastTimestamp is the time of AS OF TIMESTAMP.
+	pastTimestamp hlc.Timestamp
 	// hasCommitted says that the statement began by committing the session's writes.
 	hasCommitted bool
 	// hasUsedTable says that the statement is a transaction, or part of one.
@@ -178,6 +183,7 @@ func (x *execution) prepare(text string) (parameterKinds []rowcodec.Kind, column
 		return nil, nil, err
 	}
 	x.parameters = make([]rowcodec.Value, statement.ParameterCount)
+	x.selectCatalog(statement.Node)
 	err = x.retryWithNewerCatalog(func() error {
 		compiler := x.newStatement()
 		parameterKinds = make([]rowcodec.Kind, statement.ParameterCount)
@@ -209,7 +215,12 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 	if len(x.parameters) != statement.ParameterCount {
 		return sqlerror.New(sqlerror.Syntax, "syntax error: the statement has %d placeholders and %d parameters", statement.ParameterCount, len(x.parameters))
 	}
-	x.parsed = statement
+	if x.parsed = statement; x.isPastQuery() {
+		if err := x.evaluatePastTime(); err != nil {
+			return err
+		}
+	}
+	x.selectCatalog(statement.Node)
 	switch node := statement.Node.(type) {
 	case nil:
 		return nil
@@ -280,6 +291,10 @@ func (x *execution) refreshCatalog() {
 		x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.Retryable, "the controller is unavailable; the catalog may lack recent changes"))
 	}
 	x.isCatalogUnconfirmed = !isCurrent
+	// A READ ONLY transaction can take a snapshot for the newer catalog.
+	if x.usesSnapshotCatalog = x.usesSnapshotCatalog && x.hasConsistentSnapshot(); x.usesSnapshotCatalog {
+		x.snapshot = x.getCatalog()
+	}
 }
 
 // retryWithNewerCatalog repeats attempt while it fails because of an old catalog.
@@ -290,7 +305,7 @@ func (x *execution) retryWithNewerCatalog(attempt func() error) error {
 		initialLock = *x.tableLock
 	}
 	for attemptCount := 1; ; {
-		x.snapshot = x.engine.watcher.Get()
+		x.snapshot = x.getCatalog()
 		err := attempt()
 		if err == nil || !mayBeStale(err) {
 			return err
@@ -300,7 +315,7 @@ func (x *execution) retryWithNewerCatalog(attempt func() error) error {
 		}
 		plannedVersion := x.snapshot.GetVersion()
 		x.refreshCatalog()
-		isNewer := x.snapshot.GetVersion() > plannedVersion
+		isNewer := x.engine.watcher.Get().GetVersion() > plannedVersion
 		isRefused := errors.Is(err, kvclient.ErrStaleSchema)
 		if sink, ok := x.sink.(discardingSink); ok && x.result.HasRows && isRefused && sink.Discard() {
 			x.result.HasRows, x.foundRowCount = false, 0

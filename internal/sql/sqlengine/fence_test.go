@@ -112,8 +112,8 @@ func testReadOnlyListBesideFence(t *testing.T, f *fixture, c *client) {
 		expectedItem, expectedCommit string
 	}{
 		{[]string{"TRUNCATE new_items"}, "9", "affected 0"},
-		{[]string{"TRUNCATE items"}, "no rows", "error 1213"},
-		{[]string{"RENAME TABLE items TO old_items", "RENAME TABLE new_items TO items"}, "no rows", "error 1213"},
+		{[]string{"TRUNCATE items"}, "9", "affected 0"},
+		{[]string{"RENAME TABLE items TO old_items", "RENAME TABLE new_items TO items"}, "9", "affected 0"},
 	} {
 		c.mustRun("REPLACE INTO orders VALUES (1, 7), (1, 8), (1, 9)")
 		c.mustRun("REPLACE INTO items VALUES (1, 9)")

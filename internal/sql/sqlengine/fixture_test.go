@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
@@ -31,11 +32,15 @@ type fixture struct {
 	engines      [2]*Engine
 	memory       *memorybudget.Budget
 	connectionID atomic.Uint32
+	maxVersion   clusterversion.Version
 }
 
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T) *fixture { return startFixtureAt(t, clusterversion.Latest) }
+
+// startFixtureAt returns a fixture whose engines read and write as at cluster version maxVersion.
+func startFixtureAt(t *testing.T, maxVersion clusterversion.Version) *fixture {
 	processes := clustertest.Start(t, cluster.Options{StoreCount: 3, RouterCount: 1, ControllerCount: 1, DisableAutoSplit: true})
-	f := &fixture{processes: processes, memory: memorybudget.New(1 << 30)}
+	f := &fixture{processes: processes, maxVersion: maxVersion, memory: memorybudget.New(1 << 30)}
 	for index := range f.engines {
 		f.engines[index] = f.startEngine(t)
 	}
@@ -59,6 +64,11 @@ func (f *fixture) startEngineOnPool(t *testing.T, pool *transport.Pool, timeout 
 		OnRoutes: kv.UpdateRoutes,
 		OnCatalog: func(snapshot *catalog.Snapshot) {
 			onCatalog(snapshot)
+			if f.maxVersion != 0 && f.maxVersion < clusterversion.Latest {
+				snapshot = new(*snapshot)
+				snapshot.Catalog = snapshot.Catalog.CloneVT()
+				snapshot.Catalog.ClusterVersion = uint32(f.maxVersion)
+			}
 			kv.UpdateClusterVersion(snapshot)
 		},
 	})
@@ -66,6 +76,7 @@ func (f *fixture) startEngineOnPool(t *testing.T, pool *transport.Pool, timeout 
 		t.Fatal(err)
 	}
 	t.Cleanup(watcher.Close)
+	kv.Config.RefreshCatalog = watcher.Refresh
 	engine, err := New(t.Context(), Config{KV: kv, Controller: controller, Watcher: watcher, StatementMemoryBytes: testStatementMemoryBytes})
 	if err != nil {
 		t.Fatal(err)

@@ -66,7 +66,7 @@ func (x *execution) ResolveTable(name ast.TableName, privilege Privilege) (*rowc
 	if schema == nil {
 		return nil, x.newUnknownTableError(name)
 	}
-	if err := cmp.Or(x.checkShownDefinition(schema), x.checkNameNotReassigned(schema)); err != nil {
+	if err := cmp.Or(x.checkShownDefinition(schema), x.checkNameNotReassigned(schema), x.checkPastTable(name, schema.Table)); err != nil {
 		return nil, err
 	}
 	return schema, nil
@@ -121,6 +121,9 @@ func (x *execution) ResolveSystemTable(name ast.TableName) (*scalar.Relation, er
 // newMetadataView shows the changes made through other routers too.
 func (x *execution) newMetadataView() (*metadata.View, error) {
 	if err := x.confirmKnownAccess(); err != nil {
+		return nil, err
+	}
+	if err := x.checkSnapshotCatalog(); err != nil {
 		return nil, err
 	}
 	return &metadata.View{

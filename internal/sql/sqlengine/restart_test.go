@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/kv/backfill"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
@@ -33,7 +34,7 @@ func (c *client) runAcrossDDL(statement string, other *client, ddl string) (line
 }
 
 func TestStatementRestart(t *testing.T) {
-	f := startFixture(t)
+	f := startFixtureAt(t, clusterversion.V3) // A snapshot at a timestamp needs no restart.
 	runCase := func(name string, body func(t *testing.T, c, other *client)) {
 		t.Run(name, func(t *testing.T) {
 			c, other := f.connectToNewDatabase(t, name), f.connect(t, 0, "root")

@@ -277,7 +277,8 @@ func TestPartitionConfirmsAccountsWithoutController(t *testing.T) {
 
 	f.expectMetadataRefusals(t, late.Engine, lateRoot)
 	require.Contains(t, currentRoot.mustRun("SELECT user FROM mysql.user"), "clerk")
-	currentRoot.mustRun("START TRANSACTION WITH CONSISTENT SNAPSHOT")
 	require.Contains(t, currentRoot.mustRun("SHOW TABLES FROM shop"), "notes")
+	currentRoot.mustRunAll("START TRANSACTION WITH CONSISTENT SNAPSHOT", "SELECT * FROM shop.notes")
+	currentRoot.expect("SHOW TABLES FROM shop", "error 1213") // A dump could omit a table.
 	currentRoot.mustRun("COMMIT")
 }

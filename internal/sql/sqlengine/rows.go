@@ -56,7 +56,9 @@ func (x *execution) runSelect(node ast.Query) error {
 // compileQuery returns a relation that fails if its outcome follows from an outdated table definition.
 func (x *execution) compileQuery(statement *query.Statement, node ast.Query) (*scalar.Relation, error) {
 	relation, err := statement.CompileSelect(node)
-	if err != nil {
+	if x.hasConsistentSnapshot() && !statement.IsLocking { // Later definitions do not concern it.
+		return relation, err
+	} else if err != nil {
 		return nil, x.confirmCompilationError(statement, err)
 	}
 	return &scalar.Relation{Fields: relation.Fields, Run: func(emit func([]rowcodec.Value) error) error {

@@ -102,6 +102,8 @@ type sessionState struct {
 	lastShownSchema *rowcodec.Schema
 	// initialCatalog is the one at which snapshotReads or tableLock began, or nil.
 	initialCatalog *catalog.Snapshot
+	// isSnapshotCatalogConfirmed says that the controller had initialCatalog after takeConsistentSnapshot.
+	isSnapshotCatalogConfirmed bool
 	// generatedKeys are the keys with a generated AUTO_INCREMENT value that the
 	// open transaction inserts.
 	generatedKeys []query.GeneratedKey
@@ -156,6 +158,9 @@ func (s *Session) GetDatabase() string { return s.database }
 // UseDatabase changes the current database.
 func (s *Session) UseDatabase(ctx context.Context, name string) error {
 	database, err := s.resolveDatabase(s.engine.watcher.Get(), name)
+	if err != nil && s.hasConsistentSnapshot() {
+		database, err = s.resolveDatabase(s.transaction.GetSnapshotCatalog(), name)
+	}
 	if err != nil {
 		snapshot, isCurrent := s.engine.tryRefresh(ctx)
 		if database, err = s.resolveDatabase(snapshot, name); err != nil && !isCurrent {

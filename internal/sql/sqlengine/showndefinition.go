@@ -146,3 +146,18 @@ func listConstraints(schema *rowcodec.Schema) (constraints []string) {
 	}
 	return constraints
 }
+
+// checkNoTableAdded follows a query WITH CONSISTENT SNAPSHOT below cluster version 4. It returns error 1213 if the current
+// database has a table that initialCatalog lacks. Rows may have moved there, and a dump tool has not listed it.
+func (x *execution) checkNoTableAdded() error {
+	if x.snapshotReads == nil || x.initialCatalog == nil || x.transaction.HasTakenSnapshot() {
+		return nil
+	}
+	current, _ := x.engine.tryRefresh(x.ctx)
+	for _, table := range current.Catalog.Tables {
+		if strings.EqualFold(table.Database, x.database) && x.initialCatalog.GetTable(table.Database, table.Name) == nil {
+			return newChangedDefinitionError(current.GetTableByID(table.Id))
+		}
+	}
+	return nil
+}

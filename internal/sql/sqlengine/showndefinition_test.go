@@ -3,11 +3,11 @@ package sqlengine
 import (
 	"testing"
 
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 )
 
 func TestDumpRefusesChangedDefinition(t *testing.T) {
-	f := startFixture(t)
+	f := startFixtureAt(t, clusterversion.V3)
 	c := f.connectToNewDatabase(t, "dump")
 	other := c.connectToOtherEngine(f)
 	for _, start := range []string{"START TRANSACTION WITH CONSISTENT SNAPSHOT", "LOCK TABLES t READ"} {
@@ -37,7 +37,7 @@ func TestDumpRefusesChangedDefinition(t *testing.T) {
 }
 
 func TestDumpRefusesRevertedColumnMove(t *testing.T) {
-	f := startFixture(t)
+	f := startFixtureAt(t, clusterversion.V3)
 	c := f.connectToNewDatabase(t, "dump")
 	other := c.connectToOtherEngine(f)
 	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)")
@@ -54,7 +54,7 @@ func TestDumpRefusesRevertedColumnMove(t *testing.T) {
 }
 
 func TestDumpAcceptsOnlyCompatibleDefinition(t *testing.T) {
-	f := startFixture(t)
+	f := startFixtureAt(t, clusterversion.V3)
 	c := f.connectToNewDatabase(t, "dump")
 	other := c.connectToOtherEngine(f)
 	for change, expected := range map[string]string{
@@ -80,7 +80,7 @@ func TestDumpAcceptsOnlyCompatibleDefinition(t *testing.T) {
 }
 
 func TestDumpRefusesColumnsOfMissingTable(t *testing.T) {
-	f := startFixture(t)
+	f := startFixtureAt(t, clusterversion.V3)
 	c := f.connectToNewDatabase(t, "dump")
 	other := c.connectToOtherEngine(f)
 	const columnQuery = "SELECT column_name FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = "
@@ -104,7 +104,7 @@ func TestDumpRefusesColumnsOfMissingTable(t *testing.T) {
 
 // mariadb-dump --no-create-info sends no SHOW CREATE TABLE.
 func TestDumpWithoutDefinitionsRefusesColumnsOfMissingTable(t *testing.T) {
-	f := startFixture(t)
+	f := startFixtureAt(t, clusterversion.V3)
 	c := f.connectToNewDatabase(t, "dump")
 	other := c.connectToOtherEngine(f)
 	const columnQuery = "SELECT column_name FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = "
@@ -129,7 +129,7 @@ func TestDumpWithoutDefinitionsRefusesColumnsOfMissingTable(t *testing.T) {
 }
 
 func TestDumpRefusesRotatedTable(t *testing.T) {
-	f := startFixture(t)
+	f := startFixtureAt(t, clusterversion.V3)
 	c := f.connectToNewDatabase(t, "dump")
 	other := c.connectToOtherEngine(f)
 	for _, start := range []string{"START TRANSACTION WITH CONSISTENT SNAPSHOT", "LOCK TABLES t READ"} {
@@ -158,7 +158,7 @@ func TestDumpRefusesRotatedTable(t *testing.T) {
 
 // No other table has the former rows of t after these changes.
 func TestDumpAcceptsEmptiedTableAndUnrelatedChanges(t *testing.T) {
-	f := startFixture(t)
+	f := startFixtureAt(t, clusterversion.V3)
 	c := f.connectToNewDatabase(t, "dump")
 	other := c.connectToOtherEngine(f)
 	for _, start := range []string{"START TRANSACTION WITH CONSISTENT SNAPSHOT", "LOCK TABLES t READ"} {
@@ -169,7 +169,7 @@ func TestDumpAcceptsEmptiedTableAndUnrelatedChanges(t *testing.T) {
 			{[]string{"TRUNCATE t"}, "no rows"},
 			{[]string{"DROP TABLE t", "CREATE TABLE t (id INT PRIMARY KEY)"}, "no rows"},
 			{[]string{"RENAME TABLE t TO u", "RENAME TABLE u TO t"}, "1"},
-			{[]string{"CREATE TABLE u LIKE t", "INSERT INTO u VALUES (2)"}, "1"},
+			{[]string{"CREATE DATABASE unrelated", "CREATE TABLE unrelated.u LIKE t"}, "1"},
 		} {
 			c.mustRun("CREATE TABLE t (id INT PRIMARY KEY)")
 			c.mustRun("INSERT INTO t VALUES (1)")
@@ -180,28 +180,19 @@ func TestDumpAcceptsEmptiedTableAndUnrelatedChanges(t *testing.T) {
 			}
 			c.mustRun("SHOW CREATE TABLE t")
 			c.expect("SELECT id FROM t", test.expected)
-			c.mustRun("UNLOCK TABLES")
-			c.mustRun("DROP TABLE IF EXISTS t, u")
+			c.mustRunAll("UNLOCK TABLES", "DROP TABLE IF EXISTS t, u", "DROP DATABASE IF EXISTS unrelated")
 		}
 	}
 }
 
 func TestDumpHasRowsMovedToNewTable(t *testing.T) {
-	f := startFixture(t)
-	c := f.connectToNewDatabase(t, "dump")
-	other := c.connectToOtherEngine(f)
-	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY)")
-	c.mustRun("INSERT INTO t VALUES (1)")
-	c.mustRun("START TRANSACTION WITH CONSISTENT SNAPSHOT")
-	c.expect("SHOW TABLES", "t")
-	for _, statement := range []string{"CREATE TABLE archive LIKE t", "BEGIN", "INSERT INTO archive SELECT * FROM t", "DELETE FROM t", "COMMIT"} {
-		other.mustRun(statement)
+	for version, expected := range map[clusterversion.Version]string{clusterversion.V3: "error 1213", clusterversion.V4: "1"} {
+		f := startFixtureAt(t, version)
+		c := f.connectToNewDatabase(t, "dump")
+		other := c.connectToOtherEngine(f)
+		c.mustRunAll("CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1)", "START TRANSACTION WITH CONSISTENT SNAPSHOT")
+		c.expect("SHOW TABLES", "t")
+		other.mustRunAll("CREATE TABLE archive LIKE t", "BEGIN", "INSERT INTO archive SELECT * FROM t", "DELETE FROM t", "COMMIT")
+		c.expect("SELECT id FROM t", expected)
 	}
-	knownissue.Expect(t, "dump_omits_rows_moved_to_new_table", func() error {
-		result, err := c.run("SELECT id FROM t")
-		if result == "no rows" {
-			return knownissue.NewViolation("the only listed table has no rows, expected the row with id 1 or error 1213")
-		}
-		return err
-	})
 }

@@ -156,6 +156,11 @@ func (x *execution) begin(statement *syntax.Begin) error {
 	err := x.Begin(x.ctx)
 	if err == nil && statement.ConsistentSnapshot {
 		x.snapshotReads, x.shownSchemas, x.initialCatalog = x.engine.kv.NewReadSet(), nil, x.engine.watcher.Get()
+		if x.transaction.CanReadSnapshot() {
+			if err = x.takeConsistentSnapshot(); err != nil {
+				x.abortTransaction()
+			}
+		}
 	}
 	if statement.ReadOnly || statement.ReadWrite {
 		x.current.isReadOnly = statement.ReadOnly

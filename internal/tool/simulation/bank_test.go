@@ -42,6 +42,9 @@ func (w *bankWorkload) runStep(r *router) bool {
 	case 0:
 		return checkTotal(r.scanTablesAtomically("accounts"))
 	case 1:
+		if rand.IntN(2) == 0 && r.client.HasTimestamps() {
+			return checkTotal(w.readSnapshot(r))
+		}
 		return checkTotal(r.queryAccounts())
 	}
 	from := rand.Int64N(accountCount)
@@ -132,4 +135,44 @@ func (w *bankWorkload) verify(r *router) {
 			failf("account %v has %d, but the ledger implies %d", id, rows[id], initialBalance+changes[id])
 		}
 	}
+}
+
+// readSnapshot reads each account in a query of its own, in a transaction WITH CONSISTENT SNAPSHOT or a READ ONLY one.
+// The former must also have the latest transfer that was acknowledged before its start.
+func (w *bankWorkload) readSnapshot(r *router) (map[rowID]int64, error) {
+	transaction, known := r.client.Begin(), r.watcher.Get()
+	defer transaction.Rollback()
+	readRow := func(id rowID) (value int64, _ error) {
+		err := transaction.RunSnapshotQuery(context.Background(), known, func(ctx context.Context, _ *scan.ReadSet) (err error) {
+			value, err = r.readValue(queryExecutor{transaction, ctx}, id)
+			return err
+		})
+		return value, err
+	}
+	if rand.IntN(2) == 0 {
+		var latest *transfer
+		for _, t := range w.transfers {
+			if t.outcome == acknowledged {
+				latest = t
+			}
+		}
+		if err := transaction.TakeSnapshot(context.Background(), known); err != nil {
+			return nil, err
+		}
+		if latest != nil {
+			if amount, err := readRow(latest.ledgerID); err == nil && amount != latest.amount {
+				failf("a snapshot lacks the acknowledged transfer %+v", *latest)
+			}
+		}
+	}
+	rows := map[rowID]int64{}
+	for index := range int64(accountCount) {
+		balance, err := readRow(getAccountID(index))
+		if err != nil {
+			return nil, err
+		}
+		rows[getAccountID(index)] = balance
+	}
+	r.cluster.counts["snapshot transactions"]++
+	return rows, nil
 }

@@ -59,6 +59,7 @@ func CompileTemplate(
 		b.snapshot, statement.Memory = nil, nil
 	}()
 	b.scope = statement.newScope()
+	b.require(parsed.PastTimes == nil)
 	switch node := parsed.Node.(type) {
 	case *ast.Select:
 		if relation := b.compileQuery(node); b.require(parsed.Timeout == 0 && b.readsOneTable()) {

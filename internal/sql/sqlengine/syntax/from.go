@@ -80,6 +80,12 @@ func (p *parser) readTable() ast.TableExpr {
 func (p *parser) readNamedTable(name ast.TableName) *ast.Table {
 	table := &ast.Table{Name: name}
 	p.refusePartitionList()
+	if p.accept("AS OF TIMESTAMP") {
+		instant := p.readExpression()
+		p.statement.PastTimes = append(p.statement.PastTimes, instant)
+	} else {
+		p.statement.CurrentTables = append(p.statement.CurrentTables, name)
+	}
 	if table.Alias = table.Name.Name; p.accept("AS") || p.isAtAlias() {
 		table.Alias, table.HasAlias = p.readIdentifier(), true
 	}

@@ -46,6 +46,9 @@ type Statement struct {
 	FixedValues []FixedValue
 	// Timeout is the argument of a MAX_EXECUTION_TIME hint, or zero.
 	Timeout time.Duration
+	// PastTimes holds the argument of each AS OF TIMESTAMP, and CurrentTables the table references without one.
+	PastTimes     []ast.Expr
+	CurrentTables []ast.TableName
 	// Into holds the user variables of SELECT ... INTO.
 	Into []string
 

@@ -5,66 +5,23 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 )
 
-var errSnapshotLost = sqlerror.New(sqlerror.Retryable,
-	"no store has the snapshot of this large query any more; not applied, retry")
-
-// partitionPin is one partition's part of a snapshot.
-type partitionPin struct {
-	*protocol.PinResult
-	changeIndex uint64
-	cursor      *protocol.ChangeCursor // Of that state, in the leader's log of changes.
-	stores      []transport.Target     // The leader, which has the pin, and then the others, which may.
-	storeIndex  atomic.Int64           // Of the store that answered last.
-}
-
-func newPartitionPin(response *protocol.ReadResponse) *partitionPin {
-	pin := &partitionPin{PinResult: response.Pin.CloneVT(), changeIndex: response.AppliedIndex, cursor: response.ChangeCursor.CloneVT()}
-	for _, replica := range pin.Partition.Replicas {
-		if replica.StoreId == pin.StoreId {
-			pin.stores = slices.Insert(pin.stores, 0, transport.NewTarget(replica))
-		} else {
-			pin.stores = append(pin.stores, transport.NewTarget(replica))
-		}
-	}
-	return pin
-}
-
-func (p *partitionPin) hasSameState(other *partitionPin) bool {
-	return p.Partition.PartitionId == other.Partition.PartitionId && p.changeIndex == other.changeIndex
-}
-
-type snapshotKey struct{}
-
-// findSnapshot returns the snapshot that the reads under ctx must use, or nil.
-func findSnapshot(ctx context.Context) *snapshotView {
-	s, _ := ctx.Value(snapshotKey{}).(*snapshotView)
-	return s
-}
-
 // read is Client.ReadInto on the pinned state. It asks the partition's stores in turn.
-func (s *snapshotView) read(
+func (s *pinSet) read(
 	op kvclient.Operation, schema *rowcodec.Schema, request *protocol.ReadRequest, response *protocol.ReadResponse,
 ) error {
 	pin := s.findPin(request.Key)
-	if pin == nil || !s.coversRead(request, pin.Partition) {
-		s.missMu.Lock()
-		defer s.missMu.Unlock()
-		s.missedKey = bytes.Clone(request.Key)
-		return errNewSnapshot
+	if pin == nil {
+		return errSnapshotLost
 	}
 	request.Pin = s.newStep(protocol.PinStep_READ, pin)
 	defer func() { request.Pin = nil }()
-	op.Deadline = op.Deadline.Add(kvclient.MaxExtension) // A failure can discard much work.
 	index, timeout := int(pin.storeIndex.Load()), kvclient.FanOutTimeout
 	for lossCount := 0; lossCount < len(pin.stores); {
 		response.Reset()
@@ -94,4 +51,47 @@ func (s *snapshotView) read(
 		}
 	}
 	return errSnapshotLost
+}
+
+// copyPinsToFollowers lets the query survive the loss of a store. It must precede the release of the writes.
+func (s *pinSet) copyPinsToFollowers() {
+	for _, pin := range s.pins {
+		request := &protocol.ReadRequest{Key: pin.Partition.Start, Pin: s.newStep(protocol.PinStep_COPY, pin)}
+		for _, store := range pin.stores[1:] {
+			s.addStore(store)
+			s.client.Config.Pool.Send(store, protocol.MethodRead, request)
+		}
+	}
+}
+
+func (s *pinSet) newStep(action protocol.PinStep_Action, pin *partitionPin) *protocol.PinStep {
+	return &protocol.PinStep{
+		Action: action, SnapshotId: s.id, PartitionId: pin.Partition.PartitionId, ChangeIndex: pin.changeIndex,
+	}
+}
+
+// ListCursors returns the positions of the snapshot's instant in the leaders' logs of changes.
+func (s *Snapshot) ListCursors() (pieces []pieceCursor) {
+	pinned, isPinned := s.source.(*pinSet)
+	if !isPinned {
+		return nil
+	}
+	for _, pin := range pinned.pins {
+		pieces = append(pieces, pieceCursor{start: pin.Partition.Start, end: pin.Partition.End, cursor: pin.cursor})
+	}
+	return pieces
+}
+
+// findPin returns the pin that has key, or nil.
+func (s *pinSet) findPin(key []byte) *partitionPin {
+	index, _ := slices.BinarySearchFunc(s.pins, key, func(pin *partitionPin, key []byte) int {
+		if bytes.Compare(pin.Partition.End, key) <= 0 {
+			return -1
+		}
+		return 1
+	})
+	if index < len(s.pins) && s.pins[index].Partition.ContainsKey(key) {
+		return s.pins[index]
+	}
+	return nil
 }

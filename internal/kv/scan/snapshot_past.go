@@ -1,0 +1,36 @@
+package scan
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+)
+
+// maxClockLag is how long a query of the recent past waits for the stores' clocks to reach its time.
+const maxClockLag = time.Second
+
+// RunPastQuery is RunQuery as of timestamp. The tables that body reads must have had their versions since then. It delays no write.
+func (c *Reader) RunPastQuery(ctx context.Context, timestamp hlc.Timestamp, body func(context.Context, *ReadSet) error) error {
+	op := kvclient.Operation{Ctx: ctx, Deadline: time.Now().Add(maxClockLag)}
+	for timestamp > c.Config.Pool.GetClock().Get() {
+		c.IsAnyStoreReachable() // Its answer raises the clock.
+		if err := op.WaitToRetry("the stores' clocks have not reached the time of AS OF TIMESTAMP"); err != nil {
+			return err
+		}
+	}
+	source := c.newClusterSource(timestamp)
+	defer source.close()
+	allKeys := spanSet{{End: kvclient.NewGroupSpan(math.MaxUint32).Start}}
+	_, err := c.runAttempt(ctx, &Snapshot{spanSet: allKeys, source: source}, true, new(sentRows), body)
+	if errors.Is(err, errSnapshotLost) {
+		return sqlerror.New(sqlerror.WrongArguments,
+			"AS OF TIMESTAMP: the stores have no history for %s UTC; choose a later time, or raise the cluster setting history-retention",
+			timestamp.ToTime().UTC().Format(time.DateTime))
+	}
+	return err
+}

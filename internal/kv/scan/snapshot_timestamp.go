@@ -1,0 +1,239 @@
+package scan
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/barrier"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+)
+
+// A snapshot takes a barrier instead of rounds above maxRoundPartitions, or above maxGroupRoundPartitions
+// if it has a whole table group. Rounds cost a request for each partition, and a barrier pauses every store.
+const (
+	maxRoundPartitions      = 512
+	maxGroupRoundPartitions = 32
+)
+
+// timestampSource reads the stores' history. It depends on no particular store, leader or partition.
+type timestampSource struct {
+	client      *Reader
+	timestamp   hlc.Timestamp
+	stopRenewal func()
+	// wasCurrent reports whether no partition can have had a later version of table at timestamp. It may block.
+	wasCurrent func(ctx context.Context, table *protocol.Table) bool
+	// replacedTables has the encoded Table for each *rowcodec.Schema that was current, and that a store has refused since.
+	replacedTables sync.Map
+}
+
+// HasTimestamps reports whether snapshots read at a timestamp.
+func (c *Reader) HasTimestamps() bool { return c.GetClusterVersion() >= clusterversion.V4 }
+
+var errUncoveredGroup = sqlerror.New(sqlerror.Retryable, "no snapshot: a partition has no leader; not applied, retry")
+
+// takeSnapshot returns a source with every write of spans that was acknowledged before freshTime.
+// The caller closes it. keptHoldDuration is as in takePins.
+//
+// Rounds wait for the prepared writes of spans, and a barrier needs every partition of the cluster. So each replaces the other.
+func (c *Reader) takeSnapshot(ctx context.Context, spans spanSet, keptHoldDuration time.Duration) (_ snapshotSource, freshTime time.Time, _ error) {
+	if !c.HasTimestamps() || keptHoldDuration > 0 {
+		pinned, err := c.takePins(ctx, spans, keptHoldDuration, false)
+		if err != nil {
+			return nil, freshTime, err
+		}
+		return pinned, pinned.lastRoundTime, nil
+	}
+	first, second := c.takeRoundSource, c.takeBarrierSource
+	if c.needsBarrier(spans) {
+		first, second = second, first
+	}
+	source, freshTime, err := first(ctx, spans)
+	if errors.Is(err, errKeptPreparing) || errors.Is(err, errUncoveredGroup) {
+		return second(ctx, spans)
+	}
+	return source, freshTime, err
+}
+
+func (c *Reader) takeRoundSource(ctx context.Context, spans spanSet) (snapshotSource, time.Time, error) {
+	pinned, err := c.takePins(ctx, spans, 0, true)
+	if err != nil {
+		return nil, time.Time{}, err
+	}
+	pinned.close()
+	return &timestampSource{
+		client: c, timestamp: pinned.timestamp, wasCurrent: pinned.wasCurrent,
+		stopRenewal: c.startRenewal(func(ctx context.Context) { c.retainHistory(ctx, pinned.timestamp, spans) }),
+	}, pinned.lastRoundTime, nil
+}
+
+func (c *Reader) takeBarrierSource(ctx context.Context, spans spanSet) (snapshotSource, time.Time, error) {
+	start := time.Now()
+	timestamp, err := c.takeBarrier(ctx, spans)
+	if err != nil {
+		return nil, start, err
+	}
+	return c.newClusterSource(timestamp), start, nil
+}
+
+// needsBarrier also holds for a table group whose routes are not cached.
+func (c *Reader) needsBarrier(spans spanSet) bool {
+	partitionCount, limit := 0, maxRoundPartitions
+	var lastEnd string
+	for _, span := range spans {
+		if len(span.Start) <= hashvector.GroupPrefixLength {
+			limit = maxGroupRoundPartitions
+		}
+		for key := max(span.Start, lastEnd); key < span.End && partitionCount <= limit; key = lastEnd {
+			entry := c.Routes.Find([]byte(key))
+			if entry == nil && limit == maxGroupRoundPartitions {
+				return true
+			} else if entry == nil {
+				break
+			}
+			partitionCount, lastEnd = partitionCount+1, entry.End
+		}
+	}
+	return partitionCount > limit
+}
+
+func (c *Reader) takeBarrier(ctx context.Context, spans spanSet) (hlc.Timestamp, error) {
+	var groupIDs []uint32
+	for _, span := range spans {
+		for id := hashvector.GetGroupID([]byte(span.Start)); kvclient.NewGroupSpan(id).Start < span.End; id++ {
+			groupIDs = append(groupIDs, id)
+		}
+	}
+	if known := c.Catalog.Load(); known != nil { // Any group can have the primary of a transaction.
+		for _, group := range known.Catalog.Groups {
+			groupIDs = append(groupIDs, group.Id)
+		}
+	}
+	slices.Sort(groupIDs)
+	if len(c.Routes.ListStores()) == 0 { // The barrier needs the address of some store.
+		if _, err := c.FindRoute(new(c.NewOperation(ctx)), []byte(spans[0].Start)); err != nil {
+			return 0, err
+		}
+	}
+	limited, cancel := context.WithTimeout(ctx, snapshotTimeout)
+	defer cancel()
+	timestamp, err := c.barriers.TakeTimestamp(limited, slices.Compact(groupIDs))
+	switch {
+	case ctx.Err() != nil:
+		return 0, sqlerror.ErrInterrupted
+	case errors.As(err, new(*barrier.UncoveredError)):
+		return 0, errUncoveredGroup
+	case err != nil:
+		return 0, sqlerror.New(sqlerror.Retryable, "%v; not applied, retry", err)
+	}
+	return timestamp, nil
+}
+
+// TakeGroupSnapshot returns a strict snapshot of whole table groups. The caller releases it.
+func (c *Reader) TakeGroupSnapshot(ctx context.Context, groups []*protocol.TableGroup) (*Snapshot, error) {
+	var spans []kvclient.KeySpan
+	for _, group := range groups {
+		spans = append(spans, kvclient.NewGroupSpan(group.Id))
+	}
+	return c.acquireSnapshot(ctx, kvclient.UniteSpans(spans), 0)
+}
+
+// newClusterSource returns a source that retains the history of all keys. A table version that
+// a catalog still has after timestamp was current, so it reads one in the background.
+func (c *Reader) newClusterSource(timestamp hlc.Timestamp) *timestampSource {
+	var later *catalog.Snapshot
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if refresh := c.Config.RefreshCatalog; refresh != nil {
+			later, _ = refresh(c.Background) // Without it, the reads of a table fail once it changes.
+		}
+	}()
+	return &timestampSource{
+		client: c, timestamp: timestamp,
+		stopRenewal: c.startRenewal(func(ctx context.Context) { c.retainHistory(ctx, timestamp, nil) }),
+		wasCurrent: func(ctx context.Context, table *protocol.Table) bool {
+			select {
+			case <-done:
+				return later != nil && HasTableVersion(later, table)
+			case <-ctx.Done():
+				return false
+			}
+		},
+	}
+}
+
+// HasTableVersion reports whether known has exactly this version of table, which may hold the entries of a global index.
+func HasTableVersion(known *catalog.Snapshot, table *protocol.Table) bool {
+	return slices.ContainsFunc(known.ListGroupTables(table.GroupId), func(schema *rowcodec.Schema) bool {
+		return schema.Table.Id == table.Id && schema.Table.Version == table.Version
+	})
+}
+
+// wasCurrent implements timestampSource.wasCurrent with the versions that the partitions had at the instant.
+func (s *pinSet) wasCurrent(_ context.Context, table *protocol.Table) bool {
+	return !slices.ContainsFunc(s.pins, func(pin *partitionPin) bool { return pin.TableVersions[table.Id] > table.Version })
+}
+
+func (c *Reader) listStoreTargets() (targets []transport.Target) {
+	for _, store := range c.Routes.ListStores() {
+		targets = append(targets, store.GetTarget())
+	}
+	return targets
+}
+
+// retainHistory renews the lease on the history of spans, or of all keys if that is nil. A lease outlasts many lost renewals.
+func (c *Reader) retainHistory(ctx context.Context, timestamp hlc.Timestamp, spans spanSet) {
+	request := &protocol.RetainHistoryRequest{OldestTimestamp: uint64(timestamp)}
+	for _, span := range spans {
+		request.Spans = append(request.Spans, &protocol.KeySpan{Start: []byte(span.Start), End: []byte(span.End)})
+	}
+	var targets []transport.Target
+	pieces, _ := c.divideAtPartitions(ctx, spans) // Without routes, all stores get the request.
+	for _, piece := range pieces {
+		if entry := c.Routes.Find([]byte(piece.Start)); entry != nil {
+			for _, store := range entry.Stores {
+				if target := store.GetTarget(); !slices.Contains(targets, target) {
+					targets = append(targets, target)
+				}
+			}
+		}
+	}
+	if targets == nil {
+		targets = c.listStoreTargets()
+	}
+	for _, target := range targets {
+		c.Config.Pool.Send(target, protocol.MethodRetainHistory, request)
+	}
+}
+
+func (s *timestampSource) read(op kvclient.Operation, schema *rowcodec.Schema, request *protocol.ReadRequest, response *protocol.ReadResponse) error {
+	request.ReadTimestamp, request.TracksChanges = uint64(s.timestamp), false
+	if encoded, isReplaced := s.replacedTables.Load(schema); isReplaced {
+		request.ReadTable = encoded.([]byte)
+	}
+	err := s.client.SendRead(op, schema, request, response)
+	if errors.Is(err, kvclient.ErrStaleSchema) && request.ReadTable == nil && s.wasCurrent(op.Ctx, schema.Table) {
+		if request.ReadTable, err = schema.Table.MarshalVT(); err != nil {
+			return err
+		}
+		s.replacedTables.Store(schema, request.ReadTable)
+		err = s.client.SendRead(op, schema, request, response)
+	}
+	if response.Failure.GetCode() == protocol.FailureCode_BELOW_HORIZON {
+		return errSnapshotLost
+	}
+	return err
+}
+
+func (s *timestampSource) close() { s.stopRenewal() }

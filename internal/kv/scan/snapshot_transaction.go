@@ -1,0 +1,160 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+)
+
+var errSnapshotLeft = sqlerror.New(sqlerror.Retryable,
+	"the query needs a newer snapshot than its READ ONLY transaction has, and rows that the transaction read have changed; "+
+		"retry, or use START TRANSACTION WITH CONSISTENT SNAPSHOT")
+
+// TransactionSnapshot is the snapshot that all queries of a transaction read. The zero value has no keys.
+//
+// Invariant: every earlier query has the same result on current. A query that needs other keys or a newer
+// catalog replaces current only after a comparison of their reads. So the transaction is serialized at its instant.
+type TransactionSnapshot struct {
+	current *Snapshot
+	catalog *catalog.Snapshot // Precedes current.
+	isFixed bool
+}
+
+// Fix makes all queries read taken, which follows known and has all its table groups. s then owns taken.
+func (s *TransactionSnapshot) Fix(taken *Snapshot, known *catalog.Snapshot) {
+	s.Release()
+	s.current, s.catalog, s.isFixed = taken, known, true
+}
+
+// GetCatalog returns the catalog of the snapshot, or nil if there is none.
+func (s *TransactionSnapshot) GetCatalog() *catalog.Snapshot { return s.catalog }
+
+// Release resets s to the zero value.
+func (s *TransactionSnapshot) Release() {
+	if s.current != nil {
+		s.current.Release()
+		*s = TransactionSnapshot{}
+	}
+}
+
+// RunTransactionQuery is RunQuery on s, for a body that uses the tables of known. listEarlierChecks
+// returns the reads of the earlier queries, and is nil if there are none.
+func (c *Reader) RunTransactionQuery(
+	ctx context.Context, s *TransactionSnapshot, known *catalog.Snapshot, listEarlierChecks func() (Checks, error),
+	body func(context.Context, *ReadSet) error,
+) error {
+	if s.current == nil || !s.isFixed && listEarlierChecks == nil {
+		s.Release()
+		s.current, s.catalog = &Snapshot{Release: func() {}}, known
+	} else if s.catalog != known {
+		if err := c.replaceSnapshot(ctx, s, known, nil, listEarlierChecks); err != nil {
+			return err
+		}
+	}
+	// A later query does not widen the snapshot for keys that it only may read, because that can fail.
+	isComplete := s.isFixed || listEarlierChecks != nil
+	for sent, missCount, lossCount := new(sentRows), 0, 0; ; {
+		set, err := c.runAttempt(ctx, s.current, isComplete, sent, body)
+		sent.startAttempt()
+		var added []kvclient.KeySpan
+		switch missedKey := s.current.takeMissedKey(); {
+		case err == nil || s.isFixed:
+			return err
+		case missedKey != nil:
+			added = []kvclient.KeySpan{kvclient.NewPrefixSpan(missedKey)}
+			if missCount++; missCount == 1 {
+				added = appendNamedSellers(added, set.GetExtents())
+			} else if missCount <= maxDiscoveryMisses && sent.sentCount == 0 {
+				added = append(added, c.discoverSpans(ctx, body)...)
+			} else {
+				added[0] = kvclient.NewGroupSpan(hashvector.GetGroupID(missedKey))
+			}
+		case set.needsExtents:
+			for _, extent := range set.GetExtents() {
+				added = extent.AppendSpans(added)
+			}
+			isComplete = true
+		case errors.Is(err, errSnapshotLost) && lossCount < maxLostSnapshots:
+			lossCount++
+		default:
+			return err
+		}
+		if err := c.replaceSnapshot(ctx, s, known, added, listEarlierChecks); err != nil {
+			return err
+		}
+	}
+}
+
+// maxDiscoveryMisses is how often a query may leave its snapshot before that gets a whole table group.
+const maxDiscoveryMisses = 3
+
+// appendNamedSellers adds the values of the first partition column that the conditions of extents name.
+func appendNamedSellers(spans []kvclient.KeySpan, extents []Extent) []kvclient.KeySpan {
+	for _, extent := range extents {
+		for _, keys := range extent.Ranges {
+			if len(keys.Lower) >= rowcodec.IndexIDLength {
+				spans = append(spans, kvclient.NewPrefixSpan(getSellerPrefix(extent.Scan.Schema, keys.Prefix)))
+			}
+		}
+	}
+	return spans
+}
+
+// discoverSpans runs body on the current rows, only to learn the spans of its lookups.
+func (c *Reader) discoverSpans(ctx context.Context, body func(context.Context, *ReadSet) error) []kvclient.KeySpan {
+	set := &ReadSet{Client: c}
+	set.requiresSnapshot = true
+	_ = body(set.Attach(ctx), set) // The next attempt meets the error again, if it stands.
+	return set.listExpectedSpans()
+}
+
+// replaceSnapshot gives s a new snapshot that also has added. After an error, s is unchanged.
+func (c *Reader) replaceSnapshot(
+	ctx context.Context, s *TransactionSnapshot, known *catalog.Snapshot, added []kvclient.KeySpan, listEarlierChecks func() (Checks, error),
+) (err error) {
+	var earlier Checks
+	if s.isFixed {
+		return kvclient.ErrStaleSchema
+	} else if listEarlierChecks != nil {
+		if earlier, err = listEarlierChecks(); err != nil {
+			return err
+		}
+	}
+	taken, err := c.acquireSnapshot(ctx, kvclient.UniteSpans(append(added, s.current.spanSet...)), 0)
+	if err != nil {
+		return err
+	}
+	if isUnchanged, err := ConvertValidationError(c.compareChecks(taken.Attach(ctx), earlier)); !isUnchanged {
+		taken.Release()
+		return cmp.Or[error](err, errSnapshotLeft)
+	}
+	s.Release()
+	s.current, s.catalog = taken, known
+	return nil
+}
+
+// compareChecks returns ErrConflict unless checks hold on the snapshot of ctx.
+func (c *Reader) compareChecks(ctx context.Context, checks Checks) error {
+	schemas := map[uint32]*rowcodec.Schema{}
+	for _, schema := range checks.Schemas {
+		schemas[schema.Table.Id] = schema
+	}
+	var reads []*RecordedRead
+	for _, check := range checks.Rows {
+		reads = append(reads, &RecordedRead{Schema: schemas[check.TableId], RowCheck: check})
+	}
+	for _, check := range checks.Ranges {
+		reads = append(reads, &RecordedRead{
+			Schema: schemas[check.Selection.TableId], Selection: check.Selection, Digest: check.Digest, HashKey: check.Digest.HashKey,
+		})
+	}
+	_, _, err := c.compareReads(ctx, reads, time.Time{})
+	return err
+}

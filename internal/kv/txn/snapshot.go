@@ -1,0 +1,87 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+)
+
+// CanReadSnapshot reports whether t, which may be nil, has neither written, locked nor read outside RunSnapshotQuery.
+func (t *Transaction) CanReadSnapshot() bool {
+	return t != nil && t.client.HasTimestamps() && !t.hasLeftSnapshot && t.locks == nil && t.readOnlyReads == nil
+}
+
+// TakeSnapshot makes all queries of a new transaction read the present state of the tables of known.
+func (t *Transaction) TakeSnapshot(ctx context.Context, known *catalog.Snapshot) error {
+	taken, err := t.client.TakeGroupSnapshot(ctx, known.Catalog.Groups)
+	if err == nil {
+		t.snapshot.Fix(taken, known)
+	}
+	return err
+}
+
+// GetSnapshotCatalog returns the catalog of the snapshot that the next query of t reads, or nil. t may be nil.
+func (t *Transaction) GetSnapshotCatalog() *catalog.Snapshot {
+	if !t.CanReadSnapshot() {
+		return nil
+	}
+	return t.snapshot.GetCatalog()
+}
+
+// RunSnapshotQuery is Client.RunQuery for a body that reads the tables of known through t, and locks nothing. It requires
+// CanReadSnapshot. Without TakeSnapshot, the snapshot has the sellers that the queries read. Commit
+// validates these reads only if the transaction has done anything else.
+func (t *Transaction) RunSnapshotQuery(ctx context.Context, known *catalog.Snapshot, body func(context.Context, *scan.ReadSet) error) error {
+	mark := t.markReads()
+	var listEarlierChecks func() (scan.Checks, error)
+	if t.size.byteCount > 0 {
+		listEarlierChecks = func() (scan.Checks, error) {
+			if t.forgetReads(mark); t.size.hasUnrecordedReads || t.size.hasUnrecordedRanges {
+				return scan.Checks{}, t.size.check()
+			}
+			return scan.Checks{Rows: t.rowChecks, Ranges: t.rangeChecks, Schemas: t.schemas}, nil
+		}
+	}
+	t.isInSnapshotQuery = true
+	defer func() { t.isInSnapshotQuery = false }()
+	err := t.client.RunTransactionQuery(ctx, &t.snapshot, known, listEarlierChecks, func(ctx context.Context, reads *scan.ReadSet) error {
+		t.forgetReads(mark)
+		return body(ctx, reads)
+	})
+	if errors.Is(err, kvclient.ErrStaleSchema) { // The caller repeats the query.
+		t.forgetReads(mark)
+	}
+	t.retained.hasQueriedWrite = true // A query that follows a write must agree with these reads, which no set has.
+	return err
+}
+
+// readMark is a position in all reads that a transaction has recorded.
+type readMark struct {
+	scanMark
+	rowCheckCount, cachedBytes int
+	totalSize                  transactionSize
+	schemas                    kvclient.SchemaSet
+	hasMixedVersions           bool
+}
+
+func (t *Transaction) markReads() readMark {
+	return readMark{t.markScans(), len(t.rowChecks), t.cachedBytes, t.size, slices.Clone(t.schemas), t.hasMixedVersions}
+}
+
+// forgetReads removes the reads after mark from the validation and the cache of t, which has no writes or locks.
+func (t *Transaction) forgetReads(mark readMark) {
+	t.forgetScans(mark.scanMark)
+	for _, check := range t.rowChecks[mark.rowCheckCount:] {
+		delete(t.reads, string(check.Key))
+	}
+	t.rowChecks, t.cachedBytes, t.size = t.rowChecks[:mark.rowCheckCount], mark.cachedBytes, mark.totalSize
+	t.schemas, t.hasMixedVersions = append(t.schemas[:0], mark.schemas...), mark.hasMixedVersions
+	t.firstRead.Disprove()
+}
+
+// HasTakenSnapshot reports whether t, which may be nil, has a snapshot, even one that its queries no longer read.
+func (t *Transaction) HasTakenSnapshot() bool { return t != nil && t.snapshot.GetCatalog() != nil }

@@ -1,0 +1,124 @@
+package sqlengine
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+func (c *client) mustRunAll(statements ...string) {
+	c.t.Helper()
+	for _, statement := range statements {
+		c.mustRun(statement)
+	}
+}
+
+func TestSnapshotTransactions(t *testing.T) {
+	f := startFixture(t)
+	for name, test := range map[string]func(c, other *client){
+		"changes": checkSnapshotsIgnoreChanges, "widening": checkReadOnlyWidening, "writes": checkWritesAfterSnapshot, "past": checkPastQueries,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := f.connectToNewDatabase(t, "snapshot_"+name)
+			test(c, c.connectToOtherEngine(f))
+		})
+	}
+}
+
+func (c *client) createBalances() {
+	c.mustRunAll("DROP TABLE IF EXISTS t, u",
+		"CREATE TABLE t (seller INT, id INT, n INT, code INT, PRIMARY KEY (seller, id), KEY by_n (seller, n), UNIQUE KEY by_code (code)) PARTITION BY KEY (seller, id)",
+		"INSERT INTO t VALUES (1, 1, 10, 1), (1, 2, 20, 2), (2, 1, 30, 3), (3, 1, 40, 4)")
+}
+
+func checkSnapshotsIgnoreChanges(c, other *client) {
+	reader := &client{t: c.t}
+	reader.Session, _ = c.engine.NewSession(SessionOptions{ConnectionID: 1 << 20, User: "root", Host: "127.0.0.1", Memory: memorybudget.New(1 << 30).NewAccount()})
+	defer reader.Close()
+	reader.mustRun("USE " + c.database)
+	for _, changes := range [][]string{
+		{"UPDATE t SET n = n + 1, code = code + 10", "DELETE FROM t WHERE id = 2", "INSERT INTO t VALUES (1, 3, 20, 2)"},
+		{"ALTER TABLE t DROP INDEX by_n", "ALTER TABLE t DROP INDEX by_code", "ALTER TABLE t DROP COLUMN n", "UPDATE t SET code = 0"},
+		{"CREATE INDEX by_seller_code ON t (seller, code)", "ALTER TABLE t ADD COLUMN added INT DEFAULT 7"},
+		{"TRUNCATE t"},
+		{"RENAME TABLE t TO u", "CREATE TABLE t LIKE u", "DELETE FROM u"},
+		{"DROP TABLE t"},
+	} {
+		c.createBalances()
+		definition, comment := c.mustRun("SHOW CREATE TABLE t"), " /* "+changes[0]+" */"
+		c.mustRun("START TRANSACTION WITH CONSISTENT SNAPSHOT")
+		reader.mustRunAll("START TRANSACTION READ ONLY", "SELECT n FROM t WHERE seller = 1 AND id = 1")
+		other.mustRunAll(changes...)
+		c.expect("SHOW TABLES"+comment, "t")
+		c.expect("SHOW CREATE TABLE t"+comment, definition)
+		c.expect("SELECT n FROM t WHERE code = 3"+comment, "30")
+		c.expect("SELECT n FROM t WHERE 1 = 0"+comment, "no rows")
+		c.expect("SELECT COUNT(*), SUM(n) FROM t"+comment, "4 | 100")
+		for _, session := range []*client{c, reader} {
+			session.expect("SELECT * FROM t WHERE seller = 1 ORDER BY id DESC LIMIT 5"+comment, "1 | 2 | 20 | 2\n1 | 1 | 10 | 1")
+			session.expect("SELECT id FROM t WHERE seller = 1 AND n = 20"+comment, "2")
+			session.expect("SELECT n FROM t WHERE seller = 1 AND id = 2"+comment, "20")
+			session.mustRun("COMMIT")
+		}
+	}
+}
+
+func checkReadOnlyWidening(c, other *client) {
+	for change, expected := range map[string]string{
+		"UPDATE t SET n = 31 WHERE seller = 2":       "31",
+		"UPDATE t SET n = 31 WHERE seller IN (1, 2)": "error 1213",
+		"INSERT INTO t VALUES (1, 9, 1, 9)":          "error 1213",
+	} {
+		c.createBalances()
+		c.mustRunAll("START TRANSACTION READ ONLY", "SELECT SUM(n) FROM t WHERE seller = 1")
+		other.mustRun(change)
+		c.expect("SELECT n FROM t WHERE seller = 2 AND id = 1", expected)
+		c.mustRun("ROLLBACK")
+	}
+	c.mustRun("START TRANSACTION READ ONLY")
+	c.expect("SELECT SUM(b.n) FROM t a JOIN t b ON b.code = a.code + 2 WHERE a.seller = 1", "70")
+	other.mustRunAll("CREATE TABLE u (id INT PRIMARY KEY)", "INSERT INTO u VALUES (5)")
+	c.expect("SELECT id FROM u", "5")
+	c.mustRun("COMMIT")
+}
+
+func checkWritesAfterSnapshot(c, other *client) {
+	for changedSeller, expected := range map[string]string{"1": "error 1213", "3": "affected 0"} {
+		c.createBalances()
+		c.mustRun("START TRANSACTION WITH CONSISTENT SNAPSHOT")
+		other.mustRun("UPDATE t SET n = 0 WHERE seller = " + changedSeller)
+		c.expect("SELECT SUM(n) FROM t WHERE seller = 1", "30")
+		c.mustRun("UPDATE t SET n = 1 WHERE seller = 2 AND id = 1")
+		c.expect("COMMIT", expected)
+	}
+}
+
+func checkPastQueries(c, other *client) {
+	getTime := func() rowcodec.Value {
+		time.Sleep(5 * time.Millisecond)
+		defer time.Sleep(5 * time.Millisecond)
+		return rowcodec.NewString(c.mustRun("SELECT NOW(6)"))
+	}
+	beforeTable := getTime()
+	c.createBalances()
+	beforeHistory := getTime()
+	c.mustRun("UPDATE t SET n = n + 1")
+	other.mustRun("START TRANSACTION WITH CONSISTENT SNAPSHOT") // It makes the stores record history.
+	past := getTime()
+	c.mustRun("DELETE FROM t WHERE seller = 1")
+	const query = "SELECT SUM(n) FROM t AS OF TIMESTAMP ? "
+	c.expect(query, "104", past)
+	c.expect(query, "72", getTime())
+	c.expect(query+"old WHERE old.code = 2", "21", past)
+	c.expect(query, "error 1412", beforeTable)
+	c.expect(query, "error 1210", beforeHistory)
+	c.expect(query, "error 1210", rowcodec.NewString("2999-01-01"))
+	c.expect(query, "error 1210", rowcodec.NewString("1900-01-01"))
+	c.expect(query, "error 1525", rowcodec.NewString("yesterday"))
+	c.expect(query, "error 1525", rowcodec.Value{})
+	c.expect(query+"FOR SHARE", "error 1235", past)
+	c.expect(query+"WHERE id IN (SELECT id FROM t)", "error 1235", past)
+	c.expect("INSERT INTO t SELECT * FROM t AS OF TIMESTAMP ?", "error 1235", past)
+}
