@@ -280,5 +280,5 @@ func TestPartitionConfirmsAccountsWithoutController(t *testing.T) {
 	require.Contains(t, currentRoot.mustRun("SHOW TABLES FROM shop"), "notes")
 	currentRoot.mustRunAll("START TRANSACTION WITH CONSISTENT SNAPSHOT", "SELECT * FROM shop.notes")
 	currentRoot.expect("SHOW TABLES FROM shop", "error 1213") // A dump could omit a table.
-	currentRoot.mustRun("COMMIT")
+	currentRoot.mustRun("ROLLBACK")
 }

@@ -143,8 +143,10 @@ func (w *listWorkload) runList(r *router, query listQuery) bool {
 		)
 	} else {
 		transaction := r.client.Begin()
-		transaction.SetReadOnly()
-		if err = readList(context.Background(), transaction); err == nil {
+		defer transaction.Rollback()
+		err = transaction.RunSnapshotQuery(context.Background(), r.watcher.Get(),
+			func(ctx context.Context, _ *scan.ReadSet) error { return readList(ctx, transaction) })
+		if err == nil {
 			err = transaction.Commit(context.Background())
 		}
 	}

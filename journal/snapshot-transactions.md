@@ -1,0 +1,39 @@
+# Snapshot transactions
+
+## Problem
+
+`WITH CONSISTENT SNAPSHOT` and `READ ONLY` validated the newest rows. Beside 300 requests/s, none of 30 two-query reports committed and every dump
+failed. One dump succeeded wrongly: it lacked rows that moved to a table created after it had listed the tables.
+
+## The timestamp of a few sellers
+
+| Option | Verdict |
+|---|---|
+| A new hold that is part of the safety argument, and also holds the primaries of prepared writes | Two rounds always, but a second hold mechanism, with terms and expiry to get right. Not built |
+| The existing rounds of pins, whose second round carries the router's clock | Chosen. Equal change indexes in two rounds prove the instant, and the second round puts all later writes above the timestamp. No result depends on the hold. It waits for prepared writes, so a barrier takes over when they persist |
+| Always a barrier | Pauses every store for one seller's report |
+
+The limits of 512 and 32 partitions between rounds and the barrier are estimates, not measurements.
+
+## The catalog at the timestamp
+
+Stores keep no old schemas. A read first goes with the ordinary version check. Only if a store refuses it does the router send its own definition, and only with
+a proof that no partition had a newer one at the timestamp: the versions that the rounds reported, or a catalog read after the barrier. Without the proof, a router
+with a stale catalog could read an index that writes no longer maintained. Asking the controller before each `READ ONLY` transaction would have put it on the data path.
+
+A dump also needs the list of tables. A catalog version that is current before and after the instant is that list. Without the controller it is unknown, so
+listing tables fails.
+
+The controller learns of readers from the stores' history leases, which already survive restarts. Leases of its own would have been a second mechanism.
+Purges do not wait, because they record history.
+
+`AS OF TIMESTAMP` has no old catalog, so it refuses a time before the table's current version.
+
+## Writes
+
+After a write, queries return to validating the newest rows. MySQL shows the snapshot with the transaction's own writes, which is a state that never
+existed, and here the commit would fail whenever the two differ.
+
+## Not done
+
+Lists, the read-only commit of small queries, and the validation of retained reads remain. Covering snapshots for lists were not measured.
