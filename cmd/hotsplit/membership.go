@@ -11,7 +11,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
@@ -173,7 +172,7 @@ func (s *adminSession) forgetController(ctx context.Context, address string) (ha
 		return false, fmt.Errorf("forget controller %s: %w", address, err)
 	}
 	addresses, request := s.controller.GetAddresses(), &protocol.ProbeControllerRequest{ForgetAddresses: []string{address}}
-	var recipients, oldRecipients []string
+	var recipients []string
 	var memberIDs []uint64 // At address.
 	var group *protocol.Descriptor
 	isUp := map[uint64]bool{}
@@ -186,9 +185,6 @@ func (s *adminSession) forgetController(ctx context.Context, address string) (ha
 			hasSuccessor, request.SuccessorId = true, probe.Identity.GetStoreId()
 		}
 		recipients, isUp[probe.Identity.GetStoreId()] = append(recipients, addresses[index]), true
-		if probe.Route != nil && clusterversion.Decode(probe.Identity.GetFormatVersion()) < clusterversion.V3 {
-			oldRecipients = append(oldRecipients, addresses[index])
-		}
 		if known := probe.Route.GetPartition(); known.GetGeneration() > group.GetGeneration() {
 			group = known
 		}
@@ -211,10 +207,6 @@ func (s *adminSession) forgetController(ctx context.Context, address string) (ha
 	if !group.HasQuorumWithProxies(func(memberID uint64) bool { return isUp[memberID] }, isForgotten) {
 		return false, fmt.Errorf("forget controller %s: the running voters would be no majority; not forgotten. %s",
 			address, "Start another controller, or restore a backup")
-	}
-	if len(oldRecipients) > 0 { // They would answer in its place without checking their own logs.
-		return false, fmt.Errorf("forget controller %s: controllers %v run an earlier release; not forgotten. %s",
-			address, oldRecipients, `Upgrade them first, or use "hotsplit controller remove" if the group has a leader`)
 	}
 	var errs []error
 	for _, recipient := range recipients {

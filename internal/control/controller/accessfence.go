@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -41,7 +40,7 @@ func (s *service) setPrivileges(
 	s.state.mu.Lock()
 	version := s.state.catalog.Catalog.PrivilegesVersion
 	isFenced := s.copier.minPrivilegesVersion >= version
-	needsFence := response.Swapped && request.RevokesAccess && s.state.getClusterVersion() >= clusterversion.V3
+	needsFence := response.Swapped && request.RevokesAccess
 	s.state.mu.Unlock()
 	if response.Swapped && (!needsFence || !isFenced) {
 		// Routers that follow the catalog are thereby never refused by a store.
@@ -71,7 +70,7 @@ func (c *catalogCopier) saveMinPrivilegesVersion(ctx context.Context, version ui
 }
 
 func (c *catalogCopier) putMinPrivilegesVersion(u *update, version uint64) {
-	if c.state.getClusterVersion() < clusterversion.V3 || c.isMinPrivilegesVersionSaved && version <= c.minPrivilegesVersion {
+	if c.isMinPrivilegesVersionSaved && version <= c.minPrivilegesVersion {
 		return
 	}
 	record := &protocol.CatalogCopy{MinPrivilegesVersion: max(c.minPrivilegesVersion, version)}
@@ -90,7 +89,7 @@ func (c *catalogCopier) installMinPrivilegesVersion(record *protocol.CatalogCopy
 func (s *service) checkCallerAccounts(ctx context.Context) error {
 	s.state.mu.Lock()
 	defer s.state.mu.Unlock()
-	return transport.CheckCallerAccounts(ctx, s.copier.getMinPrivilegesVersion())
+	return transport.CheckCallerAccounts(ctx, s.copier.minPrivilegesVersion)
 }
 
 // allocateAutoIncrement lets any router read the counter.
@@ -203,12 +202,4 @@ func hasMajority(partition *protocol.Descriptor, isVoter func(*protocol.Replica)
 		}
 	}
 	return margin > 0
-}
-
-// getMinPrivilegesVersion returns zero while a node may not know the fence. The caller holds the state's mu.
-func (c *catalogCopier) getMinPrivilegesVersion() uint64 {
-	if c.state.getClusterVersion() < clusterversion.V3 {
-		return 0
-	}
-	return c.minPrivilegesVersion
 }

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 )
@@ -13,7 +12,7 @@ import (
 // controller has started. The stores refuse routers whose accounts are older than that copy's.
 func (c *catalogCopier) recoverAccounts(initial *protocol.Catalog) {
 	ctx, own := c.state.ctx, c.buildCatalogCopy(0)
-	if len(own.VoterIds) != 1 || clusterversion.Decode(initial.ClusterVersion) < clusterversion.V2 {
+	if len(own.VoterIds) != 1 {
 		return
 	}
 	// A copy of the same catalog can have a higher minimum accounts version.

@@ -137,9 +137,6 @@ func (u *update) updateTable(record *protocol.JobRecord, requested *protocol.Tab
 		if err := catalog.ValidateRedefinition(table, requested); err != nil {
 			return err
 		}
-		if err := catalog.ValidateGuards(requested, u.state.getClusterVersion()); err != nil {
-			return err
-		}
 		table.Comment, table.Columns, table.Indexes = requested.Comment, requested.Columns, requested.Indexes
 		record.Description = "alter table " + table.FormatName()
 		return nil

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -22,8 +21,8 @@ import (
 
 // beginAlter installs the final definition, or the transitional one if work must precede it.
 func (u *update) beginAlter(record *protocol.JobRecord, request *protocol.AlterTable) error {
-	if request.Table == nil || u.state.getClusterVersion() < clusterversion.V3 {
-		return sqlerror.New(sqlerror.WrongArguments, "alter table: expected a table definition and cluster version 3")
+	if request.Table == nil {
+		return sqlerror.New(sqlerror.WrongArguments, "alter table: expected a table definition")
 	}
 	stored, err := u.state.findIdleTable(request.Table.Id)
 	if err != nil {

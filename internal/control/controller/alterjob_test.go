@@ -145,23 +145,13 @@ func TestBackupDuringAlterRestoresThePreviousDefinition(t *testing.T) {
 func TestUpgradeClearsColumnGuards(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		original := c.createNullableOrders().Table
-		release := c.holdClusterVersion(clusterversion.V2)
+		release := c.holdClusterVersion(clusterversion.V3)
 		require.NoError(c.t, c.changeSchema(newUpdateTable(original, func(table *protocol.Table) { table.Columns[2].RejectsNewNulls = true })))
 		release()
 		c.waitUntil("the upgrade", func() bool { return c.watcher.Get().Catalog.ClusterVersion == uint32(clusterversion.Latest) })
 		c.requireDefinition(original)
 		_, err := c.rows.Mutate(c.ctx, c.newNullAmount(c.getTable("orders")))
 		require.NoError(c.t, err)
-	})
-}
-
-func TestTypeChangeIsRefusedDuringAnUpgrade(t *testing.T) {
-	runCluster(t, 3, func(c *testCluster) {
-		original := c.createNullableOrders().Table
-		defer c.holdClusterVersion(clusterversion.V2)()
-		err := c.changeSchema(newUpdateTable(original, func(table *protocol.Table) { table.Columns[2].RejectsNewValues = true }))
-		require.ErrorContains(c.t, err, "finish the upgrade")
-		c.requireDefinition(original)
 	})
 }
 
@@ -176,16 +166,12 @@ func (c *testCluster) holdPreparedOrder(orders, archive *rowcodec.Schema) (finis
 }
 
 func TestColumnChangeDecidesPreparedTransactionsBeforeItReturns(t *testing.T) {
-	runAtEachVersion(t, "rename column", func(c *testCluster, version clusterversion.Version) {
+	runCluster(t, 3, func(c *testCluster) {
 		orders, archive := c.createTable("orders", "", 2), c.createArchive()
 		finishCommit := c.holdPreparedOrder(orders, archive)
 		final := orders.Table.CloneVT()
 		final.Columns[2].Name = "previous_amount"
-		request := &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_UpdateTable{UpdateTable: final}}
-		if version >= clusterversion.V3 {
-			request = newAlterTable(final)
-		}
-		require.NoError(c.t, c.changeSchema(request))
+		require.NoError(c.t, c.changeSchema(newAlterTable(final)))
 		require.Error(c.t, finishCommit(), "the transaction has committed under the previous definition")
 		require.Zero(c.t, c.countRows(archive, archive.Primary))
 	})

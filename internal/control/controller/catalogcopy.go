@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -153,10 +152,8 @@ func (c *catalogCopier) copyCatalog(ctx context.Context) error {
 	}
 	defer c.lock.release()
 	next := c.buildCatalogCopy(c.last.GetVersion().GetSequence())
-	// An older controller would acknowledge changes without a copy. A sole one has no standby,
-	// but its copies supersede those of a larger group.
-	isUnused := clusterversion.Decode(next.Catalog.ClusterVersion) < clusterversion.V2
-	if isUnused || (c.isCopied && proto.Equal(next, c.last)) {
+	// A sole controller has no standby, but its copies supersede those of a larger group.
+	if c.isCopied && proto.Equal(next, c.last) {
 		return nil
 	}
 	next.Version.Sequence++
@@ -217,7 +214,7 @@ func (c *catalogCopier) buildCatalogCopy(sequence uint64) *protocol.CatalogCopy 
 	next := &protocol.CatalogCopy{
 		Version: &protocol.CatalogCopyVersion{CatalogVersion: c.state.catalog.GetVersion(), Term: c.state.term, Sequence: sequence},
 		Catalog: c.state.catalog.Catalog, Controllers: route.GetPartition().ListNodes(),
-		VoterIds: route.GetPartition().ListVoterStoreIDs(), MinPrivilegesVersion: c.getMinPrivilegesVersion(),
+		VoterIds: route.GetPartition().ListVoterStoreIDs(), MinPrivilegesVersion: c.minPrivilegesVersion,
 	}
 	for _, state := range c.state.stores.listStores() {
 		if record := state.record; !record.Forgotten {

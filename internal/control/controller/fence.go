@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -20,9 +19,7 @@ import (
 // catalog, or a later commit, would write to a table that nobody reads.
 //
 // So a job that drops, truncates or renames a table fences it first, and changes the catalog afterwards.
-// A controller of an earlier release would take such a job for finished. So below cluster version 3 a drop or
-// rename changes the catalog first, and reserves the name until the fence is complete. A truncation
-// passes the name on at once, so it is refused until every controller is upgraded.
+// One that began below cluster version 3 has changed the catalog first, and reserves the name until its fence is complete.
 
 // beginChange applies request, or records it as pending if it must follow a fence.
 func (u *update) beginChange(record *protocol.JobRecord, request *protocol.ChangeSchemaRequest) error {
@@ -38,12 +35,7 @@ func (u *update) beginChange(record *protocol.JobRecord, request *protocol.Chang
 	if u.state.isNamePending(request) {
 		return errBusy
 	}
-	isUpgrading, isTruncation := u.state.getClusterVersion() < clusterversion.V3, request.GetTruncateTableId() != 0
-	if isUpgrading && isTruncation {
-		if err := u.state.checkControllersUpgraded(); err != nil {
-			return err
-		}
-	} else if isUpgrading || !needsFence(request) {
+	if !needsFence(request) {
 		if err := u.applyChange(record, request); err != nil {
 			return err
 		}
@@ -62,19 +54,6 @@ func (u *update) beginChange(record *protocol.JobRecord, request *protocol.Chang
 	}
 	record.Description, record.GroupId, record.PendingChange = drafted.Description, drafted.GroupId, request
 	record.DroppedTables, record.RenamedTables, record.PreviousName = drafted.DroppedTables, drafted.RenamedTables, drafted.PreviousName
-	return nil
-}
-
-// checkControllersUpgraded refuses a truncation unless every controller can finish it. The caller holds mu.
-func (s *clusterState) checkControllersUpgraded() error {
-	switch {
-	case !s.hasProbedControllers:
-		return errBusy
-	case len(s.oldControllers) > 0:
-		return sqlerror.New(sqlerror.Retryable,
-			"truncate table: waiting for the upgrade of %s; not applied, retry once all controllers run this release",
-			strings.Join(s.oldControllers, ", "))
-	}
 	return nil
 }
 

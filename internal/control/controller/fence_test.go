@@ -44,18 +44,9 @@ var fencingChanges = map[string]func(tableID uint32) *protocol.ChangeSchemaReque
 	"drop database": func(uint32) *protocol.ChangeSchemaRequest { return newDropDatabase("shop") },
 }
 
-// runAtEachVersion runs body at cluster version 3, and during an upgrade from version 2.
-func runAtEachVersion(t *testing.T, name string, body func(*testCluster, clusterversion.Version)) {
-	for _, version := range []clusterversion.Version{clusterversion.V2, clusterversion.V3} {
-		t.Run(fmt.Sprintf("%s at version %d", name, version), func(t *testing.T) {
-			runCluster(t, 3, func(c *testCluster) {
-				if version < clusterversion.Latest {
-					defer c.holdClusterVersion(version)()
-				}
-				body(c, version)
-			})
-		})
-	}
+// runClusterSubtest runs body on a cluster of its own.
+func runClusterSubtest(t *testing.T, name string, body func(*testCluster)) {
+	t.Run(name, func(t *testing.T) { runCluster(t, 3, body) })
 }
 
 // holdClusterVersion lowers the cluster version, and keeps it there as a router of that version does.
@@ -162,7 +153,7 @@ func TestDropKeepsCommitRecordsUntilTheyAreResolved(t *testing.T) {
 			return []*protocol.ChangeSchemaRequest{newDropDatabase("shop")}
 		},
 	} {
-		runAtEachVersion(t, name, func(c *testCluster, _ clusterversion.Version) {
+		runClusterSubtest(t, name, func(c *testCluster) {
 			staging, archive := c.createTable("staging", "", 1), c.createArchive()
 			sibling := c.createTable("sibling", c.watcher.Get().GetGroupByID(staging.Table.GroupId).Name, 0)
 			c.loseWrites(isResolution)
@@ -187,7 +178,7 @@ func TestDropKeepsCommitRecordsUntilTheyAreResolved(t *testing.T) {
 }
 
 func TestDropTableGroupKeepsCommitRecordsOfRunningDrop(t *testing.T) {
-	runAtEachVersion(t, "drop", func(c *testCluster, version clusterversion.Version) {
+	runCluster(t, 3, func(c *testCluster) {
 		require.NoError(c.t, c.changeSchema(newCreateGroup("tg")))
 		staging, archive := c.createTable("staging", "tg", 1), c.createArchive()
 		c.loseWrites(isResolution)
@@ -199,11 +190,7 @@ func TestDropTableGroupKeepsCommitRecordsOfRunningDrop(t *testing.T) {
 		require.NoError(c.t, <-tableDrop)
 		groupErr := <-groupDrop
 		require.Equal(c.t, 1, c.countRows(archive, archive.Primary))
-		if version == clusterversion.V2 {
-			require.NoError(c.t, groupErr)
-		} else {
-			require.ErrorContains(c.t, groupErr, "it holds table")
-		}
+		require.ErrorContains(c.t, groupErr, "it holds table")
 	})
 }
 
@@ -229,7 +216,7 @@ func TestDropIndexKeepsCommitRecordsUntilTheyAreResolved(t *testing.T) {
 
 func TestNameIsNotReusedWhileAPartitionAcceptsTheOldTable(t *testing.T) {
 	for name, newChange := range fencingChanges {
-		runAtEachVersion(t, name, func(c *testCluster, version clusterversion.Version) {
+		runClusterSubtest(t, name, func(c *testCluster) {
 			orders := c.createTable("orders", "", 1)
 			c.loseWrites(func(request *protocol.WriteRequest) bool {
 				return len(request.Mutations) == 0 && hashvector.GetGroupID(request.Key) == orders.Table.GroupId
@@ -243,11 +230,7 @@ func TestNameIsNotReusedWhileAPartitionAcceptsTheOldTable(t *testing.T) {
 			require.NoError(c.t, c.insertRows(orders, 1, 0, 1))
 			require.Empty(c.t, result, "the statement has returned")
 			require.Empty(c.t, tableCreation, "the creation has not waited")
-			if current := snapshot.GetTable("shop", "orders"); version >= clusterversion.V3 || name == "truncate" {
-				require.Equal(c.t, orders.Table.Id, current.Table.Id)
-			} else {
-				require.Nil(c.t, current)
-			}
+			require.Equal(c.t, orders.Table.Id, snapshot.GetTable("shop", "orders").Table.Id)
 			c.network.SetInterceptor(nil)
 			require.NoError(c.t, <-result)
 			require.ErrorIs(c.t, c.insertRows(orders, 1, 1, 1), kvclient.ErrStaleSchema)
@@ -255,7 +238,7 @@ func TestNameIsNotReusedWhileAPartitionAcceptsTheOldTable(t *testing.T) {
 			switch err := <-tableCreation; {
 			case name == "truncate":
 				require.True(c.t, sqlerror.HasCode(err, sqlerror.TableExists), "%v", err)
-			case name == "drop database" && version >= clusterversion.V3: // Both creations have waited, in any order.
+			case name == "drop database": // Both creations have waited, in any order.
 				require.True(c.t, err == nil || sqlerror.HasCode(err, sqlerror.UnknownDatabase), "%v", err)
 			default:
 				require.NoError(c.t, err)
@@ -295,7 +278,7 @@ func TestFenceDecidesPreparedTransactions(t *testing.T) {
 	}
 	for changeName, newChange := range fencingChanges {
 		for accessName, access := range accesses {
-			runAtEachVersion(t, accessName+" beside "+changeName, func(c *testCluster, _ clusterversion.Version) {
+			runClusterSubtest(t, accessName+" beside "+changeName, func(c *testCluster) {
 				orders, archive := c.createTable("orders", "", 2), c.createArchive()
 				transaction := c.rows.Begin()
 				_, err := transaction.Mutate(c.ctx, c.newMutation(kvclient.Insert, archive, 1, 7))
@@ -398,7 +381,7 @@ func TestDropGivesUpAPartitionOnlyAfterForget(t *testing.T) {
 
 func TestDropEndsACreationWithoutAQuorum(t *testing.T) {
 	for _, isForgotten := range []bool{false, true} {
-		runAtEachVersion(t, fmt.Sprint("forgotten ", isForgotten), func(c *testCluster, _ clusterversion.Version) {
+		runClusterSubtest(t, fmt.Sprint("forgotten ", isForgotten), func(c *testCluster) {
 			// This shows that the leader has heard from all stores.
 			require.NoError(c.t, c.changeSchema(newDropTable(c.createTable("first", "", 1).Table.Id)))
 			c.stores[0].kill()
@@ -433,40 +416,6 @@ func TestCreationSucceedsIfItsTableIsDroppedMeanwhile(t *testing.T) {
 		require.NoError(c.t, <-creation)
 		c.network.SetInterceptor(nil)
 		require.NoError(c.t, <-drop)
-	})
-}
-
-func TestTruncateDuringAnUpgradeIsVisibleOnlyAfterItsFence(t *testing.T) {
-	runCluster(t, 3, func(c *testCluster) {
-		defer c.holdClusterVersion(clusterversion.V2)()
-		orders := c.createTable("orders", "", 1)
-		c.loseWrites(func(request *protocol.WriteRequest) bool { return len(request.Mutations) == 0 })
-		result := c.startChange(newTruncateTable(orders.Table.Id))
-		c.requireWaitingJob()
-		require.Equal(c.t, orders.Table.Id, c.getTable("orders").Table.Id)
-		c.network.SetInterceptor(nil)
-		require.NoError(c.t, <-result)
-		require.ErrorIs(c.t, c.insertRows(orders, 1, 1, 1), kvclient.ErrStaleSchema)
-	})
-}
-
-func TestTruncateDuringAnUpgradeNeedsUpgradedControllers(t *testing.T) {
-	runCluster(t, 3, func(c *testCluster) {
-		defer c.holdClusterVersion(clusterversion.V2)()
-		orders := c.createTable("orders", "", 1)
-		silent := c.findLeader() // Its successor cannot know its release.
-		silent.kill()
-		err := c.changeSchema(newTruncateTable(orders.Table.Id))
-		require.True(c.t, sqlerror.HasCode(err, sqlerror.Retryable), "%v", err)
-		require.ErrorContains(c.t, err, silent.address)
-		require.NoError(c.t, c.insertRows(orders, 1, 1, 1))
-
-		c.startController(silent)
-		c.waitUntil("the table is truncated", func() bool { return c.changeSchema(newTruncateTable(orders.Table.Id)) == nil })
-		old := &protocol.StoreIdentity{
-			ClusterId: c.stores[0].identity.ClusterId, StoreId: 99, Address: "controller9:7000", FormatVersion: uint32(clusterversion.V2),
-		}
-		require.ErrorContains(c.t, c.client.JoinController(c.ctx, old), "upgrade its hotsplit binary")
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
@@ -154,27 +153,5 @@ func TestControllerThatCrashesDuringItsRemovalVotesUntilItEnds(t *testing.T) {
 		removed.kill()
 		require.Len(c.t, c.getStatus().Controllers, 1)
 		require.NoError(c.t, c.changeSchema(newCreateDatabase("shop")))
-	})
-}
-
-func TestStoreOfAnEarlierReleaseLearnsOfNoForgottenStore(t *testing.T) {
-	runCluster(t, 4, func(c *testCluster) {
-		defer c.holdClusterVersion(clusterversion.V2)()
-		recipient, forgotten, removed := c.stores[0], c.stores[1], c.stores[2]
-		for _, node := range c.stores[:3] {
-			node.kill()
-		}
-		c.waitForStoreState(removed, protocol.StoreState_STORE_DOWN)
-		require.NoError(c.t, c.changeStore(forgotten, protocol.StoreAction_STORE_ACTION_FORGET))
-		require.NoError(c.t, c.changeStore(removed, protocol.StoreAction_STORE_ACTION_REMOVE))
-		listForgottenIDs := func(version clusterversion.Version) []uint64 {
-			identity := recipient.identity.CloneVT()
-			identity.FormatVersion = uint32(version)
-			response, err := c.client.SendHeartbeat(c.ctx, &protocol.StoreHeartbeatRequest{Identity: identity})
-			require.NoError(c.t, err)
-			return response.ForgottenStoreIds
-		}
-		require.Empty(c.t, listForgottenIDs(clusterversion.V2))
-		require.ElementsMatch(c.t, []uint64{forgotten.identity.StoreId, removed.identity.StoreId}, listForgottenIDs(clusterversion.V3))
 	})
 }

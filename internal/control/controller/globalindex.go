@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -18,9 +17,6 @@ func (u *update) placeGlobalIndexes(table *protocol.Table, indexes ...*protocol.
 	for _, index := range indexes {
 		if index.Global == nil {
 			continue
-		}
-		if u.state.getClusterVersion() < clusterversion.V2 {
-			return sqlerror.New(sqlerror.NotSupported, "Can't create global index '%s' until every node is upgraded", index.Name)
 		}
 		if err := catalog.ValidateStoredTable(table); err != nil {
 			return err

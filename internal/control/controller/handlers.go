@@ -56,7 +56,7 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, protocol.MethodGetOverview, bindPart(getMonitor, (*monitor).serveOverview))
 	handleOnLeader(c, protocol.MethodListLoadSamples, bindPart(getMonitor, (*monitor).listLoadSamples))
 	handleOnLeader(c, protocol.MethodSetSettings, bindPart(getState, (*clusterState).setSettings))
-	handleOnLeader(c, protocol.MethodJoinController, bindPart(getMembers, (*membership).admitController))
+	handleOnLeader(c, protocol.MethodJoinController, bindPart(getMembers, (*membership).joinController))
 	handleOnLeader(c, protocol.MethodRemoveController, bindPart(getMembers, (*membership).removeController))
 	c.config.Server.Handle(protocol.MethodWatch, c.handleWatch)
 	transport.HandleUnary(c.config.Server, protocol.MethodProbeController,

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -125,9 +124,6 @@ func (t *namedLockTable) addWait(lock *protocol.NamedLock, heldLocks []*protocol
 }
 
 func (t *namedLockTable) putLock(u *update, lock *protocol.NamedLock) error {
-	if u.state.getClusterVersion() < clusterversion.V2 {
-		return sqlerror.New(sqlerror.NotSupported, "GET_LOCK is unavailable until every node is upgraded")
-	}
 	if t.deleteExpiredLocks(u, lock.Name) >= maxNamedLockCount {
 		return sqlerror.New(sqlerror.CapacityExceeded, "a cluster can have %d locks of GET_LOCK", maxNamedLockCount)
 	}

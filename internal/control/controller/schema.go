@@ -168,7 +168,7 @@ func (s *service) getCatalog(ctx context.Context, request *protocol.GetCatalogRe
 		return nil, err
 	}
 	s.state.mu.Lock()
-	response := &protocol.GetCatalogResponse{ClusterId: s.state.clusterID, MinPrivilegesVersion: s.copier.getMinPrivilegesVersion()}
+	response := &protocol.GetCatalogResponse{ClusterId: s.state.clusterID, MinPrivilegesVersion: s.copier.minPrivilegesVersion}
 	s.state.mu.Unlock()
 	if definition.Version != request.KnownVersion {
 		response.Catalog = definition

@@ -43,10 +43,6 @@ type clusterState struct {
 	jobs           jobTable
 	events         eventLog
 	substitutions  map[uint64]*protocol.WitnessQuery // Granted, by partition id.
-	// oldControllers names the members that are not known to run this release, once hasProbedControllers is set.
-	// Invariant: it stays empty once it is empty, because no old controller can join.
-	oldControllers       []string
-	hasProbedControllers bool
 }
 
 func newClusterState(term *leaderTerm) *clusterState {

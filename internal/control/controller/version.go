@@ -1,10 +1,7 @@
 package controller
 
 import (
-	"cmp"
-	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -47,18 +44,6 @@ func (s *clusterState) checkNodeVersion(node string, versionField uint32) error 
 	return nil
 }
 
-// admitController is joinController, except that it refuses a new member of
-// an earlier release, which could not finish a pending change.
-func (m *membership) admitController(ctx context.Context, request *protocol.JoinControllerRequest) (*protocol.JobResponse, error) {
-	route, _ := m.state.controller.getLeadership()
-	if identity := request.Identity; clusterversion.Decode(identity.GetFormatVersion()) < clusterversion.V3 &&
-		!slices.ContainsFunc(route.GetPartition().GetReplicas(), func(member *protocol.Replica) bool { return member.StoreId == identity.GetStoreId() }) {
-		return nil, cmp.Or[error](m.state.confirmLeadership(ctx), sqlerror.New(sqlerror.WrongArguments,
-			"join controller %s: it runs an earlier release than the leader; upgrade its hotsplit binary", identity.GetAddress()))
-	}
-	return m.joinController(ctx, request)
-}
-
 // checkRouterVersion is checkNodeVersion for the readers of the catalog, which have no records.
 func (g *upgrader) checkRouterVersion(versionField uint32) error {
 	if clusterversion.Decode(versionField) < clusterversion.Latest {
@@ -86,9 +71,6 @@ func (g *upgrader) tryUpgrade() {
 	blockers := g.listOldControllers()
 	// A failed commit ends the service, and the next one tries again.
 	_ = g.state.commitUpdate(g.state.ctx, func(u *update) error {
-		if !g.state.hasProbedControllers || len(g.state.oldControllers) > 0 {
-			g.state.oldControllers, g.state.hasProbedControllers = slices.Clone(blockers), true
-		}
 		for _, state := range g.state.stores.listStores() {
 			if !isLost(state.record) && state.version < clusterversion.Latest {
 				blockers = append(blockers, fmt.Sprintf("store %d at %s", state.record.StoreId, state.record.Address))

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -74,19 +73,6 @@ func RestrictWrites(current *protocol.Table, checks []RowCheck) *protocol.Table 
 		}
 	}
 	return restricted
-}
-
-// ValidateGuards returns an error if table restricts writes in a way that is unsafe at version.
-func ValidateGuards(table *protocol.Table, version clusterversion.Version) error {
-	if version < clusterversion.V2 && slices.ContainsFunc(table.Columns, (*protocol.Column).HasGuard) {
-		return sqlerror.New(sqlerror.NotSupported, "Can't narrow a column or make it NOT NULL until every node is upgraded")
-	}
-	// The stores would skip the committed increments of an old router on a row that has a value in that column.
-	if version < clusterversion.V3 && slices.ContainsFunc(table.Columns, (*protocol.Column).GetRejectsNewValues) {
-		return sqlerror.New(sqlerror.NotSupported, "Can't change the type of a column other than by widening it, or add one "+
-			"that needs an empty table, until every node is upgraded; not applied, finish the upgrade first")
-	}
-	return nil
 }
 
 // NewTransitionalTable returns the definition under which the rows of current are checked, and the

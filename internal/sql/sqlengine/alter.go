@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -49,7 +48,7 @@ func isDefinitionConflict(err error) bool {
 }
 
 func (x *execution) planAlter(current *protocol.Table, node *syntax.AlterTable) (*protocol.AlterTable, error) {
-	final, err := ddl.AlterTable(current, node.Clauses, x.evaluateForColumn, x.engine.kv.GetClusterVersion())
+	final, err := ddl.AlterTable(current, node.Clauses, x.evaluateForColumn)
 	if err != nil {
 		return nil, err
 	}
@@ -74,11 +73,7 @@ func (x *execution) planAlter(current *protocol.Table, node *syntax.AlterTable) 
 
 func (x *execution) applyAlter(stored *protocol.Table, request *protocol.AlterTable) (err error) {
 	isRedefined := !stored.EqualVT(request.Table)
-	switch {
-	case !isRedefined:
-	case x.engine.kv.GetClusterVersion() < clusterversion.V3:
-		err = x.alterInSteps(stored, request.Table, x.engine.kv.GetClusterVersion())
-	default:
+	if isRedefined {
 		err = x.changeSchema(&protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_AlterTable{AlterTable: request}}, false, 0)
 	}
 	if err != nil || request.MinAutoIncrement == 0 {

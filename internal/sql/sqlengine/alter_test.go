@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -23,9 +22,6 @@ import (
 func TestAlter(t *testing.T) {
 	f := startFixture(t)
 	t.Run("QueryIsPlannedAgain", func(t *testing.T) { testQueryIsPlannedAgain(t, f, f.connectToNewDatabase(t, "replanning")) })
-	t.Run("StepsReachTheSameDefinition", func(t *testing.T) { testStepsReachTheSameDefinition(t, f, f.connectToNewDatabase(t, "steps")) })
-	t.Run("StepsAreRefusedTogether", func(t *testing.T) { testStepsAreRefusedTogether(t, f.connectToNewDatabase(t, "refused")) })
-	t.Run("StepsKeepConcurrentChanges", func(t *testing.T) { testStepsKeepConcurrentChanges(t, f.connectToNewDatabase(t, "concurrent")) })
 	t.Run("CheckNamesAreUnique", func(t *testing.T) { testCheckNamesAreUnique(f.connectToNewDatabase(t, "names")) })
 	t.Run("CheckRefusesDeepJSON", func(t *testing.T) { testCheckRefusesDeepJSON(f.connectToNewDatabase(t, "deep")) })
 	t.Run("ReplacedIndexCausesNoScan", func(t *testing.T) { testReplacedIndexCausesNoScan(t, f.connectToNewDatabase(t, "replaced")) })
@@ -68,73 +64,6 @@ func testQueryIsPlannedAgain(t *testing.T, f *fixture, c *client) {
 		}
 		c.mustRun("ROLLBACK")
 	}
-}
-
-// deriveTable returns the stored definition of the table t, and the one that clauses give it.
-func (c *client) deriveTable(clauses string) (x *execution, stored, final *protocol.Table) {
-	parsed, err := syntax.Parse("ALTER TABLE t "+clauses, syntax.Options{})
-	require.NoError(c.t, err)
-	x = &execution{Session: c.Session, ctx: c.t.Context(), snapshot: c.engine.watcher.Get(), parsed: parsed}
-	stored = x.snapshot.GetTable(c.database, "t").Table
-	final, err = ddl.AlterTable(stored, parsed.Node.(*syntax.AlterTable).Clauses, x.evaluateForColumn, clusterversion.V2)
-	require.NoError(c.t, err)
-	return x, stored, final
-}
-
-func testStepsReachTheSameDefinition(t *testing.T, _ *fixture, c *client) {
-	reset := func() {
-		c.mustRun("DROP TABLE IF EXISTS t")
-		c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, c INT, UNIQUE u (a, b), LOCAL KEY l (c)) PARTITION BY KEY (id) PARTITIONS 1")
-	}
-	for _, clauses := range []string{
-		"DROP COLUMN b, MODIFY a INT NOT NULL FIRST, RENAME INDEX l TO m",
-		"DROP COLUMN c, ADD c CHAR(2) AFTER id, ADD d DATE FIRST, ADD e INT DEFAULT 3 AFTER d, COMMENT 'x'",
-	} {
-		reset()
-		c.mustRun("ALTER TABLE t " + clauses)
-		expected := c.mustRun("SHOW COLUMNS FROM t") + c.mustRun(listIndexColumns)
-		reset()
-		x, stored, final := c.deriveTable(clauses)
-		require.NoError(t, x.alterInSteps(stored, final, clusterversion.V2))
-		require.Equal(t, expected, c.mustRun("SHOW COLUMNS FROM t")+c.mustRun(listIndexColumns))
-	}
-	reset()
-	c.mustRun("INSERT INTO t VALUES (1, 1, 1, NULL), (2, 1, 2, NULL)")
-	expected := c.mustRun("SHOW CREATE TABLE t")
-	for clauses, code := range map[string]sqlerror.Code{"DROP COLUMN b": sqlerror.DuplicateKey, "MODIFY c INT NOT NULL": sqlerror.InvalidNull} {
-		x, stored, final := c.deriveTable(clauses)
-		err := x.alterInSteps(stored, final, clusterversion.V2)
-		require.True(t, sqlerror.HasCode(err, code), "%v", err)
-		c.expect("SHOW CREATE TABLE t", expected)
-	}
-	c.expect("INSERT INTO t VALUES (3, 1, 3, NULL)", "affected 1")
-}
-
-func testStepsAreRefusedTogether(t *testing.T, c *client) {
-	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, LOCAL KEY l (id, a)) PARTITION BY KEY (id) PARTITIONS 1")
-	expected := c.mustRun("SHOW CREATE TABLE t")
-	for clauses, version := range map[string]clusterversion.Version{
-		"MODIFY a INT NOT NULL, DROP INDEX l, DROP COLUMN b": clusterversion.V1,
-		"ADD d DATE NOT NULL":                                clusterversion.V2,
-		"DROP INDEX l, MODIFY b CHAR(2)":                     clusterversion.V2,
-	} {
-		x, stored, final := c.deriveTable(clauses)
-		err := x.alterInSteps(stored, final, version)
-		require.True(t, sqlerror.HasCode(err, sqlerror.NotSupported), "%v", err)
-		c.expect("SHOW CREATE TABLE t", expected)
-	}
-}
-
-func testStepsKeepConcurrentChanges(t *testing.T, c *client) {
-	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, n INT, LOCAL KEY l (n)) PARTITION BY KEY (id) PARTITIONS 1")
-	x, stored, final := c.deriveTable("ADD a INT FIRST, ADD b INT AFTER id, ADD KEY k (b, a)")
-	c.mustRun("ALTER TABLE t ADD other INT, MODIFY n BIGINT, RENAME INDEX l TO m, COMMENT 'kept'")
-	require.NoError(t, x.alterInSteps(stored, final, clusterversion.V2))
-	actual := c.mustRun("SHOW CREATE TABLE t")
-	c.mustRun("DROP TABLE t")
-	c.mustRun("CREATE TABLE t (a INT, id INT PRIMARY KEY, b INT, n BIGINT, other INT, LOCAL KEY m (n), KEY k (b, a)) " +
-		"COMMENT 'kept' PARTITION BY KEY (id) PARTITIONS 1")
-	c.expect("SHOW CREATE TABLE t", actual)
 }
 
 func testCheckNamesAreUnique(c *client) {
@@ -232,8 +161,16 @@ func testUncommittedLoadIsRetryable(f *fixture, c *client) {
 	}
 }
 
-const listIndexColumns = "SELECT index_name, column_name, non_unique FROM information_schema.statistics " +
-	"WHERE table_schema = DATABASE() ORDER BY index_name, seq_in_index"
+// deriveTable returns the stored definition of the table t, and the one that clauses give it.
+func (c *client) deriveTable(clauses string) (x *execution, stored, final *protocol.Table) {
+	parsed, err := syntax.Parse("ALTER TABLE t "+clauses, syntax.Options{})
+	require.NoError(c.t, err)
+	x = &execution{Session: c.Session, ctx: c.t.Context(), snapshot: c.engine.watcher.Get(), parsed: parsed}
+	stored = x.snapshot.GetTable(c.database, "t").Table
+	final, err = ddl.AlterTable(stored, parsed.Node.(*syntax.AlterTable).Clauses, x.evaluateForColumn)
+	require.NoError(c.t, err)
+	return x, stored, final
+}
 
 // The test creates a table with a transitional definition, so that it lasts.
 func testPendingColumnIsHidden(t *testing.T, f *fixture, c *client) {

@@ -11,7 +11,7 @@ import (
 // estimateSizes implements metadata.View.EstimateSizes. A failure is only a warning, because tools that
 // list tables must work while a partition or the controller is unavailable.
 func (x *execution) estimateSizes(schema *rowcodec.Schema) (estimates map[uint32]scan.SizeEstimate) {
-	if x.isCatalogUnconfirmed || !x.isClusterUpgraded() {
+	if x.isCatalogUnconfirmed {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(x.ctx, controllerTimeout)

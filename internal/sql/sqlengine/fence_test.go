@@ -6,10 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/base/transport"
-	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/kv/backfill"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -22,20 +19,6 @@ func TestFence(t *testing.T) {
 	t.Run("ReadOnlyList", func(t *testing.T) { testReadOnlyListBesideFence(t, f, f.connectToNewDatabase(t, "listing")) })
 	t.Run("CreationFollowsTheDrop", func(t *testing.T) { testCreationFollowsTheDrop(t, f, f.connectToNewDatabase(t, "creating")) })
 	t.Run("ChangeFollowsTheName", func(t *testing.T) { testChangeFollowsTheName(t, f, f.connectToNewDatabase(t, "naming")) })
-	t.Run("ChangeFollowsTheNameInVersion2", func(t *testing.T) {
-		f := startVersion2Fixture(t)
-		testChangeFollowsTheName(t, f, f.connectToNewDatabase(t, "naming"))
-	})
-}
-
-// startVersion2Fixture returns a fixture whose first engine receives cluster version 2 in every catalog.
-func startVersion2Fixture(t *testing.T) *fixture {
-	f := startFixture(t)
-	f.engines[0] = f.startEngineOnPool(t, transport.NewPool(transport.TCP{}), 0, func(snapshot *catalog.Snapshot) {
-		snapshot.Catalog.ClusterVersion = uint32(clusterversion.V2)
-	})
-	require.Equal(t, clusterversion.V2, f.engines[0].kv.GetClusterVersion())
-	return f
 }
 
 func testStatementWaitsForTheCatalog(t *testing.T, f *fixture, c *client) {
@@ -74,19 +57,14 @@ func testChangeFollowsTheName(t *testing.T, f *fixture, c *client) {
 	}
 	c.mustRun("CREATE TABLE first LIKE a")
 	err := runAfter("DROP TABLE first, a", "RENAME TABLE a TO b")
-	if f.engines[0].kv.GetClusterVersion() < clusterversion.V3 { // Each table is one job.
-		require.True(t, sqlerror.HasCode(err, sqlerror.OutcomeUnknown), "a partly applied DROP TABLE: %v", err)
-		require.ErrorContains(t, err, "naming.first")
-	} else {
-		require.True(t, sqlerror.HasCode(err, sqlerror.DropUnknownTable), "a refused DROP TABLE: %v", err)
-		c.expect("SELECT * FROM first", "no rows")
-		for _, name := range []string{"truncated", "dropped", "unchanged"} {
-			c.mustRun("CREATE TABLE " + name + " LIKE b")
-		}
-		require.NoError(t, runAfter("DROP TABLE IF EXISTS unchanged, truncated, dropped, unchanged", "TRUNCATE truncated", "DROP TABLE dropped"))
-		c.expect("SHOW TABLES", "b\nfirst")
-		c.mustRun("DROP TABLE first")
+	require.True(t, sqlerror.HasCode(err, sqlerror.DropUnknownTable), "a refused DROP TABLE: %v", err)
+	c.expect("SELECT * FROM first", "no rows")
+	for _, name := range []string{"truncated", "dropped", "unchanged"} {
+		c.mustRun("CREATE TABLE " + name + " LIKE b")
 	}
+	require.NoError(t, runAfter("DROP TABLE IF EXISTS unchanged, truncated, dropped, unchanged", "TRUNCATE truncated", "DROP TABLE dropped"))
+	c.expect("SHOW TABLES", "b\nfirst")
+	c.mustRun("DROP TABLE first")
 	c.expect("SHOW TABLES", "b")
 	c.mustRun("RENAME TABLE b TO a")
 	require.NoError(t, runAfter("TRUNCATE a", "TRUNCATE a", "INSERT INTO a VALUES (2)"))

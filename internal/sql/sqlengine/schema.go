@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -177,9 +176,6 @@ func (x *execution) createTable(node *syntax.CreateTable) error {
 
 // waitForFreeName returns error 1050 for the name of a table, unless a change in progress frees it.
 func (x *execution) waitForFreeName(database, name string) error {
-	if x.engine.kv.GetClusterVersion() < clusterversion.V3 { // The catalog changes first.
-		return sqlerror.New(sqlerror.TableExists, "Table '%s' already exists", name)
-	}
 	operation := &protocol.ChangeSchemaRequest_CheckFreeName{CheckFreeName: &protocol.RenameTable{Database: database, Name: name}}
 	return x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, false, 0)
 }
@@ -200,10 +196,6 @@ func (x *execution) mayJoinGroup(name string) bool {
 	return true
 }
 
-func (x *execution) isClusterUpgraded() bool {
-	return x.engine.kv.GetClusterVersion() >= clusterversion.V2
-}
-
 func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable, error) {
 	databaseName, name := x.qualifyName(node.Table)
 	database, err := x.resolveDatabase(x.snapshot, databaseName)
@@ -211,7 +203,7 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 		return nil, err
 	}
 	if node.Like.IsEmpty() {
-		return ddl.NewTable(node, database, x.evaluateForColumn, x.engine.kv.GetClusterVersion())
+		return ddl.NewTable(node, database, x.evaluateForColumn)
 	}
 	if node.GroupName != "" || len(node.PartitionColumns) > 0 || node.LastHashBits != 0 {
 		return nil, syntax.NewUnsupportedError("partition clauses in CREATE TABLE ... LIKE")
@@ -237,8 +229,11 @@ func (x *execution) dropTables(node *syntax.DropTables) error {
 				return err
 			}
 		}
-		if len(names) < 2 || x.engine.kv.GetClusterVersion() < clusterversion.V3 {
-			return x.dropTablesInOrder(names, node.IfExists)
+		switch len(names) {
+		case 0:
+			return nil
+		case 1:
+			return x.tolerateMissingTable(names[0], x.dropTable(names[0]), node.IfExists)
 		}
 		plannedVersion := x.snapshot.GetVersion()
 		err := x.changeSchema(&protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_DropTables{DropTables: drop}}, false, 0)
@@ -259,24 +254,10 @@ func (x *execution) tolerateMissingTable(name ast.TableName, err error, isCondit
 	return x.tolerateError(sqlerror.New(sqlerror.DropUnknownTable, "Unknown table '%.100s.%.100s'", database, table), isConditional)
 }
 
-// dropTablesInOrder uses one job for each table. An error after the first drop does not say "not applied".
-func (x *execution) dropTablesInOrder(names []ast.TableName, isConditional bool) error {
-	lastDropped := ""
-	for _, name := range names {
-		err := x.changeNamedTable(name, accounts.PrivilegeDrop, func(tableID uint32) *protocol.ChangeSchemaRequest {
-			return &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_DropTableId{DropTableId: tableID}}
-		})
-		if err == nil {
-			database, table := x.qualifyName(name)
-			lastDropped = database + "." + table
-		} else if err = x.tolerateMissingTable(name, err, isConditional); err != nil && lastDropped != "" {
-			return sqlerror.New(sqlerror.OutcomeUnknown, "DROP TABLE is partly applied: the tables up to '%s' are dropped, and the next one failed: %s",
-				lastDropped, sqlerror.From(convertChangeError(err)).Message)
-		} else if err != nil {
-			return err
-		}
-	}
-	return nil
+func (x *execution) dropTable(name ast.TableName) error {
+	return x.changeNamedTable(name, accounts.PrivilegeDrop, func(tableID uint32) *protocol.ChangeSchemaRequest {
+		return &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_DropTableId{DropTableId: tableID}}
+	})
 }
 
 func (x *execution) truncateTable(name ast.TableName) error {

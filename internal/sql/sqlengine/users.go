@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -36,20 +35,14 @@ func (e *Engine) initializeAccounts(ctx context.Context, config Config) error {
 }
 
 func (e *Engine) swapAccounts(ctx context.Context, version uint64, changed *accounts.Accounts, revokesAccess bool) (bool, error) {
-	clusterVersion := clusterversion.Decode(e.watcher.Get().Catalog.ClusterVersion)
-	encoded, err := changed.Encode(clusterVersion)
+	encoded, err := changed.Encode()
 	if err != nil {
 		return false, err
 	}
 	if !revokesAccess {
 		return e.watcher.ExtendPrivileges(ctx, version, encoded)
 	}
-	isSwapped, err := e.watcher.SetPrivileges(ctx, version, encoded)
-	if err == nil && isSwapped && clusterVersion < clusterversion.V3 { // No store refuses a router that lacks the change.
-		err = sqlerror.New(sqlerror.OutcomeUnknown, "the change is saved, but until every node is upgraded, "+
-			"a cut-off router may still allow the old access; finish the upgrade, then confirm it with any ALTER USER")
-	}
-	return isSwapped, err
+	return e.watcher.SetPrivileges(ctx, version, encoded)
 }
 
 // getAccounts returns the accounts of the newest known catalog.

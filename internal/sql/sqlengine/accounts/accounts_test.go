@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
@@ -50,10 +49,10 @@ func formatGrants(t *testing.T, current *Accounts) (lines []string) {
 	return lines
 }
 
-func encodeAndDecode(t *testing.T, current *Accounts, version clusterversion.Version) *Accounts {
-	encoded, err := current.Encode(version)
+func encodeAndDecode(t *testing.T, current *Accounts) *Accounts {
+	encoded, err := current.Encode()
 	require.NoError(t, err)
-	decoded, err := Decode(&protocol.Catalog{Privileges: encoded, ClusterVersion: uint32(version)})
+	decoded, err := Decode(&protocol.Catalog{Privileges: encoded})
 	require.NoError(t, err)
 	return decoded
 }
@@ -115,8 +114,7 @@ func TestFirstFormatKeepsTheGrantsInEffect(t *testing.T) {
 	require.NoError(t, err)
 	migrated, err := Decode(&protocol.Catalog{Privileges: stored})
 	require.NoError(t, err)
-	for _, version := range []clusterversion.Version{clusterversion.V1, clusterversion.V2} {
-		current := encodeAndDecode(t, migrated, version)
+	for _, current := range []*Accounts{migrated, encodeAndDecode(t, migrated)} {
 		require.Equal(t, []string{
 			"GRANT PROCESS, CREATE USER ON *.* TO admin@10.% WITH GRANT OPTION",
 			"GRANT USAGE ON *.* TO auditor@%; GRANT SELECT ON audit.* TO auditor@%",
@@ -129,17 +127,15 @@ func TestFirstFormatKeepsTheGrantsInEffect(t *testing.T) {
 		require.False(t, found)
 		require.NoError(t, current.GetGrants(clerk).Check("audit", "log", PrivilegeSelect))
 
-		current = encodeAndDecode(t, applyAll(t, current, "REVOKE SELECT ON Sales.* FROM clerk"), version)
+		current = encodeAndDecode(t, applyAll(t, current, "REVOKE SELECT ON Sales.* FROM clerk"))
 		require.Error(t, current.GetGrants(clerk).Check("sales", "orders", PrivilegeSelect))
 	}
 }
 
 func TestSubnetAccountOfVersion1StaysDormant(t *testing.T) {
 	const subnet = "10.0.0.0/255.0.0.0"
-	stored := encodeFlatBuffer(flatFields{fieldUsers: []flatFields{
-		{fieldUser: rootUser, fieldHost: localHost, fieldPrivilegeSet: encodePrivilegeSet(NewRoot("", false).sorted[0])},
-		{fieldUser: "u", fieldHost: subnet}, {fieldUser: "u", fieldHost: "%"},
-	}})
+	stored, err := os.ReadFile("testdata/subnet.bin") // root, u at subnet, and u at any host, in the first format.
+	require.NoError(t, err)
 	requireHost := func(current *Accounts, expected string) {
 		t.Helper()
 		identity, _, _ := current.FindLogin("u", "10.1.2.3")
@@ -150,14 +146,10 @@ func TestSubnetAccountOfVersion1StaysDormant(t *testing.T) {
 		catalog.Privileges = stored
 		current, err := Decode(catalog)
 		require.NoError(t, err)
-		for _, version := range []clusterversion.Version{clusterversion.V1, clusterversion.Latest} {
-			current = encodeAndDecode(t, current, version)
-			requireHost(current, "%")
-		}
+		requireHost(current, "%")
+		requireHost(encodeAndDecode(t, current), "%")
 		unlocked := applyAll(t, current, unlock)
-		requireHost(encodeAndDecode(t, unlocked, clusterversion.Latest), subnet)
-		_, err = unlocked.Encode(clusterversion.V1)
-		require.True(t, sqlerror.HasCode(err, sqlerror.NotSupported), "%v", err)
+		requireHost(encodeAndDecode(t, unlocked), subnet)
 	}
 	for _, version := range []uint32{2, 3} {
 		current, err := Decode(&protocol.Catalog{Privileges: stored, ClusterVersion: version})
@@ -166,16 +158,9 @@ func TestSubnetAccountOfVersion1StaysDormant(t *testing.T) {
 	}
 }
 
-func TestOldRoutersCannotMisreadTheCurrentFormat(t *testing.T) {
-	encoded, err := NewRoot("", true).Encode(clusterversion.V2)
-	require.NoError(t, err)
-	_, err = decodeFirstFormat(encoded)
-	require.Error(t, err)
-}
-
 func TestRestoreNeverRemovesRootPassword(t *testing.T) {
 	encode := func(password string) []byte {
-		encoded, err := NewRoot(password, password != "").Encode(clusterversion.Latest)
+		encoded, err := NewRoot(password, password != "").Encode()
 		require.NoError(t, err)
 		return encoded
 	}
@@ -202,7 +187,7 @@ func FuzzAccountStatement(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		initial := applyAll(t, NewRoot("", false), "CREATE USER u; CREATE ROLE r; GRANT r TO u")
 		if changed, err := tryApply(initial, text); err == nil {
-			requireEqualAccounts(t, changed, encodeAndDecode(t, changed, clusterversion.Latest))
+			requireEqualAccounts(t, changed, encodeAndDecode(t, changed))
 		}
 	})
 }
@@ -214,7 +199,7 @@ func FuzzDecodeFirstFormat(f *testing.F) {
 	f.Add(stored[:len(stored)/2])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, err := Decode(&protocol.Catalog{Privileges: encoded}); err == nil && !strings.HasPrefix(string(encoded), formatHeader) {
-			repeated := encodeAndDecode(t, decoded, clusterversion.V1)
+			repeated := encodeAndDecode(t, decoded)
 			for _, account := range decoded.sorted {
 				identity := Identity{Name: getName(account)}
 				require.Equal(t, decoded.GetGrants(identity), repeated.GetGrants(identity))

@@ -11,14 +11,11 @@ import (
 )
 
 // formatHeader precedes a protocol.AccountList. Read as the first format, it is an
-// offset beyond any catalog, so an old router denies access instead of misreading it.
+// offset beyond any catalog, so the two formats cannot be confused.
 const formatHeader = "hotsplit accounts 2\n"
 
-// Encode returns the accounts in a format that every router of a cluster at version reads.
-func (a *Accounts) Encode(version clusterversion.Version) ([]byte, error) {
-	if version < clusterversion.V2 {
-		return a.encodeFirstFormat()
-	}
+// Encode returns the accounts in the current format.
+func (a *Accounts) Encode() ([]byte, error) {
 	encoded, err := (&protocol.AccountList{Accounts: a.sorted}).MarshalVT()
 	return append([]byte(formatHeader), encoded...), err
 }
@@ -67,5 +64,5 @@ func KeepRootPassword(restored, current *protocol.Catalog) ([]byte, error) {
 		}
 		result.removeDanglingRoles()
 	}
-	return result.Encode(clusterversion.Decode(current.ClusterVersion))
+	return result.Encode()
 }

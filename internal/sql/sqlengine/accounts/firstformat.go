@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // The first format is the FlatBuffers schema of go-mysql-server, which clusters at version 1 and
@@ -17,8 +16,6 @@ const (
 	fieldUsers, fieldRoleEdges, fieldSuperUsers = 0, 1, 3
 
 	fieldUser, fieldHost, fieldPrivilegeSet, fieldPlugin, fieldPassword, fieldLocked = 0, 1, 2, 3, 4, 6
-	// fieldPasswordTime is in Unix seconds. Old routers cannot show an account without it.
-	fieldPasswordTime = 5
 
 	fieldRoleHost, fieldRoleUser, fieldMemberHost, fieldMemberUser = 0, 1, 2, 3
 
@@ -90,55 +87,4 @@ func listObjects(objects []flatTable) iter.Seq2[string, flatTable] {
 			}
 		}
 	}
-}
-
-// encodeFirstFormat lets the old routers of a rolling upgrade enforce a change too.
-func (a *Accounts) encodeFirstFormat() ([]byte, error) {
-	var users, edges []flatFields
-	for _, account := range a.sorted {
-		if parseSubnet(account.Host).IsValid() && !account.IsDormant {
-			return nil, syntax.NewUnsupportedError("a subnet as a host until every node is upgraded")
-		}
-		users = append(users, flatFields{
-			fieldUser: account.User, fieldHost: account.Host, fieldPrivilegeSet: encodePrivilegeSet(account),
-			fieldPlugin: nativePasswordPlugin, fieldPassword: formatPasswordHash(account.PasswordHash),
-			fieldPasswordTime: int64(1), fieldLocked: account.Locked,
-		})
-		for _, role := range account.Roles {
-			if role.AdminOption {
-				return nil, syntax.NewUnsupportedError("WITH ADMIN OPTION until every node is upgraded")
-			}
-			edges = append(edges, flatFields{
-				fieldRoleHost: role.Host, fieldRoleUser: role.User,
-				fieldMemberHost: account.Host, fieldMemberUser: account.User,
-			})
-		}
-	}
-	return encodeFlatBuffer(flatFields{fieldUsers: users, fieldRoleEdges: edges}), nil
-}
-
-func encodePrivilegeSet(account *protocol.Account) flatFields {
-	listBits := func(target object) (bits []uint32) {
-		for _, bit := range getPrivileges(account, target).listBits() {
-			bits = append(bits, uint32(bit))
-		}
-		return bits
-	}
-	tablesByDatabase := map[string][]flatFields{}
-	for _, grant := range account.Grants {
-		tables := tablesByDatabase[grant.Database]
-		if grant.Table != "" {
-			bits := listBits(newObject(grant.Database, grant.Table))
-			tables = append(tables, flatFields{fieldObjectName: grant.Table, fieldObjectBits: bits})
-		}
-		tablesByDatabase[grant.Database] = tables
-	}
-	delete(tablesByDatabase, "")
-	var databases []flatFields
-	for _, name := range slices.Sorted(maps.Keys(tablesByDatabase)) {
-		databases = append(databases, flatFields{
-			fieldObjectName: name, fieldObjectBits: listBits(newObject(name, "")), fieldTables: tablesByDatabase[name],
-		})
-	}
-	return flatFields{fieldGlobalBits: listBits(object{}), fieldDatabases: databases}
 }

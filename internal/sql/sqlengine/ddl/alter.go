@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -17,7 +16,6 @@ type alteration struct {
 	current, final *protocol.Table
 	clauses        []any
 	evaluate       Evaluator
-	version        clusterversion.Version
 }
 
 // AlterTable returns the definition that clauses give current. Its new indexes have no id. The name of
@@ -25,12 +23,9 @@ type alteration struct {
 //
 // As in MySQL, the clauses are resolved together: what they drop, change or rename has its name in
 // current, while positions, new indexes and new constraints use the final names.
-func AlterTable(current *protocol.Table, clauses []any, evaluate Evaluator, version clusterversion.Version) (*protocol.Table, error) {
-	a := &alteration{current, current.CloneVT(), clauses, evaluate, version}
-	keepsKeyOrder := version >= clusterversion.V3 // Older controllers cannot reorder indexes.
-	if keepsKeyOrder {
-		sortUniqueIndexes(a.final) // Earlier releases stored the declared order.
-	}
+func AlterTable(current *protocol.Table, clauses []any, evaluate Evaluator) (*protocol.Table, error) {
+	a := &alteration{current, current.CloneVT(), clauses, evaluate}
+	sortUniqueIndexes(a.final) // Earlier releases stored the declared order.
 	for _, step := range []func() error{a.dropConstraints, a.alterColumns, a.alterIndexes, a.addChecks} {
 		if err := step(); err != nil {
 			return nil, err
@@ -41,9 +36,7 @@ func AlterTable(current *protocol.Table, clauses []any, evaluate Evaluator, vers
 			a.final.Comment = *options.Comment
 		}
 	}
-	if keepsKeyOrder {
-		sortUniqueIndexes(a.final)
-	}
+	sortUniqueIndexes(a.final)
 	if err := catalog.ValidateAlteration(current, a.final); err != nil {
 		return a.final, err
 	}
@@ -151,7 +144,7 @@ func (a *alteration) alterIndexes() error {
 		if err := addIndexDefinition(a.final, definition); err != nil {
 			return err
 		}
-		if err := setIndexScope(a.final, a.final.Indexes[len(a.final.Indexes)-1], definition, a.version >= clusterversion.V2); err != nil {
+		if err := setIndexScope(a.final, a.final.Indexes[len(a.final.Indexes)-1], definition); err != nil {
 			return err
 		}
 	}
@@ -207,5 +200,5 @@ func (a *alteration) addChecks() error {
 			checks = append(checks, column.Checks...)
 		}
 	}
-	return addChecks(a.final, checks, a.version)
+	return addChecks(a.final, checks)
 }

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -18,7 +17,7 @@ const minCheckBytes = 5
 
 // addChecks accepts CHECK (json_valid(c)), which is how MariaDB writes a JSON column, and CHECK (c >= 0),
 // which Django adds to an unsigned integer. It also checks that table can keep its present constraints.
-func addChecks(table *protocol.Table, checks []*syntax.Check, version clusterversion.Version) error {
+func addChecks(table *protocol.Table, checks []*syntax.Check) error {
 	if len(checks)*minCheckBytes > catalog.MaxDefinitionBytes {
 		return sqlerror.New(sqlerror.TooManyColumns,
 			"%d CHECK constraints exceed the maximum of %d bytes for a table definition", len(checks), catalog.MaxDefinitionBytes)
@@ -30,12 +29,6 @@ func addChecks(table *protocol.Table, checks []*syntax.Check, version clusterver
 		column, kind := classifyCheck(table, node.Condition)
 		if column == nil || !canEnforce(column, kind) {
 			return syntax.NewUnsupportedError("CHECK constraints, which it cannot enforce; remove the CHECK clause")
-		}
-		if version < clusterversion.V3 { // Older nodes know no constraints, so only a type can enforce one.
-			if kind == protocol.ColumnCheck_VALID_JSON {
-				column.Type = &protocol.ColumnType{Kind: protocol.TypeKind_TYPE_JSON}
-			}
-			continue
 		}
 		check := &protocol.ColumnCheck{Name: node.Name, Kind: kind}
 		if node.Name == "" {

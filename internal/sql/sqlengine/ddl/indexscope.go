@@ -18,15 +18,13 @@ func isGlobalByDefault[ID comparable](columns, partitionColumns []ID, isUnique b
 		isUnique && slices.ContainsFunc(partitionColumns, func(id ID) bool { return !slices.Contains(columns, id) })
 }
 
-// setIndexScope makes index global if scope says so, or if it is silent and allowsGlobal is set.
-func setIndexScope(
-	table *protocol.Table, index *protocol.Index, scope *syntax.IndexDefinition, allowsGlobal bool,
-) error {
+// setIndexScope makes index global if scope says so, or if it is silent and that is the default.
+func setIndexScope(table *protocol.Table, index *protocol.Index, scope *syntax.IndexDefinition) error {
 	if scope.IsLocal && scope.CoveringColumns != nil {
 		return syntax.NewUnsupportedError("COVERING for the local index '%s'", index.Name)
 	}
 	if scope.IsGlobal || scope.CoveringColumns != nil ||
-		!scope.IsLocal && allowsGlobal && isGlobalByDefault(index.ColumnIds, table.PartitionColumnIds, index.Unique) {
+		!scope.IsLocal && isGlobalByDefault(index.ColumnIds, table.PartitionColumnIds, index.Unique) {
 		index.Global = &protocol.GlobalIndex{}
 	}
 	for _, name := range scope.CoveringColumns {

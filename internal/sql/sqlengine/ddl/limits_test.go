@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
@@ -23,7 +22,7 @@ func TestManyClausesNeedLinearWork(t *testing.T) {
 		return parsed.Node
 	}
 	createTable := func(node any) (*protocol.CreateTable, error) {
-		return NewTable(node.(*syntax.CreateTable), &protocol.Database{Name: "d"}, nil, clusterversion.V3)
+		return NewTable(node.(*syntax.CreateTable), &protocol.Database{Name: "d"}, nil)
 	}
 	existing, err := createTable(parseNode("CREATE TABLE t (a INT UNSIGNED PRIMARY KEY)"))
 	require.NoError(t, err)
@@ -37,7 +36,7 @@ func TestManyClausesNeedLinearWork(t *testing.T) {
 			node := parseNode(statement)
 			allocationCount := testing.AllocsPerRun(1, func() {
 				if alter, isAlter := node.(*syntax.AlterTable); isAlter {
-					_, err = AlterTable(existing.Table, alter.Clauses, nil, clusterversion.V3)
+					_, err = AlterTable(existing.Table, alter.Clauses, nil)
 				} else {
 					_, err = createTable(node)
 				}

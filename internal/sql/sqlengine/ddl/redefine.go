@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -48,7 +47,7 @@ func (a *alteration) alterColumns() error {
 		case *syntax.RenameColumn:
 			column.Name = clause.To
 		case *syntax.SetDefault:
-			column.HasNoDefault = clause.Value == nil && column.Nullable && a.version >= clusterversion.V3
+			column.HasNoDefault = clause.Value == nil && column.Nullable
 			err = setDefault(column, clause.Value, a.evaluate)
 		}
 		if err != nil {
@@ -128,9 +127,8 @@ func (a *alteration) addColumn(clause *syntax.AddColumn) error {
 	if err != nil {
 		return err
 	}
-	if appendColumn(a.final, column); a.version >= clusterversion.V2 {
-		reserveNullMarkers(a.final, column)
-	}
+	appendColumn(a.final, column)
+	reserveNullMarkers(a.final, column)
 	if err := setMissingValue(column, node.Default, a.evaluate); err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -20,11 +19,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-// NewTable translates CREATE TABLE with a column list. Below cluster
-// version 2, indexes are local by default and a primary key is required.
-func NewTable(
-	statement *syntax.CreateTable, database *protocol.Database, evaluate Evaluator, version clusterversion.Version,
-) (*protocol.CreateTable, error) {
+// NewTable translates CREATE TABLE with a column list.
+func NewTable(statement *syntax.CreateTable, database *protocol.Database, evaluate Evaluator) (*protocol.CreateTable, error) {
 	if err := checkDefinitionCounts(statement); err != nil {
 		return nil, err
 	}
@@ -48,17 +44,14 @@ func NewTable(
 		}
 		appendColumn(table, column)
 	}
-	if err := addChecks(table, statement.Checks, version); err != nil {
+	if err := addChecks(table, statement.Checks); err != nil {
 		return nil, err
 	}
 	if err := checkPrimaryKeyNullability(statement); err != nil {
 		return nil, err
 	}
-	if err := defineKeys(table, statement, version >= clusterversion.V2); err != nil {
+	if err := defineKeys(table, statement); err != nil {
 		return nil, err
-	}
-	if version < clusterversion.V3 { // Older stores refuse these fields.
-		table.HasPromotedKey, table.PromotedKeyName = false, ""
 	}
 	return request, catalog.ValidateTable(table)
 }
@@ -99,7 +92,7 @@ func checkPrimaryKeyNullability(statement *syntax.CreateTable) error {
 }
 
 // defineKeys sets the primary key, the partitioning and the indexes of a new table.
-func defineKeys(table *protocol.Table, statement *syntax.CreateTable, isUpgraded bool) error {
+func defineKeys(table *protocol.Table, statement *syntax.CreateTable) error {
 	definitions := map[*protocol.Index]*syntax.IndexDefinition{}
 	for _, node := range statement.Indexes {
 		if err := addIndexDefinition(table, node); err != nil {
@@ -108,20 +101,18 @@ func defineKeys(table *protocol.Table, statement *syntax.CreateTable, isUpgraded
 			definitions[table.Indexes[len(table.Indexes)-1]] = node
 		}
 	}
-	if promoteUniqueIndex(table, statement.PartitionColumns); table.PrimaryKeyColumnIds == nil && isUpgraded {
+	if promoteUniqueIndex(table, statement.PartitionColumns); table.PrimaryKeyColumnIds == nil {
 		if err := addRowID(table, statement.PartitionColumns); err != nil {
 			return err
 		}
 	}
 	sortUniqueIndexes(table)
-	if isUpgraded {
-		reserveNullMarkers(table, table.Columns...)
-	}
+	reserveNullMarkers(table, table.Columns...)
 	if err := setPartitioning(table, statement); err != nil {
 		return err
 	}
 	for _, index := range table.Indexes {
-		if err := setIndexScope(table, index, definitions[index], isUpgraded); err != nil {
+		if err := setIndexScope(table, index, definitions[index]); err != nil {
 			return err
 		}
 	}
