@@ -98,10 +98,7 @@ func (x *execution) ResolveSystemTable(name ast.TableName) (*scalar.Relation, er
 				return nil, err
 			}
 		}
-		if relation := view.GetTable(table); relation != nil {
-			return relation, nil
-		}
-		return nil, sqlerror.New(sqlerror.UnknownTargetTable, "Unknown table '%.100s' in information_schema", table)
+		return view.GetTable(table)
 	case accounts.DatabaseName:
 		if err := x.confirmKnownAccess(); err != nil {
 			return nil, err
@@ -127,7 +124,7 @@ func (x *execution) newMetadataView() (*metadata.View, error) {
 		return nil, err
 	}
 	return &metadata.View{
-		Snapshot: x.snapshot, Grants: x.getGrants(), Location: x.settings.location,
-		ListProcesses: x.listProcesses, EstimateSizes: x.estimateSizes,
+		Snapshot: x.snapshot, Accounts: x.engine.getAccounts().Accounts, Grants: x.getGrants(), Location: x.settings.location,
+		ListProcesses: x.listProcesses, ListTransactions: x.engine.listTransactions, EstimateSizes: x.estimateSizes,
 	}, nil
 }

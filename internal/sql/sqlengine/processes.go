@@ -39,10 +39,11 @@ type activity struct {
 	// ctx is shared by the statements up to the next KILL QUERY, so that none has to allocate one.
 	ctx context.Context
 
-	mu         sync.Mutex
-	database   string             // Guarded by mu.
-	cancel     context.CancelFunc // Guarded by mu. Cancels ctx.
-	usedGrants []usedGrants       // Guarded by mu. The oldest first.
+	mu          sync.Mutex
+	database    string             // Guarded by mu.
+	cancel      context.CancelFunc // Guarded by mu. Cancels ctx.
+	usedGrants  []usedGrants       // Guarded by mu. The oldest first.
+	transaction transactionSummary // Guarded by mu.
 }
 
 func (a *activity) setStartTime(startTime time.Time) {

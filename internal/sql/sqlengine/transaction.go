@@ -52,6 +52,7 @@ func (s *Session) startTransaction() {
 	s.backoff.waitToStart()
 	s.current, s.next = s.getCharacteristics(), nil
 	s.transaction = s.engine.kv.Begin()
+	s.publishTransaction()
 }
 
 // getCharacteristics describes the open transaction, or else the next one.
@@ -147,6 +148,7 @@ func (s *Session) discardTransaction() {
 		s.transaction.Rollback()
 	}
 	s.transaction, s.savepoints, s.snapshotReads, s.generatedKeys = nil, nil, nil, nil
+	s.publishTransaction()
 	if s.tableLock == nil {
 		s.initialCatalog = nil
 	}
@@ -164,6 +166,7 @@ func (x *execution) begin(statement *syntax.Begin) error {
 	}
 	if statement.ReadOnly || statement.ReadWrite {
 		x.current.isReadOnly = statement.ReadOnly
+		x.publishTransaction()
 	}
 	return err
 }

@@ -45,3 +45,18 @@ CREATE TABLE variants (id INT PRIMARY KEY, size ENUM('S', ''), fit ENUM('slim', 
 FILE "1,,slim\n2,\"\",\"\"\n3,\\N,\n"
 LOAD DATA LOCAL INFILE 'f' INTO TABLE variants FIELDS TERMINATED BY ',' ENCLOSED BY '"';
 SELECT id, size + 0, fit + 0 FROM variants ORDER BY id;
+-- A SET clause that removes the CR of a CRLF by its position receives that CR.
+CREATE TABLE skus (id INT PRIMARY KEY, sku VARCHAR(20));
+FILE "1\tsku-100\r\n2\tsku-205\r\n3\t\r\n"
+LOAD DATA LOCAL INFILE 'f' INTO TABLE skus (id, @f) SET sku = LEFT(@f, CHAR_LENGTH(@f) - 1);
+SELECT * FROM skus ORDER BY id;
+DELETE FROM skus;
+LOAD DATA LOCAL INFILE 'f' INTO TABLE skus (id, @f) SET sku = UPPER(SUBSTRING(@f FROM 2 FOR LENGTH(@f) - 3));
+SELECT * FROM skus ORDER BY id;
+DELETE FROM skus;
+LOAD DATA LOCAL INFILE 'f' INTO TABLE skus (id, @f) SET sku = MID(UPPER(@f), 1, LOCATE('\r', @f) - 1);
+SELECT * FROM skus ORDER BY id;
+DELETE FROM skus;
+LOAD DATA LOCAL INFILE 'f' INTO TABLE skus (id, sku) SET sku = SUBSTR(sku, -4, 3);
+SELECT * FROM skus ORDER BY id;
+DELETE FROM skus;

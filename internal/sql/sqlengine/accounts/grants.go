@@ -30,22 +30,32 @@ func (a *Accounts) exists(identity Identity) bool {
 }
 
 // collectGrants returns, for name, the union over existing accounts and their direct and indirect roles.
-func (a *Accounts) collectGrants(name Name, pending ...Name) *Grants {
+func (a *Accounts) collectGrants(name Name, names ...Name) *Grants {
 	grants := &Grants{name: name, privileges: map[object]Privilege{}}
-	for isVisited := map[Name]bool{}; len(pending) > 0; pending = pending[1:] {
-		if isVisited[pending[0]] {
-			continue
-		}
-		isVisited[pending[0]] = true
-		account := a.getAccount(pending[0])
+	for _, account := range a.listWithRoles(names...) {
 		grants.addPrivileges(account)
 		for _, role := range account.Roles {
-			if pending = append(pending, getRoleName(role)); role.AdminOption {
+			if role.AdminOption {
 				grants.administeredRoles = append(grants.administeredRoles, getRoleName(role))
 			}
 		}
 	}
 	return grants
+}
+
+// listWithRoles returns the existing accounts among pending, and their direct and indirect roles, each once.
+func (a *Accounts) listWithRoles(pending ...Name) (accounts []*protocol.Account) {
+	for isVisited := map[Name]bool{}; len(pending) > 0; pending = pending[1:] {
+		account := a.getAccount(pending[0])
+		if account == nil || isVisited[pending[0]] {
+			continue
+		}
+		isVisited[pending[0]], accounts = true, append(accounts, account)
+		for _, role := range account.Roles {
+			pending = append(pending, getRoleName(role))
+		}
+	}
+	return accounts
 }
 
 func (g *Grants) addPrivileges(account *protocol.Account) {

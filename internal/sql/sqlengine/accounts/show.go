@@ -148,17 +148,19 @@ func describeDatabaseGrants(account *protocol.Account) (rows [][]any) {
 
 func describeTableGrants(account *protocol.Account) (rows [][]any) {
 	for _, grant := range account.Grants {
-		if grant.Table == "" {
-			continue
+		if grant.Table != "" {
+			rows = append(rows, []any{account.Host, grant.Database, account.User, grant.Table, formatTablePrivileges(grant), ""})
 		}
-		var names []string
-		for _, bit := range Privilege(grant.Privileges).listBits() {
-			names = append(names, strings.ReplaceAll(privilegeNames[bit].column, "_", " "))
-		}
-		list := strings.Join(names, ",")
-		rows = append(rows, []any{account.Host, grant.Database, account.User, grant.Table, list, ""})
 	}
 	return rows
+}
+
+func formatTablePrivileges(grant *protocol.PrivilegeGrant) string {
+	var names []string
+	for _, bit := range Privilege(grant.Privileges).listBits() {
+		names = append(names, strings.ReplaceAll(privilegeNames[bit].column, "_", " "))
+	}
+	return strings.Join(names, ",")
 }
 
 func describeRoles(account *protocol.Account) (rows [][]any) {

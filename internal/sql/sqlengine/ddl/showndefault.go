@@ -47,10 +47,11 @@ func DescribeDefault(column *protocol.Column, location *time.Location) (text str
 	return value, false
 }
 
-// formatDefault returns the default of column for SHOW CREATE TABLE, in a form that unwrapQuotedDefault does not change.
+// formatDefault returns the default of column for SHOW CREATE TABLE. That of a large object is in parentheses,
+// which MySQL requires, and which keep unwrapQuotedDefault from changing it.
 func formatDefault(column *protocol.Column, location *time.Location) string {
 	text := LocalizeDefault(column, location)
-	if isLargeObject(column) && strings.HasPrefix(text, "'"+stringIntroducer) {
+	if isLargeObject(column) && text != "" && !strings.HasPrefix(text, "(") {
 		return "(" + text + ")"
 	}
 	return text

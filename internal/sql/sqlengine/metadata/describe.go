@@ -15,9 +15,9 @@ import (
 // table adds to an information_schema table, or nil.
 func (v *View) getTableDescriber(tableName string) func(*rowcodec.Schema) []Row {
 	switch tableName {
-	case "tables":
+	case "tables", "tables_extensions", "partitions": // No query can select a partition, so each table has one without a name.
 		return describeTable
-	case "columns":
+	case "columns", "columns_extensions":
 		return v.describeColumns
 	case "statistics":
 		return describeIndexColumns
@@ -30,7 +30,7 @@ func (v *View) getTableDescriber(tableName string) func(*rowcodec.Schema) []Row 
 		}
 	case "check_constraints":
 		return describeChecks
-	case "table_constraints":
+	case "table_constraints", "table_constraints_extensions":
 		return func(schema *rowcodec.Schema) []Row {
 			keys := slices.DeleteFunc(describeKeyColumns(schema), func(row Row) bool { return row["SEQ_IN_INDEX"] != 1 })
 			return append(keys, describeChecks(schema)...)

@@ -1,9 +1,9 @@
 package metadata
 
 import (
-	"slices"
 	"strings"
 
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -37,7 +37,7 @@ var showForms = map[string]showForm{
 	"events":            {"events", "Db Name Definer Type Starts Ends Status"},
 	"function status":   {"routines", routineColumns},
 	"procedure status":  {"routines", routineColumns},
-	"plugins":           {"plugins", "Name Status Type Library License"},
+	"plugins":           {"plugins", "Name=PLUGIN_NAME Status=PLUGIN_STATUS Type=PLUGIN_TYPE Library License"},
 	"binary log status": {"", "File Position Binlog_Do_DB Binlog_Ignore_DB Executed_Gtid_Set"},
 	"slave status":      {"", "Slave_IO_State"},
 	"replica status":    {"", "Replica_IO_State"},
@@ -48,7 +48,7 @@ var showForms = map[string]showForm{
 func (v *View) Show(kind string, isFull bool, database, table string) *scalar.Relation {
 	schemas := v.listSchemas(database, table)
 	if kind == "tables" {
-		return v.showTables(database, isFull, v.listRows("tables", schemas))
+		return v.showTables(database, isFull, schemas)
 	}
 	if isFull && kind == "columns" {
 		kind = "full columns"
@@ -57,17 +57,14 @@ func (v *View) Show(kind string, isFull bool, database, table string) *scalar.Re
 	if !found {
 		return nil
 	}
-	return v.newRelation(v.listRows(form.tableName, schemas), strings.Fields(form.columns)...)
+	rows, _ := v.listRows(form.tableName, schemas)
+	return v.newRelation(rows, strings.Fields(form.columns)...)
 }
 
-func (v *View) showTables(database string, isFull bool, rows []Row) *scalar.Relation {
+func (v *View) showTables(database string, isFull bool, schemas []*rowcodec.Schema) *scalar.Relation {
+	rows, _ := v.listRows("tables", schemas)
 	if strings.EqualFold(database, InformationSchemaName) {
-		for name := range getColumnNamesByTable() {
-			rows = append(rows, Row{"TABLE_NAME": strings.ToUpper(name), "TABLE_TYPE": "SYSTEM VIEW"})
-		}
-		slices.SortFunc(rows, func(left, right Row) int {
-			return strings.Compare(left["TABLE_NAME"].(string), right["TABLE_NAME"].(string))
-		})
+		rows = listSystemViews()
 	}
 	columns := []string{"Tables_in_" + database + "=TABLE_NAME"}
 	if isFull {

@@ -1,39 +1,45 @@
 // Package metadata presents the catalog as information_schema tables and SHOW
 // results, restricted to what one account may see.
 //
-// A table of objects that hotsplit does not have, such as TRIGGERS, is empty.
+// A table of objects that hotsplit does not have, such as TRIGGERS, is empty. One that would
+// describe the internals of InnoDB is refused, because an empty result would be false.
 package metadata
 
 import (
 	"cmp"
 	_ "embed"
+	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // InformationSchemaName is the name of the database that this package provides.
 const InformationSchemaName = "information_schema"
 
 // Row maps column names to operands of scalar.NewValue. A missing column is NULL.
-type Row map[string]any
+type Row = map[string]any
 
 // View is the catalog as one account sees it.
 type View struct {
 	Snapshot *catalog.Snapshot
+	Accounts *accounts.Accounts
 	Grants   *accounts.Grants
 	// Location is the time zone in which TIMESTAMP defaults are shown.
 	Location *time.Location
-	// ListProcesses returns the rows of PROCESSLIST.
-	ListProcesses func() []Row
+	// ListProcesses and ListTransactions return the rows of PROCESSLIST and INNODB_TRX.
+	ListProcesses, ListTransactions func() []Row
 	// EstimateSizes returns the sizes in the group of schema by table or index id, or nil after a failure.
 	EstimateSizes func(schema *rowcodec.Schema) map[uint32]scan.SizeEstimate
 
@@ -55,14 +61,41 @@ var getColumnNamesByTable = sync.OnceValue(func() map[string][]string {
 	return columnNames
 })
 
-// GetTable returns a table of information_schema, or nil.
-func (v *View) GetTable(name string) *scalar.Relation {
-	name = strings.ToLower(name)
-	columnNames := getColumnNamesByTable()[name]
+// emptyTablePattern matches the tables of objects that hotsplit does not have.
+var emptyTablePattern = regexp.MustCompile(`^(column_(privileges|statistics)|events|files|innodb_(foreign|virtual)|optimizer_trace|` +
+	`parameters|profiling|referential_|resource_groups|role_(column|routine)_|routines|st_geometry_|tablespaces|triggers|view)`)
+
+// GetTable returns a table of information_schema.
+func (v *View) GetTable(name string) (*scalar.Relation, error) {
+	tableName := strings.ToLower(name)
+	columnNames := getColumnNamesByTable()[tableName]
 	if columnNames == nil {
-		return nil
+		return nil, sqlerror.New(sqlerror.UnknownTargetTable, "Unknown table '%.100s' in information_schema", name)
 	}
-	return v.newRelation(v.listRows(name, v.listSchemas("", "")), columnNames...)
+	if tableName == "innodb_trx" {
+		if err := v.Grants.Check("", "", accounts.PrivilegeProcess); err != nil {
+			return nil, err
+		}
+	}
+	rows, isSupported := v.listRows(tableName, v.listSchemas("", ""))
+	if !isSupported {
+		return nil, syntax.NewUnsupportedError("the table information_schema.%s", tableName)
+	}
+	if tableName == "tables" {
+		rows = append(rows, listSystemViews()...)
+	}
+	return v.newRelation(rows, columnNames...), nil
+}
+
+// listSystemViews returns the rows of TABLES for information_schema itself.
+func listSystemViews() (rows []Row) {
+	for _, name := range slices.Sorted(maps.Keys(getColumnNamesByTable())) {
+		rows = append(rows, Row{
+			"TABLE_CATALOG": "def", "TABLE_SCHEMA": InformationSchemaName, "TABLE_NAME": strings.ToUpper(name),
+			"TABLE_TYPE": "SYSTEM VIEW", "TABLE_COMMENT": "",
+		})
+	}
+	return rows
 }
 
 // newRelation selects columns from rows. A column is "Label=KEY", or just "KEY".
@@ -106,22 +139,34 @@ func (v *View) listSchemas(database, name string) []*rowcodec.Schema {
 }
 
 // listRows returns the rows of an information_schema table for schemas.
-func (v *View) listRows(tableName string, schemas []*rowcodec.Schema) []Row {
+func (v *View) listRows(tableName string, schemas []*rowcodec.Schema) (rows []Row, isSupported bool) {
 	switch tableName {
-	case "schemata":
-		return v.listDatabases()
+	case "schemata", "schemata_extensions":
+		return v.listDatabases(), true
 	case "collations", "collation_character_set_applicability", "character_sets":
-		return listCollations(tableName == "character_sets")
+		return listCollations(tableName == "character_sets"), true
 	case "processlist":
-		return v.ListProcesses()
+		return v.ListProcesses(), true
+	case "innodb_trx":
+		return v.ListTransactions(), true
+	case "keywords":
+		for _, word := range syntax.ListReservedWords() {
+			rows = append(rows, Row{"WORD": strings.ToUpper(word), "RESERVED": 1})
+		}
+		return rows, true
 	case "engines":
-		return []Row{{"ENGINE": "InnoDB", "SUPPORT": "DEFAULT", "COMMENT": "Every table is stored by hotsplit", "TRANSACTIONS": "YES", "XA": "NO", "SAVEPOINTS": "YES"}}
+		return []Row{{"ENGINE": "InnoDB", "SUPPORT": "DEFAULT", "COMMENT": "Every table is stored by hotsplit", "TRANSACTIONS": "YES", "XA": "NO", "SAVEPOINTS": "YES"}}, true
+	case "plugins":
+		return []Row{
+			{"PLUGIN_NAME": "InnoDB", "PLUGIN_STATUS": "ACTIVE", "PLUGIN_TYPE": "STORAGE ENGINE"},
+			{"PLUGIN_NAME": "mysql_native_password", "PLUGIN_STATUS": "ACTIVE", "PLUGIN_TYPE": "AUTHENTICATION"},
+		}, true
 	}
 	describe := v.getTableDescriber(tableName)
 	if describe == nil {
-		return nil
+		rows, isSupported = v.Accounts.ReadInformationSchemaTable(tableName, v.Grants)
+		return rows, isSupported || emptyTablePattern.MatchString(tableName)
 	}
-	var rows []Row
 	for _, schema := range schemas {
 		for _, row := range describe(schema) {
 			for _, prefix := range []string{"TABLE", "INDEX", "CONSTRAINT"} {
@@ -131,7 +176,7 @@ func (v *View) listRows(tableName string, schemas []*rowcodec.Schema) []Row {
 			rows = append(rows, row)
 		}
 	}
-	return rows
+	return rows, true
 }
 
 func (v *View) listDatabases() []Row {
@@ -141,7 +186,7 @@ func (v *View) listDatabases() []Row {
 	for _, database := range databases {
 		if collation, err := rowcodec.LookupCollation(database.Collation); err == nil && (database.Name == InformationSchemaName || v.Grants.CanSee(database.Name, "")) {
 			rows = append(rows, Row{
-				"CATALOG_NAME": "def", "SCHEMA_NAME": database.Name, "DEFAULT_ENCRYPTION": "NO",
+				"CATALOG_NAME": "def", "SCHEMA_NAME": database.Name, "DEFAULT_ENCRYPTION": "NO", "OPTIONS": "",
 				"DEFAULT_CHARACTER_SET_NAME": collation.CharacterSet, "DEFAULT_COLLATION_NAME": collation.Name,
 			})
 		}

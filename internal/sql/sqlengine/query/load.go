@@ -33,6 +33,8 @@ type Load struct {
 	hasColumnList bool
 	// isLastFieldBinary says that the bytes of a record's last field are not text.
 	isLastFieldBinary bool
+	// substrings are the calls of substringFunctions in the SET clause.
+	substrings []*scalar.Expression
 	// current holds the row that the assignments of the SET clause read and change.
 	current   *target
 	variables *table
@@ -109,6 +111,7 @@ func (l *Load) compileColumns(isLatin1 bool) {
 		l.current = targets[0]
 	}
 	l.isLastFieldBinary = l.Err() == nil && l.isBinaryField(len(l.names)-1)
+	l.substrings = l.compileSubstrings(block)
 	l.markSourceTables()
 }
 
@@ -243,9 +246,24 @@ func (l *Load) addRecord(fields []loaddata.Field, hasLFLineEnds bool) (err error
 	case len(l.names) > 1 && areEmpty(fields):
 		l.recordWarning(storedEmptyRecord)
 	}
-	if last := len(l.names) - 1; fields[last].PrecedesCRLF {
-		l.restoreCarriageReturn(&fields[last], l.columnIndexes[last], hasLFLineEnds)
+	if fields[len(l.names)-1].PrecedesCRLF {
+		l.restoreCarriageReturn(fields[:len(l.names)], hasLFLineEnds)
 	}
+	if err := l.setFields(fields); err != nil {
+		return err
+	}
+	row := l.current.source.Row
+	for _, current := range l.current.assignments {
+		if row[current.columnIndex], err = current.value.Evaluate(); err != nil {
+			return err
+		}
+		l.isSet[current.columnIndex] = true
+	}
+	return l.addRow(row, l.isSet)
+}
+
+// setFields starts a new current row from a record.
+func (l *Load) setFields(fields []loaddata.Field) (err error) {
 	row := l.current.source.Row
 	clear(row)
 	clear(l.isSet)
@@ -257,13 +275,7 @@ func (l *Load) addRecord(fields []loaddata.Field, hasLFLineEnds bool) (err error
 			row[index], l.isSet[index] = l.variables.source.Row[position], true
 		}
 	}
-	for _, current := range l.current.assignments {
-		if row[current.columnIndex], err = current.value.Evaluate(); err != nil {
-			return err
-		}
-		l.isSet[current.columnIndex] = true
-	}
-	return l.addRow(row, l.isSet)
+	return nil
 }
 
 // convertField reads an empty field as NULL if its column cannot hold an empty string.

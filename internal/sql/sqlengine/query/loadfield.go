@@ -9,6 +9,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/loaddata"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
 // textDecoders are the functions that parse text and return bytes.
@@ -65,13 +66,54 @@ func decodesVariable(root ast.Expr, name string) (isFound bool) {
 	return isFound
 }
 
-// restoreCarriageReturn appends the CR of a CRLF to a binary last field of a file with LF line ends.
-// It records a warning if a CR that it leaves out may be data.
-func (l *Load) restoreCarriageReturn(field *loaddata.Field, columnIndex int, hasLFLineEnds bool) {
+// substringFunctions can remove the end of a field by its position.
+var substringFunctions = []string{"left", "substring", "substr", "mid"}
+
+func (l *Load) compileSubstrings(block *scope) (substrings []*scalar.Expression) {
+	for _, assignment := range l.node.Assignments {
+		ast.Walk(assignment.Value, func(node ast.Expr) {
+			if call, isCall := node.(*ast.Call); isCall && slices.Contains(substringFunctions, call.Name) {
+				substrings = append(substrings, block.compile(call))
+			}
+		})
+	}
+	return slices.DeleteFunc(substrings, func(call *scalar.Expression) bool { return call.IsVolatile || call.HasSubquery() })
+}
+
+// removesCarriageReturn reports whether the SET clause expects the CR that MySQL leaves in the last of fields:
+// given that CR, one of its substrings is a part of the field before it, and without it another part.
+func (l *Load) removesCarriageReturn(fields []loaddata.Field) bool {
+	last := &fields[len(fields)-1]
+	text := last.Text
+	defer func() { last.Text = text }()
+	evaluate := func(substring *scalar.Expression, input string) (output string, ok bool) {
+		if last.Text = input; l.setFields(fields) != nil {
+			return "", false
+		}
+		value, err := substring.Evaluate()
+		return value.Text(), err == nil && !value.IsNull()
+	}
+	return slices.ContainsFunc(l.substrings, func(substring *scalar.Expression) bool {
+		withCR, ok := evaluate(substring, text+"\r")
+		if !ok || !strings.Contains(strings.ToLower(text), strings.ToLower(withCR)) {
+			return false
+		}
+		withoutCR, ok := evaluate(substring, text)
+		return ok && withoutCR != withCR
+	})
+}
+
+// restoreCarriageReturn appends the CR of a CRLF to the last of fields if that is binary in a file with LF
+// line ends, or if the SET clause removes it. It records a warning if the other reading may be meant.
+func (l *Load) restoreCarriageReturn(fields []loaddata.Field, hasLFLineEnds bool) {
+	field, columnIndex := &fields[len(fields)-1], l.columnIndexes[len(fields)-1]
 	switch {
 	case columnIndex >= 0 && !isStringColumn(l.schema.Columns[columnIndex]):
 	case l.isLastFieldBinary && hasLFLineEnds:
 		field.Text, field.IsNull = field.Text+"\r", false
+	case l.removesCarriageReturn(fields):
+		field.Text += "\r"
+		l.recordWarning(keptCarriageReturn)
 	case l.isLastFieldBinary || hasLFLineEnds || !utf8.ValidString(field.Text):
 		l.recordWarning(droppedCarriageReturn)
 	}

@@ -11,6 +11,7 @@ const (
 	storedLineFeed
 	skippedWrappedHeading
 	droppedCarriageReturn
+	keptCarriageReturn
 	droppedByteOrderMark
 	readEmptyFieldAsNull
 )
@@ -21,6 +22,7 @@ var loadWarningMessages = [...]string{
 	storedLineFeed:        `An unquoted field has an LF; it was loaded as text. If LF ends lines too, use LINES TERMINATED BY '\n'`,
 	skippedWrappedHeading: "The last ignored line ends within a quoted field; the rest of that record was ignored too",
 	droppedCarriageReturn: `A CR before an LF was read as part of the line end. If it is data, escape it as \r`,
+	keptCarriageReturn:    `SET removes the end of the last field, so a CR before an LF was read as that end. If it is not, use LINES TERMINATED BY '\r\n'`,
 	droppedByteOrderMark:  "The start of a binary field was read as a byte order mark. If it is data, add CHARACTER SET binary",
 	readEmptyFieldAsNull:  "An empty field was read as NULL, because its column cannot hold an empty string",
 }

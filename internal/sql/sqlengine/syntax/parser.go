@@ -1,6 +1,8 @@
 package syntax
 
 import (
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -27,6 +29,9 @@ type parser struct {
 	// readsInsertIDVariable says that the statement reads @@last_insert_id or @@identity.
 	readsInsertIDVariable bool
 }
+
+// ListReservedWords returns the sorted keywords that cannot be names without quotes.
+func ListReservedWords() []string { return slices.Sorted(maps.Keys(reservedWords)) }
 
 // reservedWords are the keywords that cannot be names without quotes. MySQL reserves all of them, and more.
 var reservedWords = newWordSet(`add all alter and as asc between binary by case check collate column constraint
