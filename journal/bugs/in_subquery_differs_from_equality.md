@@ -6,4 +6,5 @@
   where a `DELETE` removed a row that neither `=` nor MySQL matches. It was undone, and the difference is in the docs.
 - **Method:** Ten numeric, temporal and string types were paired in six forms of `IN` and joins, with and without indexes. In each other difference, such as `date IN (SELECT integer)`,
   MySQL's answer changes with its plan too: a lookup or a materialized subquery misses rows that its own `=` matches. hotsplit gives the answer of `=`.
-- **Test:** `date_subqueries.sql` in `test/conformance/testdata`. The value sweep's exclusion checks MySQL's contradiction. `TestStringWithTimeInSubqueryOfDates` is expected to fail.
+- **Test:** `date_subqueries.sql` in `test/conformance/testdata`. The value sweep's exclusion checks MySQL's contradiction. `TestStringWithTimeInSubqueryOfDates` pins hotsplit's result.
+- **Decision:** It is a documented difference, because MySQL's result depends on its plan or loses text. `differences_test.go` in `test/conformance` shows that.

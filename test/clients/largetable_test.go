@@ -160,7 +160,7 @@ func TestSizeEstimatesOfSmallTablesAreExact(t *testing.T) {
 		"CREATE TABLE users (id INT PRIMARY KEY, email VARCHAR(9) UNIQUE)", "CREATE TABLE unused (n INT)",
 		"INSERT INTO users VALUES (1, 'a')")
 	requireEqual(t, queryText(t, f.db, `SELECT table_name, table_rows, data_length = table_rows * avg_row_length,
-		index_length > 0 FROM information_schema.tables ORDER BY table_rows`),
+		index_length > 0 FROM information_schema.tables WHERE table_type = 'BASE TABLE' ORDER BY table_rows`),
 		"unused|0|1|0\nusers|1|1|1\norders|2|1|1\norder_items|3|1|0")
 	requireEqual(t, queryText(t, f.db, `SELECT schema_name, SUM(table_rows) FROM information_schema.schemata
 		LEFT JOIN (SELECT * FROM information_schema.tables) t ON table_schema = schema_name GROUP BY 1 ORDER BY 1`),

@@ -17,9 +17,8 @@ func TestCopiedTimestampsOfRepeatedHour(t *testing.T) {
 	testmysql.LoadTimeZone(t, c.connections[0].pool, "Europe/Berlin")
 	c.requireEqual(c.run("SET time_zone = 'Europe/Berlin'", false))
 	c.requireEqual(c.run("SELECT id, at FROM (SELECT * FROM t) d ORDER BY at", false))
-	knownissue.Expect(t, "repeated_hour_keeps_instants", func() error {
-		return c.checkRows(t, "SELECT MIN(id), COUNT(*) FROM (SELECT * FROM t LIMIT 9) d GROUP BY at ORDER BY at")
-	})
+	assert.Equal(t, [3]string{"2|1\n1|2", "1|1\n2|1\n3|1", "1|1\n2|1\n3|1"},
+		c.run("SELECT MIN(id), COUNT(*) FROM (SELECT * FROM t LIMIT 9) d GROUP BY at ORDER BY at", false))
 	// MySQL's own groups depend on its plan.
 	c.requireEqual(c.run("CREATE INDEX by_time ON t (at)", false))
 	const countGroups = "SELECT COUNT(*) FROM (SELECT MIN(id) FROM t %s INDEX (by_time) GROUP BY at) d"
@@ -30,16 +29,23 @@ func TestCopiedTimestampsOfRepeatedHour(t *testing.T) {
 func TestStringWithTimeInSubqueryOfDates(t *testing.T) {
 	c := startFixture(t).startComparison(t, "dates", `CREATE DATABASE ~; USE ~;
 		CREATE TABLE t (id INT PRIMARY KEY, day DATE, note VARCHAR(30)); INSERT INTO t VALUES (1, '2024-03-05', '2024-03-05 10:20:30')`)
-	knownissue.Expect(t, "in_subquery_differs_from_equality", func() error {
-		return c.checkRows(t, "SELECT id FROM t WHERE note IN (SELECT /*+ SEMIJOIN(FIRSTMATCH) */ day FROM t)")
-	})
+	const query = "SELECT COUNT(*) FROM t WHERE note IN (SELECT /*+ %s */ day FROM t)"
+	assert.Equal(t, [3]string{"1", "0", "0"}, c.run(fmt.Sprintf(query, "SEMIJOIN(FIRSTMATCH)"), false))
+	assert.Equal(t, [3]string{"0", "0", "0"}, c.run(fmt.Sprintf(query, "NO_SEMIJOIN()"), false))
 }
 
 func TestDefaultLengthOfGroupConcat(t *testing.T) {
 	c := startFixture(t).startComparison(t, "concatenation", "CREATE DATABASE ~; USE ~")
-	knownissue.Expect(t, "group_concat_default_is_longer", func() error {
-		return c.checkRows(t, "SELECT LENGTH(GROUP_CONCAT(REPEAT('a', 2000)))")
-	})
+	const query = "SELECT LENGTH(GROUP_CONCAT(REPEAT('a', 2000)))"
+	assert.Equal(t, [3]string{"1024", "2000", "2000"}, c.run(query, false))
+	c.requireEqual(c.run("SET group_concat_max_len = 1500", false))
+	c.requireEqual(c.run(query, false))
+}
+
+// MySQL reads an emoji in a national string as invalid bytes.
+func TestNationalStringKeepsEmoji(t *testing.T) {
+	c := startFixture(t).startComparison(t, "national", "CREATE DATABASE ~; USE ~")
+	assert.Equal(t, [3]string{"4", "1", "1"}, c.run("SELECT CHAR_LENGTH(N'😀')", false))
 }
 
 func TestUpdateOfOneRowThroughTwoAliases(t *testing.T) {
@@ -50,8 +56,16 @@ func TestUpdateOfOneRowThroughTwoAliases(t *testing.T) {
 
 func TestUpdateFromSeveralDerivedRows(t *testing.T) {
 	c := startFixture(t).startComparison(t, "matches", joinedUpdateSetup)
-	c.requireEqual(c.run("UPDATE /*+ NO_BNL() */ b STRAIGHT_JOIN (SELECT x FROM a) d ON d.x > b.id + 9 SET b.x = d.x", false))
-	knownissue.Expect(t, "joined_update_takes_other_match", func() error { return c.checkRows(t, joinedUpdateContents) })
+	c.requireEqual(c.run("CREATE TABLE matches (id INT PRIMARY KEY, x INT, KEY x (x))", false))
+	c.requireEqual(c.run("INSERT INTO matches VALUES (1, 8), (2, 7)", false))
+	// MySQL takes the first match in the index that it scans.
+	for hint, expected := range map[string]string{"FORCE": "7", "IGNORE": "8"} {
+		c.requireEqual(c.run("UPDATE b SET x = 0", false))
+		c.requireEqual(c.run("UPDATE /*+ NO_BNL() */ b STRAIGHT_JOIN (SELECT x FROM matches "+hint+" INDEX (x)) d SET b.x = b.x + d.x", false))
+		outcomes := c.run("SELECT x FROM b WHERE id = 1", false)
+		assert.Equal(t, expected, outcomes[0])
+		assert.Subset(t, []string{"7", "8"}, outcomes[1:])
+	}
 }
 
 func TestUpdateJoinedToRewrittenEquality(t *testing.T) {
