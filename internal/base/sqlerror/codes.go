@@ -150,6 +150,7 @@ const (
 	WrongPasswordHash         Code = 1827
 	MalformedPacket           Code = 1835
 	UnsupportedAlgorithm      Code = 1845
+	AutoIncrementConflict     Code = 1869
 	QueryTimeout              Code = 3024
 	WrongLockName             Code = 3057
 	NamedLockDeadlock         Code = 3058

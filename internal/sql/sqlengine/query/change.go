@@ -239,8 +239,8 @@ func (t *target) encodeCurrentKey() []byte {
 	return t.schema.AppendKey(nil, t.source.Row)
 }
 
-// collectRows returns the rows of matches. Without ORDER BY they are in primary
-// key order, because that decides in MySQL whether a key update meets a duplicate,
+// collectRows returns the rows of matches. Without ORDER BY they are in index
+// order, because that decides in MySQL whether a key update meets a duplicate,
 // and which of several matches supplies the values of a row.
 func (c *change) collectRows(matches *output, reservation *scalar.Reservation) (rows [][]rowcodec.Value, err error) {
 	err = matches.run(func(row []rowcodec.Value) (err error) {
@@ -251,10 +251,27 @@ func (c *change) collectRows(matches *output, reservation *scalar.Reservation) (
 		return err
 	})
 	if err == nil && len(c.matches.order) == 0 {
-		order := c.listPrimaryKeyOrder()
+		order := append(c.listAssignedIndexOrder(), c.listPrimaryKeyOrder()...)
 		slices.SortStableFunc(rows, func(left, right []rowcodec.Value) int { return compareRows(order, left, right) })
 	}
 	return rows, err
+}
+
+// listAssignedIndexOrder returns the columns of a unique index that an UPDATE of one table assigns, if its conditions
+// restrict that index beyond the primary key. MySQL then scans it, so that "position = position - 1" meets no duplicate.
+func (c *change) listAssignedIndexOrder() []sortKey {
+	if len(c.from.tables) > 1 {
+		return nil
+	}
+	only := c.targets[0]
+	for _, index := range listUniqueIndexes(only.schema) {
+		position := slices.IndexFunc(index.Columns, func(columnIndex int) bool { return !slices.Contains(only.schema.Primary.Columns, columnIndex) })
+		if position >= 0 && slices.ContainsFunc(index.Columns, only.assigns) &&
+			isComparedWithConstant(termID{source: only.source, columnIndex: index.Columns[position]}, c.conditions) {
+			return only.listSortKeys(index, 0)
+		}
+	}
+	return nil
 }
 
 // listPrimaryKeyOrder returns the primary key columns of firstTable, and
@@ -275,8 +292,12 @@ func (c *change) listPrimaryKeyOrder() (order []sortKey) {
 }
 
 // listPrimarySortKeys takes the position of the table's first column in a joined row.
-func (t *table) listPrimarySortKeys(offset int) (keys []sortKey) {
-	for _, columnIndex := range t.schema.Primary.Columns {
+func (t *table) listPrimarySortKeys(offset int) []sortKey {
+	return t.listSortKeys(t.schema.Primary, offset)
+}
+
+func (t *table) listSortKeys(index *rowcodec.Index, offset int) (keys []sortKey) {
+	for _, columnIndex := range index.Columns {
 		keys = append(keys, sortKey{Expression: t.fields[columnIndex].Expression, position: offset + columnIndex})
 	}
 	return keys

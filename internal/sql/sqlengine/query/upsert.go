@@ -128,6 +128,9 @@ func (u *upsert) applyRows(builder *rowBuilder, mutations []kvclient.Mutation) (
 		counts, err := u.Transaction.Mutate(u.Context, toInsertIgnore(mutations[assertionCount+index]))
 		if err == nil && counts.AffectedRows == 0 {
 			counts, stored, err = u.updateDuplicate(builder, rows[index], builder.rowCount-len(rows)+index+1)
+			if err == nil && u.assigns(builder.autoIncrementIndex) {
+				err = builder.checkAssignedID(stored, rows[index+1:])
+			}
 		} else if err == nil {
 			builder.recordInsertedRow(stored)
 		}
@@ -138,6 +141,17 @@ func (u *upsert) applyRows(builder *rowBuilder, mutations []kvclient.Mutation) (
 		builder.recordLastRow(stored)
 	}
 	return total, nil
+}
+
+// checkAssignedID refuses an updated row with the generated value of one of pendingRows, which would then update it as its duplicate.
+func (b *rowBuilder) checkAssignedID(updated []rowcodec.Value, pendingRows [][]rowcodec.Value) error {
+	for _, run := range b.ids.runs {
+		offset := updated[b.autoIncrementIndex].Uint() - run[0][b.autoIncrementIndex].Uint()
+		if offset < uint64(len(run)) && slices.ContainsFunc(pendingRows, func(row []rowcodec.Value) bool { return &row[0] == &run[offset][0] }) {
+			return sqlerror.New(sqlerror.AutoIncrementConflict, "Auto-increment value in UPDATE conflicts with internally generated values")
+		}
+	}
+	return nil
 }
 
 func toInsertIgnore(mutation kvclient.Mutation) kvclient.Mutation {
