@@ -1,0 +1,35 @@
+# Zones, reboots and crash loops
+
+## Problem
+
+On 12 stores in three zones, a zone that was down for 60 s was copied into the other two. `status` was then healthy while 2,358 of 2,413
+partitions had two voters in one zone. A dead store voted until each copy ended, so a peer's reboot needed `store forget`. Each start of a
+store, and each new leading controller, reset the dead timeout.
+
+## Options
+
+| Question | Chosen | Rejected, by reasoning |
+|---|---|---|
+| What is saved | The start of the outage, the failure count and the sum of outages, written when they change | The observed silence: a leader that hears no store would stop the count. A wrong clock now only moves a repair |
+| When a voter is demoted | After 10 s, if the others are a bare majority | At the dead timeout, which triples the window for a blocking reboot. Always: four of five voters have no substitution |
+| A lost zone | Its replicas are awaited learners, and a partition with two voters counts as stable | Leaving such partitions alone: a sale would not be spread during the outage |
+| Leaderships | Restored to each store's share, without worsening the loads | A weight in the objective, which would also justify copies |
+
+## What failed
+
+- In a cut between two zones, the leading controller took the other zone for down. It now hands over to a member that exchanges requests with more stores.
+  Inside the loop that surveys running stores, that check took over 10 s, so it has its own.
+- Just after the cut healed, balancing copied replicas, because pending promotions distorted the loads. Disrupted stores now get no balancing copy for 30 s.
+- Stores reported that they were catching up, but the planner never read that.
+
+## Measurements
+
+Twelve stores on four CPUs with little data, one run each. No request failed in the stated periods.
+
+| Fault | Result | Longest request |
+|---|---|---|
+| A zone stops for 60 s, then the next; 2,413 partitions, 1,000 requests/s | No repair copy, and no partition with two voters in a zone | 0.10 s in the second outage |
+| A peer reboots 45 s after a store died; 109 partitions, 300 requests/s | None unavailable | 0.03 s, from 5 s after the reboot |
+| A store runs for 1.5 s of every 20 s; 1,000 requests/s | Empty within 126 s, after 673 operators | 0.41 s |
+
+Gigabytes on each store, and a zone's loss at the held rate, are not measured. A reboot within 10 s of a peer's failure still needs the operator.
