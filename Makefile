@@ -2,7 +2,7 @@ PROTOS ?= $(notdir $(wildcard internal/base/protocol/*.proto))
 PREFIX ?= /usr/local
 RELEASE = hotsplit-$(shell git describe --tags --match 'v*' --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: simulate build install dist compare demo test test-race test-race-controller test-chaos lint generate
+.PHONY: simulate build install dist compare demo test test-quick test-race test-race-controller test-chaos lint generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/hotsplit ./cmd/hotsplit
@@ -36,6 +36,10 @@ test:
 	go build ./...
 	go test -p $(PARALLEL_PACKAGE_COUNT) -timeout $(TEST_TIMEOUT) ./...
 	go -C peers test ./...
+
+# The unit tests that need only Go. The omitted packages take over 20 s each.
+test-quick:
+	go test $$(go list $(addprefix ./internal/,base/... control/... data/... kv/... sql/...) | grep -vE '/(dashboard|placement|sqlengine|store)$$')
 
 # The core packages whose tests run them inside the test process. Package placement has no goroutines.
 RACE_PACKAGES := base/transport base/workerpool control/controlclient kv/admission kv/kvclient kv/scan kv/txn \

@@ -1,0 +1,108 @@
+# Design decisions
+
+Each file gives a problem, the options that were tried, and the reason for the choice. [bugs](bugs) has one file for each bug.
+
+## Keys, splits and moves
+
+- [Values, collations and keys](values-and-keys.md)
+- [Width of the last hash](last-hash-width.md)
+- [The load model](load-model.md)
+- [When to split a hot value, and how many ways](hot-split.md)
+- [Answering a step with one plan](one-plan.md)
+- [Spreading large values before they are hot](large-values.md)
+- [Moving a hot seller's pieces from saturated stores](stop-and-stream.md)
+- [Snapshots and merges](snapshots-and-merges.md)
+- [Scatter width against batching](scatter-width.md)
+- [Balancing that stops](balancing.md)
+- [The controller: what it persists, and how it stays under one core](controller.md)
+- [Getting the partition map to 1,200 routers](route-distribution.md)
+
+## Replication and failures
+
+- [The shared Raft log](raft-log.md)
+- [Quorum reads against leases](reads.md)
+- [Applying a retried write once](deduplication.md)
+- [The 2 s failover](failover.md)
+- [Catching up from the log](catch-up.md)
+- [Old, empty and cloned disks](old-disks.md)
+- [Proving a restart current](restart-marker.md)
+- [Disks of sole voters](sole-voters.md)
+- [A demoted store returns as another fails](substitution.md)
+- [Slow and unreachable stores](slow-stores.md)
+- [Starting routers without a controller leader](catalog-copies.md)
+- [Versioned commands](cluster-version.md)
+- [A consistent backup without MVCC](backup.md)
+
+## Transactions and queries
+
+- [Transactions across partitions](two-phase-commit.md)
+- [Row locks](row-locks.md)
+- [Prepared increments](prepared-increments.md)
+- [Backoff after a conflict](conflict-backoff.md)
+- [Shortcuts that skip a validation or a lock](validation-shortcuts.md)
+- [Consistent queries without row versions](consistent-queries.md)
+- [A seller's newest orders](ordered-scans.md)
+- [Retention, copies and tables without a key](large-writes.md)
+- [Global secondary indexes](global-indexes.md)
+- [Column changes without a copy](column-changes.md)
+- [Explicit AUTO_INCREMENT values in another router's block](auto-increment.md)
+- [Named locks](named-locks.md)
+
+## SQL
+
+- [The MySQL listener: our own packet loop](mysql-listener.md)
+- [The SQL engine: which parts of go-mysql-server to use](sql-engine.md)
+- [One lexer and one parser](parser.md)
+- [Cached plans for point statements](plan-cache.md)
+- [Cached plans from the engine's planner](templates.md)
+- [Reusing the engine's plans](plan-reuse.md)
+- [Values and conversions, measured against MySQL 8.4](value-conversions.md)
+- [Comparing the structure of writes with MySQL](write-structures.md)
+- [Accounts](accounts.md)
+- [Connection ids and character sets](connection-ids-and-character-sets.md)
+- [Router memory](router-memory.md)
+
+## Speed
+
+- [Transport: frames on TCP](transport.md)
+- [The cost of applying a write](apply.md)
+- [Applying entries when rows are on disk](parallel-apply.md)
+- [Store and router CPU](store-cpu.md)
+- [From the client's socket to the store's handler](router-cpu.md)
+- [What an idle store costs](idle-cost.md)
+- [Disk reads for a key that is not cached](table-layout.md)
+- [Proving a hot seller's new orders absent](key-ceilings.md)
+- [The order mix on data that is on disk](cold-data.md)
+- [Reads during moves, flushes and compactions](background-work.md)
+- [Overload](overload.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [The load generator](load-generator.md)
+- [A benchmark that varies](varied-benchmark.md)
+- [Comparing with other databases](peers.md)
+- [Runs on separate machines](real-machines.md)
+- [One-machine measurements of f897b38](measurements-f897b38.md)
+- [Scale measurements up to f897b38](scale-f897b38.md)
+- [What the fixes of cluster version 3 cost the sale](cost-of-fixes.md)
+- [Load history and unknown state](load-history.md)
+
+## Tests and structure
+
+- [Deterministic simulation](simulation.md)
+- [Faults on real processes](chaos.md)
+- [Testing the safety rules directly](safety-scripts.md)
+- [Known kinds of fault and their tests](fault-coverage.md)
+- [The promise check](promise-check.md)
+- [The wrong answers of f897b38, and the test of each](reported-defects.md)
+- [Suspected wrong answers](leads-answers.md)
+- [Suspected faults in upgrades, limits and the operator's commands](leads-operations.md)
+- [Limits without a fix](limits-without-a-fix.md)
+- [Documents that promised different things](disagreeing-documents.md)
+- [One owner for each piece of state](type-split.md)
+
+## Cluster version 4
+
+- [Zones, reboots and crash loops](fleet-liveness.md)
+- [Snapshot transactions](snapshot-transactions.md)
