@@ -13,6 +13,9 @@ failed. One dump succeeded wrongly: it lacked rows that moved to a table created
 | The existing rounds of pins, whose second round carries the router's clock | Chosen. Equal change indexes in two rounds prove the instant, and the second round puts all later writes above the timestamp. No result depends on the hold. It waits for prepared writes, so a barrier takes over when they persist |
 | Always a barrier | Pauses every store for one seller's report |
 
+The first version took a seller only in the table group of the first query. Tables that name no group have their own, so 5 of 5 reports of orders and then items
+failed. The snapshot now has that seller in every table whose first partition column has the same name.
+
 The limits of 512 and 32 partitions between rounds and the barrier are estimates, not measurements.
 
 ## The catalog at the timestamp

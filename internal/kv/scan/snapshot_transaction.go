@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -70,7 +73,7 @@ func (c *Reader) RunTransactionQuery(
 		case missedKey != nil:
 			added = []kvclient.KeySpan{kvclient.NewPrefixSpan(missedKey)}
 			if missCount++; missCount == 1 {
-				added = appendNamedSellers(added, set.GetExtents())
+				added = appendNamedSellers(added, known, set.GetExtents())
 			} else if missCount <= maxDiscoveryMisses && sent.sentCount == 0 {
 				added = append(added, c.discoverSpans(ctx, body)...)
 			} else {
@@ -95,16 +98,43 @@ func (c *Reader) RunTransactionQuery(
 // maxDiscoveryMisses is how often a query may leave its snapshot before that gets a whole table group.
 const maxDiscoveryMisses = 3
 
-// appendNamedSellers adds the values of the first partition column that the conditions of extents name.
-func appendNamedSellers(spans []kvclient.KeySpan, extents []Extent) []kvclient.KeySpan {
+// appendNamedSellers adds the values of the first partition column that the conditions of extents name, also in related table groups.
+func appendNamedSellers(spans []kvclient.KeySpan, known *catalog.Snapshot, extents []Extent) []kvclient.KeySpan {
 	for _, extent := range extents {
+		schema := extent.Scan.Schema
+		relatedIDs := listRelatedGroups(known, schema)
 		for _, keys := range extent.Ranges {
-			if len(keys.Lower) >= rowcodec.IndexIDLength {
-				spans = append(spans, kvclient.NewPrefixSpan(getSellerPrefix(extent.Scan.Schema, keys.Prefix)))
+			if len(keys.Lower) < rowcodec.IndexIDLength { // The range is empty.
+				continue
+			}
+			prefix := getSellerPrefix(schema, keys.Prefix)
+			spans = append(spans, kvclient.NewPrefixSpan(prefix))
+			if hash := prefix[hashvector.GroupPrefixLength:]; len(hash) > 0 && hashvector.GetGroupID(prefix) == schema.Table.GroupId {
+				for _, groupID := range relatedIDs {
+					spans = append(spans, kvclient.NewPrefixSpan(append(hashvector.AppendGroupPrefix(nil, groupID), hash...)))
+				}
 			}
 		}
 	}
 	return spans
+}
+
+// listRelatedGroups returns the other groups with a table in schema's database whose first partition column has the same name.
+// Two tables whose whole primary key is that column, such as id, are unrelated.
+func listRelatedGroups(known *catalog.Snapshot, schema *rowcodec.Schema) (groupIDs []uint32) {
+	own := schema.Table
+	for _, other := range known.Catalog.Tables {
+		if other.GroupId != own.GroupId && other.Database == own.Database && len(own.PrimaryKeyColumnIds)+len(other.PrimaryKeyColumnIds) > 2 &&
+			hashvector.GetPrefixLength(other.Layout, 1) == hashvector.GetPrefixLength(own.Layout, 1) &&
+			strings.EqualFold(getSellerColumnName(other), getSellerColumnName(own)) {
+			groupIDs = append(groupIDs, other.GroupId)
+		}
+	}
+	return groupIDs
+}
+
+func getSellerColumnName(table *protocol.Table) string {
+	return table.Columns[slices.IndexFunc(table.Columns, func(column *protocol.Column) bool { return column.Id == table.PartitionColumnIds[0] })].Name
 }
 
 // discoverSpans runs body on the current rows, only to learn the spans of its lookups.

@@ -77,6 +77,13 @@ func checkReadOnlyWidening(c, other *client) {
 		c.expect("SELECT n FROM t WHERE seller = 2 AND id = 1", expected)
 		c.mustRun("ROLLBACK")
 	}
+	c.mustRunAll("CREATE TABLE notes (seller INT, id INT, PRIMARY KEY (seller, id))", "INSERT INTO notes VALUES (3, 1)",
+		"START TRANSACTION READ ONLY", "SELECT n FROM t WHERE seller = 3")
+	other.mustRunAll("UPDATE t SET n = 0 WHERE seller = 3", "DELETE FROM notes")
+	c.expect("SELECT id FROM notes WHERE seller = 3", "1")
+	c.mustRun("COMMIT")
+
+	c.createBalances()
 	c.mustRun("START TRANSACTION READ ONLY")
 	c.expect("SELECT SUM(b.n) FROM t a JOIN t b ON b.code = a.code + 2 WHERE a.seller = 1", "70")
 	other.mustRunAll("CREATE TABLE u (id INT PRIMARY KEY)", "INSERT INTO u VALUES (5)")
