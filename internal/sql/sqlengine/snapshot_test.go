@@ -18,7 +18,7 @@ func (c *client) mustRunAll(statements ...string) {
 func TestSnapshotTransactions(t *testing.T) {
 	f := startFixture(t)
 	for name, test := range map[string]func(c, other *client){
-		"changes": checkSnapshotsIgnoreChanges, "widening": checkReadOnlyWidening, "writes": checkWritesAfterSnapshot, "past": checkPastQueries,
+		"changes": checkSnapshotsIgnoreChanges, "widening": checkReadOnlyWidening, "writes": checkWritesAfterSnapshot,
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := f.connectToNewDatabase(t, "snapshot_"+name)
@@ -102,11 +102,17 @@ func checkWritesAfterSnapshot(c, other *client) {
 	}
 }
 
-func checkPastQueries(c, other *client) {
+// It has a cluster of its own, on which no snapshot has started the history.
+func TestPastQueries(t *testing.T) {
+	f := startFixture(t)
+	c := f.connectToNewDatabase(t, "past")
+	other := c.connectToOtherEngine(f)
 	getTime := func() rowcodec.Value {
 		time.Sleep(5 * time.Millisecond)
 		defer time.Sleep(5 * time.Millisecond)
-		return rowcodec.NewString(c.mustRun("SELECT NOW(6)"))
+		now := rowcodec.NewString(c.mustRun("SELECT NOW(6)"))
+		_, _ = c.run("SELECT n FROM t AS OF TIMESTAMP ?", now) // The stores' clocks can lag. This puts later writes above now.
+		return now
 	}
 	beforeTable := getTime()
 	c.createBalances()
