@@ -37,6 +37,14 @@ Purges do not wait, because they record history.
 After a write, queries return to validating the newest rows. MySQL shows the snapshot with the transaction's own writes, which is a state that never
 existed, and here the commit would fail whenever the two differ.
 
+## Measured
+
+One run each, on three local stores. At the peak of a sale of 5,000 requests/s, `mariadb-dump` and `mysqldump` with `--single-transaction` each wrote 51 MB in about 1 s.
+The worst window had a write p99 of 12 ms, and no request failed. All 15 two-query reports and 5 dumps beside a steady writer had equal sums.
+
+Once, `AS OF TIMESTAMP` showed a delete from 5 ms after its time, in the first half second of a cluster's first table. The probable cause is that a store
+ignores its wall clock until a peer has reported one.
+
 ## Not done
 
 Lists, the read-only commit of small queries, and the validation of retained reads remain. Covering snapshots for lists were not measured.

@@ -47,13 +47,14 @@ func TestWritesOnTableAboveTransactionLimits(t *testing.T) {
 		return err
 	}))
 
-	// The commit of a READ ONLY transaction does not repeat its first query, so the limit does not apply to that.
+	// The commit of a READ ONLY transaction repeats no query, so the limit does not apply.
 	for _, query := range []string{"SELECT COUNT(*) FROM logs", "SELECT age + 1 FROM logs ORDER BY id LIMIT 262143, 1"} {
 		f.Execute(db, "START TRANSACTION READ ONLY")
 		requireEqual(t, queryText(t, db, query), "262144")
 		f.Execute(db, "COMMIT")
 	}
-	f.Execute(db, "START TRANSACTION READ ONLY", "SELECT age FROM logs WHERE id = 1", "SELECT COUNT(*) FROM logs")
+	f.Execute(db, "START TRANSACTION READ ONLY", "SELECT age FROM logs WHERE id = 1", "SELECT COUNT(*) FROM logs", "COMMIT")
+	f.Execute(db, "BEGIN", "SELECT age FROM logs WHERE id = 1 FOR SHARE", "SELECT COUNT(*) FROM logs")
 	_, err = db.Exec("COMMIT")
 	requireErrorCode(t, err, sqlerror.TransactionTooLarge)
 
