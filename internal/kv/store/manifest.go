@@ -27,7 +27,7 @@ const (
 // checkManifest fails if a record of the current MANIFEST is invalid and another one follows. Pebble
 // would take it for the end of the file, and delete the table files that the later records name.
 //
-// It also fails if db has table files and only the first record is valid. That one lists the files without
+// It also fails if db, which may be nil, has table files and only the first record is valid. That one lists the files without
 // their sequence numbers, so Pebble would reuse those, and old values would hide newer ones.
 func checkManifest(db *pebble.DB, fileSystem vfs.FS, directory string) error {
 	description, err := pebble.Peek(directory, fileSystem)
@@ -41,7 +41,7 @@ func checkManifest(db *pebble.DB, fileSystem vfs.FS, directory string) error {
 	if offset, isDamaged := findDamagedRecord(data); isDamaged {
 		return fmt.Errorf("%s has an invalid record at offset %d: %w", description.ManifestFilename, offset, pebble.ErrCorruption)
 	}
-	if db.Metrics().Total().TablesCount > 0 && !hasSecondRecord(data) {
+	if db != nil && db.Metrics().Total().TablesCount > 0 && !hasSecondRecord(data) {
 		return fmt.Errorf("%s has lost its second record: %w", description.ManifestFilename, pebble.ErrCorruption)
 	}
 	return nil

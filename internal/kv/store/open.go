@@ -70,13 +70,6 @@ func (s *Store) closeTables() error {
 	return nil
 }
 
-// isDamage reports whether an error from reading the tables is caused by their content. Any other
-// failure of a system call, such as EIO, EMFILE or ENOSPC, says nothing about the files.
-func isDamage(err error) bool {
-	_, isSystemError := errors.AsType[syscall.Errno](err)
-	return err != nil && (!isSystemError || errors.Is(err, fs.ErrNotExist))
-}
-
 // openTablesReadOnly returns the damage that it finds. It sets s.db if any of the tables may be readable.
 func (s *Store) openTablesReadOnly() error {
 	fileSystem, directory := s.config.FS, s.getPath(tablesDirectoryName)
@@ -84,30 +77,26 @@ func (s *Store) openTablesReadOnly() error {
 		FS: fileSystem, ReadOnly: true, Logger: pebbleLogger{s},
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}, // The read fails.
 	}
-	db, damage := pebble.Open(directory, options)
-	if errors.Is(damage, pebble.ErrDBDoesNotExist) {
-		names, err := fileSystem.List(directory)
-		if err != nil {
-			return err
-		} else if !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") }) {
-			return errTablesMissing
-		}
+	db, openErr := pebble.Open(directory, options)
+	if _, isSystemError := errors.AsType[syscall.Errno](openErr); isSystemError && !isDamage(openErr) {
+		return openErr
 	}
-	if isDamage(damage) {
+	if openErr != nil {
 		options.FS, options.DisableConsistencyCheck = withoutOptionsFS{fileSystem}, true
 		var err error
-		if db, err = pebble.Open(directory, options); err != nil && !isDamage(err) {
-			return err
+		if hasForeignMerger(fileSystem, directory) {
+			return newIncompatibleTablesError(directory, openErr)
+		} else if db, err = pebble.Open(directory, options); err != nil {
+			return explainOpenError(fileSystem, directory, err)
 		}
-	}
-	if db == nil {
-		return damage
+		// The MANIFEST has checksums and is accepted, so an OPTIONS file or the size of a table file contradicts it.
+		openErr = newDamage("%v", openErr)
 	}
 	if err := checkManifest(db, fileSystem, directory); err != nil {
 		return errors.Join(err, db.Close())
 	}
 	s.db = db
-	return damage
+	return openErr
 }
 
 // withoutOptionsFS hides Pebble's OPTIONS files, which reading the tables does not need.
@@ -185,7 +174,7 @@ func (l openingLogger) Fatalf(format string, arguments ...any) {
 // findDamage fails if an earlier process has found a corrupt file, or the tables have lost a flush.
 func (s *Store) findDamage() error {
 	if _, err := s.config.FS.Stat(s.getPath(corruptionFileName)); !errors.Is(err, fs.ErrNotExist) {
-		return cmp.Or(err, errors.New("an earlier process has found a corrupt table file"))
+		return cmp.Or(err, newDamage("an earlier process has found a corrupt table file"))
 	}
 	isRebuilding := s.hasQuarantinedFiles() && !s.mayHaveLostSoleVoter()
 	for _, partitionID := range s.log.ListGroups() {
@@ -228,7 +217,7 @@ func (s *Store) checkLogsOfEmptyTables() error {
 // checkLogStart fails if the log of partitionID starts after appliedIndex. A log is truncated only up to a flushed entry.
 func (s *Store) checkLogStart(partitionID, appliedIndex uint64) error {
 	if stored, _ := s.log.GetState(partitionID); stored.BaseIndex > appliedIndex {
-		return fmt.Errorf("the tables of partition %d end at entry %d and its log starts after entry %d", partitionID, appliedIndex, stored.BaseIndex)
+		return newDamage("the tables of partition %d end at entry %d and its log starts after entry %d", partitionID, appliedIndex, stored.BaseIndex)
 	}
 	return nil
 }

@@ -67,7 +67,7 @@ func (s *Store) finishSalvage() error {
 }
 
 func (v *salvager) copyReplicas() error {
-	damage := errors.New("no table is readable")
+	damage := newDamage("no table is readable")
 	var partitionIDs []uint64
 	if v.db != nil {
 		damage = v.visitRecords(func(partitionID uint64, _ byte) error {
