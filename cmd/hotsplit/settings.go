@@ -20,13 +20,14 @@ type settingsView struct {
 	IsAutoSplit             bool    `json:"auto_split"`
 	StoreDeadTimeoutSeconds float64 `json:"store_dead_timeout_seconds"`
 	ZoneDeadTimeoutSeconds  float64 `json:"zone_dead_timeout_seconds"`
+	HistoryRetentionSeconds float64 `json:"history_retention_seconds"`
 }
 
 func newSettingsView(settings *protocol.ClusterSettings) settingsView {
 	return settingsView{
 		settings.ReplicationFactor, settings.MaxPartitionBytes, controller.GetSpreadValueBytes(settings),
 		!settings.AutoSplitDisabled, time.Duration(settings.StoreDeadTimeoutNanoseconds).Seconds(),
-		controller.GetZoneDeadTimeout(settings).Seconds(),
+		controller.GetZoneDeadTimeout(settings).Seconds(), time.Duration(settings.HistoryRetentionNanoseconds).Seconds(),
 	}
 }
 
@@ -38,6 +39,7 @@ type settingsFlags struct {
 	disableAutoSplit  bool
 	storeDeadTimeout  time.Duration
 	zoneDeadTimeout   time.Duration
+	historyRetention  time.Duration
 }
 
 func (f *settingsFlags) addSettingsFlags(command *cobra.Command) {
@@ -47,6 +49,7 @@ func (f *settingsFlags) addSettingsFlags(command *cobra.Command) {
 	addSpreadFlag(command, &f.spreadValueBytes)
 	flags.DurationVar(&f.storeDeadTimeout, "store-dead-timeout", controller.DefaultStoreDeadTimeout, "replace a store's replicas after this long without a heartbeat")
 	flags.DurationVar(&f.zoneDeadTimeout, "zone-dead-timeout", controller.DefaultZoneDeadTimeout, "rebuild the replicas of a zone that is down in the other zones after this long")
+	flags.DurationVar(&f.historyRetention, "history-retention", 0, "keep the past readable with AS OF TIMESTAMP for this long; above 0, every write also saves the old row")
 }
 
 func addSplitFlags(command *cobra.Command, maxPartitionBytes *int64, disableAutoSplit *bool) {
@@ -86,6 +89,9 @@ func (f *settingsFlags) applyTo(command *cobra.Command, settings *protocol.Clust
 	}
 	if flags.Changed("store-dead-timeout") {
 		settings.StoreDeadTimeoutNanoseconds = int64(f.storeDeadTimeout)
+	}
+	if flags.Changed("history-retention") {
+		settings.HistoryRetentionNanoseconds = int64(f.historyRetention)
 	}
 	if flags.Changed("zone-dead-timeout") {
 		settings.ZoneDeadTimeoutNanoseconds = int64(f.zoneDeadTimeout)

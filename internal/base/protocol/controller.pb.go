@@ -289,8 +289,11 @@ type ClusterSettings struct {
 	SpreadValueBytes *uint64 `protobuf:"varint,10,opt,name=spread_value_bytes,json=spreadValueBytes,proto3,oneof" json:"spread_value_bytes,omitempty"`
 	// Replaces the store dead timeout for the stores of a zone that is down. Zero means the default.
 	ZoneDeadTimeoutNanoseconds int64 `protobuf:"varint,20,opt,name=zone_dead_timeout_nanoseconds,json=zoneDeadTimeoutNanoseconds,proto3" json:"zone_dead_timeout_nanoseconds,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// How long the past stays readable with AS OF TIMESTAMP. It is zero by default, because every write then
+	// adds undo records. Set it if reading the past is worth that CPU time; see journal/history-on-demand.md.
+	HistoryRetentionNanoseconds int64 `protobuf:"varint,30,opt,name=history_retention_nanoseconds,json=historyRetentionNanoseconds,proto3" json:"history_retention_nanoseconds,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -361,6 +364,13 @@ func (x *ClusterSettings) GetSpreadValueBytes() uint64 {
 func (x *ClusterSettings) GetZoneDeadTimeoutNanoseconds() int64 {
 	if x != nil {
 		return x.ZoneDeadTimeoutNanoseconds
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetHistoryRetentionNanoseconds() int64 {
+	if x != nil {
+		return x.HistoryRetentionNanoseconds
 	}
 	return 0
 }
@@ -4134,7 +4144,7 @@ const file_controller_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x05 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x06 \x01(\tR\ferrorMessage\"\x0f\n" +
-	"\rControllerAck\"\xf2\x02\n" +
+	"\rControllerAck\"\xb6\x03\n" +
 	"\x0fClusterSettings\x12-\n" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\x12.\n" +
 	"\x13max_partition_bytes\x18\x02 \x01(\x04R\x11maxPartitionBytes\x12.\n" +
@@ -4142,7 +4152,8 @@ const file_controller_proto_rawDesc = "" +
 	"\x1estore_dead_timeout_nanoseconds\x18\x04 \x01(\x03R\x1bstoreDeadTimeoutNanoseconds\x121\n" +
 	"\x12spread_value_bytes\x18\n" +
 	" \x01(\x04H\x00R\x10spreadValueBytes\x88\x01\x01\x12A\n" +
-	"\x1dzone_dead_timeout_nanoseconds\x18\x14 \x01(\x03R\x1azoneDeadTimeoutNanosecondsB\x15\n" +
+	"\x1dzone_dead_timeout_nanoseconds\x18\x14 \x01(\x03R\x1azoneDeadTimeoutNanoseconds\x12B\n" +
+	"\x1dhistory_retention_nanoseconds\x18\x1e \x01(\x03R\x1bhistoryRetentionNanosecondsB\x15\n" +
 	"\x13_spread_value_bytes\"k\n" +
 	"\x11ListRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +

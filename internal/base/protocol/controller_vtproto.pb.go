@@ -158,6 +158,13 @@ func (m *ClusterSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryRetentionNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryRetentionNanoseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ZoneDeadTimeoutNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ZoneDeadTimeoutNanoseconds))
 		i--
@@ -3880,6 +3887,9 @@ func (m *ClusterSettings) SizeVT() (n int) {
 	if m.ZoneDeadTimeoutNanoseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ZoneDeadTimeoutNanoseconds))
 	}
+	if m.HistoryRetentionNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryRetentionNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5811,6 +5821,25 @@ func (m *ClusterSettings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ZoneDeadTimeoutNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryRetentionNanoseconds", wireType)
+			}
+			m.HistoryRetentionNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryRetentionNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

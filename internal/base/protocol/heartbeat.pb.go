@@ -887,7 +887,9 @@ type StoreHeartbeatResponse struct {
 	ControllerAddresses []string `protobuf:"bytes,5,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty"`
 	// The size from which leaders report a first-column value. Zero asks for none.
 	LargeValueBytes uint64 `protobuf:"varint,10,opt,name=large_value_bytes,json=largeValueBytes,proto3" json:"large_value_bytes,omitempty"`
-	ClusterVersion  uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// See ClusterSettings.
+	HistoryRetentionNanoseconds int64  `protobuf:"varint,45,opt,name=history_retention_nanoseconds,json=historyRetentionNanoseconds,proto3" json:"history_retention_nanoseconds,omitempty"`
+	ClusterVersion              uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// See STORE_ACTION_PARTIAL_FORGET. Each response replaces the list.
 	PartiallyForgottenStoreIds []uint64 `protobuf:"varint,30,rep,packed,name=partially_forgotten_store_ids,json=partiallyForgottenStoreIds,proto3" json:"partially_forgotten_store_ids,omitempty"`
 	// Nonempty while routers find this store much slower than the others.
@@ -964,6 +966,13 @@ func (x *StoreHeartbeatResponse) GetControllerAddresses() []string {
 func (x *StoreHeartbeatResponse) GetLargeValueBytes() uint64 {
 	if x != nil {
 		return x.LargeValueBytes
+	}
+	return 0
+}
+
+func (x *StoreHeartbeatResponse) GetHistoryRetentionNanoseconds() int64 {
+	if x != nil {
+		return x.HistoryRetentionNanoseconds
 	}
 	return 0
 }
@@ -1076,7 +1085,7 @@ const file_heartbeat_proto_rawDesc = "" +
 	"partitions\x12\x12\n" +
 	"\x04full\x18\a \x01(\bR\x04full\x122\n" +
 	"\tfollowers\x18\b \x03(\v2\x14.hotsplit.DescriptorR\tfollowers\x128\n" +
-	"\x18recovering_partition_ids\x18\t \x03(\x04R\x16recoveringPartitionIds\"\xd5\x03\n" +
+	"\x18recovering_partition_ids\x18\t \x03(\x04R\x16recoveringPartitionIds\"\x99\x04\n" +
 	"\x16StoreHeartbeatResponse\x120\n" +
 	"\x14full_report_required\x18\x01 \x01(\bR\x12fullReportRequired\x12A\n" +
 	"\x11newer_descriptors\x18\x02 \x03(\v2\x14.hotsplit.DescriptorR\x10newerDescriptors\x12*\n" +
@@ -1084,7 +1093,8 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x13forgotten_store_ids\x18\x04 \x03(\x04R\x11forgottenStoreIds\x121\n" +
 	"\x14controller_addresses\x18\x05 \x03(\tR\x13controllerAddresses\x12*\n" +
 	"\x11large_value_bytes\x18\n" +
-	" \x01(\x04R\x0flargeValueBytes\x12'\n" +
+	" \x01(\x04R\x0flargeValueBytes\x12B\n" +
+	"\x1dhistory_retention_nanoseconds\x18- \x01(\x03R\x1bhistoryRetentionNanoseconds\x12'\n" +
 	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12A\n" +
 	"\x1dpartially_forgotten_store_ids\x18\x1e \x03(\x04R\x1apartiallyForgottenStoreIds\x12\x1f\n" +
 	"\vslow_reason\x18\x1f \x01(\tR\n" +

@@ -281,6 +281,7 @@ func (m *StoreHeartbeatResponse) CloneVT() *StoreHeartbeatResponse {
 	r := new(StoreHeartbeatResponse)
 	r.FullReportRequired = m.FullReportRequired
 	r.LargeValueBytes = m.LargeValueBytes
+	r.HistoryRetentionNanoseconds = m.HistoryRetentionNanoseconds
 	r.ClusterVersion = m.ClusterVersion
 	r.SlowReason = m.SlowReason
 	if rhs := m.NewerDescriptors; rhs != nil {
@@ -788,6 +789,9 @@ func (this *StoreHeartbeatResponse) EqualVT(that *StoreHeartbeatResponse) bool {
 		}
 	}
 	if this.SlowReason != that.SlowReason {
+		return false
+	}
+	if this.HistoryRetentionNanoseconds != that.HistoryRetentionNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1593,6 +1597,13 @@ func (m *StoreHeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryRetentionNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryRetentionNanoseconds))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.SlowReason) > 0 {
 		i -= len(m.SlowReason)
 		copy(dAtA[i:], m.SlowReason)
@@ -2065,6 +2076,9 @@ func (m *StoreHeartbeatResponse) SizeVT() (n int) {
 	l = len(m.SlowReason)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HistoryRetentionNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryRetentionNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4356,6 +4370,25 @@ func (m *StoreHeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SlowReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryRetentionNanoseconds", wireType)
+			}
+			m.HistoryRetentionNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryRetentionNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6683,6 +6716,25 @@ func (m *StoreHeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SlowReason = stringValue
 			iNdEx = postIndex
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryRetentionNanoseconds", wireType)
+			}
+			m.HistoryRetentionNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryRetentionNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,6 +35,7 @@ func completeSettings(settings *protocol.ClusterSettings) (*protocol.ClusterSett
 		AutoSplitDisabled:           settings.GetAutoSplitDisabled(),
 		StoreDeadTimeoutNanoseconds: cmp.Or(settings.GetStoreDeadTimeoutNanoseconds(), int64(DefaultStoreDeadTimeout)),
 		ZoneDeadTimeoutNanoseconds:  int64(GetZoneDeadTimeout(settings)),
+		HistoryRetentionNanoseconds: settings.GetHistoryRetentionNanoseconds(),
 	}
 	switch factor := settings.ReplicationFactor; {
 	case factor != 1 && factor != 3 && factor != 5:
@@ -46,6 +47,8 @@ func completeSettings(settings *protocol.ClusterSettings) (*protocol.ClusterSett
 			"invalid spread size %d: expected 0 or at least %d bytes", spreadValueBytes, minPartitionBytes)
 	case time.Duration(settings.StoreDeadTimeoutNanoseconds) < storeDownTimeout:
 		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid store dead timeout %v: expected at least %v", time.Duration(settings.StoreDeadTimeoutNanoseconds), storeDownTimeout)
+	case settings.HistoryRetentionNanoseconds < 0:
+		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid history retention %v: expected 0 or more", time.Duration(settings.HistoryRetentionNanoseconds))
 	case GetZoneDeadTimeout(settings) < storeDownTimeout:
 		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid zone dead timeout %v: expected at least %v", GetZoneDeadTimeout(settings), storeDownTimeout)
 	}
@@ -75,10 +78,11 @@ func newPlacementConfig(settings *protocol.ClusterSettings) placement.Config {
 
 // FormatSettings describes settings in one line.
 func FormatSettings(settings *protocol.ClusterSettings) string {
-	return fmt.Sprintf("replication factor %d, max partition size %s, spread size %s, auto-split %t, store dead timeout %v, zone dead timeout %v",
+	return fmt.Sprintf("replication factor %d, max partition size %s, spread size %s, auto-split %t, store dead timeout %v, zone dead timeout %v, history retention %v",
 		settings.GetReplicationFactor(), humanize.IBytes(settings.GetMaxPartitionBytes()),
 		humanize.IBytes(GetSpreadValueBytes(settings)),
-		!settings.GetAutoSplitDisabled(), time.Duration(settings.GetStoreDeadTimeoutNanoseconds()), GetZoneDeadTimeout(settings))
+		!settings.GetAutoSplitDisabled(), time.Duration(settings.GetStoreDeadTimeoutNanoseconds()), GetZoneDeadTimeout(settings),
+		time.Duration(settings.GetHistoryRetentionNanoseconds()))
 }
 
 func (s *clusterState) setSettings(ctx context.Context, request *protocol.ClusterSettings) (*protocol.ControllerAck, error) {

@@ -155,6 +155,7 @@ func (h *heartbeater) send(request *protocol.StoreHeartbeatRequest) {
 		h.destroyer.dropGroups(response.DroppedGroupIds)
 	}
 	h.RaiseClusterVersion(clusterversion.Decode(response.ClusterVersion))
+	h.setHistoryRetention(time.Duration(response.HistoryRetentionNanoseconds))
 	h.valueSurveys.minBytes.Store(response.LargeValueBytes)
 	knownIDs := h.node.ListForgottenStores()
 	if slices.ContainsFunc(response.ForgottenStoreIds, func(storeID uint64) bool { return !slices.Contains(knownIDs, storeID) }) {

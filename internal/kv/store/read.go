@@ -89,6 +89,9 @@ func (q *read) start(payload []byte) {
 		return
 	}
 	q.replica, q.confirmation.Owner = r, q
+	if q.request.RetainsHistory {
+		q.store.addLease(&r.history.leases, q.confirmation.Timestamp, readLeaseDuration)
+	}
 	r.holds.update(&q.request)
 	q.submit()
 }
