@@ -13,7 +13,7 @@ func TestQuotientOfJavaScriptNumbers(t *testing.T) {
 	output := runProgram(t, "", "node", "testdata/node/execute.js", f.host, f.port, `[
 		["CREATE TABLE t (id INT PRIMARY KEY, half INT, product INT, quantity INT UNSIGNED)"], ["INSERT INTO t VALUES (1, 0, 0, 10)"],
 		["UPDATE t SET half = ? / ?, product = quantity * (? / ?)", [5, 2, -6, 2]], ["SELECT half, product FROM t"]]`)
-	requireEqual(t, output, "2|-30\n")
+	requireEqual(t, output, "3|-30\n")
 }
 
 func TestNodeMySQL2AfterSetNamesBinary(t *testing.T) {

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func TestBoundStringBesideTimeIsComparedAsTime(t *testing.T) {
@@ -64,7 +62,7 @@ func TestMySQLComparesBoundTimeInSubqueryByPlan(t *testing.T) {
 	c := startFixture(t).startComparison(t, "boundsubquery", derivedTimeSetup)
 	for hint, expectedInMySQL := range map[string]string{"SEMIJOIN()": "4", "NO_SEMIJOIN()": "0"} {
 		query := "SELECT COUNT(*) FROM t WHERE ? IN (SELECT /*+ " + hint + " */ opens FROM t)"
-		assert.Equal(t, [3]string{expectedInMySQL, "0", "0"}, c.runWithParameters(query, "10:00"), hint)
+		assert.Equal(t, [3]string{expectedInMySQL, "4", "4"}, c.runWithParameters(query, "10:00"), hint)
 	}
 }
 
@@ -78,17 +76,15 @@ func TestBoundStringTakesTypeOfFirstRow(t *testing.T) {
 	}
 }
 
-func TestBoundStringIsComparedAsTimeUnlikeMySQL(t *testing.T) {
+func TestBoundStringBesideComputedTime(t *testing.T) {
 	c := startFixture(t).startComparison(t, "stringastime", derivedTimeSetup)
 	for condition, parameters := range map[string][]any{
-		"TIME(opens) BETWEEN ? AND TIME(?)":               {"09:00:00", "11:00:00"},
+		"TIME(opens) BETWEEN ? AND TIME(?)":               {"09:00:00", "11:45:00"},
 		"TIME(opens) > COALESCE(?, NULL)":                 {"9:00"},
 		"TIME(opens) = ?":                                 {"2024-01-01T10:00:00Z"},
 		"(SELECT ? p HAVING p > TIME '09:30:00') IS NULL": {"9:00"},
 	} {
-		knownissue.Expect(t, "bound_value_compared_as_time", func() error {
-			return c.checkRows(t, "SELECT id FROM t WHERE "+condition+" ORDER BY id", parameters...)
-		})
+		assert.NoError(t, c.checkRows(t, "SELECT id FROM t WHERE "+condition+" ORDER BY id", parameters...))
 	}
 }
 

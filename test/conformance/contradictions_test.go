@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-// TestMySQLTruncatesQuotientOfPlaceholders shows that MySQL gives two results for 7 / 2, and that hotsplit keeps the fraction.
+// TestMySQLTruncatesQuotientOfPlaceholders shows that MySQL gives two results for 7 / 2, and that hotsplit does too.
 // The cases of one query also rebind its cached plan between quotients with and without a remainder.
 func TestMySQLTruncatesQuotientOfPlaceholders(t *testing.T) {
 	c := startFixture(t).startComparison(t, "truncated", "CREATE DATABASE ~; USE ~")
@@ -25,10 +25,10 @@ func TestMySQLTruncatesQuotientOfPlaceholders(t *testing.T) {
 		assert.Equal(t, [3]string{test.expectedInMySQL, test.expected, test.expected},
 			c.runWithParameters(query, test.dividend, "2"), "dividend %#v", test.dividend)
 	}
-	assert.Equal(t, [3]string{withoutFraction, withFraction, withFraction}, c.runWithParameters(query, 7, 2))
+	assert.Equal(t, [3]string{withoutFraction, withoutFraction, withoutFraction}, c.runWithParameters(query, 7, 2))
 	for range 2 {
 		assert.Equal(t, [3]string{"300", "300", "300"}, c.runWithParameters("SELECT 100 * (? / ?)", "6", "2"))
-		assert.Equal(t, [3]string{"300", "350", "350"}, c.runWithParameters("SELECT 100 * (? / ?)", "7", "2"))
+		assert.Equal(t, [3]string{"300", "300", "300"}, c.runWithParameters("SELECT 100 * (? / ?)", "7", "2"))
 	}
 }
 

@@ -4,9 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 const decimalTextSetup = `CREATE DATABASE ~; USE ~;
@@ -20,7 +19,7 @@ func TestDecimalOfSubqueryInTextColumn(t *testing.T) {
 		c.requireEqual(c.run("SELECT label FROM t", false))
 		c.requireEqual(c.run("UPDATE t SET label = ''", false))
 		c.requireEqual(c.run("UPDATE t SET label = "+value, false))
-		knownissue.Expect(t, "subquery_pads_decimal_in_text_column", func() error { return c.checkRows(t, "SELECT label FROM t") })
+		assert.NoError(t, c.checkRows(t, "SELECT label FROM t"))
 	}
 }
 

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 const derivedTimeSetup = `CREATE DATABASE ~; USE ~;
@@ -38,7 +36,8 @@ func TestTimeOfMaterializedDerivedTableIsComparedAsTime(t *testing.T) {
 		if index >= materializedCount {
 			continue
 		}
-		for condition := range strings.SplitSeq(conditions, ";") {
+		// For the omitted condition, see TestMySQLMissesBoundTimeInList in test/parametersweep.
+		for condition := range strings.SplitSeq(strings.Replace(conditions, " x IN (@, '8:00');", "", 1), ";") {
 			for _, parameter := range []string{"10:00", "9:00:00"} {
 				query := formatQuery(condition, "?")
 				assert.Empty(t, c.describeDifference(c.runWithParameters(query, parameter)), "%s with %s", query, parameter)
@@ -62,7 +61,7 @@ func TestComputedConstantBesideMaterializedTime(t *testing.T) {
 	}
 }
 
-func TestComputedTimeIsComparedAsString(t *testing.T) {
+func TestPlaceholderTakesTypeOfComputedTime(t *testing.T) {
 	c := startFixture(t).startComparison(t, "timeasstring", derivedTimeSetup)
 	for condition, parameter := range map[string]string{
 		"TIME(opens) > ?":                              "",
@@ -71,9 +70,7 @@ func TestComputedTimeIsComparedAsString(t *testing.T) {
 		"? IN (SELECT opens FROM t)":                   "10:00",
 		"COALESCE(?, opens) + INTERVAL 1 HOUR IS NULL": "09:30",
 	} {
-		knownissue.Expect(t, "derived_time_compared_as_string", func() error {
-			return c.checkRows(t, "SELECT id FROM t WHERE "+condition+" ORDER BY id", parameter)
-		})
+		assert.NoError(t, c.checkRows(t, "SELECT id FROM t WHERE "+condition+" ORDER BY id", parameter))
 	}
 }
 

@@ -88,6 +88,6 @@ func TestQuotientOfPlaceholdersBesideBigint(t *testing.T) {
 		c.requireEqual(c.run("SELECT huge FROM t ORDER BY id", false))
 	}
 	for _, query := range []string{"SELECT 9007199254740993 + ? / ?", "SELECT CAST(9007199254740993 + ? / ? + 0.0 AS SIGNED)"} {
-		knownissue.Expect(t, "placeholder_quotient_rounds_bigint", func() error { return c.checkRows(t, query, "9", "4") })
+		assert.NoError(t, c.checkRows(t, query, "9", "4"))
 	}
 }

@@ -3,6 +3,8 @@ package conformance
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
@@ -34,7 +36,7 @@ func TestConstantWithMoreDigitsThanItsColumn(t *testing.T) {
 		"SELECT id FROM t WHERE opens = (SELECT '10:00:00.4' FROM DUAL WHERE 1)",
 		"SELECT id FROM t WHERE opens IN ((SELECT '10:00:00.4'), '8:00')",
 	} {
-		knownissue.Expect(t, "precise_constant_misses_time", func() error { return c.checkRows(t, query) })
+		assert.NoError(t, c.checkRows(t, query))
 	}
 }
 
@@ -44,6 +46,6 @@ func TestResultTypeOfFunctionOfPlaceholders(t *testing.T) {
 		"SELECT GREATEST(?, ?, 2.50)":           {7, "10"},
 		"SELECT DATE_ADD(?, INTERVAL ? MINUTE)": {"2024-03-05T10:20:30", "1e3"},
 	} {
-		knownissue.Expect(t, "placeholders_give_other_result_type", func() error { return c.checkRows(t, query, parameters...) })
+		assert.NoError(t, c.checkRows(t, query, parameters...))
 	}
 }

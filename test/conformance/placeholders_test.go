@@ -184,7 +184,7 @@ func TestQuotientOfPlaceholdersInIntegerColumn(t *testing.T) {
 	c.compareWithParameters("UPDATE t SET n = quantity + ? / ?", "5", "2")
 	c.compareWithParameters("UPDATE t SET n = quantity * (? / ?)", -6, 2)
 	c.compareWithParameters("UPDATE t SET n = quantity * (? / ?)", "8", -2)
-	require.Equal(t, [3]string{"0", "1000000000", "1000000000"}, c.runWithParameters("SELECT CAST(3000000000 * (? / ?) AS SIGNED)", "1", "3"))
+	require.Equal(t, [3]string{"0", "0", "0"}, c.runWithParameters("SELECT CAST(3000000000 * (? / ?) AS SIGNED)", "1", "3"))
 }
 
 func TestQuotientOfSignedParametersBesideUnsignedColumn(t *testing.T) {

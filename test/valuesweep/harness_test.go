@@ -209,6 +209,8 @@ func (w *worker) readValues(connection *sql.Conn, current statement) (values []s
 // inexactFunctionPattern matches the functions whose last digits depend on the math library.
 var inexactFunctionPattern = regexp.MustCompile(`\b(EXP|LN|LOG\d*|POW|A?(SIN|COS|TAN2?)|COT)\(`)
 
+var utcDateTimePattern = regexp.MustCompile(`^[\d-]+T[\d:.]+Z$`)
+
 const nullText = "<NULL>"
 
 var nullOperandPattern = regexp.MustCompile(`\bNULL\b`)
@@ -239,6 +241,15 @@ var refusalCodes = []uint16{1235, 1267, 1292, 1300, 1301, 1406, 1525, 1690, 3156
 func (w *worker) check(c testCase) {
 	w.checkedCount.Add(1)
 	c.addEquivalents(w.respellISODateTimes)
+	if w.timeZone == "+00:00" && len(c.parameters) > 0 { // Only hotsplit knows the suffix "Z".
+		respelled := slices.Clone(c.parameters)
+		for index, parameter := range respelled {
+			if text, isText := parameter.(string); isText && utcDateTimePattern.MatchString(text) {
+				respelled[index] = strings.TrimSuffix(text, "Z")
+			}
+		}
+		c.equivalents = append(c.equivalents, statement{c.text, respelled})
+	}
 	expected := w.run(w.reference, c.statement, c.verification)
 	outcomes := []outcome{w.run(w.engine, c.statement, c.verification), w.run(w.cached, c.statement, c.verification)}
 	// The engine can also refuse while it prepares, when it takes all parameters for NULL.

@@ -16,4 +16,5 @@ const (
 	JSONTooDeep           Code = 3157
 	NullJSONKey           Code = 3158
 	JSONPathNotInArray    Code = 3165
+	UnequalBitOperands    Code = 3513
 )

@@ -82,7 +82,7 @@ type resultType struct {
 	integerDigits, scale int
 	// Nil for a string that derives from constants only.
 	collation *rowcodec.Collation
-	// isPadded marks a computed decimal, whose trailing zeros MySQL may not show in a string.
+	// isPadded marks a computed decimal, datetime or time, which MySQL may show with other trailing zeros.
 	isPadded bool
 }
 
@@ -133,7 +133,7 @@ func (c *compiler) compile(node *Node) resultType {
 	start := c.beginCall(node.operator)
 	result := c.compileOperands(node, start)
 	c.endCall(start)
-	result.isPadded = result.kind == rowcodec.KindDecimal
+	result.isPadded = result.kind == rowcodec.KindDecimal || result.kind == rowcodec.KindDateTime || result.kind == rowcodec.KindTime
 	return result
 }
 

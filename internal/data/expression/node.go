@@ -58,8 +58,6 @@ type Node struct {
 	index    int
 	value    rowcodec.Value
 	operands []*Node
-	// isPlaceholder tells a bound parameter from one that stands for a literal.
-	isPlaceholder bool
 }
 
 // NewConstant returns a literal. The Node retains the bytes that value aliases.

@@ -35,9 +35,6 @@ func getColumnType(column *rowcodec.Column) resultType {
 // JSON, so it gets no stored document, and callers must check the inserted rows for marks.
 func (c *compiler) compileAssignedValue(column *rowcodec.Column, node *Node) {
 	if value, ok := c.getConstant(node); ok {
-		if node.isPlaceholder {
-			value = ConvertAssignedPlaceholder(value, column)
-		}
 		converted, err := column.ConvertInput(value, time.UTC, 1)
 		if c.require(err == nil); converted.Kind() == rowcodec.KindEnum {
 			converted = rowcodec.NewUint(converted.Uint())
@@ -73,7 +70,7 @@ func (c *compiler) compileNumber(node *Node) resultType {
 }
 
 func (c *compiler) compileArithmetic(node *Node) resultType {
-	left, right := c.compileArithmeticOperands(node.operands[0], node.operands[1])
+	left, right := c.compileNumber(node.operands[0]), c.compileNumber(node.operands[1])
 	result := resultType{kind: rowcodec.GetArithmeticKind(left.kind, right.kind)}
 	switch {
 	case result.kind == rowcodec.KindNull:
@@ -92,7 +89,6 @@ func (c *compiler) compileArithmetic(node *Node) resultType {
 }
 
 func (c *compiler) compileNegation(operand *Node) resultType {
-	c.refuseBoundString(operand)
 	result := c.compileNumber(operand)
 	if c.getColumn(operand) == nil && result.kind.IsInteger() {
 		// MySQL makes the negation of some constant expressions a decimal.

@@ -24,10 +24,9 @@ type execution struct {
 	countsFoundRows bool
 	writer          *mysqlserver.ResultWriter
 	schema          *rowcodec.Schema
-	// values holds parameterCount parameters, then the plan's derived values.
-	values         []rowcodec.Value
-	parameterCount int
-	now            time.Time // Zero until getNow.
+	// values holds the parameters, then the plan's derived values.
+	values []rowcodec.Value
+	now    time.Time // Zero until getNow.
 	// returnedRowCount counts the rows of a SELECT.
 	returnedRowCount int64
 	// skippedRowCount counts those before its OFFSET, and scannedRowCount all that it has read.
@@ -97,7 +96,6 @@ func (e *execution) getNow() time.Time {
 var clockResolutions = [...]time.Duration{1e9, 1e8, 1e7, 1e6, 1e5, 1e4, 1e3}
 
 func (e *execution) appendDerivedValues(plan *plan) {
-	e.parameterCount = len(e.values)
 	for _, derived := range plan.DerivedValues {
 		value := derived.Constant
 		if scale := derived.ClockScale; derived.IsClock {

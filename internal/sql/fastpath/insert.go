@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/mysqlserver"
@@ -38,8 +37,6 @@ func (i *insertOperation) run(ctx context.Context, e *execution) (result mysqlse
 			value := e.values[valueIndexes[columnIndex]]
 			if columnIndex == i.AutoIncrementColumn && generatedID != 0 {
 				value = rowcodec.NewUint(generatedID + uint64(rowIndex))
-			} else if valueIndexes[columnIndex] < e.parameterCount {
-				value = expression.ConvertAssignedPlaceholder(value, column)
 			}
 			if row[columnIndex], err = column.ConvertInput(value, time.UTC, rowIndex+1); err != nil {
 				return result, ErrUnsupported

@@ -12,5 +12,5 @@ func TestTemplateDescribesIntegerPlaceholders(t *testing.T) {
 	source := newTestSource("UPDATE orders SET status = status + ? - ? WHERE seller = ? AND id = ?", true)
 	plan := buildPlan(source, newTestSnapshot(t, 1), newTestAccount())
 	require.NotNil(t, plan.operation)
-	require.Equal(t, []rowcodec.Kind{rowcodec.KindInt, rowcodec.KindInt, rowcodec.KindNull, rowcodec.KindNull}, plan.ParameterKinds)
+	require.Equal(t, []rowcodec.Kind{rowcodec.KindInt, rowcodec.KindInt, rowcodec.KindInt, rowcodec.KindInt}, plan.ParameterTypes.ListKinds())
 }

@@ -3,6 +3,7 @@ package fastpath
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -10,6 +11,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/lexer"
 	"github.com/hotsplit/hotsplit/internal/sql/mysqlserver"
+	"github.com/hotsplit/hotsplit/internal/sql/resolve"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
 )
 
@@ -80,6 +82,7 @@ type Statement struct {
 	session *Session
 	source  planSource
 	plan    *plan
+	binder  resolve.Binder
 }
 
 // Prepare binds text to the current database. It does not validate text.
@@ -107,11 +110,12 @@ func (s *Statement) Describe(ctx context.Context) (parameterKinds []rowcodec.Kin
 	// A longer statement's plan would not be kept, and its memory is not reserved.
 	if len(s.source.Text) <= maxPlanBytes && session.AllowsPlanCache() {
 		if plan := s.getPlan(); s.session.canRunTemplate(plan) {
-			return plan.ParameterKinds, plan.columns, nil
+			s.binder.SetDerivedTypes(plan.ParameterTypes, plan.catalogVersion)
+			return plan.ParameterTypes.ListKinds(), plan.columns, nil
 		}
 	}
-	parameterKinds, described, err := session.Prepare(ctx, s.source.Text)
-	return parameterKinds, convertColumns(described), err
+	described, err := session.Prepare(ctx, s.source.Text, &s.binder)
+	return s.binder.GetTypes().ListKinds(), convertColumns(described), err
 }
 
 // Execute runs the statement, and may overwrite parameters. isTemplate is false if the engine ran it.
@@ -123,14 +127,28 @@ func (s *Statement) Execute(
 	if s.session.session.AllowsPlanCache() && e.reserveValues(bound.Text) {
 		if plan := s.getPlan(); plan.parsed != nil && plan.parsed.AcceptsParameters(parameters) {
 			e.values, bound.Plan = append(e.values, parameters...), plan.general
-			if result, err = s.session.runTemplate(ctx, plan, e, writer); !errors.Is(err, ErrUnsupported) {
-				return result, true, err
+			if s.bindTemplate(plan, e.values) {
+				if result, err = s.session.runTemplate(ctx, plan, e, writer); !errors.Is(err, ErrUnsupported) {
+					return result, true, err
+				}
 			}
 		}
 	}
 	e.memory.Release(&e.charge)
+	bound.Binder = &s.binder
 	result, err = s.session.runOnEngine(ctx, bound, parameters, writer)
 	return result, false, err
+}
+
+// bindTemplate converts values, in place, to the types of their placeholders, and reports whether a template can use them.
+func (s *Statement) bindTemplate(plan *plan, values []rowcodec.Value) bool {
+	if plan.ParameterTypes == nil {
+		return len(values) == 0
+	}
+	if !s.binder.IsCurrent(plan.catalogVersion) {
+		s.binder.SetDerivedTypes(plan.ParameterTypes, plan.catalogVersion)
+	}
+	return s.session.session.AllowsTemplates() && s.binder.Bind(values, time.UTC)
 }
 
 func (s *Session) canRunTemplate(plan *plan) bool {

@@ -73,7 +73,7 @@ type Session interface {
 
 // Statement is a prepared statement of one Session.
 type Statement interface {
-	// GetParameterKinds returns an integer kind or KindNull for each parameter.
+	// GetParameterKinds returns the kind of each parameter, or KindNull if it is unknown.
 	GetParameterKinds() []rowcodec.Kind
 	// GetColumns returns the result columns, if they are known before execution.
 	GetColumns() []Column

@@ -112,8 +112,8 @@ func newStringParameter(fieldType FieldType, data []byte) rowcodec.Value {
 	}
 }
 
-// decodeDateTime returns an impossible date as a string, so that the statement
-// treats it like the same literal.
+// decodeDateTime returns an impossible date, or one with a UTC offset, as a string, so that
+// the statement treats it like the same literal.
 func decodeDateTime(fields *decoder, fieldType FieldType) rowcodec.Value {
 	// Trailing zero fields are omitted, and reads past the end return zero.
 	parts := decoder{rest: fields.readBytes(fields.readUint(1))}
@@ -126,6 +126,9 @@ func decodeDateTime(fields *decoder, fieldType FieldType) rowcodec.Value {
 		return rowcodec.NewString(fmt.Sprintf("%04d-%02d-%02d %02d:%02d:%02d", year, month, day, hour, minute, second))
 	case fieldType == TypeDate:
 		return rowcodec.NewDate(instant)
+	case len(parts.rest) >= 2:
+		zone := time.FixedZone("", 60*int(int16(parts.readUint(2))))
+		return rowcodec.NewString(instant.Format("2006-01-02 15:04:05.999999") + instant.In(zone).Format("-07:00"))
 	default:
 		return rowcodec.NewDateTime(instant, getFractionScale(microsecond))
 	}

@@ -1,6 +1,7 @@
 package mysqlserver
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -34,11 +35,21 @@ type preparedStatement struct {
 
 // parameterDefinitions describes a parameter of each kind. A driver whose language has
 // only doubles, such as mysql2, binds an integer only where the definition asks for one.
-var parameterDefinitions = map[rowcodec.Kind][]byte{
-	rowcodec.KindNull: (&Column{Name: "?", CollationID: binaryCollationID, Type: TypeVarString}).appendDefinition(nil),
-	rowcodec.KindInt:  (&Column{Name: "?", CollationID: binaryCollationID, Type: TypeLongLong}).appendDefinition(nil),
-	rowcodec.KindUint: (&Column{Name: "?", CollationID: binaryCollationID, Type: TypeLongLong, Flags: FlagUnsigned}).appendDefinition(nil),
-}
+var parameterDefinitions = func() map[rowcodec.Kind][]byte {
+	const textCollationID = 45
+	definitions := map[rowcodec.Kind][]byte{}
+	for kind, column := range map[rowcodec.Kind]Column{
+		rowcodec.KindNull: {Type: TypeVarString}, rowcodec.KindBytes: {Type: TypeVarString},
+		rowcodec.KindString: {Type: TypeVarString, CollationID: textCollationID},
+		rowcodec.KindInt:    {Type: TypeLongLong}, rowcodec.KindUint: {Type: TypeLongLong, Flags: FlagUnsigned},
+		rowcodec.KindDecimal: {Type: TypeDecimal, Decimals: rowcodec.MaxDecimalScale}, rowcodec.KindDouble: {Type: TypeDouble},
+		rowcodec.KindDate: {Type: TypeDate}, rowcodec.KindDateTime: {Type: TypeDateTime, Decimals: 6}, rowcodec.KindTime: {Type: TypeTime, Decimals: 6},
+	} {
+		column.Name, column.CollationID = "?", cmp.Or(column.CollationID, binaryCollationID)
+		definitions[kind] = column.appendDefinition(nil)
+	}
+	return definitions
+}()
 
 func describeParameters(kinds []rowcodec.Kind) *ColumnSet {
 	definitions := make([][]byte, len(kinds))
@@ -129,8 +140,8 @@ func (c *connection) clearLongData(prepared *preparedStatement) {
 }
 
 func (p *preparedStatement) getMetadataBytes() int {
-	const statementBytes, columnBytes = 384, 96
-	return statementBytes + columnBytes*len(p.statement.GetColumns()) + 3*p.binder.parameterCount
+	const statementBytes, columnBytes, parameterBytes = 448, 96, 3
+	return statementBytes + columnBytes*len(p.statement.GetColumns()) + parameterBytes*p.binder.parameterCount
 }
 
 func (c *connection) chargeStatements() error {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/resolve"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 )
 
@@ -110,9 +111,10 @@ func testMemoryLimit(_ *testing.T, _ *fixture, c *client) {
 func testPrepare(t *testing.T, _ *fixture, c *client) {
 	c.mustRun("CREATE TABLE t (id INT UNSIGNED PRIMARY KEY, name VARCHAR(5) NOT NULL)")
 	const query = "SELECT a.id AS x, b.name, SUM(a.id) FROM t a LEFT JOIN t b ON b.id = ? GROUP BY 1 LIMIT ?"
-	parameterKinds, columns, err := c.Prepare(t.Context(), query)
-	if err != nil || len(parameterKinds) != 2 || len(columns) != 3 {
-		t.Fatalf("Prepare = %d parameters, %d columns, error %v; expected 2 and 3", len(parameterKinds), len(columns), err)
+	var binder resolve.Binder
+	columns, err := c.Prepare(t.Context(), query, &binder)
+	if err != nil || len(binder.GetTypes()) != 2 || len(columns) != 3 {
+		t.Fatalf("Prepare = %d parameters, %d columns, error %v; expected 2 and 3", len(binder.GetTypes()), len(columns), err)
 	}
 	for index, expected := range []Column{
 		{"TestPrepare", "a", "t", "x", "id", 63, 10, 3, flagNotNull | flagPrimaryKey | flagUnsigned, 0},

@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/resolve"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -57,6 +58,10 @@ type execution struct {
 	parameters []rowcodec.Value
 	sink       RowSink
 	snapshot   *catalog.Snapshot
+	// binder, which is nil without placeholders, converts boundValues to parameters of parameterTypes.
+	binder         *resolve.Binder
+	boundValues    []rowcodec.Value
+	parameterTypes resolve.Parameters
 	// isCatalogUnconfirmed says that the latest refresh of snapshot failed.
 	isCatalogUnconfirmed bool
 	// usesSnapshotCatalog is set by selectCatalog.
@@ -103,7 +108,7 @@ func (s *Session) ExecutePrepared(
 	if _, showsWarnings := statement.Node.(*syntax.ShowWarnings); !showsWarnings {
 		s.diagnostics.clear()
 	}
-	if err := x.runInDatabase(prepared.Database, statement); err != nil {
+	if err := x.runPrepared(&prepared, statement); err != nil {
 		return Result{}, err
 	}
 	rowCount := int64(x.result.AffectedRows)
@@ -118,12 +123,12 @@ func (s *Session) ExecutePrepared(
 	return x.result, nil
 }
 
-// Prepare checks a statement and describes it. It keeps no state: the caller
-// passes the result of BindStatement to ExecutePrepared.
-func (s *Session) Prepare(ctx context.Context, text string) (parameterKinds []rowcodec.Kind, columns []Column, err error) {
+// Prepare checks a statement, describes its result and stores the types of its placeholders in binder.
+// The caller passes binder and the result of BindStatement to ExecutePrepared.
+func (s *Session) Prepare(ctx context.Context, text string, binder *resolve.Binder) (columns []Column, err error) {
 	x, finish := s.startExecution(ctx, text, &err)
 	defer finish()
-	return x.prepare(text)
+	return x.prepare(text, binder)
 }
 
 // startExecution returns the function to defer. It converts *err, and turns a
@@ -177,38 +182,35 @@ func (x *execution) parse(text string, mode syntax.Mode) (*syntax.Statement, err
 	}})
 }
 
-func (x *execution) prepare(text string) (parameterKinds []rowcodec.Kind, columns []Column, err error) {
+func (x *execution) prepare(text string, binder *resolve.Binder) (columns []Column, err error) {
 	statement, err := x.parse(text, x.settings.mode)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	x.parameters = make([]rowcodec.Value, statement.ParameterCount)
+	_, isWrite := statement.Node.(ast.Write)
+	switch statement.Node.(type) {
+	case *syntax.Prepare, *syntax.Execute, *syntax.Deallocate:
+		return nil, sqlerror.New(sqlerror.NotPreparable, "PREPARE, EXECUTE and DEALLOCATE cannot be prepared")
+	}
+	if isWrite && x.getCharacteristics().isReadOnly {
+		return nil, errReadOnly
+	}
 	x.selectCatalog(statement.Node)
 	err = x.retryWithNewerCatalog(func() error {
-		compiler := x.newStatement()
-		parameterKinds = make([]rowcodec.Kind, statement.ParameterCount)
-		compiler.IsPreparing, compiler.ParameterKinds = true, parameterKinds
-		switch node := statement.Node.(type) {
-		case ast.Query:
-			relation, err := compiler.CompileSelect(node)
-			if compiler.IsForUpdate && x.getCharacteristics().isReadOnly {
-				return errReadOnly
-			} else if err == nil && statement.Into == nil {
-				columns = DescribeFields(relation.Fields)
-			}
+		parameters := make(resolve.Parameters, statement.ParameterCount)
+		compiler, fields, err := x.resolveTypes(statement, parameters)
+		switch {
+		case fields != nil && compiler.IsForUpdate && x.getCharacteristics().isReadOnly:
+			return errReadOnly
+		case err != nil:
 			return err
-		case ast.Write:
-			if x.getCharacteristics().isReadOnly {
-				return errReadOnly
-			}
-			_, err := compiler.CompileWrite(node)
-			return err
-		case *syntax.Prepare, *syntax.Execute, *syntax.Deallocate:
-			return sqlerror.New(sqlerror.NotPreparable, "PREPARE, EXECUTE and DEALLOCATE cannot be prepared")
+		case fields != nil && statement.Into == nil:
+			columns = DescribeFields(fields)
 		}
+		binder.SetDerivedTypes(parameters, x.snapshot.GetVersion())
 		return nil
 	})
-	return parameterKinds, columns, err
+	return columns, err
 }
 
 func (x *execution) runStatement(statement *syntax.Statement) error {
@@ -221,6 +223,11 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 		}
 	}
 	x.selectCatalog(statement.Node)
+	if x.binder != nil { // retryWithNewerCatalog binds the parameters, and not every statement calls it.
+		if err := x.retryWithNewerCatalog(func() error { return nil }); err != nil {
+			return err
+		}
+	}
 	switch node := statement.Node.(type) {
 	case nil:
 		return nil
@@ -306,7 +313,10 @@ func (x *execution) retryWithNewerCatalog(attempt func() error) error {
 	}
 	for attemptCount := 1; ; {
 		x.snapshot = x.getCatalog()
-		err := attempt()
+		err := x.bindParameters()
+		if err == nil {
+			err = attempt()
+		}
 		if err == nil || !mayBeStale(err) {
 			return err
 		}
@@ -347,7 +357,7 @@ func (x *execution) newStatement() *query.Statement {
 		Environment: &scalar.Environment{
 			Context: x.ctx, Session: expressionSession{x}, Parameters: x.parameters, Now: x.startTime,
 			Location: x.settings.location, Collation: x.settings.collation, Memory: &x.memory,
-			MaxGroupBytes: int(x.systemVariables["group_concat_max_len"].Uint()),
+			ParameterTypes: x.parameterTypes, MaxGroupBytes: int(x.systemVariables["group_concat_max_len"].Uint()),
 		},
 		Tables: x, AutoIncrement: x.engine, Client: x.engine.kv, Transaction: x.transaction,
 		RequiresFullGrouping: x.settings.requiresFullGrouping,

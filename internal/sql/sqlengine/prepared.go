@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/sql/resolve"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -21,6 +22,8 @@ type PreparedStatement struct {
 	Mode           syntax.Mode
 	// Plan, unless nil, stands for Text. It requires AllowsPlanCache.
 	Plan *Plan
+	// Binder keeps the types of the placeholders between executions. If it is nil, each execution is the first.
+	Binder *resolve.Binder
 }
 
 // BindStatement binds text to the current database and grammar. It does not validate text.
@@ -28,8 +31,14 @@ func (s *Session) BindStatement(text string) PreparedStatement {
 	return PreparedStatement{Text: text, Database: s.database, Mode: s.settings.mode}
 }
 
-// runInDatabase runs statement with database, which may be "", as the current one.
-func (x *execution) runInDatabase(database string, statement *syntax.Statement) error {
+// runPrepared runs statement, the syntax tree of prepared, with x.parameters in the database of prepared.
+func (x *execution) runPrepared(prepared *PreparedStatement, statement *syntax.Statement) error {
+	if statement.HasPlaceholders {
+		if x.binder, x.boundValues = prepared.Binder, x.parameters; x.binder == nil {
+			x.binder = &resolve.Binder{}
+		}
+	}
+	database := prepared.Database
 	if _, isUse := statement.Node.(*syntax.Use); !isUse && database != x.database {
 		defer x.setDatabase(x.database)
 		x.setDatabase(database)
@@ -47,7 +56,9 @@ func (x *execution) prepareNamed(node *syntax.Prepare) error {
 	if len(x.namedStatements) == maxNamedStatementCount || len(name)+len(text) > maxNamedStatementBytes {
 		return sqlerror.New(sqlerror.TooManyPreparedStatements, "a session can PREPARE %d statements of %d bytes each", maxNamedStatementCount, maxNamedStatementBytes)
 	}
-	if _, _, err := x.prepare(text); err != nil {
+	prepared := x.BindStatement(text)
+	prepared.Binder = &resolve.Binder{}
+	if _, err := x.prepare(text, prepared.Binder); err != nil {
 		return err
 	}
 	if err := x.chargeNamedStatements(len(name) + len(text)); err != nil {
@@ -56,7 +67,7 @@ func (x *execution) prepareNamed(node *syntax.Prepare) error {
 	if x.namedStatements == nil {
 		x.namedStatements = map[string]PreparedStatement{}
 	}
-	x.namedStatements[name], x.result.Info = x.BindStatement(text), "Statement prepared"
+	x.namedStatements[name], x.result.Info = prepared, "Statement prepared"
 	return nil
 }
 
@@ -79,7 +90,7 @@ func (x *execution) executeNamed(node *syntax.Execute) error {
 	for _, variable := range node.Variables {
 		x.parameters = append(x.parameters, x.getUserVariable(variable).Value)
 	}
-	return x.runInDatabase(prepared.Database, statement)
+	return x.runPrepared(&prepared, statement)
 }
 
 func (x *execution) deallocateNamed(name string) error {

@@ -175,5 +175,6 @@ func (s *Statement) applyChanges(mutations []kvclient.Mutation) error {
 
 // compileForColumn compiles a value that is assigned to column.
 func (s *scope) compileForColumn(node ast.Expr, column *rowcodec.Column) *scalar.Expression {
-	return s.getCompiler().ConvertNestedPlaceholders(s.compile(node), column.ValueKind).PrepareForColumn(column)
+	s.getTypePass().ResolveAssignment(node, column)
+	return s.compile(node).PrepareForColumn(column)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
@@ -89,8 +88,10 @@ func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples [
 			return nil
 		}
 		for itemIndex, node := range tuple {
-			if !isTypedLiteral(node) && !isDefaultKeyword(node) {
-				column := builder.schema.Columns[columnIndexes[itemIndex]]
+			column := builder.schema.Columns[columnIndexes[itemIndex]]
+			if isTypedLiteral(node) {
+				s.getTypePass().ResolveAssignment(node, column)
+			} else if !isDefaultKeyword(node) {
 				expressions[position{rowIndex, itemIndex}] = s.compileForColumn(node, column)
 			}
 		}
@@ -105,9 +106,6 @@ func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples [
 					values[index], err = s.getCompiler().EvaluateLiteral(node)
 					if _, hasPrefix := node.(*ast.Unary); !hasPrefix && !ast.IsNationalString(node) { // An introducer overrides s.Collation.
 						values[index] = scalar.TagBinaryText(values[index], s.Collation, builder.schema.Columns[index].Collation)
-					}
-					if _, isParameter := node.(*ast.Parameter); isParameter {
-						values[index] = expression.ConvertAssignedPlaceholder(values[index], builder.schema.Columns[index])
 					}
 				} else if isSet[index] {
 					values[index], err = expressions[position{rowIndex, itemIndex}].Evaluate()
@@ -136,6 +134,7 @@ func newValueCountError(rowNumber int) error {
 func (s *scope) compileInsertSelect(builder *rowBuilder, columnIndexes []int, node *ast.Insert) func() error {
 	block := s.newScope()
 	block.commonTables = s.commonTables
+	s.getTypePass().ResolveInsertedQuery(node.Query, builder.schema, columnIndexes)
 	relation := block.compileQuery(node.Query)
 	source := &insertSource{block: block, carried: scalar.NewSource("", 0)}
 	s.AddReset(func() { source.rows = nil })
@@ -271,10 +270,10 @@ func newSkippedRowWarning(table *protocol.Table) *sqlerror.Error {
 	return sqlerror.New(sqlerror.DuplicateKey, "Duplicate entry for a key of table '%s'; the row was skipped", table.Name)
 }
 
-// isTypedLiteral is scalar.IsLiteral without "-?", which takes its type from the column.
+// isTypedLiteral is scalar.IsLiteral without an operator on a placeholder, whose type must be resolved.
 func isTypedLiteral(node ast.Expr) bool {
-	if negation, ok := node.(*ast.Unary); ok && negation.Operator == "-" {
-		if parameter, ok := negation.Operand.(*ast.Parameter); ok {
+	if prefixed, ok := node.(*ast.Unary); ok {
+		if parameter, ok := prefixed.Operand.(*ast.Parameter); ok {
 			return parameter.IsLiteral
 		}
 	}

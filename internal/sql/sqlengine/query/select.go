@@ -212,7 +212,7 @@ func (f *fromClause) countColumns(name string) (count int) {
 
 // bindRowCount sets *count to an operand of LIMIT in each execution, unless node is nil.
 func (s *scope) bindRowCount(count *int, node ast.Expr) {
-	if node == nil || s.IsPreparing {
+	if s.getTypePass().ResolveRowCount(node); node == nil || s.IsPreparing {
 		return
 	}
 	if compiled := s.newScope().compile(node); s.Err() == nil {

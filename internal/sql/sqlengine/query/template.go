@@ -8,6 +8,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
+	"github.com/hotsplit/hotsplit/internal/sql/resolve"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
@@ -23,8 +24,8 @@ type Template struct {
 	Schema        *rowcodec.Schema
 	Privileges    accounts.Privilege
 	DerivedValues []DerivedValue
-	// ParameterKinds is the result of scalar.Environment.ParameterKinds.
-	ParameterKinds []rowcodec.Kind
+	// ParameterTypes is nil unless the statement has placeholders.
+	ParameterTypes resolve.Parameters
 	// Exactly one of Select, Insert and Change is set.
 	Select *SelectTemplate
 	Insert *InsertTemplate

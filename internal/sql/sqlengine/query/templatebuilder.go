@@ -13,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
+	"github.com/hotsplit/hotsplit/internal/sql/resolve"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -47,12 +48,13 @@ func CompileTemplate(
 		snapshot: snapshot, database: database,
 		isParameterUsed: make([]bool, parsed.ParameterCount), valueIndexes: map[*scalar.Expression]int{},
 	}
-	b.ParameterKinds = make([]rowcodec.Kind, parsed.ParameterCount)
-	statement := &Statement{Tables: b, Parsed: parsed, IsPreparing: true, Environment: &scalar.Environment{
-		Context: context.Background(), Parameters: make([]rowcodec.Value, parsed.ParameterCount),
-		Location: time.UTC, Collation: collation, Memory: memory, Inputs: scalar.Inputs{},
-		Session: templateSession{builder: b}, ParameterKinds: b.ParameterKinds,
-	}}
+	newStatement := func(inputs scalar.Inputs) *Statement {
+		return &Statement{Tables: b, Parsed: parsed, IsPreparing: true, Environment: &scalar.Environment{
+			Context: context.Background(), Parameters: make([]rowcodec.Value, parsed.ParameterCount),
+			Location: time.UTC, Collation: collation, Memory: memory, Inputs: inputs, Session: templateSession{builder: b},
+		}}
+	}
+	statement := newStatement(scalar.Inputs{})
 	defer func() {
 		statement.ReleaseMemory()
 		// The template's expressions refer to both, and it can outlive the catalog version and the session.
@@ -79,7 +81,15 @@ func CompileTemplate(
 	if !b.require(!slices.Contains(b.isParameterUsed, false)) {
 		return nil, b.Err()
 	}
-	return new(b.Template), nil
+	if parsed.HasPlaceholders {
+		typed := newStatement(nil)
+		defer typed.ReleaseMemory()
+		b.ParameterTypes = make(resolve.Parameters, parsed.ParameterCount)
+		if _, err := typed.ResolveTypes(parsed.Node, b.ParameterTypes); err != nil {
+			return nil, err
+		}
+	}
+	return new(b.Template), b.Err()
 }
 
 // ResolveTable records privilege, which each user of the template must check.
@@ -236,9 +246,6 @@ func (b *templateBuilder) translateExpression(
 		}
 		if _, isAdded := b.valueIndexes[current]; !isAdded {
 			b.valueIndexes[current] = b.addInput(input)
-		}
-		if parameter, isParameter := input.(*ast.Parameter); isParameter && !parameter.IsLiteral {
-			return expression.NewPlaceholder(b.valueIndexes[current]), nil
 		}
 		return expression.NewParameter(b.valueIndexes[current]), nil
 	})

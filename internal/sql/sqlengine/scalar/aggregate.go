@@ -34,6 +34,8 @@ type Aggregate struct {
 	values        []Value
 	// hasExtraDigits says that finish can exceed Scale, and keepsDigits that GetResult does not round them off.
 	hasExtraDigits, keepsDigits bool
+	// countIntegerDigits is described at Expression.
+	countIntegerDigits func() int
 	// add receives the operands of a row that has no NULL argument.
 	add    func(state *accumulator, values []Value) error
 	finish func(state *accumulator) (Value, error)
@@ -92,6 +94,10 @@ func (c Compiler) compileAggregateCall(a *Aggregate, node *ast.Call) {
 		a.CountsRows = true
 	} else {
 		a.operands = c.CompileArguments(node, 1, maxArgumentCount)
+	}
+	if name == "avg" || name == "min" || name == "max" {
+		operand := a.operands[0]
+		a.countIntegerDigits = func() int { return c.getIntegerDigits(operand) }
 	}
 	a.name, a.argumentCount = name, len(a.operands)
 	a.finish = func(state *accumulator) (Value, error) { return state.value, nil }
@@ -368,6 +374,7 @@ func (a *Aggregate) NewReference(source *Source, index int, isMaterialized *bool
 		}
 	}
 	reference := newRoundedIf(a.keepsDigits, column)
+	reference.countIntegerDigits = a.countIntegerDigits
 	if a.name == "avg" && a.Kind == rowcodec.KindDecimal {
 		// MySQL reads an integer from the average as a double, which rounds a tie to even.
 		reference.integer = newUnaryFunction(doubleType, column, func(average Value) (Value, error) {

@@ -42,6 +42,9 @@ func (c Compiler) compileBinary(node *ast.Binary) *Expression {
 	if bitOperations[node.Operator] != nil {
 		return c.newBitOperation(node.Operator, operands[0], operands[1])
 	}
+	if c.ParameterTypes.IsIntegerQuotient(node) {
+		return c.newArithmetic("div", operands[0], operands[1])
+	}
 	return c.newArithmetic(node.Operator, operands[0], operands[1])
 }
 
@@ -83,22 +86,17 @@ func getArithmeticType(operatorText string, left, right Type) Type {
 }
 
 func (c Compiler) newArithmetic(operatorText string, left, right *Expression) *Expression {
-	if operatorText == "div" || left.hasOwnKind() || right.hasOwnKind() {
-		return c.newTypedArithmetic(operatorText, left, right)
-	} else if operatorText == "/" {
-		return c.newInheritingQuotient(left, right)
-	}
-	return c.newInheritingOperation([]*Expression{left, right}, func(c Compiler, operands []*Expression) *Expression {
-		return c.newTypedArithmetic(operatorText, operands[0], operands[1])
-	})
+	result := c.newArithmeticOperation(operatorText, left, right)
+	result.countIntegerDigits = func() int { return c.getResultIntegerDigits(operatorText, left, right) }
+	return result
 }
 
-func (c Compiler) newTypedArithmetic(operatorText string, left, right *Expression) *Expression {
+func (c Compiler) newArithmeticOperation(operatorText string, left, right *Expression) *Expression {
 	operation, found := arithmeticOperations[operatorText]
 	if !found {
 		return c.Fail(syntax.NewUnsupportedError("the operator %s", operatorText))
 	}
-	operands, hasExtraDigits := c.convertPlaceholders([]*Expression{left, right}), false
+	operands, hasExtraDigits := []*Expression{left, right}, false
 	for index, operand := range operands {
 		if operatorText == "div" && operand.getNumericType().isFloating() {
 			operand = c.toDecimal(operand)
@@ -137,11 +135,6 @@ func (c Compiler) newTypedArithmetic(operatorText string, left, right *Expressio
 			return value, checkDigitCount(value)
 		}
 	})
-	result.asInteger = c.newIntegerSum(operatorText, operands)
-	leftKind, rightKind := left.getDerivedKind(), right.getDerivedKind()
-	if c.ParameterKinds != nil && operatorText != "/" && leftKind.IsInteger() && rightKind.IsInteger() {
-		result.derivedKind = getArithmeticType(operatorText, Type{Kind: leftKind}, Type{Kind: rightKind}).Kind
-	}
 	switch {
 	case c.isUntyped(left) && right.Kind == rowcodec.KindDecimal,
 		c.isUntyped(right) && left.Kind == rowcodec.KindDecimal:
@@ -189,7 +182,7 @@ func newPadded(unpadded *Expression) *Expression {
 	return result
 }
 
-// deferPadding keeps the scale that a bound string gives to operation out of its value, also where
+// deferPadding keeps the scale that a placeholder gives to operation out of its value, also where
 // that passes through NULLIF, a subquery or an aggregate. Only a displayed result is padded.
 func deferPadding(operation *Expression) *Expression {
 	if operation.isPaddedToMaxScale() {
@@ -199,7 +192,12 @@ func deferPadding(operation *Expression) *Expression {
 	return operation
 }
 
-// isPaddedToMaxScale reports whether e has the scale of a bound string, and values with fewer fractional digits.
+// isPadded reports whether e only pads the decimal e.uncast to the scale of its type.
+func (e *Expression) isPadded() bool {
+	return e.Kind == rowcodec.KindDecimal && e.uncast != nil && e.unrounded == nil && !e.showsBranchScale
+}
+
+// isPaddedToMaxScale reports whether e has the scale of a placeholder, and values with fewer fractional digits.
 func (e *Expression) isPaddedToMaxScale() bool {
 	return e.Kind == rowcodec.KindDecimal && e.Scale == rowcodec.MaxDecimalScale && e.uncast != nil
 }
@@ -251,9 +249,7 @@ func (c Compiler) compileUnary(node *ast.Unary) *Expression {
 	case "+":
 		return operand
 	case "-":
-		return c.newInheritingOperation([]*Expression{operand}, func(c Compiler, operands []*Expression) *Expression {
-			return c.newNegation(c.toUnaryOperand(operands[0]))
-		})
+		return c.newNegation(c.toUnaryOperand(operand))
 	case "!", "not":
 		return newNot(c.toCondition(operand))
 	case "~":
@@ -273,7 +269,7 @@ func (c Compiler) newNegation(operand *Expression) *Expression {
 	resultType := operand.getNumericType()
 	if operand.Kind.IsInteger() {
 		// MySQL makes room for the negation of a constant whose highest bit is set.
-		if resultType = integerType; inspectConstant(c, operand, func(value Value) bool { return value.Int() < 0 }) {
+		if resultType = integerType; !operand.isParameter && inspectConstant(c, operand, func(value Value) bool { return value.Int() < 0 }) {
 			resultType.Kind = rowcodec.KindDecimal
 		}
 	}

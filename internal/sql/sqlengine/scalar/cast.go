@@ -20,12 +20,9 @@ func (c Compiler) compileCast(node *ast.Cast) *Expression {
 	case "":
 		return c.newCharacterSetCast(operand, node.Type.CharacterSet, coercibilityColumn)
 	case "signed":
-		operand = c.convertIntegerPlaceholder(operand, rowcodec.KindInt)
-		return newUnaryFunction(integerType, c.toBits(dropBranchValue(operand)), func(value Value) (Value, error) {
-			return rowcodec.NewInt(value.Int()), nil
-		})
+		return c.newSignedCast(dropBranchValue(operand))
 	case "unsigned":
-		return c.newUnsignedCast(dropBranchValue(c.convertIntegerPlaceholder(operand, rowcodec.KindUint)))
+		return c.newUnsignedCast(dropBranchValue(operand))
 	case "double", "real":
 		return c.newFloatingCast(operand, doubleType)
 	case "float":
@@ -60,6 +57,12 @@ func dropBranchValue(operand *Expression) *Expression {
 		return operand
 	}
 	return newUnaryFunction(operand.Type, operand, operand.Cast)
+}
+
+func (c Compiler) newSignedCast(operand *Expression) *Expression {
+	return newUnaryFunction(integerType, c.toBits(operand), func(value Value) (Value, error) {
+		return rowcodec.NewInt(value.Int()), nil
+	})
 }
 
 // newUnsignedCast differs from toBits in that a decimal can exceed math.MaxInt64.
@@ -100,7 +103,7 @@ func (c Compiler) newDecimalCast(operand *Expression, precision, scale int) *Exp
 		return c.Fail(err)
 	}
 	resultType := Type{Kind: rowcodec.KindDecimal, Scale: scale}
-	return newUnaryFunction(resultType, c.toDecimal(operand), func(value Value) (Value, error) {
+	result := newUnaryFunction(resultType, c.toDecimal(operand), func(value Value) (Value, error) {
 		if decimal, err := resultType.Cast(value); err == nil && decimal.CountDigits() <= precision {
 			return decimal, nil
 		}
@@ -111,6 +114,8 @@ func (c Compiler) newDecimalCast(operand *Expression, precision, scale int) *Exp
 		return newLargestDecimal(value, precision, scale),
 			c.warn(sqlerror.OutOfRange, "Out of range value for DECIMAL(%d,%d): '%.70s'", precision, scale, value)
 	})
+	result.countIntegerDigits = func() int { return precision - scale }
+	return result
 }
 
 // newStringCast truncates to length unless that is negative, and pads a binary string to it with zero bytes.

@@ -115,6 +115,7 @@ func newCollationMixError(collation *rowcodec.Collation) error {
 
 // convertCharacterSet returns operand itself if getText of its values needs no change to be of type target.
 func convertCharacterSet(operand *Expression, target Type) *Expression {
+	operand = operand.getBoundValue()
 	if operand.Kind == rowcodec.KindDouble && operand.isColumn() {
 		// MySQL allows a column's value two more characters than a computed double.
 		return newUnaryFunction(target, operand, func(value Value) (Value, error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/jsondoc"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/data/temporal"
+	"github.com/hotsplit/hotsplit/internal/sql/resolve"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -18,6 +19,11 @@ import (
 // that rowcodec.Compare orders, and returns the collation if they are strings. A column
 // is wrapped only if MySQL converts it, so that keys and stores see the other columns.
 func (c Compiler) convertComparands(operands []*Expression) *rowcodec.Collation {
+	for index, operand := range operands {
+		if operand.isInvalidTemporal() && operand.Kind.HasDate() {
+			operands[index] = c.toDateComparand(operand.boundValue)
+		}
+	}
 	dominant, other := &operands[0], &operands[1]
 	if getComparandRank(*dominant) < getComparandRank(*other) {
 		dominant, other = other, dominant
@@ -161,22 +167,12 @@ func (c Compiler) toDateComparand(operand *Expression) *Expression {
 		converted, err := c.readDateTime(value)
 		switch {
 		case err != nil || !converted.IsNull():
-			return c.keepInstant(value, converted), err
+			return resolve.KeepInstant(value, converted, c.Location), err
 		case operand.IsConstant():
 			return Value{}, sqlerror.New(sqlerror.InvalidLiteral, "Incorrect DATETIME value: '%.60s'", value)
 		}
 		return invalidDate, nil
 	})
-}
-
-// keepInstant returns local, which was read from input, with the instant that a UTC offset in input names.
-func (e *Environment) keepInstant(input, local Value) Value {
-	if !e.IsUTC() && input.Kind().IsString() && !local.IsNull() {
-		if parsed, _ := temporal.ParseDateTime(input.Text(), time.UTC); parsed.HasOffset {
-			return rowcodec.NewUnambiguousDateTime(parsed.WallClock, e.Location, local.Scale())
-		}
-	}
-	return local
 }
 
 // hasInstant reports whether constant names one instant in a comparison with timestamp. A local time

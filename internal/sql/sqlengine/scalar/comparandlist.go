@@ -93,8 +93,10 @@ func unifyCandidateCollations(operands []*Expression) {
 
 // convertListOperands applies the rule that one date makes IN and CASE compare all strings as dates.
 func (c Compiler) convertListOperands(operands []*Expression) {
-	if len(operands) == 2 || !areConstant(operands[1:]) { // In a list of constants, MySQL keeps a bound date.
-		copy(operands, c.convertBoundDateTimes(operands))
+	for index, operand := range operands {
+		if len(operands) > 2 && operand.isInvalidTemporal() && operand.boundValue.Kind.IsString() {
+			operands[index] = operand.boundValue
+		}
 	}
 	types := newTypeSet(operands)
 	// A list that is not constant is also compared as times.
@@ -170,7 +172,7 @@ func (c Compiler) hasNonNumericBound(operands []*Expression) bool {
 
 // convertRangeOperands applies the rule that BETWEEN compares its three operands in one type.
 func (c Compiler) convertRangeOperands(operands []*Expression) {
-	for index, operand := range c.convertBoundDateTimes(operands) {
+	for index, operand := range operands {
 		operands[index] = operand.GetUnrounded()
 	}
 	subject, types := operands[0], newTypeSet(operands)
@@ -201,6 +203,7 @@ func (c Compiler) convertRangeOperands(operands []*Expression) {
 			}
 		case subject.Kind == rowcodec.KindDecimal && getTolerance(subject.Type, operand.Type) > 0:
 			operands[index] = c.toDouble(operand) // Unlike "<=", BETWEEN has no tolerance for a double with a fixed scale.
+		case keepsColumn && subject.Kind == rowcodec.KindTime && (operands[1].isParameter || operands[2].isParameter):
 		case types.hasDate && !types.hasNumber:
 			operands[index] = c.toDateComparand(operand)
 		case operand.IsJSON || operand.Kind == rowcodec.KindTime && types.hasString && !keepsColumn && !comparesTimes:

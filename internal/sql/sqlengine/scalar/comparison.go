@@ -1,6 +1,7 @@
 package scalar
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -38,7 +39,6 @@ func (c Compiler) compileComparison(node *ast.Comparison) *Expression {
 		return c.compileQuantifiedComparison(operator, node.Left, unwrapSubquery(node.Right), node.Quantifier == "all")
 	}
 	left, right := c.compileRow(node.Left), c.compileRow(node.Right)
-	c.convertBoundTimePairs(left, right)
 	if len(left) == 1 || isEquality(operator) {
 		c.roundTimeLiteralPairs(left, right)
 		c.convertMaterializedTimePairs(left, right)
@@ -52,6 +52,9 @@ func isEquality(operator expression.Operator) bool {
 
 // compileRow compiles a row constructor, or a single value as a row of one.
 func (c Compiler) compileRow(node ast.Expr) []*Expression {
+	if columns := c.takeCompiledOperand(node); columns != nil {
+		return columns
+	}
 	switch node := node.(type) {
 	case *ast.Subquery:
 		return c.compileRowSubquery(node)
@@ -74,6 +77,9 @@ func keepsColumnCollations(collation *rowcodec.Collation, operands []*Expression
 
 // NewComparison returns a comparison of two values.
 func (c Compiler) NewComparison(operator expression.Operator, left, right *Expression) *Expression {
+	if operator == expression.NullSafeEqual && cmp.Or(left.boundValue, right.boundValue) != nil {
+		return c.newIs(c.NewComparison(expression.Equal, left, right), "true") // An invalid value is not NULL.
+	}
 	if isEquality(operator) && equatesInstants(left.Type, right.Type) && (left.Source == nil || left.Source != right.Source) {
 		left, right = c.toStoredTimestamp(left), c.toStoredTimestamp(right)
 	}
@@ -152,8 +158,7 @@ func (c Compiler) newRowComparison(operator expression.Operator, left, right []*
 	case len(left) != len(right):
 		return c.failColumnCount(len(left))
 	case len(left) == 1:
-		return c.NewComparison(operator,
-			c.ConvertNestedPlaceholders(left[0], right[0].Kind), c.ConvertNestedPlaceholders(right[0], left[0].Kind))
+		return c.NewComparison(operator, left[0], right[0])
 	case operator == expression.NotEqual:
 		return newNot(c.newRowComparison(expression.Equal, left, right))
 	case operator == expression.Equal || operator == expression.NullSafeEqual:
@@ -198,8 +203,6 @@ func (c Compiler) admitOrderedRow(columnCount int) error {
 }
 
 func (c Compiler) newBetween(arguments []*Expression) *Expression {
-	c.convertBoundTimeOperands(arguments)
-	c.convertDecimalBounds(arguments)
 	c.roundTimeLiteralBounds(arguments)
 	c.convertMaterializedTimeOperands(arguments[0], arguments[1:])
 	c.convertRangeOperands(arguments)
@@ -211,13 +214,13 @@ func (c Compiler) newBetween(arguments []*Expression) *Expression {
 }
 
 func (c Compiler) compileIn(node *ast.Comparison) *Expression {
-	left := c.compileRow(node.Left)
 	list, isList := node.Right.(ast.Tuple)
 	if subquery := unwrapSubquery(node.Right); subquery != nil {
-		return c.newInSubquery(left, c.compileCandidates(subquery, expression.Equal, left))
+		return c.newInSubquery(c.compileSubqueryOperands(expression.Equal, node.Left, subquery))
 	} else if !isList {
 		return c.failUnsupported(node)
 	}
+	left := c.compileRow(node.Left)
 	candidates := make([][]*Expression, len(list))
 	for index, item := range list {
 		if candidates[index] = c.compileRow(item); len(candidates[index]) != len(left) || c.err != nil {
@@ -225,11 +228,9 @@ func (c Compiler) compileIn(node *ast.Comparison) *Expression {
 		}
 	}
 	if len(left) > 1 {
-		c.convertBoundTimeRows(left, candidates)
 		c.convertTimeRowList(left, candidates)
 	} else {
 		operands := slices.Concat(left, slices.Concat(candidates...))
-		c.convertBoundTimeList(operands)
 		c.roundTimeLiteralList(operands)
 		c.convertMaterializedTimeList(operands)
 		c.checkListTypes(operands)
@@ -258,19 +259,6 @@ func (c Compiler) compileIn(node *ast.Comparison) *Expression {
 		c.hashCandidates(result, left, candidates)
 	}
 	return result
-}
-
-// convertBoundTimeRows applies convertBoundTimePairs to subject and each row of IN.
-// A bound string in subject stays one if the first candidate with a type of its own is no TIME.
-func (c Compiler) convertBoundTimeRows(subject []*Expression, candidates [][]*Expression) {
-	for index := range subject {
-		for _, row := range candidates {
-			c.convertBoundTimePairs(subject[index:index+1], row[index:index+1])
-			if subject[index].hasBoundType() && subject[index].Kind.IsString() && !row[index].hasBoundType() {
-				break
-			}
-		}
-	}
 }
 
 // hashCandidates gives in a hash lookup if its candidates are constants of one kind of type.

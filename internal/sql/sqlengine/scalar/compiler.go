@@ -61,6 +61,14 @@ func (e *Environment) reserveCompiledBytes(byteCount int) {
 
 // Compile never returns nil. The result must not be evaluated if Err is set.
 func (c Compiler) Compile(node ast.Expr) *Expression {
+	if columns := c.takeCompiledOperand(node); len(columns) == 1 {
+		return columns[0]
+	} else if columns != nil {
+		return c.failColumnCount(1)
+	}
+	if c.compiledOperands != nil && c.err == nil {
+		c.GetTypePass().ResolveNode(node)
+	}
 	if c.nodeCount++; c.nodeCount%nodesPerReservation == 0 {
 		c.reserveCompiledBytes(nodesPerReservation * compiledNodeBytes)
 	}
@@ -83,7 +91,10 @@ func (c Compiler) Compile(node ast.Expr) *Expression {
 }
 
 // CompileCondition compiles an expression of which only the truth matters.
-func (c Compiler) CompileCondition(node ast.Expr) *Expression { return c.toCondition(c.Compile(node)) }
+func (c Compiler) CompileCondition(node ast.Expr) *Expression {
+	c.GetTypePass().ResolveCondition(node)
+	return c.toCondition(c.Compile(node))
+}
 
 // EvaluateLiteral computes a node for which IsLiteral holds, and retains nothing.
 func (c Compiler) EvaluateLiteral(node ast.Expr) (Value, error) {
@@ -198,20 +209,4 @@ func (c Compiler) applySessionCollation(literal *Expression) *Expression {
 		literal.Collation = c.Collation
 	}
 	return literal
-}
-
-func (c Compiler) getParameter(node *ast.Parameter) (Value, error) {
-	if node.Index >= len(c.Parameters) {
-		return Value{}, sqlerror.New(sqlerror.Syntax, "syntax error: placeholder %d has no value", node.Index+1)
-	}
-	return c.Parameters[node.Index], nil
-}
-
-func (c Compiler) compileParameter(node *ast.Parameter) *Expression {
-	parameter := c.newInput(func() (Value, error) { return c.getParameter(node) })
-	parameter.isParameter, parameter.parameterIndex = !node.IsLiteral, node.Index
-	if node.IsLiteral {
-		c.nonLiteralCount--
-	}
-	return c.applySessionCollation(parameter)
 }

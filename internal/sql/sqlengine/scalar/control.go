@@ -14,15 +14,15 @@ import (
 
 var controlFunctions = map[string]builtin{
 	"if":        {"aaa", newIf},
-	"ifnull":    {"aa", withInheritedKind(newCoalesce)},
-	"coalesce":  {"a*", withInheritedKind(newCoalesce)},
-	"any_value": {"a", withInheritedKind(newCoalesce)},
+	"ifnull":    {"aa", newCoalesce},
+	"coalesce":  {"a*", newCoalesce},
+	"any_value": {"a", newCoalesce},
 	"nullif":    {"aa", newNullIf},
 	"isnull": {"a", func(c Compiler, arguments []*Expression) *Expression {
 		return c.newIs(arguments[0], "null")
 	}},
-	"greatest":       {"aa*", withInheritedKind(newExtreme(1))},
-	"least":          {"aa*", withInheritedKind(newExtreme(-1))},
+	"greatest":       {"aa*", newExtreme(1)},
+	"least":          {"aa*", newExtreme(-1)},
 	"field":          {"aa*", newFieldSearch},
 	"last_insert_id": {"u", newLastInsertID},
 	"sleep":          {"f", newSleep},
@@ -33,7 +33,6 @@ var controlFunctions = map[string]builtin{
 func (c Compiler) newChoice(
 	conditions, branches []*Expression, choose func([]*Expression) (Value, error),
 ) (result *Expression) {
-	branches = c.convertBoundDateTimes(branches)
 	resultType := MergeTypes(ListTypes(branches)...)
 	if resultType.Kind.IsString() && resultType.coercibility == coercibilityNumber {
 		resultType = c.getTextType()
@@ -63,7 +62,7 @@ func (c Compiler) newChoice(
 		}
 		return resultType.Cast(value)
 	})
-	result.selectsBoundTime = resultType.Kind.IsString() && c.hasOnlyTimeBranches(branches)
+	result.countIntegerDigits = func() int { return c.getMaxIntegerDigits(branches...) }
 	switch isDecimal := resultType.Kind == rowcodec.KindDecimal; {
 	case isDecimal && !slices.Equal(unrounded, branches):
 		for index, branch := range branches {
@@ -83,12 +82,6 @@ func (c Compiler) newChoice(
 
 // newBranch returns IF or CASE. findBranch returns an index of branches, or -1 for NULL.
 func (c Compiler) newBranch(conditions, branches []*Expression, findBranch func() (int, error)) *Expression {
-	return c.newInheritingOperation(branches, func(c Compiler, branches []*Expression) *Expression {
-		return c.newTypedBranch(conditions, c.convertPlaceholders(branches), findBranch)
-	})
-}
-
-func (c Compiler) newTypedBranch(conditions, branches []*Expression, findBranch func() (int, error)) *Expression {
 	choose := func(operands []*Expression) (Value, error) {
 		index, err := findBranch()
 		if err != nil || index < 0 {
@@ -105,7 +98,7 @@ func (c Compiler) newTypedBranch(conditions, branches []*Expression, findBranch 
 		result.integer = newOperation(result.Type, result.Operands, func() (Value, error) { return choose(integers) })
 	}
 	if result.Kind == rowcodec.KindDecimal {
-		// MySQL shows the scale of the branch.
+		result.showsBranchScale = true
 		result.Evaluate = func() (Value, error) {
 			value, err := choose(branches)
 			if value.Kind().IsInteger() {
@@ -178,7 +171,6 @@ func (c Compiler) compileCase(node *ast.Case) *Expression {
 // newCaseEquality differs from "=" in that it compares JSON as a number or as text,
 // and that only the type of subject can make it compare dates or times.
 func (c Compiler) newCaseEquality(subject, candidate *Expression) *Expression {
-	subject = c.convertBoundTime(subject, candidate)
 	hasJSON, hasNumber := subject.IsJSON || candidate.IsJSON, subject.Kind.IsNumber() || candidate.Kind.IsNumber()
 	if hasNumber && (hasJSON || subject.isTemporal() || candidate.isTemporal()) {
 		subject, candidate = c.toDouble(subject), c.toDouble(candidate)
@@ -198,7 +190,7 @@ func (c Compiler) newCaseEquality(subject, candidate *Expression) *Expression {
 }
 
 func newCoalesce(c Compiler, arguments []*Expression) *Expression {
-	result := c.newChoice(nil, c.convertPlaceholders(arguments), func(operands []*Expression) (value Value, err error) {
+	result := c.newChoice(nil, arguments, func(operands []*Expression) (value Value, err error) {
 		for _, operand := range operands {
 			if value, err = operand.Evaluate(); err != nil || !value.IsNull() {
 				break
@@ -213,17 +205,13 @@ func newCoalesce(c Compiler, arguments []*Expression) *Expression {
 }
 
 func newNullIf(c Compiler, arguments []*Expression) *Expression {
-	if arguments[0].inheritsKind() {
-		arguments = c.convertPlaceholders(arguments)
-	}
 	shared := shareOperands(arguments[:1])
 	operands := []*Expression{shared.references[0], arguments[1]}
-	c.convertBoundTimeOperands(operands)
 	c.roundTimeLiteralPairs(operands[:1], operands[1:])
 	c.convertMaterializedTimePairs(operands[:1], operands[1:])
 	c.convertListOperands(operands)
 	equality := c.NewComparison(expression.Equal, operands[0], operands[1])
-	result := c.newTypedBranch(arguments, shared.references, func() (int, error) {
+	result := c.newBranch(arguments, shared.references, func() (int, error) {
 		if err := shared.refresh(); err != nil {
 			return -1, err
 		}
@@ -232,9 +220,10 @@ func newNullIf(c Compiler, arguments []*Expression) *Expression {
 		}
 		return 0, nil
 	})
-	result.selectsBoundTime = false // In MySQL, NULLIF of a time is a string.
 	if result.isTemporal() {
 		return c.newTextBranch(result)
+	} else if first := arguments[0]; first.isPadded() && !first.IsVolatile {
+		result.uncast = newUnaryFunction(result.Type, result.uncast, func(Value) (Value, error) { return first.uncast.Evaluate() })
 	}
 	return result
 }
@@ -242,9 +231,6 @@ func newNullIf(c Compiler, arguments []*Expression) *Expression {
 // newExtreme builds GREATEST for direction 1 and LEAST for -1.
 func newExtreme(direction int) callBuilder {
 	return func(c Compiler, arguments []*Expression) *Expression {
-		arguments = c.convertPlaceholders(arguments)
-		hasString := MergeTypes(ListTypes(arguments)...).Kind.IsString()
-		arguments = c.convertBoundTimeArguments(arguments)
 		resultType := MergeTypes(ListTypes(arguments)...)
 		dates := slices.DeleteFunc(ListTypes(arguments), func(t Type) bool { return !t.Kind.HasDate() })
 		var collation *rowcodec.Collation
@@ -276,8 +262,7 @@ func newExtreme(direction int) callBuilder {
 			}
 			return extreme, nil
 		})
-		result.isAssignedAsText = result.Kind == rowcodec.KindTime &&
-			(hasString || slices.ContainsFunc(arguments, func(argument *Expression) bool { return argument.isAssignedAsText }))
+		result.isAssignedAsText = result.Kind == rowcodec.KindTime && result.readsParameter
 		if hasTime {
 			result.uncast = newRefusal(result, "converting LEAST or GREATEST of a time and a string")
 		} else if result.Kind == rowcodec.KindDateTime || result.isFloating() {

@@ -21,6 +21,11 @@ const whitespace = " \t\n\v\f\r"
 
 // toNumeric converts operand as arithmetic does.
 func (c Compiler) toNumeric(operand *Expression) *Expression {
+	if bound := operand.boundValue; bound != nil && bound.isTemporal() {
+		operand = newOperation(operand.Type, []*Expression{bound}, bound.Evaluate)
+	} else if operand.isInvalidTemporal() {
+		operand = bound
+	}
 	switch resultType := operand.getNumericType(); {
 	case operand.Kind.IsNumber() || operand.Kind == rowcodec.KindNull:
 		return operand
@@ -97,7 +102,7 @@ func (c Compiler) toBits(operand *Expression) *Expression {
 
 // toInteger converts a count or a position, saturating at the range of int64.
 func (c Compiler) toInteger(operand *Expression) *Expression {
-	if operand = c.convertIntegerPlaceholder(operand, rowcodec.KindInt); operand.Kind == rowcodec.KindInt {
+	if operand.Kind == rowcodec.KindInt && operand.boundValue == nil {
 		return operand
 	}
 	return newUnaryFunction(integerType, operand.getIntegerSource(), func(value Value) (Value, error) {
@@ -139,10 +144,7 @@ func (e *Expression) getBranchValue() *Expression {
 
 // getIntegerSource returns the expression from which MySQL reads e as an integer.
 func (e *Expression) getIntegerSource() *Expression {
-	if e.asInteger != nil {
-		return e.selectIntegerIfRounded()
-	}
-	return cmp.Or(e.integer, e.getBranchValue())
+	return cmp.Or(e.integer, e.getBoundValue().getBranchValue())
 }
 
 // truncateForIntegers makes a number lose its fraction, instead of being rounded, where it is read as an integer.

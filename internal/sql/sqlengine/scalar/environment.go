@@ -7,6 +7,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/resolve"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/namedlock"
 )
@@ -35,8 +36,8 @@ type Environment struct {
 	Context    context.Context
 	Session    Session
 	Parameters []Value
-	// ParameterKinds, which is nil except during preparation, receives the kind of each placeholder beside an integer.
-	ParameterKinds []rowcodec.Kind
+	// ParameterTypes is nil if the parameters stand for literals.
+	ParameterTypes resolve.Parameters
 	Now            time.Time
 	// Location is the session's time zone.
 	Location *time.Location
@@ -57,6 +58,8 @@ type Environment struct {
 	AnyValueDepth int
 	// Inputs is nil unless a template is compiled.
 	Inputs Inputs
+	// compiledOperands, which is nil without StartTypePass, holds the operands that were compiled for their types.
+	compiledOperands map[ast.Expr][]*Expression
 
 	reuseState
 	err           error

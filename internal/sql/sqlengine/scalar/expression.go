@@ -81,28 +81,28 @@ type Expression struct {
 	uncast *Expression
 	// integer is set if MySQL reads an integer otherwise than by rounding that number.
 	integer *Expression
-	// asInteger is set for a double that MySQL computes with integers: a quotient of bound strings that
-	// it truncates, or a sum with one.
-	asInteger *Expression
-	// isParameter marks a placeholder, whose value is Parameters[parameterIndex].
-	isParameter    bool
-	parameterIndex int
-	// selectsBoundTime marks a conditional that is a string only because of bound strings with valid times.
-	selectsBoundTime bool
+	// isParameter marks a placeholder, and readsParameter an expression with one. Its value cannot decide a type.
+	isParameter, readsParameter bool
+	// boundValue is set for the cast of a bound value to the type of its placeholder.
+	boundValue *Expression
 	// isFolded marks a constant that only literals determine. MySQL evaluates it when it resolves the statement.
 	isFolded bool
 	// foldedField is the constant of a subquery that only selects a folded constant.
 	foldedField *Expression
-	// isAssignedAsText marks LEAST or GREATEST of a TIME and a bound string, whose text MySQL assigns to a column.
+	// isAssignedAsText marks LEAST or GREATEST of times with a placeholder, whose text MySQL assigns to a column.
 	isAssignedAsText bool
+	// showsBranchScale marks IF or CASE, which does not pad a decimal to the scale of its type.
+	showsBranchScale bool
+	// countIntegerDigits, if set, returns the precision of an exact number without its scale.
+	countIntegerDigits func() int
+	// mayBeEmpty marks a subquery that can have no row.
+	mayBeEmpty bool
 	// isTextBranch is set by newTextBranch.
 	isTextBranch bool
-	// rebuild is set by newInheritingOperation. It returns nil if siblingKind converts no placeholder.
-	rebuild func(siblingKind rowcodec.Kind) *Expression
-	// derivedKind is set during preparation for an integer whose Type comes from placeholders without values.
-	derivedKind rowcodec.Kind
 	// hasSubquery keeps even a constant from being evaluated during compilation.
 	hasSubquery bool
+	// isDeferred does the same for an expression that reads the boundValue of a cast.
+	isDeferred bool
 	// environment is set if the expression can run in several executions, and must be reset between them.
 	environment *Environment
 }
@@ -139,6 +139,8 @@ func newOperation(resultType Type, operands []*Expression, evaluate func() (Valu
 		result.Sources = MergeSources(result.Sources, operand.Sources)
 		result.IsVolatile = result.IsVolatile || operand.IsVolatile
 		result.hasSubquery = result.hasSubquery || operand.hasSubquery
+		result.isDeferred = result.isDeferred || operand.isDeferred
+		result.readsParameter = result.readsParameter || operand.readsParameter
 		result.environment = cmp.Or(result.environment, operand.environment)
 	}
 	if result.IsConstant() {
@@ -242,7 +244,7 @@ func (e *Expression) GetUnrounded() *Expression {
 
 // Materialize returns e as MySQL stores it in a temporary table: a decimal from IF gets the scale of its type.
 func (e *Expression) Materialize() *Expression {
-	if e.Kind != rowcodec.KindDecimal || e.Source != nil {
+	if e.Kind != rowcodec.KindDecimal || e.Source != nil || e.readsParameter && e.IsConstant() {
 		return e
 	}
 	return newUnaryFunction(e.Type, e, e.Cast)
@@ -251,10 +253,6 @@ func (e *Expression) Materialize() *Expression {
 // PrepareForColumn returns e as MySQL reads it for an assignment to column.
 func (e *Expression) PrepareForColumn(column *rowcodec.Column) *Expression {
 	switch {
-	case e.isParameter && e.isTemporal() && column.ValueKind.IsString():
-		return newUnaryFunction(e.Type, e, func(value Value) (Value, error) {
-			return expression.ConvertAssignedPlaceholder(value, column), nil
-		})
 	case column.ValueKind == rowcodec.KindBytes && e.Kind.IsString():
 		return convertCharacterSet(e, bytesType).GetUnrounded()
 	case e.Kind == rowcodec.KindString && needsDecoding(e.Collation, column.Collation):
@@ -269,8 +267,6 @@ func (e *Expression) PrepareForColumn(column *rowcodec.Column) *Expression {
 		return newRefusal(e, "assigning a DATE column to an integer column; add + 0")
 	case e.isAssignedAsText && column.ValueKind != rowcodec.KindTime:
 		return newUnaryFunction(textType, e, textType.Cast)
-	case e.asInteger != nil && column.ValueKind.IsInteger():
-		return e.selectIntegerIfRounded()
 	}
 	return e.GetUnrounded()
 }
@@ -286,7 +282,7 @@ func newRefusal(operand *Expression, feature string) *Expression {
 func (e *Expression) IsConstant() bool { return len(e.Sources) == 0 && !e.IsVolatile }
 
 // isKnown reports whether e can be evaluated during compilation.
-func (e *Expression) isKnown() bool { return e.IsConstant() && !e.hasSubquery }
+func (e *Expression) isKnown() bool { return e.IsConstant() && !e.hasSubquery && !e.isDeferred }
 
 // IsIndependentOf reports whether e has the same value for all rows of source.
 func (e *Expression) IsIndependentOf(source *Source) bool {
@@ -363,6 +359,11 @@ func (e *Expression) Translate(
 			// A constant has no collation at the stores, so a string there keeps that of its columns.
 			readsRow := slices.Contains(operand.Sources, source) || slices.Contains(operand.Sources, inserted)
 			if readsRow && operand.Collation != nil && current.Collation != nil && operand.Collation != current.Collation {
+				return nil, nil
+			}
+			// NULL has no type at the stores, so it cannot be what converts the other branches of a conditional.
+			isBranch := current.Operator == expression.Coalesce || current.Operator == expression.If && index > 0
+			if isBranch && !current.Kind.IsExact() && operand.Kind != rowcodec.KindNull && operand.Kind != current.Kind {
 				return nil, nil
 			}
 			operands[index] = node

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
@@ -66,7 +65,7 @@ func (c Compiler) convertArgument(argument *Expression, letter byte) *Expression
 	case 'i':
 		return c.toInteger(argument)
 	case 'u':
-		return c.toBits(c.convertIntegerPlaceholder(argument, rowcodec.KindUint))
+		return c.toBits(argument)
 	case 's':
 		return c.toText(argument)
 	case 'b':

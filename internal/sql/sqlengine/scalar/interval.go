@@ -62,7 +62,7 @@ func (c Compiler) convertIntervalCount(
 	return c.toInteger(count), unit, 0
 }
 
-// newDateAdd returns a string unless operand is a date, a time or a parameter.
+// newDateAdd returns a string unless operand is a date or a time.
 func (c Compiler) newDateAdd(operand, count *Expression, unitName string, isSubtraction bool) *Expression {
 	count, step, scale := c.convertIntervalCount(count, c.lookupUnit(unitName))
 	count = newUnaryFunction(integerType, count, func(value Value) (Value, error) {
@@ -74,11 +74,6 @@ func (c Compiler) newDateAdd(operand, count *Expression, unitName string, isSubt
 	})
 	if isSubtraction {
 		step = intervalUnit{-step.months, -step.microseconds}
-	}
-	if operand.isParameter && !operand.isTemporal() && scale == 0 {
-		if date, status := c.getConstantValue(operand).ReadDateTime(c.Location); status == temporal.Valid {
-			operand = NewConstant(showFullFraction(date))
-		}
 	}
 	resultType := Type{Kind: rowcodec.KindDateTime, Scale: max(operand.Scale, scale)}
 	switch {

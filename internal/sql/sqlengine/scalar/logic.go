@@ -61,6 +61,8 @@ func (c Compiler) newIs(operand *Expression, value string) *Expression {
 	testsNull, testsTrue := value == "null", value == "true"
 	if !testsNull {
 		operand = c.toCondition(operand)
+	} else {
+		operand = operand.getBoundValue()
 	}
 	test := newFunction(booleanType, []*Expression{operand}, func(values []Value) (Value, error) {
 		if testsNull || values[0].IsNull() {

@@ -13,7 +13,7 @@ func (e *Expression) isMaterializedTime() bool {
 }
 
 // convertMaterializedTimeOperands converts operands to TIME, in place, if subject isMaterializedTime and each operand
-// is a TIME, or a folded or bound constant with a valid time. MySQL treats subject as a stored column, so it rounds
+// is a TIME, or a folded constant with a valid time. MySQL treats subject as a stored column, so it rounds
 // a folded constant to its scale.
 func (c Compiler) convertMaterializedTimeOperands(subject *Expression, operands []*Expression) {
 	if !subject.isMaterializedTime() {
@@ -21,7 +21,7 @@ func (c Compiler) convertMaterializedTimeOperands(subject *Expression, operands 
 	}
 	converted := make([]*Expression, len(operands))
 	for index, operand := range operands {
-		converted[index] = c.readFoldedTime(c.convertBoundTime(operand, subject), subject.Scale)
+		converted[index] = c.readFoldedTime(operand, subject.Scale)
 		if converted[index].Kind != rowcodec.KindTime {
 			return
 		}
@@ -74,9 +74,13 @@ func (c Compiler) convertTimeRowList(subject []*Expression, candidates [][]*Expr
 	for _, row := range candidates {
 		for index, candidate := range row {
 			if subject[index].Kind == rowcodec.KindTime && !subject[index].isColumn() &&
-				candidate.isFolded && candidate.Kind.IsString() && c.isValidTime(candidate) {
+				candidate.Kind.IsString() && c.readFoldedTime(candidate, temporal.MaxScale) != candidate {
 				row[index] = newUnaryFunction(fullTimeType, candidate, c.readTimeCandidate)
 			}
 		}
 	}
+}
+
+func areConstant(operands []*Expression) bool {
+	return !slices.ContainsFunc(operands, func(operand *Expression) bool { return !operand.IsConstant() })
 }

@@ -14,12 +14,12 @@ import (
 )
 
 var numberFunctions = map[string]builtin{
-	"abs":          {"a", withInheritedKind(newAbsoluteValue)},
+	"abs":          {"a", newAbsoluteValue},
 	"sign":         {"f", newSign},
 	"round":        {"a?i", roundToNearest.newCall},
 	"truncate":     {"ai", roundToZero.newCall},
-	"floor":        {"a", roundDown.newCall},
-	"ceil ceiling": {"a", roundUp.newCall},
+	"floor":        {"a", roundDown.newIntegerCall},
+	"ceil ceiling": {"a", roundUp.newIntegerCall},
 	"mod": {"aa", func(c Compiler, arguments []*Expression) *Expression {
 		return c.newArithmetic("%", arguments[0], arguments[1])
 	}},
@@ -43,7 +43,7 @@ var numberFunctions = map[string]builtin{
 	"log":        {"f?f", newLogarithm(precisemath.Log)},
 	"log2":       {"f", newLogarithm(precisemath.Log2)},
 	"log10":      {"f", newLogarithm(precisemath.Log10)},
-	"rand":       {"?a", newRandom},
+	"rand":       {"?u", newRandom},
 	"format":     {"ai?s", newNumberFormat},
 	"conv":       {"aii", newRadixConversion},
 	"bin":        {"a", newRadixFormat(2)},
@@ -143,9 +143,6 @@ func newSign(_ Compiler, arguments []*Expression) *Expression {
 // newRandom builds RAND. A seed gives MySQL's sequence, which restarts for each row unless the seed is a constant.
 func newRandom(c Compiler, arguments []*Expression) *Expression {
 	const modulus = 1<<30 - 1
-	if len(arguments) > 0 {
-		arguments[0] = c.toBits(arguments[0]) // Unlike signature "u", this does not round a bound string.
-	}
 	var first, second uint64
 	isSeeded := false
 	c.AddReset(func() { isSeeded = false })

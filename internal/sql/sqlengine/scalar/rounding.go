@@ -30,12 +30,6 @@ var (
 )
 
 func (r rounding) newCall(c Compiler, arguments []*Expression) *Expression {
-	return c.newInheritingOperation(arguments[:1], func(c Compiler, operands []*Expression) *Expression {
-		return r.newTypedCall(c, append(operands, arguments[1:]...))
-	})
-}
-
-func (r rounding) newTypedCall(c Compiler, arguments []*Expression) *Expression {
 	operand, digitCount := arguments[0], NewConstant(rowcodec.NewInt(0))
 	if !operand.Kind.IsExact() {
 		operand = c.toDouble(operand)
@@ -44,7 +38,9 @@ func (r rounding) newTypedCall(c Compiler, arguments []*Expression) *Expression 
 		digitCount = arguments[1]
 	}
 	resultType := operand.getNumericType()
-	if scale := c.getConstantValue(digitCount); digitCount.isKnown() && resultType.Kind == rowcodec.KindDecimal {
+	hasFixedScale := digitCount.isKnown() && !digitCount.readsParameter
+	if hasFixedScale && resultType.Kind == rowcodec.KindDecimal {
+		scale := c.getConstantValue(digitCount)
 		resultType.Scale = int(min(max(scale.Int(), 0), int64(resultType.Scale)))
 	}
 	rounded := newStrictFunction(
@@ -59,7 +55,7 @@ func (r rounding) newTypedCall(c Compiler, arguments []*Expression) *Expression 
 			return r.applyToExact(values[0], scale, Type{Kind: resultType.Kind, Scale: min(max(scale, 0), resultType.Scale)})
 		},
 	)
-	return newRoundedIf(resultType.Kind == rowcodec.KindDecimal && !digitCount.isKnown(), rounded)
+	return newRoundedIf(resultType.Kind == rowcodec.KindDecimal && !hasFixedScale, rounded)
 }
 
 func (r rounding) applyToDouble(number float64, scale int) float64 {

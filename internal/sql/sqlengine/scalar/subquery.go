@@ -8,6 +8,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/resolve"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
@@ -58,7 +59,9 @@ func (c Compiler) compileRowSubquery(node *ast.Subquery) []*Expression {
 	isReplaced := isBlock && hasNoTable(block) && block.Where == nil && block.Having == nil && len(relation.Fields) == 1
 	columns := make([]*Expression, len(relation.Fields))
 	for index, field := range relation.Fields {
-		relation.ReplaceField(index, (*Expression).GetUnrounded)
+		if relation.ReplaceField(index, (*Expression).GetUnrounded); field.isPadded() {
+			relation.ReplaceField(index, (*Expression).getUnpadded)
+		}
 		columnType := field.Type
 		if columnType.Schema = nil; field.Kind == rowcodec.KindEnum && !isReplaced {
 			columnType.Kind = rowcodec.KindString // As in MySQL, the value loses its ordinal.
@@ -70,9 +73,12 @@ func (c Compiler) compileRowSubquery(node *ast.Subquery) []*Expression {
 			}
 			return row[index], err
 		})
-		columns[index] = newRoundedIf(field.unrounded != nil, columns[index])
+		if columns[index] = newRoundedIf(field.unrounded != nil, columns[index]); field.isPadded() {
+			columns[index] = newPadded(columns[index])
+		}
+		columns[index].mayBeEmpty = !isReplaced || block.Limit != nil
 	}
-	if isReplaced && block.Limit == nil && relation.Fields[0].isFolded {
+	if isBlock && hasNoTable(block) && relation.Fields[0].isFolded {
 		columns[0].foldedField = relation.Fields[0].Expression
 	}
 	return columns
@@ -120,8 +126,7 @@ func (c Compiler) compileQuantifiedComparison(
 	if isAll {
 		return newNot(c.compileQuantifiedComparison(negatedComparisons[operator], leftNode, subquery, false))
 	}
-	left := c.compileRow(leftNode)
-	relation := c.compileCandidates(subquery, operator, left)
+	left, relation := c.compileSubqueryOperands(operator, leftNode, subquery)
 	switch {
 	case operator == expression.Equal:
 		return c.newInSubquery(left, relation)
@@ -129,6 +134,26 @@ func (c Compiler) compileQuantifiedComparison(
 		return c.failColumnCount(1)
 	}
 	return c.newAnyComparison(operator, left[0], relation)
+}
+
+// compileSubqueryOperands compiles both sides of IN, ANY or ALL. A placeholder on the left takes the
+// type of the subquery's column if MySQL can rewrite the predicate to a join, or to MIN or MAX.
+func (c Compiler) compileSubqueryOperands(
+	operator expression.Operator, leftNode ast.Expr, subquery *ast.Subquery,
+) ([]*Expression, *Relation) {
+	if c.GetTypePass().IsRowResolved(leftNode) {
+		left := c.compileRow(leftNode)
+		return left, c.compileCandidates(subquery, operator, left)
+	}
+	relation := c.compileCandidates(subquery, operator, nil)
+	if operator == expression.Equal || relation.isConstant() {
+		types := make([]resolve.Type, len(relation.Fields))
+		for index, field := range relation.Fields {
+			types[index] = field.getParameterType()
+		}
+		c.GetTypePass().ResolveRow(leftNode, types)
+	}
+	return c.compileRow(leftNode), relation
 }
 
 // compileCandidates compiles the subquery of IN, ANY or ALL. One with a LIMIT, which MySQL refuses, is a
@@ -144,10 +169,9 @@ func (c Compiler) compileCandidates(subquery *ast.Subquery, operator expression.
 }
 
 func (c Compiler) newAnyComparison(operator expression.Operator, left *Expression, relation *Relation) *Expression {
-	// MySQL gives a placeholder the type of an uncorrelated subquery, and converts a literal for a correlated column.
-	if field := relation.Fields[0]; relation.isConstant() {
-		left = c.convertBoundTime(left, field.Expression)
-	} else if field.Kind == rowcodec.KindTime && (field.isColumn() || field.isMaterializedColumn) && len(left.Operands) == 0 {
+	// MySQL converts a literal for a correlated column.
+	field := relation.Fields[0]
+	if !relation.isConstant() && field.Kind == rowcodec.KindTime && (field.isColumn() || field.isMaterializedColumn) && len(left.Operands) == 0 {
 		left = c.readFoldedTime(left, field.Scale)
 	}
 	pair, rightType := NewSource("", 2), relation.Fields[0].Type
@@ -231,7 +255,7 @@ func (c Compiler) newInSubquery(left []*Expression, relation *Relation) *Express
 	}
 	rightTypes := make([]Type, len(left))
 	for index, field := range relation.Fields {
-		// For a placeholder or a computed string, MySQL's plans disagree.
+		// For a computed string, MySQL's plans disagree.
 		if field.Kind == rowcodec.KindTime && (field.isColumn() || field.isMaterializedColumn) && len(left[index].Operands) == 0 {
 			left[index] = c.readFoldedTime(left[index], field.Scale)
 		}

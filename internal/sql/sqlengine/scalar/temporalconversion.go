@@ -45,7 +45,7 @@ func (e *Expression) getDateSource() *Expression {
 	if e.isTextBranch {
 		return e
 	}
-	return e.getBranchValue()
+	return e.getBoundValue().getBranchValue()
 }
 
 // toDateTime keeps the kind, date or datetime, and the scale of each value, whatever the result's type says.
@@ -60,15 +60,18 @@ func (c Compiler) toDateTime(operand *Expression) *Expression {
 // toTime keeps the scale of each value.
 func (c Compiler) toTime(operand *Expression) *Expression {
 	resultType := Type{Kind: rowcodec.KindTime, Scale: c.inferScale(operand, Value.ReadTime)}
-	return newUnaryFunction(resultType, operand.getBranchValue(), c.readTime)
+	return newUnaryFunction(resultType, operand.getBoundValue().getBranchValue(), c.readTime)
 }
 
 // inferScale returns the most fractional digits that read can find in operand.
 func (c Compiler) inferScale(operand *Expression, read func(Value, *time.Location) (Value, temporal.Status)) int {
+	if operand.isParameter && operand.isTemporal() {
+		return temporal.MaxScale
+	}
 	if operand.getNumericType().Kind.IsExact() || operand.Kind == rowcodec.KindNull {
 		return min(operand.Scale, temporal.MaxScale)
 	}
-	if !operand.Kind.IsString() || operand.IsJSON {
+	if !operand.Kind.IsString() || operand.IsJSON || operand.readsParameter {
 		return temporal.MaxScale
 	}
 	return inspectConstant(c, operand, func(value Value) int {

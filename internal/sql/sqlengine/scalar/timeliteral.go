@@ -11,11 +11,8 @@ import (
 // TIME column. MySQL does so in all plans of a comparison, BETWEEN, IN, NULLIF and an equality of rows.
 // It does not for VALUES(), in CASE or in other comparisons of rows, and rounds a bound string only in an index lookup.
 func (c Compiler) roundTimeLiteral(operand, column *Expression) *Expression {
-	if field := operand.foldedField; field != nil {
-		if rounded := c.roundTimeLiteral(field, column); rounded != field {
-			return rounded
-		}
-		return operand // Unlike an invalid literal, an invalid value of a subquery is no error.
+	if operand.foldedField != nil {
+		return c.roundSubqueryLiteral(operand, column)
 	} else if column.Kind == rowcodec.KindDateTime {
 		return c.roundDateTimeNumber(operand, column)
 	} else if column.Kind != rowcodec.KindTime || !column.isColumn() || column.Source.IsProposedRow {
@@ -73,7 +70,7 @@ func (c Compiler) roundTimeLiteralList(operands []*Expression) {
 		if operands[0].Kind != rowcodec.KindTime {
 			isRoundable = candidate.Kind.IsNumber() && operands[0].isColumn()
 		}
-		return !candidate.isFolded || !isRoundable
+		return !candidate.isFolded && candidate.foldedField == nil || !isRoundable
 	}) {
 		for index, candidate := range operands[1:] {
 			operands[index+1] = c.roundTimeLiteral(candidate, operands[0])
@@ -89,4 +86,20 @@ func (c Compiler) roundTimeLiteralBounds(operands []*Expression) {
 	}) {
 		operands[1], operands[2] = c.roundTimeLiteral(operands[1], operands[0]), c.roundTimeLiteral(operands[2], operands[0])
 	}
+}
+
+// roundSubqueryLiteral is roundTimeLiteral for a subquery that has a foldedField.
+func (c Compiler) roundSubqueryLiteral(subquery, column *Expression) *Expression {
+	rounded := c.roundTimeLiteral(subquery.foldedField, column)
+	switch {
+	case rounded == subquery.foldedField:
+		return subquery // Unlike an invalid literal, an invalid value of a subquery is no error.
+	case !subquery.mayBeEmpty:
+		return rounded
+	case column.Kind == rowcodec.KindTime:
+		rounded = c.toTime(rounded)
+	default:
+		rounded = c.toDateTime(rounded)
+	}
+	return newUnaryFunction(rounded.Type, subquery, func(Value) (Value, error) { return rounded.Evaluate() })
 }

@@ -31,6 +31,8 @@ type Type struct {
 	location *time.Location
 	// isBoolean marks an integer that is a truth value.
 	isBoolean bool
+	// isNarrowUnsigned marks a merge of unsigned types of fewer than 64 bits.
+	isNarrowUnsigned bool
 	// Schema, if set, has the column whose unchanged values these are.
 	Schema            *rowcodec.Schema
 	SchemaColumnIndex int
@@ -107,11 +109,12 @@ func (t Type) isFloating() bool { return t.Kind.IsNumber() && !t.Kind.IsExact() 
 // MergeTypes returns the type that holds values of all types, as for CASE or UNION.
 func MergeTypes(types ...Type) Type {
 	var result Type
-	isJSON, isFloat, isFloating := true, true, false
+	isJSON, isFloat, isFloating, fitsSigned := true, true, false, true
 	for _, other := range types {
 		if other.Kind == rowcodec.KindNull {
 			continue
 		}
+		fitsSigned = fitsSigned && (other.Kind == rowcodec.KindInt || other.fitsSignedInteger())
 		isJSON = isJSON && other.IsJSON
 		isFloat, isFloating = isFloat && other.mergesToFloat(isFloating), isFloating || other.isFloating()
 		if result.Kind == rowcodec.KindNull || other.location == nil {
@@ -124,6 +127,10 @@ func MergeTypes(types ...Type) Type {
 		stringType, _ := getStringType(types...)
 		stringType.IsJSON = isJSON
 		return stringType
+	case fitsSigned && result.Kind == rowcodec.KindDecimal:
+		return integerType
+	case result.Kind == rowcodec.KindUint:
+		result.isNarrowUnsigned = fitsSigned
 	case isFloating && isFloat:
 		return Type{Kind: rowcodec.KindFloat}
 	case isFloating:
@@ -206,6 +213,8 @@ func (t Type) Cast(value Value) (Value, error) {
 		return rowcodec.NewString(getText(value)), nil
 	case t.Kind == rowcodec.KindBytes && value.Kind() != t.Kind:
 		return rowcodec.NewBytes(rowcodec.NewString(getText(value)).Bytes()), nil
+	case t.Kind == rowcodec.KindInt && value.Kind() == rowcodec.KindUint && value.Int() >= 0:
+		return rowcodec.NewInt(value.Int()), nil
 	case t.Kind == rowcodec.KindDouble:
 		return rowcodec.NewFixedDouble(value.ToDouble(), t.Scale), nil
 	case t.Kind == rowcodec.KindFloat:

@@ -34,6 +34,9 @@ type Options struct {
 
 // Statement is a parsed statement. It is immutable, and its strings alias Text.
 type Statement struct {
+	// HasPlaceholders says that a parameter is a "?", and not an extracted literal.
+	HasPlaceholders bool
+
 	// Node is an ast.Query, an ast.Write or a pointer to a statement type of this
 	// package. It is nil if the text has only comments.
 	Node any

@@ -129,6 +129,7 @@ func (p *parser) skipToken() {
 // readParameter consumes a placeholder, or an extracted literal whose value does not affect the tree.
 func (p *parser) readParameter() ast.Expr {
 	parameter := &ast.Parameter{Index: p.statement.ParameterCount, IsLiteral: p.Kind.IsLiteral()}
+	p.statement.HasPlaceholders = p.statement.HasPlaceholders || !parameter.IsLiteral
 	p.statement.ParameterCount++
 	scanPastHints(&p.ShapeLexer)
 	return parameter

@@ -1,0 +1,131 @@
+package scalar
+
+import (
+	"cmp"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/data/temporal"
+	"github.com/hotsplit/hotsplit/internal/sql/resolve"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+)
+
+// StartTypePass makes compilation derive the unresolved types in parameters. The result cannot run.
+func (e *Environment) StartTypePass(parameters resolve.Parameters) {
+	e.ParameterTypes, e.Parameters = parameters, make([]Value, len(parameters))
+	e.compiledOperands = map[ast.Expr][]*Expression{}
+}
+
+// GetTypePass returns the pass that derives the types of placeholders. It does nothing without StartTypePass.
+func (c Compiler) GetTypePass() resolve.Pass {
+	if c.compiledOperands == nil {
+		return resolve.Pass{}
+	}
+	return resolve.Pass{Parameters: c.ParameterTypes, ListTypes: c.listOperandTypes}
+}
+
+// listOperandTypes compiles operand before its siblings, and keeps the result for takeCompiledOperand.
+func (c Compiler) listOperandTypes(operand ast.Expr) []resolve.Type {
+	operand = ast.StripParentheses(operand)
+	if _, isRow := operand.(ast.Tuple); isRow {
+		return []resolve.Type{c.failColumnCount(1).getParameterType()}
+	}
+	if c.compiledOperands[operand] == nil {
+		c.compiledOperands[operand] = c.compileRow(operand)
+	}
+	var types []resolve.Type
+	for _, column := range c.compiledOperands[operand] {
+		types = append(types, column.getParameterType())
+	}
+	return types
+}
+
+// takeCompiledOperand returns nil unless listOperandTypes has compiled node.
+func (c Compiler) takeCompiledOperand(node ast.Expr) []*Expression {
+	if _, isRow := node.(ast.Tuple); isRow || len(c.compiledOperands) == 0 {
+		return nil
+	}
+	defer delete(c.compiledOperands, node)
+	return c.compiledOperands[node]
+}
+
+// getParameterType returns the type that a placeholder takes from an operand of type t.
+func (t Type) getParameterType() resolve.Type {
+	if t.coercibility < coercibilityColumn {
+		t.Collation = nil // Sessions with different character sets share a template.
+	}
+	return resolve.NewType(t.Kind, t.Collation, t.IsJSON)
+}
+
+func (c Compiler) getParameter(node *ast.Parameter) (Value, error) {
+	if node.Index >= len(c.Parameters) {
+		return Value{}, sqlerror.New(sqlerror.Syntax, "syntax error: placeholder %d has no value", node.Index+1)
+	}
+	return c.Parameters[node.Index], nil
+}
+
+// compileParameter returns a bound value in the type of its placeholder, with a cast if binding has not converted it.
+func (c Compiler) compileParameter(node *ast.Parameter) *Expression {
+	input := c.applySessionCollation(c.newInput(func() (Value, error) { return c.getParameter(node) }))
+	if input.isParameter, input.readsParameter = !node.IsLiteral, !node.IsLiteral; node.IsLiteral {
+		c.nonLiteralCount--
+	}
+	if node.Index >= len(c.ParameterTypes) {
+		return input
+	}
+	parameter := c.ParameterTypes[node.Index]
+	c.AddGuard(func() bool { return c.ParameterTypes[node.Index] == parameter })
+	staticType := Type{Kind: parameter.Kind, Scale: parameter.GetScale()}
+	switch {
+	case !parameter.HasStaticType():
+		return input
+	case parameter.IsJSON && inspectConstant(c, newJSONValid(c, []*Expression{input}), isNotFalse):
+		return c.newJSONCast(input)
+	case parameter.Kind.IsString() && input.Kind != rowcodec.KindNull:
+		return input
+	case parameter.Kind == rowcodec.KindString:
+		staticType = c.getTextType()
+	case parameter.Kind == rowcodec.KindBytes:
+		staticType = bytesType
+	case input.Kind != parameter.Kind && input.Kind != rowcodec.KindNull:
+		cast := c.newParameterCast(input, parameter.Type)
+		cast.Type, cast.boundValue = staticType, input
+		return cast
+	}
+	input.Type = staticType
+	return input
+}
+
+func isNotFalse(value Value) bool { return value.IsNull() || value.IsTrue() }
+
+// newParameterCast converts input when it is evaluated, with a warning if it is invalid for target.
+func (c Compiler) newParameterCast(input *Expression, target resolve.Type) *Expression {
+	input.isDeferred = !input.isTemporal() // An error must not end a write that does not evaluate input.
+	switch {
+	case target.Kind == rowcodec.KindInt:
+		return c.newSignedCast(input)
+	case target.Kind == rowcodec.KindUint:
+		return c.toBits(input)
+	case target.Kind == rowcodec.KindDecimal:
+		return c.toDecimal(input)
+	case target.Kind == rowcodec.KindDouble:
+		return c.toDouble(input)
+	case target.Kind.HasDate():
+		return c.newTemporalCast(c.toDateTime(c.refuseIncompleteDate(input)), Type{Kind: target.Kind, Scale: target.GetScale()})
+	}
+	return newUnaryFunction(fullTimeType, input, func(value Value) (_ Value, err error) {
+		duration, status := target.ReadTime(value, c.Location)
+		if status != temporal.Valid {
+			err = c.warnTruncated("time", value)
+		}
+		return fullTimeType.truncateTemporal(duration), err
+	})
+}
+
+// getBoundValue returns the expression from which MySQL reads e in another type than that of its placeholder.
+func (e *Expression) getBoundValue() *Expression { return cmp.Or(e.boundValue, e) }
+
+// isInvalidTemporal reports whether e is a placeholder for a date or time whose value is none.
+func (e *Expression) isInvalidTemporal() bool {
+	return e.boundValue != nil && e.isTemporal() && e.isDeferred
+}

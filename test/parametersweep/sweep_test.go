@@ -1,0 +1,155 @@
+// Package parametersweep compares hotsplit with MySQL 8.4 on generated prepared statements. Each runs several
+// times with values of different types, by the binary protocol or by EXECUTE, with and without the plan cache.
+package parametersweep
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
+)
+
+var (
+	firstSeed      = flag.Uint64("first-seed", 1, "seed of the first sequence")
+	seedCount      = flag.Uint64("seeds", 2, "number of sequences")
+	statementCount = flag.Int("statements", 500, "statements in each sequence")
+	maxDepth       = flag.Int("depth", 2, "levels of nested operations")
+	mixedPercent   = flag.Int("mixed", 0, "percentage of operands whose class is not the one that their operation expects")
+)
+
+const setupScript = `CREATE DATABASE ~; USE ~;
+	CREATE TABLE t (id INT PRIMARY KEY, i INT, b BIGINT, u BIGINT UNSIGNED, iu INT UNSIGNED, d DECIMAL(24,2), f FLOAT, g DOUBLE,
+		s VARCHAR(200), x TEXT, l VARCHAR(200) CHARACTER SET latin1, y VARBINARY(200), e ENUM('b', 'abc'),
+		da DATE, dt DATETIME, d3 DATETIME(3), ts TIMESTAMP NULL, tm TIME, t2 TIME(2), j JSON);
+	INSERT INTO t VALUES (1, 7, 9007199254740993, 9007199254740993, 10, 19.99, 1.5, 2.5, 'abc', 'ABC', 'é', 'abc', 'abc',
+		'2024-03-05', '2024-03-05 10:00:00', '2024-03-05 10:00:00.5', '2024-03-05 10:00:00', '10:00:00', '10:00:00.4', '{"a": 7}'),
+		(2, -3, -9007199254740992, 7, 0, 1.5, -3, 10, '10', '9', 'b', 'B', 'b',
+		'2024-03-06', '2024-03-05 00:00:00', '2024-03-06 10:00:00.25', '2024-03-06 00:00:00', '100:00:00', '09:00:00', '[1, "abc"]');
+	INSERT INTO t (id) VALUES (3)`
+
+// comparison holds sessions with equal tables.
+type comparison struct {
+	t                           *testing.T
+	reference, cached, uncached *client
+	comparedCount, refusedCount int
+}
+
+// startServers returns a function that connects to both servers, in new databases.
+func startServers(t *testing.T) func(t *testing.T, name string) *comparison {
+	t.Parallel()
+	referenceAddress := testmysql.StartMySQL(t, "--max-allowed-packet=16M")
+	hotsplit := clustertest.Start(t, cluster.Options{ControllerCount: 1, StoreCount: 1, ReplicationFactor: 1})
+	return func(t *testing.T, name string) *comparison {
+		connect := func(dataSourceName, database, setting string) *client {
+			return connectClient(t, dataSourceName, append(strings.Split(strings.ReplaceAll(setupScript, "~", database), ";"), setting)...)
+		}
+		return &comparison{
+			t:         t,
+			reference: connect(referenceAddress+"/", name, "SET default_collation_for_utf8mb4 = utf8mb4_general_ci"),
+			cached:    connect(hotsplit.FormatDSN(0, ""), name+"_cached", "SET hotsplit_plan_cache = ON"),
+			uncached:  connect(hotsplit.FormatDSN(0, ""), name+"_uncached", "SET hotsplit_plan_cache = OFF"),
+		}
+	}
+}
+
+func TestGeneratedStatementsMatchMySQL(t *testing.T) {
+	rules, connect := readGrammar(t), startServers(t)
+	content, err := os.ReadFile("testdata/differences.txt")
+	require.NoError(t, err)
+	knownDifferences := strings.Split(string(content), "\n")
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c, g := connect(t, fmt.Sprint("seed", seed)), generator{rand.New(rand.NewPCG(seed, 0)), rules}
+			for range *statementCount {
+				current := g.generateCase()
+				if slices.Contains(knownDifferences, current.String()) {
+					knownissue.Expect(t, "mixed_bound_types_differ", func() error { return c.checkCase(current) })
+				} else if err := c.checkCase(current); err != nil {
+					t.Errorf("%s => %v", current, err)
+				}
+			}
+			t.Logf("%d executions compared, %d refused", c.comparedCount, c.refusedCount)
+		})
+	}
+}
+
+// checkCase returns the first execution that differs from MySQL's. One that depends on the plan cache fails the test.
+func (c *comparison) checkCase(current testCase) error {
+	expected, cached, uncached := c.reference.runCase(current), c.cached.runCase(current), c.uncached.runCase(current)
+	for index, actual := range uncached {
+		difference := describeDifference(actual, expected[index])
+		if difference != "" && index > 0 {
+			// After earlier executions MySQL can alter a value; see TestMySQLAltersAssignedValueAfterEarlierExecution.
+			first := testCase{current.text, current.executions[index : index+1], current.isNamed}
+			if describeDifference(actual, c.reference.runCase(first)[0]) == "" {
+				difference = ""
+			}
+		}
+		if c.comparedCount++; difference != "" && isRefusal(actual, expected[index]) {
+			difference = ""
+			c.refusedCount++
+		}
+		if cacheDifference := describeDifference(cached[index], actual); cacheDifference != "" {
+			c.t.Errorf("%s depends on the plan cache: %s", current, cacheDifference)
+		}
+		if difference != "" {
+			return knownissue.NewViolation("execution %d: %s", index+1, difference)
+		}
+	}
+	return nil
+}
+
+// isRefusal reports whether hotsplit has refused an unsupported operand, or text that a write reads
+// as a number, or MySQL a mix of collations. Neither server then has a result to compare with.
+func isRefusal(actual, expected outcome) bool {
+	if actual.err == nil {
+		return expected.err != nil && strings.HasPrefix(expected.err.Message, "Illegal mix of collations")
+	}
+	return actual.err.Number == uint16(sqlerror.NotSupported) ||
+		strings.HasPrefix(actual.err.Message, "Truncated incorrect INTEGER") || strings.HasPrefix(actual.err.Message, "Truncated incorrect DOUBLE")
+}
+
+// describeDifference returns "" if the rows are equal, or both outcomes are errors.
+func describeDifference(actual, expected outcome) string {
+	switch {
+	case actual.err != nil && expected.err != nil:
+		return ""
+	case actual.err != nil:
+		return fmt.Sprintf("got %.70v, expected %.30q", actual.err.Error(), strings.Join(expected.rows, ","))
+	case expected.err != nil:
+		return fmt.Sprintf("got %.30q, expected %.70v", strings.Join(actual.rows, ","), expected.err.Error())
+	}
+	actualValues, expectedValues := actual.listValues(), expected.listValues()
+	if slices.Equal(actualValues, expectedValues) {
+		return ""
+	}
+	for index := range actualValues {
+		if len(actualValues) == len(expectedValues) && actualValues[index] != expectedValues[index] {
+			return fmt.Sprintf("value %d is %.90q, expected %.90q", index, actualValues[index], expectedValues[index])
+		}
+	}
+	return fmt.Sprintf("got %.9q, expected %.9q", actual.rows, expected.rows)
+}
+
+// listValues returns the values of all rows. A zero has no sign, because hotsplit stores none.
+func (o outcome) listValues() []string {
+	values := strings.Split(strings.Join(o.rows, "|"), "|")
+	for index, value := range values {
+		if value == "-0" {
+			values[index] = "0"
+		}
+	}
+	return values
+}
