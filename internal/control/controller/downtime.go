@@ -71,10 +71,11 @@ func (t *storeTable) measureOwnSilence(state *storeState) time.Duration {
 	return min(time.Since(state.heartbeatTime), time.Since(state.registrationTime), time.Since(t.observingSince))
 }
 
-// measureSilence extends measureOwnSilence to the whole recorded outage, once a running store would have been heard.
+// measureSilence extends measureOwnSilence to the whole recorded outage, once a running store would have been heard:
+// after a heartbeat interval, and the reports of all others.
 func (t *storeTable) measureSilence(state *storeState) time.Duration {
 	silence := t.measureOwnSilence(state)
-	if state.downtime.isDown && (state.downtime.isDead || silence > firstHeartbeatTimeout) {
+	if state.downtime.isDown && (state.downtime.isDead || silence > storeDownTimeout/2 && !t.isAwaitingReports()) {
 		return max(silence, time.Since(state.downtime.changeTime))
 	}
 	return silence
