@@ -1,0 +1,30 @@
+# The barrier
+
+Two writes of one client through different routers exchange no clock, so a timestamp can include the later without the earlier. If all stores stop assigning
+timestamps at one instant and resume above their maximum, that cannot happen. The difficulty is "all": some of 300 stores are always dead, slow or new,
+and only the controllers, which may be down, have the list.
+
+| Option | Problem, found by reasoning |
+|---|---|
+| Hold every partition's leader | Among 60,000 partitions, some leader is always changing |
+| Leave a store out if no participant follows it, and refuse it votes | A deposed leader can log a low timestamp after the pause, win a later election and commit it. A partition that has moved to unknown stores goes unnoticed |
+| A checksum of the leaders' boundaries | Any leadership transfer breaks it, and a deposed leader still counts |
+| Ask the controllers for the list, with a fallback | Two mechanisms, and any dead store needs the fallback |
+
+The choice is a proof after the pause, for which no write waits. Leaders that a quorum of participants confirms must cover every key, and no participant may
+have received entries, a snapshot or a vote request from another store. Gaps are requested again without a new pause. That costs one confirmation for each
+partition, but is reused until the set of participants changes or one of them restarts. Then a barrier is three messages for each store, and writes wait for one round trip.
+
+A probe precedes the pause, so a dead store delays no write. A store that stalls after it delays all writes for 30 ms, and up to 240 ms in repeated attempts.
+After a pause, each store asks for 20 times its length without one, from 20 ms to 2 s.
+
+## Model
+
+`internal/kv/barrier/model_test.go` runs the production coordinator against six abstract stores with elections, membership changes, restarts, clock jumps,
+a lost zone, hidden stores and pauses that expire early. Its 150 default schedules have about 900 barriers beside 85,000 commits, and no violation.
+
+Twelve omissions were planted, with 5,000 schedules each. The first fault mix was so harsh that only 217 barriers finished in 150 schedules, and it missed an unreported expiry.
+Drawing the fault rates for each seed finds the eight that the test keeps. Only the first mix found the missing durable ceiling and the unwatched votes.
+Neither found unwatched membership changes or a confirmation by other stores than participants, so those two rules rest on reasoning.
+
+The effect on write latency, and a barrier at 60,000 partitions, are not measured.
