@@ -61,6 +61,9 @@ func (f *controllerFlags) runController(command *cobra.Command) error {
 	if !isProcessorCountFixed && runtime.GOMAXPROCS(0) > maxControllerProcessorCount {
 		runtime.GOMAXPROCS(maxControllerProcessorCount)
 	}
+	if err := (releaseCheck{n.network, n.logger, f.joinAddresses}).checkDirectory(command.Context(), f.dataDirectory, f.listenAddress); err != nil {
+		return ignoreCancellation(command.Context(), err)
+	}
 	markerLocation, err := f.prepareMarkerLocation(n.logger)
 	if err != nil {
 		return err

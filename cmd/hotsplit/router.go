@@ -58,6 +58,9 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 	ctx := command.Context()
 	go adaptRouterRuntime(ctx)
 	n.logger.Info("loading the catalog and the partition map", "controllers", f.joinAddresses)
+	if err := (releaseCheck{n.network, n.logger, f.joinAddresses}).checkSeeds(ctx); err != nil {
+		return err
+	}
 	running, err := router.Open(ctx, router.Config{
 		Listener: listener, Network: n.network, Controllers: f.joinAddresses,
 		TLS: n.network.TLS, RequireTLS: isProtected && !f.isPlaintextAllowed, RequiresRootPassword: isProtected,

@@ -85,6 +85,9 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	}
 	heapBudget := getHeapBudget(int64(f.memoryBytes))
 	cpuCount := tuneStoreRuntime(signalContext, heapBudget)
+	if err := (releaseCheck{n.network, n.logger, f.joinAddresses}).checkDirectory(signalContext, f.dataDirectory, f.listenAddress); err != nil {
+		return ignoreCancellation(signalContext, err)
+	}
 	markerLocation, err := f.prepareMarkerLocation(n.logger)
 	if err != nil {
 		return err

@@ -44,21 +44,9 @@ func TestRevocationHoldsThroughAnUpgrade(t *testing.T) {
 		"CREATE USER clerk@'127.0.0.0/255.0.0.0' IDENTIFIED BY 'abandoned'") // It matches no login, and must not begin to.
 	requireAccess("orders", true) // The previous release revoked nothing.
 
-	upgrade(c.Controllers...)
-	upgrade(c.Stores...)
-	upgrade(c.Routers[0])
+	upgrade(c.ListNodes()...)
 	requireAccess("orders", true)
-	_, err := c.OpenDatabase(0, "").Exec("REVOKE SELECT ON Sales.* FROM clerk")
-	require.ErrorContains(t, err, "Error 1180")
-	require.ErrorContains(t, err, "the change is saved")
-	require.Contains(t, queryText(t, c.OpenDatabase(1, ""), "SELECT user FROM mysql.user"), "clerk")
-	c.Execute(c.OpenDatabase(1, ""), "GRANT SELECT ON Sales.Items TO clerk") // Through the old router.
-	requireAccess("items", true)
-	requireAccess("orders", false)
-
-	upgrade(c.Routers[1])
-	waitForVersion(t, c, clusterversion.Latest, 0)
-	upgrade(c.Routers[0]) // It decodes the first format again.
+	c.Execute(c.OpenDatabase(0, ""), "REVOKE SELECT ON Sales.* FROM clerk", "GRANT SELECT ON Sales.Items TO clerk")
 	requireAccess("items", true)
 	c.Execute(c.OpenDatabase(1, ""), "CREATE ROLE auditor", "GRANT auditor TO clerk WITH ADMIN OPTION", "ALTER USER clerk")
 	requireAccess("items", true)

@@ -27,9 +27,9 @@ import (
 const stageDuration = 2 * time.Second
 
 // releaseCommits has the last commit of each earlier cluster version.
-var releaseCommits = map[clusterversion.Version]string{clusterversion.V1: "f897b38", clusterversion.V2: "55885d9"}
+var releaseCommits = map[clusterversion.Version]string{clusterversion.V1: "f897b38", clusterversion.V2: "55885d9", clusterversion.V3: "eff73624"}
 
-// buildRelease returns $HOTSPLIT_V1_BINARY or $HOTSPLIT_V2_BINARY, or builds that release from git.
+// buildRelease returns $HOTSPLIT_V<version>_BINARY, or builds that release from git.
 func buildRelease(t *testing.T, version clusterversion.Version) string {
 	variable := fmt.Sprintf("HOTSPLIT_V%d_BINARY", version)
 	if path := os.Getenv(variable); path != "" {
@@ -48,12 +48,7 @@ func buildRelease(t *testing.T, version clusterversion.Version) string {
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	for version, commit := range releaseCommits {
-		t.Run(commit, func(t *testing.T) { runRollingUpgrade(t, version) })
-	}
-}
-
-func runRollingUpgrade(t *testing.T, oldVersion clusterversion.Version) {
+	const oldVersion = clusterversion.Oldest
 	oldBinary := buildRelease(t, oldVersion)
 	c := clustertest.Start(t, cluster.Options{Executable: oldBinary, StoreCount: 4, RouterCount: 2})
 	db := c.OpenDatabase(0, "shop")

@@ -9,7 +9,10 @@
 // result of applying a log entry never depends on the version.
 package clusterversion
 
-import "sync/atomic"
+import (
+	"errors"
+	"sync/atomic"
+)
 
 // Version numbers the sets of replicated commands, messages and stored formats.
 type Version uint32
@@ -26,9 +29,17 @@ const (
 	// V4 gives each commit a timestamp.
 	V4 Version = 4
 
+	// Oldest is the lowest version beside whose nodes this binary runs.
+	Oldest = V3
 	// Latest is the newest version that this binary supports. A new cluster starts at it.
 	Latest = V4
 )
+
+// UpgradeSteps tells how to leave a version below Oldest.
+const UpgradeSteps = "stop all nodes, then start them all on the new binary; or first finish a rolling upgrade to release eff73624"
+
+// ErrUnsupported reports a running node or cluster below Oldest.
+var ErrUnsupported = errors.New("this release cannot run beside nodes of cluster version 1 or 2; " + UpgradeSteps)
 
 // Decode converts a protobuf field, which V1 leaves at zero.
 func Decode(field uint32) Version { return max(V1, Version(field)) }

@@ -673,6 +673,9 @@ type Table struct {
 	// routers may already store values that this version's types exclude. Requires
 	// cluster version 3.
 	IsWideningKey bool `protobuf:"varint,18,opt,name=is_widening_key,json=isWideningKey,proto3" json:"is_widening_key,omitempty"`
+	// The table dates from cluster version 1 or 2, which stored neither has_promoted_key
+	// nor promoted_key_name. Requires cluster version 4.
+	HasUnknownKeyName bool `protobuf:"varint,32,opt,name=has_unknown_key_name,json=hasUnknownKeyName,proto3" json:"has_unknown_key_name,omitempty"`
 	// The table option AUTO_ID_CACHE if it is above 1: the size of a router's block of
 	// AUTO_INCREMENT values. Requires cluster version 4.
 	AutoIdCache uint32 `protobuf:"varint,30,opt,name=auto_id_cache,json=autoIdCache,proto3" json:"auto_id_cache,omitempty"`
@@ -835,6 +838,13 @@ func (x *Table) GetPromotedKeyName() string {
 func (x *Table) GetIsWideningKey() bool {
 	if x != nil {
 		return x.IsWideningKey
+	}
+	return false
+}
+
+func (x *Table) GetHasUnknownKeyName() bool {
+	if x != nil {
+		return x.HasUnknownKeyName
 	}
 	return false
 }
@@ -1167,7 +1177,7 @@ const file_catalog_proto_rawDesc = "" +
 	"isRetiring\"X\n" +
 	"\vGlobalIndex\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12.\n" +
-	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xf7\x05\n" +
+	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xa8\x06\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1187,7 +1197,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x13holds_index_entries\x18\x0f \x01(\bR\x11holdsIndexEntries\x12(\n" +
 	"\x10has_promoted_key\x18\x10 \x01(\bR\x0ehasPromotedKey\x12*\n" +
 	"\x11promoted_key_name\x18\x11 \x01(\tR\x0fpromotedKeyName\x12&\n" +
-	"\x0fis_widening_key\x18\x12 \x01(\bR\risWideningKey\x12\"\n" +
+	"\x0fis_widening_key\x18\x12 \x01(\bR\risWideningKey\x12/\n" +
+	"\x14has_unknown_key_name\x18  \x01(\bR\x11hasUnknownKeyName\x12\"\n" +
 	"\rauto_id_cache\x18\x1e \x01(\rR\vautoIdCache\x12,\n" +
 	"\x12has_ordered_values\x18\x1f \x01(\bR\x10hasOrderedValues\"\xfe\x01\n" +
 	"\n" +

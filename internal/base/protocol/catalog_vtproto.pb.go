@@ -175,6 +175,7 @@ func (m *Table) CloneVT() *Table {
 	r.HasPromotedKey = m.HasPromotedKey
 	r.PromotedKeyName = m.PromotedKeyName
 	r.IsWideningKey = m.IsWideningKey
+	r.HasUnknownKeyName = m.HasUnknownKeyName
 	r.AutoIdCache = m.AutoIdCache
 	r.HasOrderedValues = m.HasOrderedValues
 	if rhs := m.Columns; rhs != nil {
@@ -631,6 +632,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		return false
 	}
 	if this.HasOrderedValues != that.HasOrderedValues {
+		return false
+	}
+	if this.HasUnknownKeyName != that.HasUnknownKeyName {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1304,6 +1308,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUnknownKeyName {
+		i--
+		if m.HasUnknownKeyName {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.HasOrderedValues {
 		i--
@@ -2024,6 +2040,9 @@ func (m *Table) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AutoIdCache))
 	}
 	if m.HasOrderedValues {
+		n += 3
+	}
+	if m.HasUnknownKeyName {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3955,6 +3974,26 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasOrderedValues = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnknownKeyName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnknownKeyName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6597,6 +6636,26 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasOrderedValues = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnknownKeyName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnknownKeyName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,7 +3,6 @@ package controlclient
 import (
 	"context"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 )
@@ -22,7 +21,6 @@ func (c *Client) SendHeartbeat(ctx context.Context, request *protocol.StoreHeart
 	response, err := callLeader[protocol.StoreHeartbeatResponse](ctx, c, protocol.MethodStoreHeartbeat, heartbeatTimeout, request)
 	if err == nil {
 		c.updateAddresses(response.ControllerAddresses)
-		c.version.Raise(clusterversion.Decode(response.ClusterVersion))
 	}
 	return response, err
 }
@@ -39,7 +37,9 @@ func (c *Client) ListRoutes(ctx context.Context, start, end []byte, limit int) (
 func (c *Client) GetCatalog(ctx context.Context) (*protocol.Catalog, error) {
 	request := &protocol.GetCatalogRequest{BinaryVersion: binaryVersion}
 	response, err := callLeader[protocol.GetCatalogResponse](ctx, c, protocol.MethodGetCatalog, requestTimeout, request)
-	c.version.Raise(clusterversion.Decode(response.GetCatalog().GetClusterVersion()))
+	if err == nil {
+		err = checkVersion("the cluster", response.GetCatalog().GetClusterVersion())
+	}
 	return response.GetCatalog(), err
 }
 

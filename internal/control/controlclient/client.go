@@ -66,7 +66,6 @@ type Client struct {
 	// leaderTimeout is zero unless SetLeaderTimeout was called.
 	leaderTimeout time.Duration
 
-	version              clusterversion.Tracker
 	hasForeignController atomic.Bool
 
 	mu        sync.Mutex

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 )
@@ -15,7 +14,6 @@ import (
 // BindCluster restricts the Client's pool to the cluster of a node that has a data
 // directory. Any other Client takes its cluster from its seeds, in its first call.
 func (c *Client) BindCluster(identity *protocol.StoreIdentity) {
-	c.version.Raise(clusterversion.Decode(identity.ClusterVersion))
 	c.pool.BindCluster(transport.Cluster{ID: identity.ClusterId})
 }
 
@@ -42,6 +40,8 @@ func (c *Client) DiscoverCluster(ctx context.Context) error {
 			probe, err := c.ProbeController(ctx, address, &protocol.ProbeControllerRequest{})
 			if err == nil && probe.GetIdentity().GetClusterId() == 0 {
 				err = fmt.Errorf("%s: the controller has no cluster yet", address)
+			} else if version := probe.GetIdentity().GetFormatVersion(); version != 0 {
+				err = checkVersion("controller "+address, version)
 			}
 			answers <- answer{probe.GetIdentity().GetClusterId(), err}
 		}()

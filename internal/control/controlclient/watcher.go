@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -218,7 +217,6 @@ func (w *Watcher) installCatalog(clusterID uint64, definition *protocol.Catalog)
 	if err != nil {
 		return fmt.Errorf("compile catalog version %d: %w", definition.Version, err)
 	}
-	w.client.version.Raise(clusterversion.Decode(definition.ClusterVersion))
 	if w.config.OnCatalog != nil {
 		w.config.OnCatalog(snapshot)
 	}

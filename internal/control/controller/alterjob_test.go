@@ -1,7 +1,6 @@
 package controller_test
 
 import (
-	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,13 +8,10 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/tool/backup"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
-	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
 // createNullableOrders creates shop.orders with a nullable amount, which has a global index.
@@ -193,47 +189,6 @@ func TestColumnNameIsReusedOnlyAfterPreparedTransactionsAreDecided(t *testing.T)
 		require.Error(c.t, finishCommit(), "the transaction has committed its amount to the dropped column")
 		require.Zero(c.t, c.countRows(archive, archive.Primary))
 		require.NoError(c.t, c.insertRows(c.getTable("orders"), 1, 0, 1))
-	})
-}
-
-// ignoreTableLockChecks clears checks_table_locks in each read, as a store below cluster version 3 ignores that field.
-func (c *testCluster) ignoreTableLockChecks() {
-	field, err := (&protocol.ReadRequest{ChecksTableLocks: true}).MarshalVT()
-	require.NoError(c.t, err)
-	c.network.SetInterceptor(func(frame simnet.Frame) bool {
-		read, write := &protocol.ReadRequest{}, &protocol.WriteRequest{}
-		if frame.Kind != transport.KindRequest {
-			return false
-		} else if frame.Method == protocol.MethodRead && read.UnmarshalVT(frame.Payload) == nil && read.ChecksTableLocks {
-			frame.Payload[bytes.LastIndex(frame.Payload, field)+len(field)-1] = 0
-			frame.UpdateChecksum()
-		}
-		return frame.Method == protocol.MethodWrite && write.UnmarshalVT(frame.Payload) == nil &&
-			write.GetStep().GetAction() == protocol.TransactionStep_COMMIT // A retry must not pass a held commit.
-	})
-}
-
-func TestColumnChangeDecidesPreparedReadsOnOldStores(t *testing.T) {
-	runCluster(t, 3, func(c *testCluster) {
-		orders, archive := c.createTable("orders", "", 2), c.createArchive()
-		transaction := c.rows.Begin()
-		_, err := transaction.Mutate(c.ctx, c.newMutation(kvclient.Insert, archive, 1, 7))
-		require.NoError(c.t, err)
-		_, err = transaction.Get(c.ctx, orders, c.newMutation(kvclient.Insert, orders, 1, 7).Key)
-		require.NoError(c.t, err)
-		finishCommit := c.holdPreparedCommit(transaction)
-		c.ignoreTableLockChecks()
-		final := orders.Table.CloneVT()
-		final.Columns[2].Name = "previous_amount"
-		require.NoError(c.t, c.changeSchema(newAlterTable(final)))
-		knownissue.Expect(c.t, "alter_passes_prepared_read_on_old_store", func() error {
-			if err := finishCommit(); sqlerror.HasCode(err, sqlerror.Retryable) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			return knownissue.NewViolation("a transaction that read the previous definition has committed after the change")
-		})
 	})
 }
 

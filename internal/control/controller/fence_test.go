@@ -235,10 +235,10 @@ func TestNameIsNotReusedWhileAPartitionAcceptsTheOldTable(t *testing.T) {
 			require.NoError(c.t, <-result)
 			require.ErrorIs(c.t, c.insertRows(orders, 1, 1, 1), kvclient.ErrStaleSchema)
 			require.Equal(c.t, name == "drop database", <-databaseCreation == nil)
-			switch err := <-tableCreation; {
-			case name == "truncate":
+			switch err := <-tableCreation; name {
+			case "truncate":
 				require.True(c.t, sqlerror.HasCode(err, sqlerror.TableExists), "%v", err)
-			case name == "drop database": // Both creations have waited, in any order.
+			case "drop database": // Both creations have waited, in any order.
 				require.True(c.t, err == nil || sqlerror.HasCode(err, sqlerror.UnknownDatabase), "%v", err)
 			default:
 				require.NoError(c.t, err)

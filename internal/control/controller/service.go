@@ -60,9 +60,12 @@ func (s *service) start() error {
 	s.state.mu.Lock()
 	defer s.state.mu.Unlock()
 	s.state.startGoroutine(s.state.checkQuorum)
-	if s.state.cluster == nil {
+	switch {
+	case s.state.cluster == nil:
 		s.state.startGoroutine(s.initializeCluster)
-	} else {
+	case clusterversion.Decode(s.state.catalog.Catalog.ClusterVersion) < clusterversion.Oldest:
+		s.state.startGoroutine(s.upgradeStoppedCluster)
+	default:
 		s.hasPredecessor = true
 		s.startServing()
 	}

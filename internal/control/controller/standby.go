@@ -69,7 +69,8 @@ func (s *standby) getCatalog(ctx context.Context, request *protocol.GetCatalogRe
 		return nil, current.err
 	}
 	definition := current.newest.Catalog
-	if clusterversion.Decode(request.BinaryVersion) < clusterversion.Decode(definition.GetClusterVersion()) {
+	version := clusterversion.Decode(definition.GetClusterVersion())
+	if version < clusterversion.Oldest || clusterversion.Decode(request.BinaryVersion) < version {
 		return nil, errNotLeader
 	}
 	return &protocol.GetCatalogResponse{Catalog: definition, ClusterId: s.controller.identity.Load().ClusterId}, nil

@@ -22,6 +22,10 @@ func (h *storeHandler) registerStore(ctx context.Context, request *protocol.Regi
 	if _, _, err := net.SplitHostPort(request.Address); err != nil || request.Nonce == 0 {
 		return nil, sqlerror.New(sqlerror.WrongArguments, "register store %q: expected a host:port address and a nonzero nonce", request.Address)
 	}
+	// An older binary cannot answer the survey of its address.
+	if err := h.state.checkNodeVersion("store "+request.Address, request.BinaryVersion); err != nil {
+		return nil, err
+	}
 	if err := h.checkAddressIsFree(ctx, request); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 )
 
 // routerAbsenceTimeout is how long a running router can stay unnoticed by the leader:
@@ -38,7 +39,7 @@ func (s *clusterState) getClusterVersion() clusterversion.Version { return s.row
 func (s *clusterState) checkNodeVersion(node string, versionField uint32) error {
 	if version := clusterversion.Decode(versionField); version < s.getClusterVersion() {
 		return sqlerror.New(sqlerror.WrongArguments,
-			"%s supports cluster version %d, and the cluster has version %d; upgrade its hotsplit binary",
+			"%s supports cluster version %d, and the cluster has version %d; upgrade its hotsplit binary, and start it with the same arguments",
 			node, version, s.getClusterVersion())
 	}
 	return nil
@@ -85,13 +86,32 @@ func (g *upgrader) tryUpgrade() {
 			if err := u.clearColumnGuards(); err != nil {
 				return err
 			}
-			u.editCatalog().SkippedVersion_2 = g.state.getClusterVersion() < clusterversion.V2
-			u.editCatalog().ClusterVersion = uint32(clusterversion.Latest)
-			description := fmt.Sprintf("cluster version raised to %d", clusterversion.Latest)
-			u.addEvent(&protocol.ClusterEvent{Kind: "settings", Description: description})
+			u.raiseClusterVersion()
 		}
 		return nil
 	})
+}
+
+// raiseClusterVersion sets the version of this binary.
+func (u *update) raiseClusterVersion() {
+	definition := u.editCatalog()
+	previous := clusterversion.Decode(definition.ClusterVersion)
+	catalog.MarkUnknownKeyNames(definition)
+	definition.SkippedVersion_2 = definition.SkippedVersion_2 || previous < clusterversion.V2
+	definition.ClusterVersion = uint32(clusterversion.Latest)
+	u.addEvent(&protocol.ClusterEvent{Kind: "settings", Description: fmt.Sprintf("cluster version raised to %d", clusterversion.Latest)})
+}
+
+// upgradeStoppedCluster starts the service of a cluster below clusterversion.Oldest, whose nodes
+// were all stopped. Nothing is served before the version has risen, which bars their binaries.
+func (s *service) upgradeStoppedCluster() {
+	// A failed commit ends the service, and the next one tries again.
+	_ = s.state.commitUpdate(s.state.ctx, func(u *update) error {
+		u.raiseClusterVersion()
+		u.afterCommit(s.startServing)
+		return nil
+	})
+	_ = s.state.commitUpdate(s.state.ctx, (*update).clearColumnGuards) // Otherwise the next ALTER TABLE clears them.
 }
 
 // listOldControllers names the members that do not answer with the latest version.

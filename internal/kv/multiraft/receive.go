@@ -36,7 +36,7 @@ func (n *Node) handleBatch(call transport.Call) {
 	}
 	// An older binary on an old copy of its disk would misapply newer commands. Its replicas
 	// take no entries before they have reports, even while no controller can refuse it.
-	if n.config.GetClusterVersion != nil && clusterversion.Decode(batch.BinaryVersion) < n.config.GetClusterVersion() {
+	if n.config.GetClusterVersion != nil && clusterversion.Decode(batch.BinaryVersion) < max(clusterversion.Oldest, n.config.GetClusterVersion()) {
 		return
 	}
 	n.lockWithTombstones(&batch)

@@ -43,8 +43,8 @@ type Registrar interface {
 	RegisterStore(context.Context, *protocol.RegisterStoreRequest) (*protocol.RegisterStoreResponse, error)
 }
 
-// LoadIdentity returns the identity in directory, or nil if it holds no store.
-func LoadIdentity(fileSystem vfs.FS, directory string) (*protocol.StoreIdentity, error) {
+// ReadIdentity returns the identity in directory, or nil if it holds no store. It changes nothing.
+func ReadIdentity(fileSystem vfs.FS, directory string) (*protocol.StoreIdentity, error) {
 	names, err := fileSystem.List(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -77,6 +77,15 @@ func LoadIdentity(fileSystem vfs.FS, directory string) (*protocol.StoreIdentity,
 			identity.ClusterVersion = version
 		}
 	}
+	return identity, nil
+}
+
+// LoadIdentity is ReadIdentity that also raises the format version of directory.
+func LoadIdentity(fileSystem vfs.FS, directory string) (*protocol.StoreIdentity, error) {
+	identity, err := ReadIdentity(fileSystem, directory)
+	if identity == nil {
+		return nil, err
+	}
 	if identity.FormatVersion < uint32(clusterversion.V3) {
 		// Older releases kept no start ballast.
 		if err := checkSpaceForStart(fileSystem, directory); err != nil {
@@ -92,6 +101,10 @@ func LoadIdentity(fileSystem vfs.FS, directory string) (*protocol.StoreIdentity,
 		}
 	}
 	if identity.FormatVersion < uint32(clusterversion.Latest) {
+		// The disk may be full.
+		if err := fileSystem.Remove(fileSystem.PathJoin(directory, startBallastFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 		// From here on older binaries refuse the directory, before anything in it changes.
 		return identity, SaveIdentity(fileSystem, directory, identity)
 	}

@@ -52,6 +52,9 @@ func Restore(ctx context.Context, config Config) (Summary, error) {
 	if required, actual := clusterversion.Decode(manifest.Catalog.ClusterVersion), clusterversion.Decode(existing.ClusterVersion); actual < required {
 		return Summary{}, fmt.Errorf("the backup needs cluster version %d and the cluster has version %d; nothing was changed, finish its upgrade first", required, actual)
 	}
+	if clusterversion.Decode(existing.ClusterVersion) >= clusterversion.V4 {
+		catalog.MarkUnknownKeyNames(manifest.Catalog)
+	}
 	if err := s.restoreInto(ctx, manifest, source, existing); err != nil {
 		return Summary{}, fmt.Errorf("%w; the restore is incomplete: drop its databases before you try again", err)
 	}

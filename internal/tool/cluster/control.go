@@ -2,12 +2,14 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
@@ -19,9 +21,17 @@ func (c *Cluster) connectControl() {
 	c.Control = controlclient.New(pool, c.ListAddresses(RoleController))
 }
 
+// runsUnsupportedRelease reports whether Options.Executable is too old for Control to call.
+func (c *Cluster) runsUnsupportedRelease(ctx context.Context) bool {
+	return errors.Is(c.Control.DiscoverCluster(ctx), clusterversion.ErrUnsupported)
+}
+
 // waitForStores waits until the controller has heard from every store, so that
 // new tables are spread over all of them.
 func (c *Cluster) waitForStores(ctx context.Context) error {
+	if c.runsUnsupportedRelease(ctx) {
+		return nil
+	}
 	for {
 		status, err := c.Control.GetStatus(ctx)
 		if err != nil {
@@ -42,6 +52,9 @@ func (c *Cluster) waitForStores(ctx context.Context) error {
 
 // updateSettings applies the options to a cluster that an earlier start created.
 func (c *Cluster) updateSettings(ctx context.Context) error {
+	if c.runsUnsupportedRelease(ctx) {
+		return nil
+	}
 	status, err := c.Control.GetStatus(ctx)
 	if err != nil {
 		return err

@@ -91,6 +91,9 @@ func (a *alteration) dropConstraints() error {
 		case isCheck:
 			owned.column.Checks = slices.DeleteFunc(owned.column.Checks, func(check *protocol.ColumnCheck) bool { return check == owned.check })
 			delete(checksByName, foldCase(clause.Name))
+		case clause.IfExists && namesIndex && a.final.HasUnknownKeyName && !hasIndex(a.current, clause.Name):
+			return syntax.NewUnsupportedError("a conditional drop of '%s', which may be the declared name of the primary key "+
+				"of this table from cluster version 1 or 2; check SHOW INDEX, and omit the clause", clause.Name)
 		case clause.IfExists:
 		case clause.Kind == syntax.CheckConstraint:
 			return sqlerror.New(sqlerror.UnknownCheck, "Check constraint '%s' is not found in the table.", clause.Name)

@@ -1,0 +1,37 @@
+# Ending rolling upgrades from cluster versions 1 and 2
+
+## Problem
+
+About 48 comparisons selected what a node sends beside older ones. They kept a second `ALTER TABLE`, a second
+validation of lists, a writer of the first accounts format and a screening of increments alive, and caused six known issues.
+The client's unit tests mostly ran at version 1, because that was the tracker's zero value.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| Keep the branches | Every new mechanism would need a fallback for four versions |
+| Require an upgrade through eff73624 | Old directories and backups would need two binaries |
+| Raise the connection format | eff73624 demands an equal one, so its rolling upgrade would end too |
+| Upgrade with all nodes stopped, and refuse a mix | Chosen |
+
+## Design
+
+Safety rests on the greeting: stores refuse a connection without one. The first leader raises the version to 4 before it serves.
+
+The check at start exists so that an attempted rolling upgrade strands nobody. It precedes any write to the directory.
+
+- A store waits for a controller that runs a supported release.
+- A controller probes its seeds, and then listens for 3 s for a client without a greeting. A sole controller has no seeds,
+  and the stores' addresses are in tables that it must not open yet. It misses old nodes that are paused or cut off.
+
+The format of a directory and of a backup follows the cluster version. That of log segments and connections stays 1.
+A directory of format 3 gives up its start ballast first, because raising the format writes a file.
+
+## What remains
+
+- Old log entries must apply as they did, so an increment that version 2 prepared is still skipped if its schema refuses the result.
+  A leader refuses schema changes until such increments are resolved; one that the old release already applied remains a known issue.
+- A promoted key never stored its name. The upgrade and the restore mark all old tables, and a conditional drop of an unknown name is refused.
+  Tables that passed through eff73624 cannot be told from its own, and marking those would break every idempotent migration.
+- `AddColumn`, `CreateIndex`, `DropIndex` and `UpdateTable` requests now come only from tests. Their saved jobs must still resume.
