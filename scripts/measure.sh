@@ -33,6 +33,7 @@ use_large_data() {
 }
 case $scenario in
 sale) use_twelve_stores ;;
+reports) use_twelve_stores --scan-sessions 16 --dump-sessions 1 --report-interval 1s ;;
 no-split) use_twelve_stores && cluster+=(--auto-split=false --spread-size 0) ;;
 uniform) use_twelve_stores --hot-share 0 --zipf 0 --hot-preload 0 --preload 400000 ;;
 step) use_step ;;
@@ -76,6 +77,7 @@ jq -j --arg scenario "$scenario" '.summary as $s
 	"\($scenario) \(.workload.rate)/s \(if $s.held then "held" else "missed" end), \($s.writes_per_second | round) writes/s,"
 	+ " p99 read \(worst("point-read p99")) write \(worst("write p99")) max \(worst("longest request")) ms,"
 	+ " \($s.server_cpu_us_per_request | round) us, "
+	+ (.reports // {} | to_entries | map("\([.value.latency[][1]] | add // 0) \(.key)s with \(.value.failures) failed, ") | add // "")
 	+ (.events | map(.kind) - ["settings"] | group_by(.) | map("\(length) \(.[0]), ") | add // "")
 	+ "\(.spread_after.partitions) hot parts,"' "$result.json"
 awk '/^balance / { $1 = ""; printf "%s,", $0 } /^stores / { print " tables", $4, "RSS", $9, "MiB" }' "$result"

@@ -64,6 +64,11 @@ is 1 after a wrong answer.`,
 	flags.IntVar(&f.config.ConnectionCount, "connections", 0, "connections of this shard (default: one per 25 requests/s, 64 to 2048)")
 	flags.DurationVar(&f.config.RequestTimeout, "timeout", 10*time.Second, "time after which a request is no longer sent or retried")
 	flags.BoolVar(&f.config.SkipsRetries, "no-retry", false, "count error 1213 as a failure, and report its latency separately")
+	reports := &f.config.Reports
+	flags.IntVar(&reports.ScanSessionCount, "scan-sessions", 0, "sessions that repeat full scans of the orders during the load")
+	flags.IntVar(&reports.DumpSessionCount, "dump-sessions", 0, "sessions that repeatedly read both tables in a snapshot during the load")
+	flags.DurationVar(&reports.Interval, "report-interval", 0, "start a report of the hot seller's orders and items in a snapshot at this interval")
+	flags.BoolVar(&reports.IsReadOnly, "read-only-reports", false, "start those reports with READ ONLY instead of WITH CONSISTENT SNAPSHOT")
 	flags.DurationVar(&f.config.Settle, "settle", 0, "pause between the preload and the load")
 	flags.BoolVar(&f.isColdPreload, "cold-preload", false,
 		"switch the cluster's auto-split setting off during the preload; needs --dir or --controllers")

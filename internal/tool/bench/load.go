@@ -37,6 +37,7 @@ func (r *Run) OfferLoad(ctx context.Context) error {
 	monitors.Go(func() { observer.pollEvents(monitorCtx) })
 	monitors.Go(func() { r.measureCPU(monitorCtx) })
 	monitors.Go(func() { r.reportTimeline(monitorCtx) })
+	monitors.Go(func() { r.runReports(monitorCtx) })
 	for _, scanner := range r.workers[r.config.ConnectionCount:] {
 		monitors.Go(func() { scanner.scanRepeatedly(monitorCtx) })
 	}

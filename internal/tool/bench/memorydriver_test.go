@@ -32,7 +32,7 @@ func newMemoryDriver(defect string) *memoryDriver {
 }
 
 func (d *memoryDriver) CreateSchema(context.Context) error { return nil }
-func (d *memoryDriver) Connect(int) (Client, error)        { return d, nil }
+func (d *memoryDriver) Connect(int) (Client, error)        { return &snapshotClient{d}, nil }
 func (d *memoryDriver) SetDeadline(time.Time)              {}
 func (d *memoryDriver) Close()                             {}
 
@@ -213,6 +213,59 @@ func (d *memoryDriver) ScanOrders(_ Shard, visit func(*Order)) error {
 		}
 	}
 	return nil
+}
+
+func (d *memoryDriver) CountOrders(int) (count int64, _ error) {
+	time.Sleep(200 * time.Millisecond)
+	defer d.lockForCall()()
+	for _, orders := range d.orders {
+		count += int64(len(orders))
+	}
+	if d.hasDefect("counts a partition twice") {
+		count += 1000
+	} else if d.hasDefect("counts too few partitions") {
+		count -= 1000
+	}
+	return count, nil
+}
+
+func (d *memoryDriver) ReadTotals(sellerID int64) (fromOrders, fromItems Totals, _ error) {
+	unlock := d.lockForCall()
+	fromOrders.OrderCount = int64(len(d.orders[sellerID]))
+	unlock()
+	time.Sleep(100 * time.Millisecond)
+	defer d.lockForCall()()
+	for key := range d.items {
+		if key.SellerID == sellerID {
+			fromItems.OrderCount++
+		}
+	}
+	return fromOrders, fromItems, nil
+}
+
+// snapshotClient runs the reads of a snapshot on a copy of the rows.
+type snapshotClient struct{ *memoryDriver }
+
+func (c *snapshotClient) RunSnapshot(_ bool, body func() error) error {
+	time.Sleep(200 * time.Millisecond)
+	d, copied := c.memoryDriver, newMemoryDriver("")
+	switch d.defect {
+	case "has no snapshots":
+		return body()
+	case "refuses snapshots":
+		return ErrRetryable
+	}
+	d.mu.Lock()
+	for sellerID, orders := range d.orders {
+		copied.orders[sellerID] = maps.Clone(orders)
+	}
+	for key, items := range d.items {
+		copied.items[key] = slices.Clone(items)
+	}
+	d.mu.Unlock()
+	c.memoryDriver = copied
+	defer func() { c.memoryDriver = d }()
+	return body()
 }
 
 func (d *memoryDriver) ScanItems(_ Shard, visit func(*Item)) error {

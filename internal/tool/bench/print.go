@@ -118,6 +118,10 @@ func (r *Result) PrintTotals(output io.Writer) {
 				100*float64(traffic.Refusals.CountSamples())/float64(max(traffic.CountRequests(), 1)), formatLatency(&traffic.Refusals))
 		}
 	}
+	for _, kind := range slices.Sorted(maps.Keys(r.Reports)) {
+		tally := r.Reports[kind]
+		fmt.Fprintf(output, "reports      %s: %d finished in %s ms, %d failed\n", kind, tally.Latency.CountSamples(), formatLatency(&tally.Latency), tally.FailureCount)
+	}
 	r.printCPU(output, total.AcknowledgedWrites.Load()+total.AcknowledgedReads.Load())
 	r.printPartitioning(output)
 	for _, group := range r.Errors.ListGroups() {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -25,7 +26,7 @@ type CheckedCounts struct {
 
 // Summary is derived from the rest of a Result and excludes the warm-up.
 type Summary struct {
-	// Held is set if the run was complete, passed all gates and had no wrong answer.
+	// Held is set if the run was complete, passed all gates, and had no wrong answer or failed report.
 	Held              bool    `json:"held"`
 	WritesPerSecond   float64 `json:"writes_per_second"`
 	RequestsPerSecond float64 `json:"requests_per_second"`
@@ -47,6 +48,8 @@ type Result struct {
 	Violations history.Report `json:"violations"`
 	Checked    CheckedCounts  `json:"checked"`
 	Errors     ErrorTally     `json:"errors,omitempty"`
+	// Reports has an entry for each kind of report that ran beside the load.
+	Reports map[string]*ReportTally `json:"reports,omitempty"`
 	// CPUSeconds holds the CPU time of each group of processes after the warm-up.
 	CPUSeconds map[string]float64 `json:"cpu_seconds,omitempty"`
 	// IsCPUIncomplete is set if a measured process did not last the whole run.
@@ -81,6 +84,9 @@ func (r *Result) summarize() {
 		Gates:             evaluateGates(r.Timeline, r.getWarmupSeconds()),
 	}
 	r.Summary.Held = r.isComplete() && areGatesPassed(r.Summary.Gates) && r.Violations.CountViolations() == 0
+	for _, tally := range r.Reports {
+		r.Summary.Held = r.Summary.Held && tally.FailureCount == 0
+	}
 	for name, cpuSeconds := range r.CPUSeconds {
 		if name != generatorGroup && requestCount > 0 && !r.IsCPUIncomplete {
 			r.Summary.CPUMicrosPerRequest += cpuSeconds * 1e6 / requestCount
@@ -127,7 +133,8 @@ func readResultFile(path string) (*Result, error) {
 	if err := json.Unmarshal(data, result); err != nil {
 		return nil, fmt.Errorf("not a result file: %w", err)
 	}
-	if result.Workload.Validate() != nil || len(result.Shards) == 0 || slices.Contains(result.Timeline, nil) {
+	if result.Workload.Validate() != nil || len(result.Shards) == 0 || slices.Contains(result.Timeline, nil) ||
+		slices.Contains(slices.Collect(maps.Values(result.Reports)), nil) {
 		return nil, errors.New("not a result file: it has no valid workload, shard and timeline")
 	}
 	return result, nil
@@ -151,6 +158,16 @@ func (r *Result) merge(other *Result) error {
 	r.Checked.Orders += other.Checked.Orders
 	r.Checked.Items += other.Checked.Items
 	r.Checked.ContendedRows += other.Checked.ContendedRows
+	if r.Reports == nil {
+		r.Reports = make(map[string]*ReportTally)
+	}
+	for kind, tally := range other.Reports {
+		if own := r.Reports[kind]; own != nil {
+			tally.Latency.merge(&own.Latency)
+			tally.FailureCount += own.FailureCount
+		}
+		r.Reports[kind] = tally
+	}
 	if r.CPUSeconds == nil {
 		r.CPUSeconds = make(map[string]float64)
 	}

@@ -50,6 +50,7 @@ type Config struct {
 	// ScanInterval, if set, adds a connection for full scans during the load,
 	// with this pause between them. They are checked but not measured.
 	ScanInterval time.Duration
+	Reports      ReportConfig
 	// StopAtFailedGate ends the load as soon as a gate has failed.
 	StopAtFailedGate bool
 	// ServerPIDs lists, under any group names, local processes whose CPU time is reported.
@@ -71,13 +72,14 @@ type FinishedRequest struct {
 // Run is one execution of a workload. Call Prepare, OfferLoad and Verify once
 // each, in this order, or Execute for all three.
 type Run struct {
-	driver    Driver
-	config    Config
-	dataset   *dataset
-	generator *generator
-	workers   []*worker
-	start     time.Time
-	isAborted atomic.Bool
+	driver         Driver
+	config         Config
+	dataset        *dataset
+	generator      *generator
+	workers        []*worker
+	reportSessions []*reportSession
+	start          time.Time
+	isAborted      atomic.Bool
 	// dispatchedSeconds is the number of seconds whose requests are all queued.
 	dispatchedSeconds atomic.Int64
 	scanned           history.Orders // The final scan and its findings.
@@ -90,7 +92,7 @@ type Run struct {
 // NewRun validates config. The caller must call Close.
 func NewRun(driver Driver, config Config) (*Run, error) {
 	config.Shard.Count = max(config.Shard.Count, 1)
-	if err := config.Workload.Validate(); err != nil {
+	if err := errors.Join(config.Workload.Validate(), config.Reports.validate(&config.Workload)); err != nil {
 		return nil, err
 	}
 	if config.ConnectionCount == 0 {
@@ -158,6 +160,9 @@ func (r *Run) Prepare(ctx context.Context) error {
 	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
 		return err
 	}
+	if err := r.connectReportSessions(); err != nil {
+		return err
+	}
 	if r.loaded == nil {
 		if err := r.preloadWithoutHotSplits(ctx); err != nil {
 			return fmt.Errorf("preload: %w", err)
@@ -179,6 +184,9 @@ func (r *Run) Close() {
 			w.client.Close()
 		}
 	}
+	for _, s := range r.reportSessions {
+		s.client.Close()
+	}
 }
 
 // GetHistory returns what was recorded. Call it after OfferLoad. It has the final
@@ -195,6 +203,9 @@ func (r *Run) GetHistory() *history.Orders {
 		h.Operations = append(h.Operations, w.chunks...)
 		h.Counts = append(h.Counts, w.counts...)
 		h.Findings.Merge(w.findings)
+	}
+	for _, s := range r.reportSessions {
+		h.Findings.Merge(s.findings)
 	}
 	return &h
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/tool/bench"
 )
 
-// client implements bench.Client and bench.Observer.
+// client implements bench.Client, bench.Observer and bench.Reporter.
 type client struct {
 	*Connection
 	values []driver.Value

@@ -30,7 +30,8 @@ func runSale(t *testing.T, d *Driver, statements ...string) *bench.Result {
 	workload.Rate, workload.Mix, workload.SellerCount, workload.PreloadCount, workload.HotPreloadCount = 500, bench.Mix{40, 10, 20, 10, 10, 5, 2}, 100, 500, 100
 	workload.ListFilterShare, workload.ListIndexShare, workload.ListPageShare = 0.3, 0.3, 0.3
 	workload.Warmup, workload.Before, workload.Ramp, workload.Hold = 0, 0, 0, time.Second
-	run, err := bench.NewRun(d, bench.Config{Workload: workload, ConnectionCount: 8, RequestTimeout: time.Minute})
+	reports := bench.ReportConfig{ScanSessionCount: bench.ScanKindCount, DumpSessionCount: 1, Interval: 100 * time.Millisecond, IsReadOnly: d.TextProtocol}
+	run, err := bench.NewRun(d, bench.Config{Workload: workload, ConnectionCount: 8, RequestTimeout: time.Minute, Reports: reports})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -241,8 +241,10 @@ func (c *Connection) Query(text string, visit func(columns []string, row []drive
 
 // RunTransaction runs body between BEGIN and COMMIT. If body fails, the
 // transaction is rolled back and body's error is returned.
-func (c *Connection) RunTransaction(body func() error) error {
-	if _, err := c.execute("BEGIN", nil, true, false); err != nil {
+func (c *Connection) RunTransaction(body func() error) error { return c.runTransaction("BEGIN", body) }
+
+func (c *Connection) runTransaction(startStatement string, body func() error) error {
+	if _, err := c.execute(startStatement, nil, true, false); err != nil {
 		return err
 	}
 	c.isInTransaction = true
