@@ -4,5 +4,5 @@
 - **Symptom:** With `WHERE c.id = 2 AND (o.seller, o.id) IN ((1, 1))`, `SET o.subtotal = c.amount, o.total = o.subtotal + 10` read the old subtotal. MySQL and 55885d9 read the new one.
 - **Cause:** [An unreleased fix](joined_update_reads_assigned_value.md) assumed that only a plain equality makes a key constant. MySQL also rewrites `NOT id <> 1`, `id IN (SELECT 1)`, `id = c.id - 1` and more. The fix also took `LIMIT 1 OFFSET 1` for a constant table.
 - **Fix:** The plans are listed for the columns that are certainly constant, and again for an overestimate. If they differ, the statement gets the result of 55885d9 if one of them gives it, and else 1235. A derived table with an offset is not constant.
-- **Still open:** `joined_update_misses_rewritten_equality`. If such a condition makes the other table the first in MySQL, the released result differs from MySQL's. Copying the rewrites was not tried: they depend on bound values, and their list is open-ended.
+- **Continued in:** [the rewritten equality](joined_update_misses_rewritten_equality.md).
 - **Tests:** `TestJoinedUpdatesWithRewrittenConditions` in `test/conformance`. `TestUpdateJoinedToRewrittenEquality` is expected to fail.

@@ -71,7 +71,7 @@ func TestUpdateFromSeveralDerivedRows(t *testing.T) {
 func TestUpdateJoinedToRewrittenEquality(t *testing.T) {
 	c := startFixture(t).startComparison(t, "rewritten", joinedUpdateSetup)
 	c.requireEqual(c.run("UPDATE a JOIN b ON a.k = b.id SET a.x = b.x, a.y = a.x WHERE NOT b.id <> 2", false))
-	knownissue.Expect(t, "joined_update_misses_rewritten_equality", func() error { return c.checkRows(t, joinedUpdateContents) })
+	c.requireEqual(c.run(joinedUpdateContents, false))
 }
 
 func TestQuotientOfPlaceholdersBesideBigint(t *testing.T) {

@@ -60,6 +60,31 @@ var rewrittenConditionGrammar = grammar{
 	},
 }
 
+// normalizedConditionGrammar combines conditions that fix a key only after MySQL's rewrites with similar ones that do not.
+var normalizedConditionGrammar = grammar{
+	"statement": {
+		"a $join b ON a.k = b.id SET $assignments WHERE $condition", "a JOIN b ON a.$key = b.id AND $condition SET $assignments",
+		"b JOIN a ON a.$key = b.id SET $assignments WHERE $condition AND $filter",
+	},
+	"join":        {"JOIN", "JOIN", "LEFT JOIN", "RIGHT JOIN"},
+	"key":         joinedUpdateGrammar["key"],
+	"assignments": {"a.x = b.x, a.y = a.x", "a.x = b.x, a.y = a.x", "b.x = 0, b.y = b.x", "b.id = b.id + 50, b.y = b.id"},
+	"condition":   {"$fixed", "$fixed", "($fixed OR $false)", "($fixed AND $filter OR $fixed)", "($fixed OR $filter)", "$range", "$unlisted"},
+	"fixed": {
+		"b.id = 2", "NOT b.id <> 2", "NOT b.id NOT IN (2)", "NOT (b.id != 2 OR a.x < 0)", "NOT NOT ($fixed)", "b.id BETWEEN 2 AND 2",
+		"NOT b.id NOT BETWEEN 2 AND 2", "2 BETWEEN b.id AND b.id", "b.id IN (SELECT 2)", "NOT b.id <> ALL (SELECT 2)", "(b.id, b.k) IN ((2, 2))",
+		"NOT (b.id, b.k) <> (2, 2)", "((b.id = 2 OR b.k < 2) AND b.k = 2)", "b.id <=> 2",
+	},
+	"false":  {"0", "NULL", "1 IS NULL", "(SELECT 0)", "a.x <> a.x", "b.id = 2.5", "a.x > 9999999999", "(a.j = 1 AND a.j = 2)"},
+	"filter": {"a.x > 11", "a.id = 2", "b.j = 4", "a.x < b.x"},
+	"range":  {"b.id BETWEEN 2 AND 3", "b.id >= 2 AND b.id <= 2", "b.id IN (2, 2)", "(b.id = 2 OR b.id = 1 + 1)"},
+	// These are outside the allowlist, so their refusals do not count against the limit.
+	"unlisted": {
+		"b.id = a.j - 1 AND a.j = 3", "(b.id = 2) IS TRUE",
+		"b.id IN (SELECT id FROM c WHERE id = 2)", "EXISTS (SELECT 1 FROM c WHERE NOT id <> 1)", "b.id IN (SELECT MAX(k) FROM c WHERE id = 1)",
+	},
+}
+
 // updateTimeGrammar reads the ON UPDATE column of another target.
 var updateTimeGrammar = grammar{
 	"statement":   {"a# $join b# ON a.$key = b.id$extra SET $assignments$where"},
@@ -106,6 +131,10 @@ func TestJoinedUpdatesWithRewrittenConditions(t *testing.T) {
 	compareJoinedUpdates(t, joinedUpdateSetup, rewrittenConditionGrammar)
 }
 
+func TestJoinedUpdatesWithNormalizedConditions(t *testing.T) {
+	compareJoinedUpdates(t, joinedUpdateSetup, normalizedConditionGrammar)
+}
+
 func TestJoinedUpdatesThatReadUpdateTime(t *testing.T) {
 	const column = "updated_at DATETIME DEFAULT '2020-01-01' ON UPDATE CURRENT_TIMESTAMP"
 	setup := strings.NewReplacer("KEY k", column+", KEY k", "VALUES", "(id, k, j, x, y) VALUES").Replace(joinedUpdateSetup)
@@ -124,7 +153,9 @@ func compareJoinedUpdates(t *testing.T, setup string, rules grammar) {
 				require.Equal(t, actual, c.connections[1].runAndRollBack(statements[0], (*connection).runPrepared), statements[0])
 			}
 			if actual == "error 1235" {
-				refusedCount++
+				if !slices.ContainsFunc(rules["unlisted"], func(condition string) bool { return strings.Contains(statements[0], condition) }) {
+					refusedCount++
+				}
 			} else if !slices.ContainsFunc(statements, func(statement string) bool {
 				return c.connections[0].runAndRollBack(statement, (*connection).run) == actual
 			}) {

@@ -34,6 +34,7 @@ type change struct {
 func (s *scope) compileUpdate(node *ast.Update) Write {
 	s.declareCommonTables(node.Clauses.With)
 	c := &change{scope: s}
+	s.subqueryBlocks = map[ast.Query]*scope{}
 	s.observeColumn = c.recordCorrelatedColumn
 	s.from = s.compileFrom(node.From, 0)
 	c.targets = s.compileAssignments(node.Assignments, s.from.tables)

@@ -11,19 +11,23 @@ import (
 )
 
 // mysqlPlans tells which tables MySQL's plans for a joined UPDATE can begin with, and whether they defer that
-// table's update. It depends on the statement, its LIMITs and the schemas, not on other values, rows or hotsplit's own plan.
+// table's update. It depends on the statement, its values and the schemas, not on rows or hotsplit's own plan.
 type mysqlPlans struct {
 	*change
-	// innerTables and innerConditions include those of the outer joins that a condition turns into inner joins.
+	// innerTables and innerConditions include those of the outer joins that a condition turns into inner joins. Conditions are normalized.
 	innerTables                      []*table
 	innerConditions, outerConditions []*scalar.Expression
 	// isFixed holds the columns that innerConditions equate with a constant.
 	isFixed map[termID]bool
+	// hasConstantKey adds those that all operands of an OR equate with one, which MySQL looks up but does not replace.
+	hasConstantKey map[termID]bool
 	// isConstant holds the tables of at most one row, which MySQL reads before all others.
 	isConstant map[*scalar.Source]bool
-	// hasSemijoin says that MySQL joins the tables of an IN or EXISTS in WHERE, and can read them first.
+	// hasSemijoin says that MySQL joins the tables of an IN or EXISTS in WHERE or ON, and can read them first.
 	// hasAntijoin says that it joins those of a negated one, after other tables.
 	hasSemijoin, hasAntijoin bool
+	// hasConstantSemijoin says that a table of a semijoin is constant, and so precedes all tables that are not.
+	hasConstantSemijoin bool
 }
 
 // deferral says in which of the plans that begin with a target it is deferred.
@@ -35,18 +39,21 @@ const (
 	deferredInAllPlans
 )
 
-// analyzeMySQLPlans returns an analysis for each of listFixedColumnSets. It must run before the join is planned.
-func (c *change) analyzeMySQLPlans(where ast.Expr) (analyses []*mysqlPlans) {
-	common := mysqlPlans{change: c}
-	common.simplifyOuterJoins()
-	common.findSubqueryJoins(where, false)
-	for _, isFixed := range common.listFixedColumnSets() {
-		analysis := common
-		analysis.isFixed, analysis.isConstant = isFixed, map[*scalar.Source]bool{}
-		analysis.findConstantTables()
-		analyses = append(analyses, &analysis)
+// analyzeMySQLPlans must run before the join is planned.
+func (c *change) analyzeMySQLPlans(where ast.Expr) *mysqlPlans {
+	p := &mysqlPlans{change: c, isConstant: map[*scalar.Source]bool{}}
+	p.simplifyOuterJoins()
+	p.innerConditions = p.getCompiler().FoldConditions(p.innerConditions)
+	for _, condition := range append([]ast.Expr{where}, c.innerJoinClauses...) {
+		p.findSubqueryJoins(condition, false)
 	}
-	return analyses
+	p.isFixed = p.findFixedColumns()
+	p.hasConstantKey = maps.Clone(p.isFixed)
+	for column := range p.findCommonConstants(p.innerConditions, nil) {
+		p.hasConstantKey[column] = true
+	}
+	p.findConstantTables()
+	return p
 }
 
 func (p *mysqlPlans) simplifyOuterJoins() {
@@ -54,7 +61,7 @@ func (p *mysqlPlans) simplifyOuterJoins() {
 	for index := 0; index >= 0; index = slices.IndexFunc(pending, p.isMatchRequired) {
 		group := pending[index]
 		pending = append(slices.Delete(pending, index, index+1), group.listOptionalGroups()...)
-		p.innerConditions = append(p.innerConditions, group.conditions...)
+		p.innerConditions = append(p.innerConditions, p.getCompiler().NormalizeConditions(group.conditions)...)
 		for _, member := range group.members {
 			if member.table != nil {
 				p.innerTables = append(p.innerTables, member.table)
@@ -62,7 +69,7 @@ func (p *mysqlPlans) simplifyOuterJoins() {
 		}
 	}
 	for len(pending) > 0 {
-		p.outerConditions = append(p.outerConditions, pending[0].conditions...)
+		p.outerConditions = append(p.outerConditions, p.getCompiler().NormalizeConditions(pending[0].conditions)...)
 		pending = append(pending[1:], pending[0].listOptionalGroups()...)
 	}
 }
@@ -135,7 +142,7 @@ func (p *mysqlPlans) findConstantTables() {
 // findLookupColumns returns the columns that the conditions equate with a value that needs only the tables of isRead.
 func (p *mysqlPlans) findLookupColumns(isRead map[*scalar.Source]bool) map[termID]bool {
 	isKnown := p.findEquatedColumns(p.listConditions(), func(value *scalar.Expression) bool { return readsOnly(value, isRead) })
-	maps.Copy(isKnown, p.isFixed)
+	maps.Copy(isKnown, p.hasConstantKey)
 	return isKnown
 }
 
@@ -180,7 +187,7 @@ func (p *mysqlPlans) listIndependentTables() []*table {
 func (p *mysqlPlans) findFirstConstantTable() *table {
 	materializedTables := slices.DeleteFunc(p.listIndependentTables(), (*table).isReadDirectly)
 	for _, joined := range slices.Concat(materializedTables, p.listIndependentTables()) {
-		if joined.hasAtMostOneRow(p.isFixed) || p.mergesConstantTable(joined) {
+		if joined.hasAtMostOneRow(p.hasConstantKey) || p.mergesConstantTable(joined) {
 			return joined
 		}
 	}
@@ -196,7 +203,7 @@ func (p *mysqlPlans) mergesConstantTable(joined *table) bool {
 		isFixed, isSelected := p.findEquatedColumns(base.localConditions, (*scalar.Expression).IsConstant), false
 		for index, field := range joined.relation.Fields {
 			isSelected = isSelected || slices.Contains(field.Sources, base.source)
-			if p.isFixed[termID{source: joined.source, columnIndex: index}] {
+			if p.hasConstantKey[termID{source: joined.source, columnIndex: index}] {
 				isFixed[getTermID(field.Expression)] = true
 			}
 		}
@@ -207,13 +214,15 @@ func (p *mysqlPlans) mergesConstantTable(joined *table) bool {
 func (p *mysqlPlans) listFirstTables() []*table {
 	if first := p.findFirstConstantTable(); first != nil {
 		return []*table{first}
+	} else if p.hasConstantSemijoin {
+		return nil
 	}
 	return p.listIndependentTables()
 }
 
 // findSubqueryJoins searches the conjuncts of condition.
 func (p *mysqlPlans) findSubqueryJoins(condition ast.Expr, isNegated bool) {
-	isJoin := false
+	var subquery *ast.Subquery
 	switch node := ast.StripParentheses(condition).(type) {
 	case *ast.Logical:
 		if (node.Operator == "and") != isNegated {
@@ -226,14 +235,28 @@ func (p *mysqlPlans) findSubqueryJoins(condition ast.Expr, isNegated bool) {
 			p.findSubqueryJoins(node.Operand, !isNegated)
 		}
 	case *ast.Comparison:
-		subquery, isSubquery := ast.StripParentheses(node.Right).(*ast.Subquery)
-		isJoin = isSubquery && isJoinable(subquery) && (node.Operator == "in" || node.Operator == "=" && node.Quantifier == "any")
+		if node.Operator == "in" || node.Operator == "=" && node.Quantifier == "any" {
+			subquery, _ = ast.StripParentheses(node.Right).(*ast.Subquery)
+		}
 		isNegated = isNegated != node.IsNegated
 	case *ast.Exists:
-		isJoin = isJoinable(node.Subquery)
+		subquery = node.Subquery
 	}
-	p.hasSemijoin = p.hasSemijoin || isJoin && !isNegated
-	p.hasAntijoin = p.hasAntijoin || isJoin && isNegated
+	switch {
+	case subquery == nil || !isJoinable(subquery):
+	case isNegated:
+		p.hasAntijoin = true
+	default:
+		p.hasSemijoin, p.hasConstantSemijoin = true, p.hasConstantSemijoin || p.hasConstantTable(p.subqueryBlocks[subquery.Query])
+	}
+}
+
+// hasConstantTable reports whether the conditions of an ungrouped subquery fix a unique key of one of its tables.
+func (p *mysqlPlans) hasConstantTable(block *scope) bool {
+	return block != nil && !block.grouping.isNeeded() && slices.ContainsFunc(block.from.tables, func(joined *table) bool {
+		conditions := slices.DeleteFunc(p.getCompiler().NormalizeConditions(joined.localConditions), canMatchSeveralKeys)
+		return !joined.source.IsOptional && joined.hasAtMostOneRow(p.findEquatedColumns(conditions, (*scalar.Expression).IsConstant))
+	})
 }
 
 func isJoinable(subquery *ast.Subquery) bool {

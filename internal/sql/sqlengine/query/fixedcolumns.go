@@ -8,22 +8,47 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
-// listFixedColumnSets returns the sets of columns that MySQL may equate with constants. The first has only plain
-// equalities. The others allow for MySQL's rewrites of conditions, such as "NOT id <> 1", in all tables or in one.
-func (p *mysqlPlans) listFixedColumnSets() []map[termID]bool {
-	isCertain := p.findEquatedColumns(slices.DeleteFunc(slices.Clone(p.innerConditions), canMatchSeveralKeys), (*scalar.Expression).IsConstant)
-	isPossible := p.findPossiblyFixedColumns()
-	maps.Copy(isPossible, isCertain)
-	sets := []map[termID]bool{isCertain}
-	if len(isPossible) == len(isCertain) {
-		return sets
+// findFixedColumns returns the columns that innerConditions equate with a constant, once MySQL has
+// replaced the fixed columns in expressions by their constants.
+func (p *mysqlPlans) findFixedColumns() map[termID]bool {
+	equalities := slices.DeleteFunc(slices.Clone(p.innerConditions), canMatchSeveralKeys)
+	plainEqualities := slices.DeleteFunc(slices.Clone(equalities), func(e *scalar.Expression) bool { return e.Operator != expression.Equal })
+	isReplaced := p.findEquatedColumns(plainEqualities, (*scalar.Expression).IsConstant)
+	return p.findEquatedColumns(equalities, func(value *scalar.Expression) bool {
+		return value.IsConstant() || !value.IsVolatile && !value.HasSubquery() &&
+			!slices.ContainsFunc(listAllTerms(value), func(term *scalar.Expression) bool { return term.Source != nil && !isReplaced[getTermID(term)] })
+	})
+}
+
+// findCommonConstants returns the constants that normalized conjuncts equate with columns, directly or in every operand of an OR.
+// enclosing holds the equalities that apply to conjuncts too.
+func (p *mysqlPlans) findCommonConstants(conjuncts, enclosing []*scalar.Expression) map[termID]*scalar.Expression {
+	constants := map[termID]*scalar.Expression{}
+	equalities := slices.DeleteFunc(slices.Concat(enclosing, conjuncts), func(e *scalar.Expression) bool { return !isEquality(e) || canMatchSeveralKeys(e) })
+	for previousCount := -1; len(constants) != previousCount && p.CheckContext() == nil; {
+		previousCount = len(constants)
+		visitEqualities(equalities, func(column termID, other *scalar.Expression) {
+			if other.IsConstant() {
+				constants[column] = other
+			} else if constant := constants[getTermID(other)]; constant != nil {
+				constants[column] = constant
+			}
+		})
 	}
-	for _, joined := range p.from.tables {
-		isFixed := maps.Clone(isPossible)
-		maps.DeleteFunc(isFixed, func(column termID, _ bool) bool { return !isCertain[column] && column.source != joined.source })
-		sets = append(sets, isFixed)
+	for _, conjunct := range conjuncts {
+		if conjunct.Operator != expression.Or {
+			continue
+		}
+		common := p.findCommonConstants(scalar.SplitConjunction(conjunct.Operands[0]), equalities)
+		for _, operand := range conjunct.Operands[1:] {
+			others := p.findCommonConstants(scalar.SplitConjunction(operand), equalities)
+			maps.DeleteFunc(common, func(column termID, constant *scalar.Expression) bool {
+				return others[column] == nil || !scalar.AreIdentical(constant, others[column])
+			})
+		}
+		maps.Copy(constants, common)
 	}
-	return append(sets, isPossible)
+	return constants
 }
 
 // canMatchSeveralKeys reports whether an equality can be true for several rows of a unique index.
@@ -35,86 +60,23 @@ func canMatchSeveralKeys(condition *scalar.Expression) bool {
 	})
 }
 
-// findPossiblyFixedColumns overestimates: it includes each column of a predicate that is not known to leave it variable.
-func (p *mysqlPlans) findPossiblyFixedColumns() map[termID]bool {
-	predicates := slices.DeleteFunc(slices.Clone(p.innerConditions), func(condition *scalar.Expression) bool {
-		return condition.Operator == expression.NotEqual
-	})
-	predicates = listTerms(predicates, func(term *scalar.Expression) bool { return !isEquality(term) && !isRangePredicate(term) })
-	isPossible := findBoundedColumns(predicates)
-	for _, predicate := range predicates {
-		for _, column := range p.listOwnColumns(predicate) {
-			isPossible[column] = true
-		}
-	}
-	for previousCount := -1; len(isPossible) != previousCount && p.CheckContext() == nil; {
-		previousCount = len(isPossible)
-		visitEqualities(predicates, func(column termID, other *scalar.Expression) {
-			isVariable := func(term *scalar.Expression) bool { return term.Source != nil && !isPossible[getTermID(term)] }
-			if !slices.ContainsFunc(listAllTerms(other), isVariable) {
-				isPossible[column] = true
-			}
-		})
-	}
-	return isPossible
-}
-
 func isRangePredicate(term *scalar.Expression) bool {
-	return isInclusiveBound(term) ||
-		!isEquality(term) && slices.Contains([]expression.Operator{expression.Less, expression.Greater, expression.In, expression.IsNull}, term.Operator)
-}
-
-func isInclusiveBound(term *scalar.Expression) bool {
-	return term.Operator == expression.LessOrEqual || term.Operator == expression.GreaterOrEqual
-}
-
-// findBoundedColumns returns the columns with two inclusive bounds. Those can come from a BETWEEN that MySQL makes an equality.
-func findBoundedColumns(predicates []*scalar.Expression) map[termID]bool {
-	hasBound, isBounded := map[termID]bool{}, map[termID]bool{}
-	for _, predicate := range predicates {
-		if !isInclusiveBound(predicate) || len(predicate.Sources) != 1 {
-			continue
-		}
-		column := getTermID(predicate.Operands[0])
-		if hasBound[column] {
-			isBounded[column] = true
-		}
-		hasBound[column] = true
-	}
-	return isBounded
+	return !isEquality(term) && slices.Contains([]expression.Operator{
+		expression.Less, expression.LessOrEqual, expression.Greater, expression.GreaterOrEqual, expression.In, expression.IsNull,
+	}, term.Operator)
 }
 
 func isEquality(term *scalar.Expression) bool {
 	return len(term.Operands) == 2 && slices.Contains([]expression.Operator{expression.Equal, expression.NullSafeEqual, expression.In}, term.Operator)
 }
 
-// listOwnColumns returns the columns that term may read otherwise than through its Operands.
-func (p *mysqlPlans) listOwnColumns(term *scalar.Expression) (columns []termID) {
-	if column := getTermID(term); column.source != nil {
-		return []termID{column}
-	}
-	for _, joined := range p.from.tables {
-		readsTable := func(reader *scalar.Expression) bool { return slices.Contains(reader.Sources, joined.source) }
-		if readsTable(term) && !slices.ContainsFunc(term.Operands, readsTable) {
-			for columnIndex := range joined.fields {
-				columns = append(columns, termID{source: joined.source, columnIndex: columnIndex})
-			}
-		}
-	}
-	return columns
-}
-
-// listTerms returns roots and, recursively, the operands of the terms that isExpanded accepts.
-func listTerms(roots []*scalar.Expression, isExpanded func(term *scalar.Expression) bool) []*scalar.Expression {
-	terms, isVisited := slices.Clone(roots), map[*scalar.Expression]bool{}
+// listAllTerms returns root and, recursively, its operands.
+func listAllTerms(root *scalar.Expression) []*scalar.Expression {
+	terms, isVisited := []*scalar.Expression{root}, map[*scalar.Expression]bool{}
 	for index := 0; index < len(terms); index++ {
-		if term := terms[index]; !isVisited[term] && isExpanded(term) {
+		if term := terms[index]; !isVisited[term] {
 			isVisited[term], terms = true, append(terms, term.Operands...)
 		}
 	}
 	return terms
-}
-
-func listAllTerms(root *scalar.Expression) []*scalar.Expression {
-	return listTerms([]*scalar.Expression{root}, func(*scalar.Expression) bool { return true })
 }

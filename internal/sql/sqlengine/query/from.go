@@ -207,6 +207,9 @@ func (s *scope) compileJoin(node *ast.Join, privilege accounts.Privilege) fromCl
 	if node.On != nil {
 		s.from = result
 		conditions = s.compileCondition(node.On, "on clause")
+		if !isOuter {
+			s.innerJoinClauses = append(s.innerJoinClauses, node.On)
+		}
 	} else if node.IsNatural || len(node.Using) > 0 {
 		result.fields, conditions = s.mergeCommonColumns(left.fields, right.fields, node.Using)
 	}

@@ -31,14 +31,9 @@ func (c *change) deferTargets(where ast.Expr) {
 	slices.SortFunc(c.targets, func(left, right *target) int {
 		return slices.Index(c.from.tables, left.table) - slices.Index(c.from.tables, right.table)
 	})
-	if slices.ContainsFunc(c.from.tables, func(joined *table) bool { return !joined.isReadDirectly() }) {
-		c.IsReusable = false // The plans depend on the derived table's LIMIT, which another execution can rebind.
-	}
-	var plans []updatePlan
-	isCertain := true
-	for _, analysis := range c.analyzeMySQLPlans(where) {
-		plans, isCertain = append(plans, c.listUpdatePlans(analysis)...), isCertain && analysis.isCertain()
-	}
+	c.IsReusable = false // The plans depend on constants and LIMITs, which another execution can rebind.
+	analysis := c.analyzeMySQLPlans(where)
+	plans, isCertain := c.listUpdatePlans(analysis), analysis.isCertain()
 	if !isCertain || slices.ContainsFunc(plans, c.readsNewValueInSameRow) &&
 		slices.ContainsFunc(plans, func(plan updatePlan) bool { return plan.immediate != plans[0].immediate }) {
 		plans = slices.DeleteFunc(plans, func(plan updatePlan) bool { return !c.evaluatesTablesIndependently(plan) })

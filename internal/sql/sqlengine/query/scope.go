@@ -45,6 +45,10 @@ type scope struct {
 	groupingCheck *groupingCheck
 	// observeColumn, unless nil, is called for each resolved reference to a column of this block's tables.
 	observeColumn func(column termID, isFromSubquery bool)
+	// innerJoinClauses are the ON clauses of the inner joins in from.
+	innerJoinClauses []ast.Expr
+	// subqueryBlocks, unless nil, receives the scope of each subquery of this block.
+	subqueryBlocks map[ast.Query]*scope
 	// inserted is the proposed row of ON DUPLICATE KEY UPDATE.
 	inserted *table
 	// sought is the left side of an IN in WHERE whose subquery is this block, or nil.
@@ -237,7 +241,9 @@ func (s *scope) CompileExistsSubquery(node ast.Query) *scalar.Relation {
 
 func (s *scope) compileAsSubquery(node ast.Query) *scalar.Relation {
 	previousCount, previousTableCount := s.VolatileNodeCount, len(s.storedTables)
-	s.isUnordered = true
+	if s.isUnordered = true; s.parent.subqueryBlocks != nil {
+		s.parent.subqueryBlocks[node] = s
+	}
 	relation := s.compileQuery(node)
 	relation.IsVolatile = s.VolatileNodeCount > previousCount
 	markAuxiliary(s.storedTables[previousTableCount:])

@@ -207,9 +207,10 @@ func (c Compiler) newBetween(arguments []*Expression) *Expression {
 	c.convertMaterializedTimeOperands(arguments[0], arguments[1:])
 	c.convertRangeOperands(arguments)
 	return newWithSharedOperands(arguments, func(operands []*Expression) *Expression {
-		return newLogical(expression.And,
-			c.NewComparison(expression.GreaterOrEqual, operands[0], operands[1]),
-			c.NewComparison(expression.LessOrEqual, operands[0], operands[2]))
+		lower := c.NewComparison(expression.GreaterOrEqual, operands[0], operands[1])
+		upper := c.NewComparison(expression.LessOrEqual, operands[0], operands[2])
+		lower.otherBound, upper.otherBound = upper.Operands[1], lower.Operands[1]
+		return newLogical(expression.And, lower, upper)
 	})
 }
 

@@ -66,6 +66,10 @@ type Expression struct {
 	Operands []*Expression
 	// ListCandidates is set for "Operands[0] IN (uncorrelated subquery)".
 	ListCandidates func() ([]*Expression, error)
+	// soleCandidate is set for "Operands[0] IN (SELECT soleCandidate)".
+	soleCandidate *Expression
+	// otherBound is set for each of the two comparisons of a BETWEEN.
+	otherBound *Expression
 
 	// Source and ColumnIndex are set for a column reference.
 	Source      *Source

@@ -33,6 +33,8 @@ type Relation struct {
 	WrapsMergeable bool
 	// HasAtMostOneRow is set for a query without tables, with LIMIT 1 and no offset, or with aggregates and no GROUP BY.
 	HasAtMostOneRow bool
+	// IsSelectListOnly is set for a query without other clauses, whose one row is Fields.
+	IsSelectListOnly bool
 	// OuterSources are the tables of enclosing queries that the rows depend on.
 	OuterSources []*Source
 	// IsVolatile says that the rows of a subquery can differ for the same rows of OuterSources.

@@ -278,6 +278,9 @@ func (c Compiler) newInSubquery(left []*Expression, relation *Relation) *Express
 	}
 	test := c.newMembershipTest(left, rightTypes, getSet)
 	result := newOperation(booleanType, slices.Concat(left, c.newOuterOperand(relation)), test.Evaluate)
+	if relation.IsSelectListOnly && len(left) == 1 {
+		result.soleCandidate = relation.Fields[0].Expression
+	}
 	if relation.isConstant() && len(left) == 1 && hashTypes != nil && keepsColumnCollations(hashTypes[0].Collation, left) {
 		result.ListCandidates = func() (candidates []*Expression, err error) {
 			set, err := getSet()
