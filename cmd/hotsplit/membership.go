@@ -32,22 +32,26 @@ func newStoreAdminCommands() []*cobra.Command {
 }
 
 func newStoreForgetCommand() *cobra.Command {
-	var isForced bool
+	var isForced, isPartial bool
 	command := &cobra.Command{
 		Use: "forget STORE", Short: "Declare a stopped store gone for good", Args: cobra.ExactArgs(1),
 		Long: "Declare a stopped store gone for good and rebuild its replicas at once. This is\n" +
 			"refused if one of its partitions would have no majority of running voters.\n" + forgetWarning,
 	}
 	command.Flags().BoolVar(&isForced, "force", false, "accept that partitions without a majority may be lost for good")
+	command.Flags().BoolVar(&isPartial, "partial", false, "give up the store only where a majority remains; the other partitions keep waiting for it")
+	command.MarkFlagsMutuallyExclusive("force", "partial")
 	return newAdminCommand(command, func(ctx context.Context, session *adminSession, arguments []string) error {
-		action, outcome := protocol.StoreAction_STORE_ACTION_FORGET, "its replicas are being rebuilt"
+		action, outcome := protocol.StoreAction_STORE_ACTION_FORGET, "is gone for good; its replicas are being rebuilt"
 		if isForced {
-			action, outcome = protocol.StoreAction_STORE_ACTION_FORCE_FORGET, "only partitions with a majority are rebuilt"
+			action, outcome = protocol.StoreAction_STORE_ACTION_FORCE_FORGET, "is gone for good; only partitions with a majority are rebuilt"
+		} else if isPartial {
+			action, outcome = protocol.StoreAction_STORE_ACTION_PARTIAL_FORGET, "is given up where a majority remains, and may return to the other partitions"
 		}
 		if err := session.changeStore(ctx, arguments[0], action); err != nil {
 			return err
 		}
-		return session.printMessage("store %s is gone for good; %s", arguments[0], outcome)
+		return session.printMessage("store %s %s", arguments[0], outcome)
 	})
 }
 

@@ -94,6 +94,9 @@ func (s *adminSession) listStoreWaits(ctx context.Context, status *protocol.Clus
 		index := slices.IndexFunc(waits, func(view waitView) bool { return view.storeID == store.StoreId })
 		if index >= 0 && store.RequiredReplicaCount > 0 {
 			waits[index].Remedy = noMajorityRemedy
+			if store.RequiredReplicaCount < store.ReplicaCount {
+				waits[index].Remedy = fmt.Sprint("hotsplit store forget --partial ", store.StoreId)
+			}
 		}
 	}
 	return waits

@@ -890,8 +890,6 @@ type StoreHeartbeatResponse struct {
 	// See ClusterSettings.
 	HistoryRetentionNanoseconds int64  `protobuf:"varint,45,opt,name=history_retention_nanoseconds,json=historyRetentionNanoseconds,proto3" json:"history_retention_nanoseconds,omitempty"`
 	ClusterVersion              uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	// See STORE_ACTION_PARTIAL_FORGET. Each response replaces the list.
-	PartiallyForgottenStoreIds []uint64 `protobuf:"varint,30,rep,packed,name=partially_forgotten_store_ids,json=partiallyForgottenStoreIds,proto3" json:"partially_forgotten_store_ids,omitempty"`
 	// Nonempty while routers find this store much slower than the others.
 	SlowReason    string `protobuf:"bytes,31,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -982,13 +980,6 @@ func (x *StoreHeartbeatResponse) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
-}
-
-func (x *StoreHeartbeatResponse) GetPartiallyForgottenStoreIds() []uint64 {
-	if x != nil {
-		return x.PartiallyForgottenStoreIds
-	}
-	return nil
 }
 
 func (x *StoreHeartbeatResponse) GetSlowReason() string {
@@ -1085,7 +1076,7 @@ const file_heartbeat_proto_rawDesc = "" +
 	"partitions\x12\x12\n" +
 	"\x04full\x18\a \x01(\bR\x04full\x122\n" +
 	"\tfollowers\x18\b \x03(\v2\x14.hotsplit.DescriptorR\tfollowers\x128\n" +
-	"\x18recovering_partition_ids\x18\t \x03(\x04R\x16recoveringPartitionIds\"\x99\x04\n" +
+	"\x18recovering_partition_ids\x18\t \x03(\x04R\x16recoveringPartitionIds\"\xd6\x03\n" +
 	"\x16StoreHeartbeatResponse\x120\n" +
 	"\x14full_report_required\x18\x01 \x01(\bR\x12fullReportRequired\x12A\n" +
 	"\x11newer_descriptors\x18\x02 \x03(\v2\x14.hotsplit.DescriptorR\x10newerDescriptors\x12*\n" +
@@ -1095,8 +1086,7 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x11large_value_bytes\x18\n" +
 	" \x01(\x04R\x0flargeValueBytes\x12B\n" +
 	"\x1dhistory_retention_nanoseconds\x18- \x01(\x03R\x1bhistoryRetentionNanoseconds\x12'\n" +
-	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12A\n" +
-	"\x1dpartially_forgotten_store_ids\x18\x1e \x03(\x04R\x1apartiallyForgottenStoreIds\x12\x1f\n" +
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12\x1f\n" +
 	"\vslow_reason\x18\x1f \x01(\tR\n" +
 	"slowReasonB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 

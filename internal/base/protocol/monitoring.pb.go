@@ -928,9 +928,11 @@ type StoreLatency struct {
 	StoreId      uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	RequestCount uint32                 `protobuf:"varint,2,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	// Those that took slowness.LateResponseDelay or longer, or timed out.
-	LateCount     uint32 `protobuf:"varint,3,opt,name=late_count,json=lateCount,proto3" json:"late_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LateCount      uint32 `protobuf:"varint,3,opt,name=late_count,json=lateCount,proto3" json:"late_count,omitempty"`
+	ProbeCount     uint32 `protobuf:"varint,4,opt,name=probe_count,json=probeCount,proto3" json:"probe_count,omitempty"`
+	LateProbeCount uint32 `protobuf:"varint,5,opt,name=late_probe_count,json=lateProbeCount,proto3" json:"late_probe_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreLatency) Reset() {
@@ -980,6 +982,20 @@ func (x *StoreLatency) GetRequestCount() uint32 {
 func (x *StoreLatency) GetLateCount() uint32 {
 	if x != nil {
 		return x.LateCount
+	}
+	return 0
+}
+
+func (x *StoreLatency) GetProbeCount() uint32 {
+	if x != nil {
+		return x.ProbeCount
+	}
+	return 0
+}
+
+func (x *StoreLatency) GetLateProbeCount() uint32 {
+	if x != nil {
+		return x.LateProbeCount
 	}
 	return 0
 }
@@ -1137,12 +1153,15 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x05zones\x18\x0e \x03(\v2\x14.hotsplit.ZoneStatusR\x05zones\x1a=\n" +
 	"\x0fGroupNamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"m\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb8\x01\n" +
 	"\fStoreLatency\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12#\n" +
 	"\rrequest_count\x18\x02 \x01(\rR\frequestCount\x12\x1d\n" +
 	"\n" +
-	"late_count\x18\x03 \x01(\rR\tlateCount\"s\n" +
+	"late_count\x18\x03 \x01(\rR\tlateCount\x12\x1f\n" +
+	"\vprobe_count\x18\x04 \x01(\rR\n" +
+	"probeCount\x12(\n" +
+	"\x10late_probe_count\x18\x05 \x01(\rR\x0elateProbeCount\"s\n" +
 	"\x14RouterReportResponse\x12:\n" +
 	"\rprobed_stores\x18\x01 \x03(\v2\x15.hotsplit.NodeAddressR\fprobedStores\x12\x1f\n" +
 	"\vprobe_count\x18\x02 \x01(\rR\n" +

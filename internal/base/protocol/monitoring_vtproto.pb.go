@@ -906,6 +906,16 @@ func (m *StoreLatency) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LateProbeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LateProbeCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.ProbeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbeCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.LateCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LateCount))
 		i--
@@ -1344,6 +1354,12 @@ func (m *StoreLatency) SizeVT() (n int) {
 	}
 	if m.LateCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LateCount))
+	}
+	if m.ProbeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProbeCount))
+	}
+	if m.LateProbeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LateProbeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3718,6 +3734,44 @@ func (m *StoreLatency) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LateCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeCount", wireType)
+			}
+			m.ProbeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateProbeCount", wireType)
+			}
+			m.LateProbeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LateProbeCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -272,9 +272,11 @@ type MembershipWitness struct {
 	// Granted, and not yet superseded by a saved descriptor with a new voter.
 	Substitution *Substitution `protobuf:"bytes,4,opt,name=substitution,proto3" json:"substitution,omitempty"`
 	// The asking store has led the partition in this term.
-	MinTerm       uint64 `protobuf:"varint,5,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinTerm uint64 `protobuf:"varint,5,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
+	// Stores whose reports a majority of the other voters need not await; see STORE_ACTION_PARTIAL_FORGET.
+	WaivedStoreIds []uint64 `protobuf:"varint,20,rep,packed,name=waived_store_ids,json=waivedStoreIds,proto3" json:"waived_store_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MembershipWitness) Reset() {
@@ -342,6 +344,13 @@ func (x *MembershipWitness) GetMinTerm() uint64 {
 	return 0
 }
 
+func (x *MembershipWitness) GetWaivedStoreIds() []uint64 {
+	if x != nil {
+		return x.WaivedStoreIds
+	}
+	return nil
+}
+
 var File_witness_proto protoreflect.FileDescriptor
 
 const file_witness_proto_rawDesc = "" +
@@ -365,13 +374,14 @@ const file_witness_proto_rawDesc = "" +
 	"learner_id\x18\x03 \x01(\x04R\tlearnerId\"x\n" +
 	"\x0fWitnessResponse\x129\n" +
 	"\twitnesses\x18\x01 \x03(\v2\x1b.hotsplit.MembershipWitnessR\twitnesses\x12*\n" +
-	"\x11next_partition_id\x18\x02 \x01(\x04R\x0fnextPartitionId\"\xe8\x01\n" +
+	"\x11next_partition_id\x18\x02 \x01(\x04R\x0fnextPartitionId\"\x92\x02\n" +
 	"\x11MembershipWitness\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x122\n" +
 	"\tpartition\x18\x02 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12%\n" +
 	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\x12:\n" +
 	"\fsubstitution\x18\x04 \x01(\v2\x16.hotsplit.SubstitutionR\fsubstitution\x12\x19\n" +
-	"\bmin_term\x18\x05 \x01(\x04R\aminTermB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\bmin_term\x18\x05 \x01(\x04R\aminTerm\x12(\n" +
+	"\x10waived_store_ids\x18\x14 \x03(\x04R\x0ewaivedStoreIdsB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_witness_proto_rawDescOnce sync.Once

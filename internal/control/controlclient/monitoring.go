@@ -7,9 +7,8 @@ import (
 )
 
 // ReportRouter sends a router's statement counts, which also prove that it runs.
-func (c *Client) ReportRouter(ctx context.Context, report *protocol.RouterReport) error {
-	_, err := callLeader[protocol.ControllerAck](ctx, c, protocol.MethodReportRouter, heartbeatTimeout, report)
-	return err
+func (c *Client) ReportRouter(ctx context.Context, report *protocol.RouterReport) (*protocol.RouterReportResponse, error) {
+	return callLeader[protocol.RouterReportResponse](ctx, c, protocol.MethodReportRouter, heartbeatTimeout, report)
 }
 
 // GetOverview returns the leader's latest observation of the cluster.

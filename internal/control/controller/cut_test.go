@@ -163,7 +163,7 @@ func (c *testCluster) startRouterReports(router *testNode) (stop func()) {
 	c.watcher.Close()
 	reports.Go(func() {
 		for client := controlclient.New(pool, c.addresses); wait.Sleep(ctx, time.Second) == nil; {
-			_ = client.ReportRouter(ctx, &protocol.RouterReport{})
+			_, _ = client.ReportRouter(ctx, &protocol.RouterReport{})
 		}
 	})
 	return func() {

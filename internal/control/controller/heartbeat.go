@@ -79,6 +79,7 @@ func (h *storeHandler) handleHeartbeat(ctx context.Context, request *protocol.St
 			h.state.directory.recordLeaderLoss(state.record.StoreId, partition.PartitionId, now)
 		}
 	}
+	response.SlowReason = state.routerSlowReason
 	hasStaleReplicas := int(request.Statistics.GetReplicaCount()) != h.state.directory.replicaCounts[state.record.StoreId]
 	response.FullReportRequired = state.fullReportTime.IsZero() || hasStaleReplicas && now.Sub(state.fullReportTime) > staleReplicaCheckInterval
 	response.HistoryRetentionNanoseconds = h.state.cluster.Settings.GetHistoryRetentionNanoseconds()

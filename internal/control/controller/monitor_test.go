@@ -76,9 +76,9 @@ func TestDownNodesAreRecordedOnce(t *testing.T) {
 		for _, report := range []*protocol.RouterReport{
 			{Address: "crashed:1", BootId: 1}, {Address: "stopped:1", BootId: 2, IsStopping: true},
 		} {
-			require.NoError(c.t, c.client.ReportRouter(c.ctx, report))
+			require.NoError(c.t, c.reportRouter(report))
 		}
-		require.Error(c.t, c.client.ReportRouter(c.ctx, &protocol.RouterReport{}))
+		require.Error(c.t, c.reportRouter(&protocol.RouterReport{}))
 		store := c.stores[1]
 		store.kill()
 		c.waitForDownNodes(store.address)
@@ -91,7 +91,7 @@ func TestDownNodesAreRecordedOnce(t *testing.T) {
 		c.startStore(store)
 		c.startController(leader)
 		c.waitForDownNodes("crashed:1")
-		require.NoError(c.t, c.client.ReportRouter(c.ctx, &protocol.RouterReport{Address: "crashed:1", BootId: 3}))
+		require.NoError(c.t, c.reportRouter(&protocol.RouterReport{Address: "crashed:1", BootId: 3}))
 		c.waitForDownNodes()
 		time.Sleep(time.Second)
 		for _, address := range []string{leader.address, "crashed:1", store.address} {
@@ -128,4 +128,9 @@ func TestLightlyLoadedSplitValueHasItsLabelAndShare(t *testing.T) {
 		require.Equal(c.t, "seller_id = 88", values[0].Label)
 		require.InDelta(c.t, 0.5, values[0].Share, 0.1)
 	})
+}
+
+func (c *testCluster) reportRouter(report *protocol.RouterReport) error {
+	_, err := c.client.ReportRouter(c.ctx, report)
+	return err
 }

@@ -41,6 +41,7 @@ func (s *scheduler) runPlanner() {
 		s.state.updateLiveness(startTime.Sub(lastRoundTime) - (1+urgentPauseFactor)*duration)
 		lastRoundTime = startTime
 		s.state.updateFaults()
+		s.state.judgeStoreLatencies()
 		s.operators.cancelBlockedOperators()
 		if s.state.stores.isAwaitingReports() {
 			s.state.mu.Unlock()
@@ -126,7 +127,7 @@ func (s *clusterState) getPlacementGroup(group *protocol.GroupRecord) placement.
 
 func (t *storeTable) getPlacementState(state *storeState) placement.StoreState {
 	switch liveness := t.getLiveness(state); {
-	case liveness == protocol.StoreState_STORE_LOST:
+	case liveness == protocol.StoreState_STORE_LOST || state.record.PartiallyForgotten:
 		return placement.StoreLost
 	case liveness == protocol.StoreState_STORE_DEAD:
 		return placement.StoreDead

@@ -40,8 +40,11 @@ func newRouterReports() *routerReports {
 	return &routerReports{routers: map[string]routerState{}, statements: loadhistory.NewStatementCounts()}
 }
 
-func (m *monitor) reportRouter(_ context.Context, report *protocol.RouterReport) (*protocol.ControllerAck, error) {
-	return &protocol.ControllerAck{}, m.routers.addReport(report)
+func (m *monitor) reportRouter(_ context.Context, report *protocol.RouterReport) (*protocol.RouterReportResponse, error) {
+	if err := m.routers.addReport(report); err != nil {
+		return nil, err
+	}
+	return m.state.recordStoreLatencies(report.StoreLatencies), nil
 }
 
 func (r *routerReports) addReport(report *protocol.RouterReport) error {

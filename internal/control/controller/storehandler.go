@@ -109,6 +109,8 @@ func (h *storeHandler) changeStore(ctx context.Context, request *protocol.Change
 			if err == nil && request.Action == protocol.StoreAction_STORE_ACTION_FORGET && !state.record.Forgotten {
 				err = h.state.checkQuorumsWithout(record.StoreId)
 			}
+		case protocol.StoreAction_STORE_ACTION_PARTIAL_FORGET:
+			record.PartiallyForgotten, outcome, err = true, "was given up where a majority remains", h.state.checkPartialForget(state)
 		case protocol.StoreAction_STORE_ACTION_REMOVE:
 			return u.removeStore(state)
 		default:

@@ -10,6 +10,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/kv/slowness"
 )
 
 const (
@@ -36,6 +37,8 @@ type storeState struct {
 	fault            string    // Why the planner drains it, or "". See updateFaults.
 
 	downtime, savedDowntime downtime
+	routerView              slowness.RouterView
+	routerSlowReason        string // See judgeStoreLatencies.
 }
 
 func (s *storeState) isRunning() bool {
@@ -65,6 +68,9 @@ type storeTable struct {
 	observingSince    time.Time
 	lastHeartbeatTime time.Time             // Of any store.
 	zoneOutages       map[string]zoneOutage // By zone.
+	// See judgeStoreLatencies.
+	lateBaseline float64
+	probeRequest *protocol.RouterReportResponse
 }
 
 // getLiveness returns the state of a store, ignoring a drain.

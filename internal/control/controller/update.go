@@ -174,6 +174,7 @@ func (s *clusterState) flushChanges() {
 			u.deleteEndedOperators()
 			u.deleteEndedSubstitutions()
 			u.saveDowntimes()
+			u.endPartialForgets()
 			for _, event := range s.events.queued {
 				u.addEvent(event)
 			}

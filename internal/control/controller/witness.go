@@ -30,9 +30,10 @@ func (s *clusterState) getWitnesses(
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	response := &protocol.WitnessResponse{NextPartitionId: s.cluster.NextPartitionId}
+	waivedIDs := s.stores.listPartiallyForgottenIDs()
 	for _, query := range request.Queries {
 		witness := s.directory.getWitness(query.Partition, request.Node.GetStoreId())
-		witness.Substitution = s.substitutions[witness.PartitionId].GetSubstitution()
+		witness.Substitution, witness.WaivedStoreIds = s.substitutions[witness.PartitionId].GetSubstitution(), waivedIDs
 		response.Witnesses = append(response.Witnesses, witness)
 	}
 	return response, nil

@@ -276,6 +276,7 @@ func (e *exchange) handleReply(op *Operation, received reply) bool {
 
 // handleTimeout reports whether store, which has the latest attempt, is only busy.
 func (e *exchange) handleTimeout(store *partitionmap.Store, elapsed time.Duration) (isBusy bool) {
+	store.RecordResponse(true)
 	if elapsed < busyStoreTimeout && e.pendingCalls[e.pendingCount-1].CheckPeerActivity() {
 		return true
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/admission"
 	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
+	"github.com/hotsplit/hotsplit/internal/kv/slowness"
 )
 
 // PendingCall sends the first attempt of one request at a time, without a goroutine that waits for it.
@@ -27,7 +28,8 @@ type PendingCall struct {
 	startTime  time.Time
 	timeout    time.Duration
 	received   reply
-	reportCall *reportCall // Nil unless a read asks a follower itself.
+	timedStore *partitionmap.Store // The destination of a read, or nil.
+	reportCall *reportCall         // Nil unless a read asks a follower itself.
 	// adoptionCount counts the attempts that an exchange took over while in flight.
 	// lateReplies receives the reply to the last of them.
 	adoptionCount uint64
@@ -101,6 +103,9 @@ func (p *PendingCall) TryWindow(window *admission.Window) bool {
 func (p *PendingCall) sendAttempt(method protocol.Method, request transport.Message) {
 	p.mu.Lock()
 	p.isInFlight, p.mustNotify, p.startTime = true, true, time.Now()
+	if p.timedStore = nil; method == protocol.MethodRead {
+		p.timedStore = p.leader
+	}
 	p.timeout = min(AttemptTimeout, p.client.Config.Timeout)
 	p.timer.Reset(p.timeout)
 	p.mu.Unlock()
@@ -112,7 +117,9 @@ func (p *PendingCall) newCallback(adoptionCount uint64) func([]byte, error) {
 		received := reply{payload: payload, err: err}
 		p.mu.Lock()
 		if adoptionCount == p.adoptionCount {
-			p.received, p.isInFlight = received, false
+			if p.received, p.isInFlight = received, false; p.timedStore != nil {
+				p.timedStore.RecordResponse(time.Since(p.startTime) >= slowness.LateResponseDelay)
+			}
 			if p.waitForReport() {
 				p.mu.Unlock()
 			} else {

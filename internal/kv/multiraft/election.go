@@ -72,7 +72,7 @@ func (g *Group) checkFollowers() bool {
 			}
 			// After a restart, only an answer to a heartbeat shows that the replica still exists.
 			// A follower that missed the commit of a split would block the snapshots of its children.
-			isUnconfirmed = isUnconfirmed || m.applied < g.announceIndex || m.lag.needsSnapshot
+			isUnconfirmed = isUnconfirmed || m.applied < g.announceIndex || m.lag.needsSnapshot || m.isWaiting
 		}
 		// The log of a learner that copied a snapshot is kept until it is applied,
 		// because the size of that log is the measure of the learner's lag.

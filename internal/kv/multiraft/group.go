@@ -54,7 +54,7 @@ type Status struct {
 	Term uint64
 	// LeaderStoreID is zero if no live leader is known.
 	LeaderStoreID uint64
-	// Leading is true on a leader that has a live quorum.
+	// Leading is true on a leader that has a quorum of live voters which are not recovering.
 	Leading    bool
 	Recovering bool
 	// ReadIndex is the applied index that a leader needs before it serves reads:
@@ -88,7 +88,11 @@ type member struct {
 	responseTime time.Time
 	// hasStartedPull is set by the first progress report, which precedes the first chunk.
 	hasStartedPull bool
+	// isWaiting is set from a probe that says so until the member's next Raft message. It acknowledges nothing meanwhile.
+	isWaiting bool
 }
+
+func (m *member) canAcknowledge() bool { return m.isLive() && (m.peer == nil || !m.isWaiting) }
 
 func (m *member) isLive() bool { return m.peer == nil || m.peer.live }
 
@@ -329,7 +333,7 @@ func (g *Group) publishStatus() {
 		g.term.Store(status.Term)
 	}
 	if g.state == raft.StateLeader {
-		status.Leading = !g.node.stalled.Load() && g.hasLiveQuorum()
+		status.Leading = !g.node.stalled.Load() && (status.SubstituteID != 0 || hasQuorum(g.members, (*member).canAcknowledge))
 		if status.Leading {
 			status.LeaderStoreID = g.node.config.Identity.StoreId
 		}

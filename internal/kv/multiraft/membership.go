@@ -49,6 +49,7 @@ func (g *Group) setMembers(partition *protocol.Descriptor) {
 		m := &member{Replica: replica}
 		if previous := g.findMember(replica.ReplicaId); previous != nil {
 			m.applied, m.lag, m.hasStartedPull = previous.applied, previous.lag, previous.hasStartedPull
+			m.isWaiting = previous.isWaiting
 		}
 		if replica.ReplicaId != g.replicaID && !g.isProxied(partition, replica) {
 			m.peer = g.node.getPeer(replica.StoreId, replica.Address)

@@ -25,12 +25,13 @@ type Workload struct {
 // performanceMonitor measures this store for a slowness.Detector, in periods that end
 // with each heartbeat. It is guarded by Node.mu.
 type performanceMonitor struct {
-	detector    slowness.Detector
-	periodStart time.Time
-	leadingTime time.Time     // When the store last led a group or was not slow.
-	workload    Workload      // At periodStart.
-	logWrite    time.Duration // The longest in this period.
-	timerDelay  time.Duration // Likewise. Owned by the ticker.
+	detector        slowness.Detector
+	periodStart     time.Time
+	leadingTime     time.Time     // When the store last led a group or was not slow.
+	workload        Workload      // At periodStart.
+	logWrite        time.Duration // The longest in this period.
+	timerDelay      time.Duration // Likewise. Owned by the ticker.
+	reportedSymptom string        // From MarkSlow in this period.
 
 	disk             DiskState
 	hasExhaustedPeer atomic.Bool
@@ -99,6 +100,13 @@ func (n *Node) GetSlowReason() string {
 	return n.performance.detector.GetReason()
 }
 
+// MarkSlow makes the store hand over its leaderships for a symptom that others have measured.
+func (n *Node) MarkSlow(reason string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.performance.reportedSymptom = reason
+}
+
 // HasHandedOver reports whether a peer is slow and has led nothing for a second.
 func (n *Node) HasHandedOver(storeID uint64) bool {
 	n.mu.Lock()
@@ -156,6 +164,7 @@ func (n *Node) takeObservation(peers []*peer, now time.Time) slowness.Observatio
 		CPUCores:       float64(workload.CPUTime-monitor.workload.CPUTime) / float64(max(1, now.Sub(monitor.periodStart))),
 		CPUUtilization: n.pacer.utilization, TimerDelay: monitor.timerDelay,
 	}
+	observation.ReportedSymptom, monitor.reportedSymptom = monitor.reportedSymptom, ""
 	if !n.logWriteStart.IsZero() {
 		observation.LogWrite = max(observation.LogWrite, now.Sub(n.logWriteStart))
 	}

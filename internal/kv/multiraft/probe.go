@@ -128,7 +128,7 @@ func (g *Group) probeReplicas(replicas []*protocol.Replica, probeID, fenceTerm u
 	for _, replica := range replicas {
 		g.node.sendNotice(g.node.getPeer(replica.StoreId, replica.Address), &protocol.RaftNotice{
 			PartitionId: g.id, Kind: protocol.NoticeKind_NOTICE_PROBE, To: replica.ReplicaId, From: g.replicaID,
-			Term: fenceTerm, BootId: probeID,
+			Term: fenceTerm, BootId: probeID, Unverified: g.recovery.waiting,
 		})
 	}
 }
@@ -146,6 +146,9 @@ func (n *Node) answerProbe(p *peer, probe *protocol.RaftNotice) {
 		Unverified: true, LineageConfirmed: p.lineage.isRecorded,
 	}
 	if g := n.groups[probe.PartitionId]; g != nil {
+		if prober := g.findMember(probe.From); prober != nil && prober.peer == p {
+			prober.isWaiting = probe.Unverified
+		}
 		g.raiseTerm(probe.Term)
 		g.processReady()
 		// A reported term fences the prober's forgotten votes, which it must still do after a crash. Nothing

@@ -130,6 +130,10 @@ func (g *Group) identifySender(p *peer, replicaID uint64) *member {
 
 // admitMessage reports whether Raft may see a message, and may amend it.
 func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
+	if sender.isWaiting {
+		sender.isWaiting = false
+		g.wake()
+	}
 	if g.recovery.waiting {
 		return false
 	}

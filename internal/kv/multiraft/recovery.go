@@ -95,7 +95,8 @@ type recoveryActions struct {
 	// shouldProbe asks for a probe of listProbeTargets, and for a witness if needsWitness.
 	shouldProbe bool
 	// shouldLookUp asks for a witness that the wait does not need: the group may have replaced
-	// every voter that the replica knows, so that no report can name the new ones.
+	// every voter that the replica knows, so that no report can name the new ones,
+	// or the operator may have waived a report.
 	shouldLookUp bool
 	// hasEndedWait is set once. The replica must raise its term to floorTerm.
 	hasEndedWait bool
@@ -144,7 +145,7 @@ func (r *recovery) tick(local localState, now time.Time) recoveryActions {
 	} else if now.Sub(r.lastProbe) >= probeInterval {
 		r.lastProbe, actions.shouldProbe = now, true
 	}
-	if r.waiting && r.witness == nil && now.Sub(cmp.Or(r.lastLookup, r.startTime)) >= directoryInterval {
+	if r.waiting && now.Sub(cmp.Or(r.lastLookup, r.startTime)) >= directoryInterval {
 		r.lastLookup, actions.shouldLookUp = now, true
 	}
 	return actions
@@ -160,7 +161,8 @@ func (r *recovery) receiveReport(
 func (r *recovery) receiveWitness(
 	local localState, witness *protocol.MembershipWitness, now time.Time,
 ) recoveryActions {
-	if witness.Partition.GetGeneration() > local.partition.Generation || r.needsWitness(local) {
+	changesWaivers := !slices.Equal(witness.WaivedStoreIds, r.witness.GetWaivedStoreIds())
+	if witness.Partition.GetGeneration() > local.partition.Generation || r.needsWitness(local) || changesWaivers {
 		r.witness, r.lastProbe = witness, time.Time{}
 	}
 	return r.tick(local, now)
@@ -269,15 +271,18 @@ func (r *recovery) listVoterReports(partition *protocol.Descriptor) (reports []*
 // countReports reports whether the reports intersect every quorum of voters, and
 // whether a voter that may hold this replica's vote is silent.
 func (r *recovery) countReports(voters []*protocol.Replica) (isSufficient, hasSilentVoter bool) {
-	var selfCount, silentCount, unfencedCount, unverifiedCount int
+	var selfCount, silentCount, unfencedCount, unverifiedCount, forgottenCount, waivedCount int
 	for _, replica := range voters {
 		switch report := r.reports[replica.StoreId]; {
 		case replica.ReplicaId == r.replicaID:
 			selfCount++
 		case r.forgotten[replica.StoreId]:
 			unverifiedCount++
+			forgottenCount++
 		case r.isSilent(replica):
-			silentCount++
+			if silentCount++; slices.Contains(r.witness.GetWaivedStoreIds(), replica.StoreId) {
+				waivedCount++
+			}
 		case report.Term < r.fenceTerm:
 			unfencedCount++
 		case report.Unverified:
@@ -285,8 +290,8 @@ func (r *recovery) countReports(voters []*protocol.Replica) (isSufficient, hasSi
 		}
 	}
 	// A replica that has never run cannot be fenced, and after a restart of all stores
-	// none is verified. So neither matters once every voter has reported.
-	if silentCount == 0 {
+	// none is verified. So neither matters once every voter has reported, or the operator has waived a minority.
+	if silentCount == 0 || silentCount == waivedCount && 2*(waivedCount+forgottenCount) < len(voters) {
 		return true, false
 	}
 	// No quorum may consist of old disks and silent voters only.

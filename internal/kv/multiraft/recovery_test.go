@@ -3,6 +3,7 @@ package multiraft
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -17,7 +18,7 @@ import (
 //
 //	start members= log= [pending=] [log-generation=] [claim [floor-term=]] [lost-records]
 //	report from= term= log= [commit=] [replica=] [members=] [pending=] [unverified] [lineage-confirmed]
-//	witness [members=] [min-generation=] [substitution-by=]
+//	witness [members=] [min-generation=] [substitution-by=] [waived=]
 //	forget store=
 //	tick DURATION [log=]
 //	vote term= log=
@@ -61,6 +62,12 @@ func (s *recoveryScript) execute(c command) string {
 		}
 		if c.HasArg("substitution-by") {
 			witness.Substitution = &protocol.Substitution{VoterId: c.getUint("substitution-by")}
+		}
+		if argument, exists := c.Arg("waived"); exists {
+			for _, value := range argument.Vals {
+				storeID, _ := strconv.ParseUint(value, 10, 64)
+				witness.WaivedStoreIds = append(witness.WaivedStoreIds, storeID)
+			}
 		}
 		return s.describe(r.receiveWitness(s.local, witness, s.now))
 	case "forget":

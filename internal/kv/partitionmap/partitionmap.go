@@ -30,6 +30,7 @@ type Store struct {
 	isProbed                     atomic.Bool
 	isNear                       atomic.Bool
 	roundTrip, measuredRoundTrip atomic.Int64
+	timelyCount, lateCount       atomic.Uint32
 }
 
 // GetTarget returns the node that requests to the store mean.

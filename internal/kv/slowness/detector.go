@@ -21,6 +21,9 @@ const Period = 200 * time.Millisecond
 // Observation.RequestCount, so with this weight it counts as one redirect that no request has followed.
 const RedirectsPerRelayedRequest = maxRedirectsPerRequest + 1
 
+// SaturatedUtilization is the CPU utilization from which requests queue for the CPU.
+const SaturatedUtilization = 0.85
+
 const (
 	// maxRedirectsPerRequest is the highest ratio for a store that the routers reach.
 	maxRedirectsPerRequest = 2
@@ -38,8 +41,6 @@ const (
 	// A starved store observes late, so an observation counts for the periods that it covers.
 	// The limit keeps a single pause from counting as a sustained symptom.
 	maxPeriodsPerObservation = 2
-	// saturatedUtilization is the CPU utilization from which requests queue for the CPU.
-	saturatedUtilization = 0.85
 
 	// A store stays slow for a hold time after its last symptom, which may have vanished only
 	// with its load. The hold time doubles if it is slow again within relapseTimeout.
@@ -74,6 +75,8 @@ type Observation struct {
 	// RequestCount counts the requests that reached this store or were still unanswered there,
 	// and RedirectCount those that its followers refused by naming it as the leader.
 	RequestCount, RedirectCount uint64
+	// ReportedSymptom is the controller's result of RouterView.Judge.
+	ReportedSymptom string
 }
 
 // Detector follows one store. Its zero value is a store that is not slow.
@@ -122,7 +125,7 @@ func (d *Detector) Observe(o Observation) {
 	_, peerCores := findMedians(o.Peers, func(p Peer) float64 { return p.Report.CPUCores })
 	// A saturated store that gets more CPU time than its peers is hot, not starved. Its load
 	// would saturate the next leader too; only the planner's splits and moves help.
-	isHot := o.CPUUtilization >= saturatedUtilization && d.GetReport().CPUCores > peerCores
+	isHot := o.CPUUtilization >= SaturatedUtilization && d.GetReport().CPUCores > peerCores
 	// Load cannot explain that every round trip is long while timers are not late.
 	minRoundTrip, _ := findMedians(o.Peers, func(p Peer) time.Duration { return p.MinRoundTrip })
 	isOwnFault := !isHot || isOutlier(minRoundTrip-severeDelay, max(peerRoundTrip, o.TimerDelay/outlierFactor))
@@ -146,6 +149,9 @@ func (d *Detector) Observe(o Observation) {
 		d.awaitsRequest = o.RequestCount == 0
 	} else if o.RequestCount > 0 {
 		d.awaitsRequest = false
+	}
+	if o.ReportedSymptom != "" {
+		d.markSlow(o.Now, o.ReportedSymptom)
 	}
 	if quietTime := o.Now.Sub(d.symptomTime); quietTime > d.holdTime && (!d.awaitsRequest || quietTime > maxHoldTime) {
 		d.reason, d.awaitsRequest = "", false

@@ -156,6 +156,9 @@ func (h *heartbeater) send(request *protocol.StoreHeartbeatRequest) {
 	}
 	h.RaiseClusterVersion(clusterversion.Decode(response.ClusterVersion))
 	h.setHistoryRetention(time.Duration(response.HistoryRetentionNanoseconds))
+	if response.SlowReason != "" {
+		h.node.MarkSlow(response.SlowReason)
+	}
 	h.valueSurveys.minBytes.Store(response.LargeValueBytes)
 	knownIDs := h.node.ListForgottenStores()
 	if slices.ContainsFunc(response.ForgottenStoreIds, func(storeID uint64) bool { return !slices.Contains(knownIDs, storeID) }) {

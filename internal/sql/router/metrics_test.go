@@ -11,6 +11,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/control/loadhistory"
 )
 
@@ -26,7 +27,7 @@ func TestReportsCountEachStatementOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMetrics()
 		var reports []*protocol.RouterReport
-		stop := startReporter(m, "router:1", func(_ context.Context, report *protocol.RouterReport) error {
+		stop := startReporter(m, "router:1", measureNoStore, func(_ context.Context, report *protocol.RouterReport) error {
 			reports = append(reports, report)
 			return nil
 		})
@@ -45,4 +46,9 @@ func TestReportsCountEachStatementOnce(t *testing.T) {
 		require.Nil(t, reports[2].Statements)
 		require.True(t, reports[3].IsStopping)
 	})
+}
+
+func measureNoStore(ctx context.Context, interval time.Duration) []*protocol.StoreLatency {
+	_ = wait.Sleep(ctx, interval)
+	return nil
 }

@@ -13,8 +13,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/control/loadhistory"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 )
 
 const (
@@ -25,21 +26,35 @@ const (
 	stopReportTimeout = 500 * time.Millisecond
 )
 
-// reporter sends the controller the router's statement counts of each second. It drops those that
-// it cannot deliver in time, because they would be recorded at the wrong time.
+// reporter sends the controller the router's statement counts and store latencies of each second. It drops
+// those that it cannot deliver in time, because they would be recorded at the wrong time.
 type reporter struct {
 	metrics          *metrics
+	measure          measureFunc
 	send             func(context.Context, *protocol.RouterReport) error
 	address          string
 	bootID, sequence uint64
 	totals           *protocol.StatementCounts // At the previous report.
 }
 
+// measureFunc waits for at most interval, and returns the store latencies for the next report.
+type measureFunc func(ctx context.Context, interval time.Duration) []*protocol.StoreLatency
+
+// startControllerReports is startReporter with the probes that each of the controller's responses requests.
+func startControllerReports(m *metrics, address string, controller *controlclient.Client, stores *kvclient.Client) (stop func()) {
+	var response *protocol.RouterReportResponse
+	measure := func(ctx context.Context, interval time.Duration) []*protocol.StoreLatency {
+		return stores.MeasureStores(ctx, response, interval)
+	}
+	return startReporter(m, address, measure, func(ctx context.Context, report *protocol.RouterReport) (err error) {
+		response, err = controller.ReportRouter(ctx, report)
+		return err
+	})
+}
+
 // startReporter returns a function that ends the reports and announces the router's shutdown.
-func startReporter(
-	m *metrics, address string, send func(context.Context, *protocol.RouterReport) error,
-) (stop func()) {
-	r := &reporter{metrics: m, send: send, address: address, bootID: rand.Uint64(), totals: m.readTotals()}
+func startReporter(m *metrics, address string, measure measureFunc, send func(context.Context, *protocol.RouterReport) error) (stop func()) {
+	r := &reporter{metrics: m, measure: measure, send: send, address: address, bootID: rand.Uint64(), totals: m.readTotals()}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { r.sendReports(ctx) })
@@ -53,12 +68,13 @@ func startReporter(
 
 func (r *reporter) sendReports(ctx context.Context) {
 	var err error
+	var latencies []*protocol.StoreLatency
 	for round := 0; ctx.Err() == nil; round++ {
 		startTime := time.Now()
-		if counts := r.takeCounts(); counts != nil || err != nil || round%idleReportPeriod == 0 {
-			err = r.sendReport(ctx, reportInterval, &protocol.RouterReport{Statements: counts})
+		if counts := r.takeCounts(); counts != nil || latencies != nil || err != nil || round%idleReportPeriod == 0 {
+			err = r.sendReport(ctx, reportInterval, &protocol.RouterReport{Statements: counts, StoreLatencies: latencies})
 		}
-		_ = wait.Sleep(ctx, reportInterval-time.Since(startTime))
+		latencies = r.measure(ctx, reportInterval-time.Since(startTime))
 	}
 }
 

@@ -123,8 +123,7 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	r.closers = append(r.closers, kills.close)
 	plans := fastpath.NewCache(engine, kv, watcher)
 	r.metrics = newMetrics()
-	sendReport := r.NewControlClient().ReportRouter
-	r.closers = append(r.closers, startReporter(r.metrics, getReportedAddress(config.Listener), sendReport))
+	r.closers = append(r.closers, startControllerReports(r.metrics, getReportedAddress(config.Listener), r.NewControlClient(), kv.Client))
 	stopRefusing()
 	r.server = mysqlserver.Start(config.Listener, mysqlserver.Config{
 		Handler:        &handler{engine: engine, plans: plans, metrics: r.metrics},

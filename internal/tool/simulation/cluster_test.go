@@ -33,6 +33,7 @@ type clusterOptions struct {
 	settings                                            *protocol.ClusterSettings
 	storeConfig                                         store.Config // Only the tuning fields are read.
 	syncDelay                                           time.Duration
+	reportsLatencies                                    bool // Routers report the stores' response times.
 }
 
 // newDefaultOptions makes flushes, log truncation and snapshots happen after
@@ -59,6 +60,7 @@ type cluster struct {
 	counts map[string]int
 	// intercept, if set, may take frames off the network.
 	intercept simnet.Interceptor
+	isLost    func(simnet.Frame) bool // See dropPackets.
 
 	// The operator's host is never faulty.
 	pool    *transport.Pool
@@ -171,6 +173,9 @@ func (c *cluster) observeFrame(frame simnet.Frame) bool {
 			deterministic.RunUnobserved(func() { traceRaftBatch(frame, batch) })
 		}
 		c.elections.checkBatch(batch)
+	}
+	if c.isLost != nil && c.isLost(frame) {
+		frame.StallConnection(retransmissionTimeout)
 	}
 	return c.intercept != nil && c.intercept(frame)
 }

@@ -42,6 +42,7 @@ var allFaults = []fault{
 	{"zone-outage", (*injector).stopZone},
 	{"zone-cut", (*injector).cutZones},
 	{"crash-loop", (*injector).crashRepeatedly},
+	{"packet-loss", (*injector).losePackets},
 }
 
 // injector holds the state that concurrent faults share.

@@ -333,6 +333,9 @@ func runRouter(i *instance) error {
 	if slices.Contains(i.cluster.routers, i.node) {
 		i.cluster.workloads.startClients(r)
 	}
+	if i.cluster.options.reportsLatencies {
+		r.reportLatencies(control)
+	}
 	<-i.stopped.Done()
 	r.client.Close()
 	return nil

@@ -21,7 +21,7 @@ const faultPeriod = 15 * time.Second
 func drawOptions() clusterOptions {
 	options := newDefaultOptions()
 	options.controllerCount, options.storeCount = chooseOne(1, 3, 3), chooseOne(3, 4, 4, 5, 6)
-	options.partitionCount = chooseOne[uint32](1, 4)
+	options.partitionCount, options.reportsLatencies = chooseOne[uint32](1, 4), true
 	options.syncDelay = chooseOne(100*time.Microsecond, time.Millisecond, 4*time.Millisecond)
 	if options.storeCount >= 5 && rand.IntN(3) == 0 {
 		options.settings.ReplicationFactor = 5

@@ -62,6 +62,15 @@ func (f Frame) DeliverAfter(delay time.Duration) {
 	f.pipe.insertLocked(time.Now().Add(delay), f.encoded)
 }
 
+// StallConnection delays the frame, which an Interceptor must not take, and those that follow it.
+func (f Frame) StallConnection(delay time.Duration) {
+	f.pipe.network.mu.Lock()
+	defer f.pipe.network.mu.Unlock()
+	if arrivalTime := time.Now().Add(delay); arrivalTime.After(f.pipe.lastArrivalTime) {
+		f.pipe.lastArrivalTime = arrivalTime
+	}
+}
+
 // Interceptor sees each frame as it is sent, and returns true to take it off
 // the network. It runs on the sender's goroutine.
 type Interceptor func(Frame) (isTaken bool)

@@ -1,0 +1,52 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/slowness"
+)
+
+// isSaturated reports whether requests queue for the store's CPU time. Its load would saturate the
+// next leader too, and only the planner's splits and moves help.
+func (s *storeState) isSaturated() bool {
+	ownUtilization := s.statistics.GetCpuCoresUsed() / float64(max(1, s.statistics.GetCpuCount()))
+	return s.statistics.GetCongested() || max(ownUtilization, s.statistics.GetCpuUtilization()) >= slowness.SaturatedUtilization
+}
+
+// recordStoreLatencies adds a router's report, and returns the probes that the router should send.
+func (s *clusterState) recordStoreLatencies(latencies []*protocol.StoreLatency) *protocol.RouterReportResponse {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	for _, latency := range latencies {
+		if state := s.stores.byID[latency.StoreId]; state != nil {
+			state.routerView.Record(now, slowness.Responses{Count: uint64(latency.RequestCount), LateCount: uint64(latency.LateCount)},
+				slowness.Responses{Count: uint64(latency.ProbeCount), LateCount: uint64(latency.LateProbeCount)}, s.stores.lateBaseline)
+		}
+	}
+	return s.stores.probeRequest
+}
+
+// judgeStoreLatencies finds the stores that are slow for the routers, and those to probe. The caller holds mu.
+func (s *clusterState) judgeStoreLatencies() {
+	t, now := &s.stores, time.Now()
+	stores := t.listStores()
+	var views []*slowness.RouterView
+	for _, state := range stores {
+		if !state.isRunning() || state.isSaturated() {
+			state.routerView = slowness.RouterView{}
+		} else {
+			views = append(views, &state.routerView)
+		}
+	}
+	routerCount := max(1, s.watchers.getRouterCount())
+	t.lateBaseline = slowness.GetBaseline(now, views)
+	t.probeRequest = &protocol.RouterReportResponse{ProbeCount: uint32((slowness.ProbesPerPeriod + routerCount - 1) / routerCount)}
+	for _, state := range stores {
+		if state.routerSlowReason = state.routerView.Judge(now, t.lateBaseline); state.routerView.NeedsProbes(now) {
+			node := &protocol.NodeAddress{StoreId: state.record.StoreId, Address: state.record.Address}
+			t.probeRequest.ProbedStores = append(t.probeRequest.ProbedStores, node)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package slowness
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// LateResponseDelay is the response time from which a router counts a short read as late.
+	LateResponseDelay = 50 * time.Millisecond
+	// ProbePeriod is the interval between the reports of a router that probes stores.
+	ProbePeriod = 400 * time.Millisecond
+	// ProbesPerPeriod is what all routers together send to one store. With 1% packet loss, two of them are late.
+	ProbesPerPeriod = 100
+
+	windowPeriods = 8
+	// A store is slow if probes were late in minLatePeriods of the window. One pause spans at most two.
+	minLatePeriods = 3
+	// A share of late responses is an outlier above minLateShare plus lateShareFactor times the baseline.
+	minLateShare    = 0.004
+	lateShareFactor = 3
+	// suspicionDuration is how long routers probe a store after its last outlier.
+	suspicionDuration = 5 * time.Second
+)
+
+// Responses counts the responses of one store. Those that timed out are late.
+type Responses struct{ Count, LateCount uint64 }
+
+func (r *Responses) add(other Responses) {
+	r.Count, r.LateCount = r.Count+other.Count, r.LateCount+other.LateCount
+}
+
+func (r Responses) getLateShare() float64 {
+	return float64(r.LateCount) / float64(max(1, r.Count, r.LateCount))
+}
+
+func (r Responses) isOutlier(baseline float64) bool {
+	return r.getLateShare() > minLateShare+lateShareFactor*baseline
+}
+
+// responseWindow holds the responses of the last windowPeriods periods.
+type responseWindow struct {
+	periods [windowPeriods]Responses // The newest first.
+	endTime time.Time                // Of periods[0].
+}
+
+func (w *responseWindow) advance(now time.Time) {
+	if now.Sub(w.endTime) >= windowPeriods*ProbePeriod {
+		*w = responseWindow{endTime: now}
+	}
+	for ; !now.Before(w.endTime); w.endTime = w.endTime.Add(ProbePeriod) {
+		copy(w.periods[1:], w.periods[:])
+		w.periods[0] = Responses{}
+	}
+}
+
+func (w *responseWindow) sum(now time.Time) (total Responses, latePeriodCount int) {
+	w.advance(now)
+	for _, period := range w.periods {
+		if total.add(period); period.LateCount > 0 {
+			latePeriodCount++
+		}
+	}
+	return total, latePeriodCount
+}
+
+// RouterView judges one store by the response times that all routers report. They include packet loss and
+// queues in the network, which the store cannot measure. The zero value is a store that is not slow.
+//
+// Late requests only make the store a suspect, because they may have waited for a lock or the disk. Probes, which
+// the store answers at once, decide. They continue while it leads nothing, so its leaderships do not oscillate.
+// See journal/gray-failures.md.
+type RouterView struct {
+	requests, probes responseWindow
+	outlierTime      time.Time
+	slowTime         time.Time
+}
+
+// Record adds one router's report. baseline is a recent result of GetBaseline.
+func (v *RouterView) Record(now time.Time, requests, probes Responses, baseline float64) {
+	v.recordResponses(now, &v.requests, requests, baseline)
+	v.recordResponses(now, &v.probes, probes, baseline)
+}
+
+func (v *RouterView) recordResponses(now time.Time, window *responseWindow, added Responses, baseline float64) {
+	window.advance(now)
+	if window.periods[0].add(added); added.LateCount == 0 {
+		return
+	}
+	if total, _ := window.sum(now); total.isOutlier(baseline) {
+		v.outlierTime = now
+	}
+}
+
+// NeedsProbes reports whether routers should probe the store.
+func (v *RouterView) NeedsProbes(now time.Time) bool {
+	return now.Sub(v.outlierTime) < suspicionDuration || now.Sub(v.slowTime) < minHoldTime+suspicionDuration
+}
+
+// Judge returns why the store is slow, or "".
+func (v *RouterView) Judge(now time.Time, baseline float64) string {
+	total, latePeriodCount := v.probes.sum(now)
+	if latePeriodCount < minLatePeriods || !total.isOutlier(baseline) {
+		return ""
+	}
+	v.slowTime = now
+	return fmt.Sprintf("%.1f%% of the routers' probes take over %v", 100*total.getLateShare(), LateResponseDelay)
+}
+
+// GetBaseline returns the median store's share of late responses. Routers that are slow themselves
+// raise it, and a minority of lossy stores does not.
+func GetBaseline(now time.Time, views []*RouterView) float64 {
+	if len(views) == 0 {
+		return 0
+	}
+	shares := make([]float64, len(views))
+	for index, view := range views {
+		requests, _ := view.requests.sum(now)
+		probes, _ := view.probes.sum(now)
+		if shares[index] = requests.getLateShare(); probes.Count > 0 {
+			shares[index] = probes.getLateShare()
+		}
+	}
+	slices.Sort(shares)
+	return shares[len(shares)/2]
+}
