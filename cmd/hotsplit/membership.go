@@ -17,6 +17,10 @@ import (
 const forgetWarning = `Use it only if the disk will never return. Restarted replicas stop waiting for
 it, and so can no longer detect that their own disk was rolled back.`
 
+const partialForgetWarning = `With --partial, the store may return to the partitions that have no majority
+without it. The others take the same risk until it has returned: if a restarted
+disk is an old copy, writes that only that disk and this store had are lost.`
+
 func newStoreAdminCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newDrainCommand(),
@@ -36,10 +40,10 @@ func newStoreForgetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "forget STORE", Short: "Declare a stopped store gone for good", Args: cobra.ExactArgs(1),
 		Long: "Declare a stopped store gone for good and rebuild its replicas at once. This is\n" +
-			"refused if one of its partitions would have no majority of running voters.\n" + forgetWarning,
+			"refused if one of its partitions would have no majority of running voters.\n" + forgetWarning + "\n\n" + partialForgetWarning,
 	}
 	command.Flags().BoolVar(&isForced, "force", false, "accept that partitions without a majority may be lost for good")
-	command.Flags().BoolVar(&isPartial, "partial", false, "give up the store only where a majority remains; the other partitions keep waiting for it")
+	command.Flags().BoolVar(&isPartial, "partial", false, "accept the risk of an old disk only in partitions that have a majority without the store")
 	command.MarkFlagsMutuallyExclusive("force", "partial")
 	return newAdminCommand(command, func(ctx context.Context, session *adminSession, arguments []string) error {
 		action, outcome := protocol.StoreAction_STORE_ACTION_FORGET, "is gone for good; its replicas are being rebuilt"
