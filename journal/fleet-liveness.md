@@ -20,6 +20,9 @@ store, and each new leading controller, reset the dead timeout.
 - In a cut between two zones, the leading controller took the other zone for down. It now hands over to a member that exchanges requests with more stores.
   Inside the loop that surveys running stores, that check took over 10 s, so it has its own.
 - Just after the cut healed, balancing copied replicas, because pending promotions distorted the loads. Disrupted stores now get no balancing copy for 30 s.
+- With routers and stores that reach different controllers, a repair started 30.2 to 35.2 s after the failure in 30 runs, so a test with a limit of 35 s
+  failed about once in 30. The downtime was saved, but the dead timeout expired during the second of two handovers for the routers, each reversed after
+  5 to 10 s. Such a handover now waits from 15 s before a store's dead timeout until 5 s after it.
 - Stores reported that they were catching up, but the planner never read that.
 
 ## Measurements

@@ -16,6 +16,13 @@ const missedProbeCount = 4
 // repairDuration is how much longer than the dead timeout a leader waits before it repeats a handover.
 const repairDuration = 5 * time.Minute
 
+// A successor that no store reaches returns the leadership, and repairs resume, within reversedHandoverDuration.
+// The first operators of a repair are saved within repairStartDuration of the dead timeout.
+const (
+	reversedHandoverDuration = 15 * time.Second
+	repairStartDuration      = 5 * time.Second
+)
+
 // requestCounts counts the periodic requests that reach this process, as leader or not.
 type requestCounts struct {
 	fromStores, fromRouters atomic.Uint64
@@ -45,12 +52,14 @@ type cutDetector struct {
 	// extraProbeCounts holds, by controller id, what is added to missedProbeCount until the leader receives a request.
 	extraProbeCounts map[uint64]int
 	onHandover       func(successorID uint64) // May be nil.
+	isPostponed      func() bool              // May be nil.
 }
 
 // newCutDetectors returns the detectors of one term.
 //
-// A successor that only routers reach returns the leadership, and each term restarts the dead timeout.
-// So a controller that leads again, still without a router, leaves time for repairs before it chooses the same successor.
+// A successor that only routers reach repairs nothing, and returns the leadership. So a handover for routers waits
+// for a repair that is about to start, and a controller that leads again, still without a router, leaves time
+// for repairs before it chooses the same successor.
 func (m *membership) newCutDetectors() []*cutDetector {
 	newDetector := func(nodeKind string, getCount func(*protocol.ProbeControllerResponse) uint64) *cutDetector {
 		return &cutDetector{nodeKind: nodeKind, getCount: getCount, counts: map[uint64]uint64{}, missedCounts: map[uint64]int{}}
@@ -58,11 +67,26 @@ func (m *membership) newCutDetectors() []*cutDetector {
 	routers := newDetector("routers", (*protocol.ProbeControllerResponse).GetRouterRequestCount)
 	successors := &m.state.controller.requests.routerSuccessors
 	routers.onHandover = func(successorID uint64) { successors.Store(successorID, nil) }
-	routers.extraProbeCounts = map[uint64]int{}
+	routers.extraProbeCounts, routers.isPostponed = map[uint64]int{}, m.state.isRepairImminent
 	for successorID := range successors.Range {
 		routers.extraProbeCounts[successorID.(uint64)] = int(m.getHandoverInterval() / memberProbeInterval)
 	}
 	return []*cutDetector{newDetector("stores", (*protocol.ProbeControllerResponse).GetStoreRequestCount), routers}
+}
+
+// isRepairImminent reports whether a store with replicas is about to reach the dead timeout, or has just reached it.
+func (s *clusterState) isRepairImminent() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for storeID, state := range s.stores.byID {
+		if !state.downtime.isDown || s.directory.replicaCounts[storeID] == 0 || s.stores.isAwaitedWithZone(state) {
+			continue
+		}
+		if remaining := s.stores.getDeadTimeout() - time.Since(state.downtime.changeTime); -repairStartDuration < remaining && remaining < reversedHandoverDuration {
+			return true
+		}
+	}
+	return false
 }
 
 // getHandoverInterval returns how long a leader waits before it repeats a handover that was reversed.
@@ -96,6 +120,9 @@ func (d *cutDetector) findSuccessor(own *protocol.ProbeControllerResponse, probe
 	if isReached {
 		clear(d.missedCounts)
 		clear(d.extraProbeCounts)
+		return nil
+	}
+	if successor != nil && d.isPostponed != nil && d.isPostponed() {
 		return nil
 	}
 	return successor
