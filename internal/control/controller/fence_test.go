@@ -214,6 +214,17 @@ func TestDropIndexKeepsCommitRecordsUntilTheyAreResolved(t *testing.T) {
 	})
 }
 
+func announcesDroppedGroup(frame simnet.Frame) bool {
+	reply, response := &protocol.ControllerReply{}, &protocol.StoreHeartbeatResponse{}
+	return frame.Method == protocol.MethodStoreHeartbeat && frame.Kind != transport.KindRequest &&
+		reply.UnmarshalVT(frame.Payload) == nil && response.UnmarshalVT(reply.Payload) == nil && len(response.DroppedGroupIds) > 0
+}
+
+func (c *testCluster) insertRowsAfterDeletion(schema *rowcodec.Schema) error {
+	time.Sleep(10 * time.Second)
+	return c.insertRows(schema, 1, 1, 1)
+}
+
 func TestNameIsNotReusedWhileAPartitionAcceptsTheOldTable(t *testing.T) {
 	for name, newChange := range fencingChanges {
 		runClusterSubtest(t, name, func(c *testCluster) {
@@ -231,9 +242,12 @@ func TestNameIsNotReusedWhileAPartitionAcceptsTheOldTable(t *testing.T) {
 			require.Empty(c.t, result, "the statement has returned")
 			require.Empty(c.t, tableCreation, "the creation has not waited")
 			require.Equal(c.t, orders.Table.Id, snapshot.GetTable("shop", "orders").Table.Id)
-			c.network.SetInterceptor(nil)
+			// The fence must refuse the insert. A deletion of the replica during it would leave its outcome unknown.
+			c.network.SetInterceptor(announcesDroppedGroup)
 			require.NoError(c.t, <-result)
 			require.ErrorIs(c.t, c.insertRows(orders, 1, 1, 1), kvclient.ErrStaleSchema)
+			c.network.SetInterceptor(nil)
+			require.ErrorIs(c.t, c.insertRowsAfterDeletion(orders), kvclient.ErrStaleSchema)
 			require.Equal(c.t, name == "drop database", <-databaseCreation == nil)
 			switch err := <-tableCreation; name {
 			case "truncate":
