@@ -13,11 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// isDamage reports whether an error from reading the tables proves that a file is corrupt, truncated or missing.
-// Any other error, such as EIO, ENOSPC or an unknown format, says nothing about the files.
+// isDamage reports whether an error from reading the tables proves that a file is corrupt, truncated, unreadable or missing.
+// Any other error, such as ENOSPC or an unknown format, says nothing about the files.
 func isDamage(err error) bool {
 	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
-		return errors.Is(err, fs.ErrNotExist)
+		return errors.Is(err, fs.ErrNotExist) || findUnreadableTable(err) != ""
 	}
 	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, errTablesMissing) || errors.Is(err, ErrSoleCopyDamaged)
 }

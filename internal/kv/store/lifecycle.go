@@ -92,11 +92,15 @@ func (l *lifecycle) fail(err error) {
 	}
 }
 
-// markIfCorrupt makes the next start salvage the tables if err reports that they are corrupt.
+// markIfCorrupt makes the next start salvage the tables if err reports that they are corrupt, or that a file is unreadable and it still is then.
 func (l *lifecycle) markIfCorrupt(err error) {
+	name := getUnreadableMark(l.config.FS, err)
 	if pebble.IsCorruptionError(err) {
+		name = corruptionFileName
+	}
+	if name != "" {
 		// The file is empty, so that a full disk has room for it.
-		if err := writeFile(l.config.FS, l.config.Directory, corruptionFileName, nil); err != nil {
+		if err := writeFile(l.config.FS, l.config.Directory, name, nil); err != nil {
 			l.logger.Error("cannot record the corruption", "error", err)
 		}
 	}

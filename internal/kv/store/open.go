@@ -171,10 +171,13 @@ func (l openingLogger) Fatalf(format string, arguments ...any) {
 	}
 }
 
-// findDamage fails if an earlier process has found a corrupt file, or the tables have lost a flush.
+// findDamage fails if an earlier process has found a corrupt or unreadable file, or the tables have lost a flush.
 func (s *Store) findDamage() error {
 	if _, err := s.config.FS.Stat(s.getPath(corruptionFileName)); !errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or(err, newDamage("an earlier process has found a corrupt table file"))
+	}
+	if err := s.rereadMarkedTables(); err != nil {
+		return err
 	}
 	isRebuilding := s.hasQuarantinedFiles() && !s.mayHaveLostSoleVoter()
 	for _, partitionID := range s.log.ListGroups() {

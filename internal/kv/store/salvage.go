@@ -57,7 +57,11 @@ func (s *Store) finishSalvage() error {
 	} else if err != nil {
 		return err
 	}
-	if err := quarantine(fileSystem, directory, tablesDirectoryName, corruptionFileName); err != nil {
+	marks, err := s.listUnreadableMarks()
+	if err != nil {
+		return err
+	}
+	if err := quarantine(fileSystem, directory, append([]string{tablesDirectoryName, corruptionFileName}, marks...)...); err != nil {
 		return err
 	}
 	if err := fileSystem.Rename(s.getPath(salvagedDirectoryName), s.getPath(tablesDirectoryName)); err != nil {

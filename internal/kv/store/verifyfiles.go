@@ -44,7 +44,7 @@ func (s *Store) verifyTableFiles(ctx context.Context, endNumber uint64, maxDurat
 		if err != nil {
 			err = fmt.Errorf("table file %s is unreadable: %w", path, err)
 			// A sole voter keeps running: its cache may hold the last intact copy of the block, which a backup can still read.
-			if pebble.IsCorruptionError(err) && !s.hasFile(soleVoterFileName) {
+			if (pebble.IsCorruptionError(err) || findUnreadableTable(err) != "") && !s.hasFile(soleVoterFileName) {
 				s.fail(err)
 			}
 			response.FileError = err.Error()

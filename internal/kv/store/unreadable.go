@@ -1,0 +1,74 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"math"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
+)
+
+// unreadableNamePrefix precedes the name of a table file in the name of its mark. The mark is empty, so that a full disk has room for it.
+const unreadableNamePrefix = "UNREADABLE-"
+
+// findUnreadableTable returns the path of the table file whose read has failed with EIO, as on a bad sector, or "".
+func findUnreadableTable(err error) string {
+	pathErr, isPathError := errors.AsType[*fs.PathError](err)
+	if isPathError && pathErr.Op == "read" && strings.HasSuffix(pathErr.Path, ".sst") && errors.Is(pathErr, syscall.EIO) {
+		return pathErr.Path
+	}
+	return ""
+}
+
+// getUnreadableMark returns the name of the mark that makes the next start read err's table file again, or "".
+func getUnreadableMark(fileSystem vfs.FS, err error) string {
+	if path := findUnreadableTable(err); path != "" {
+		return unreadableNamePrefix + fileSystem.PathBase(path)
+	}
+	return ""
+}
+
+// listUnreadableMarks returns the marks in the data directory.
+func (l *lifecycle) listUnreadableMarks() (marks []string, err error) {
+	names, err := l.config.FS.List(l.config.Directory)
+	for _, name := range names {
+		if strings.HasPrefix(name, unreadableNamePrefix) {
+			marks = append(marks, name)
+		}
+	}
+	return marks, err
+}
+
+// rereadMarkedTables fails if a marked file is still unreadable, and otherwise deletes its mark.
+// So an outage of the whole volume, which may have hit every store, starts no salvage.
+func (l *lifecycle) rereadMarkedTables() error {
+	fileSystem := l.config.FS
+	marks, err := l.listUnreadableMarks()
+	if err != nil || len(marks) == 0 {
+		return err
+	}
+	for _, mark := range marks {
+		path := fileSystem.PathJoin(l.getPath(tablesDirectoryName), strings.TrimPrefix(mark, unreadableNamePrefix))
+		if err := readWholeFile(fileSystem, path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err := fileSystem.Remove(l.getPath(mark)); err != nil {
+			return err
+		}
+	}
+	return osutil.SyncDirectory(fileSystem, l.config.Directory)
+}
+
+func readWholeFile(fileSystem vfs.FS, path string) error {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, io.NewSectionReader(file, 0, math.MaxInt64))
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,115 @@
+package store
+
+import (
+	"io/fs"
+	"math"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+)
+
+// badSector is an offset in a file, at which reads fail.
+type badSector struct {
+	file   fs.FileInfo
+	offset int64
+}
+
+type badSectorFS struct {
+	vfs.FS
+	sector *atomic.Pointer[badSector]
+}
+
+func (f badSectorFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return badSectorFile{file, name, f.sector}, nil
+}
+
+type badSectorFile struct {
+	vfs.File
+	path   string
+	sector *atomic.Pointer[badSector]
+}
+
+func (badSectorFile) Fd() uintptr { return vfs.InvalidFd }
+
+func (f badSectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if sector := f.sector.Load(); sector != nil && offset <= sector.offset && sector.offset < offset+int64(len(buffer)) {
+		if info, err := os.Stat(f.path); err == nil && os.SameFile(info, sector.file) {
+			return 0, &fs.PathError{Op: "read", Path: f.path, Err: syscall.EIO}
+		}
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+// startWithBadSector returns a cluster whose first store runs with a bad sector in one of the returned values.
+func startWithBadSector(t *testing.T, storeCount int) (*testCluster, []string, *atomic.Pointer[badSector]) {
+	sector := &atomic.Pointer[badSector]{}
+	c := startTestCluster(t, storeCount, storeCount, func(config *Config) { config.FS = badSectorFS{vfs.Default, sector} })
+	values := c.loadPartitions()
+	// In the last level, no compaction reads or replaces the file.
+	require.NoError(t, c.stores[0].db.Compact(t.Context(), makeKey(0), makeKey(damageKeyCount), false))
+	c.stop(0)
+	c.restartJoined(0)
+	c.waitUntil("Pebble has deleted the obsolete files", func() bool { return c.stores[0].db.Metrics().Table.ObsoleteCount == 0 })
+	path, offset := c.findValue(0, values[15])
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	sector.Store(&badSector{info, int64(offset)})
+	return c, values, sector
+}
+
+func (c *testCluster) stopAfterReadError() {
+	response, err := c.stores[0].verifyTableFiles(c.t.Context(), math.MaxUint64, testTimeout)
+	require.NoError(c.t, err)
+	require.Contains(c.t, response.FileError, "input/output error")
+	require.ErrorIs(c.t, <-c.stores[0].Failed(), syscall.EIO)
+	c.stop(0)
+}
+
+func TestReplicaOnABadSectorIsCopiedFromAPeer(t *testing.T) {
+	c, values, _ := startWithBadSector(t, 3)
+	c.stopAfterReadError()
+	c.restartJoined(0)
+	c.expectValues(values)
+	require.True(t, c.stores[0].hasQuarantinedFiles())
+	require.EqualValues(t, 1, c.stores[0].metrics.snapshotCount.Load(), "the other two replicas are readable")
+	require.Empty(t, verifyEachTableFile(t, c.stores[0]))
+	marks, err := c.stores[0].listUnreadableMarks()
+	require.NoError(t, err)
+	require.Empty(t, marks)
+}
+
+func TestTransientReadErrorStartsNoSalvage(t *testing.T) {
+	c, values, sector := startWithBadSector(t, 3)
+	c.stopAfterReadError()
+	sector.Store(nil)
+	c.restartJoined(0)
+	c.expectValues(values)
+	require.False(t, c.stores[0].hasQuarantinedFiles())
+}
+
+func TestSoleCopyOnABadSectorKeepsItsFiles(t *testing.T) {
+	c, values, sector := startWithBadSector(t, 1)
+	config := c.stores[0].config
+	path, _ := c.findValue(0, values[15])
+	c.stores[0].fail(readWholeFile(config.FS, path))
+	require.ErrorIs(t, <-c.stores[0].Failed(), syscall.EIO)
+	c.stop(0)
+	expectedFiles := c.readTableFiles(0)
+	config.Server = transport.NewServer(config.Logger)
+	_, err := Open(config)
+	require.ErrorIs(t, err, ErrSoleCopyDamaged)
+	require.Equal(t, expectedFiles, c.readTableFiles(0))
+	sector.Store(nil)
+	c.restartJoined(0)
+	c.expectValues(values)
+}
