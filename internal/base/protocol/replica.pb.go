@@ -377,8 +377,10 @@ type AppliedState struct {
 	PartialWriteCount uint32 `protobuf:"varint,6,opt,name=partial_write_count,json=partialWriteCount,proto3" json:"partial_write_count,omitempty"`
 	// No stored write has a higher hlc.Timestamp.
 	NewestTimestamp uint64 `protobuf:"fixed64,7,opt,name=newest_timestamp,json=newestTimestamp,proto3" json:"newest_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Of this replica's deleted rows that await a compaction. It is zero in a snapshot.
+	DeletedBytes  int64 `protobuf:"varint,20,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppliedState) Reset() {
@@ -456,6 +458,13 @@ func (x *AppliedState) GetPartialWriteCount() uint32 {
 func (x *AppliedState) GetNewestTimestamp() uint64 {
 	if x != nil {
 		return x.NewestTimestamp
+	}
+	return 0
+}
+
+func (x *AppliedState) GetDeletedBytes() int64 {
+	if x != nil {
+		return x.DeletedBytes
 	}
 	return 0
 }
@@ -1047,7 +1056,7 @@ const file_replica_proto_rawDesc = "" +
 	"mergeRight\x12#\n" +
 	"\rmerge_aborted\x18\x03 \x01(\bR\fmergeAborted\x12\x1d\n" +
 	"\n" +
-	"frozen_for\x18\x04 \x01(\x04R\tfrozenFor\"\xf4\x01\n" +
+	"frozen_for\x18\x04 \x01(\x04R\tfrozenFor\"\x99\x02\n" +
 	"\fAppliedState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x14\n" +
@@ -1057,7 +1066,8 @@ const file_replica_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12!\n" +
 	"\fchange_index\x18\x05 \x01(\x04R\vchangeIndex\x12.\n" +
 	"\x13partial_write_count\x18\x06 \x01(\rR\x11partialWriteCount\x12)\n" +
-	"\x10newest_timestamp\x18\a \x01(\x06R\x0fnewestTimestamp\"\xed\x03\n" +
+	"\x10newest_timestamp\x18\a \x01(\x06R\x0fnewestTimestamp\x12#\n" +
+	"\rdeleted_bytes\x18\x14 \x01(\x03R\fdeletedBytes\"\xed\x03\n" +
 	"\x0fSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +

@@ -155,6 +155,7 @@ func (m *AppliedState) CloneVT() *AppliedState {
 	r.ChangeIndex = m.ChangeIndex
 	r.PartialWriteCount = m.PartialWriteCount
 	r.NewestTimestamp = m.NewestTimestamp
+	r.DeletedBytes = m.DeletedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -611,6 +612,9 @@ func (this *AppliedState) EqualVT(that *AppliedState) bool {
 		return false
 	}
 	if this.NewestTimestamp != that.NewestTimestamp {
+		return false
+	}
+	if this.DeletedBytes != that.DeletedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1145,6 +1149,13 @@ func (m *AppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeletedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.NewestTimestamp != 0 {
 		i -= 8
@@ -1857,6 +1868,9 @@ func (m *AppliedState) SizeVT() (n int) {
 	}
 	if m.NewestTimestamp != 0 {
 		n += 9
+	}
+	if m.DeletedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2688,6 +2702,25 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NewestTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedBytes", wireType)
+			}
+			m.DeletedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4578,6 +4611,25 @@ func (m *AppliedState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NewestTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedBytes", wireType)
+			}
+			m.DeletedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,10 +32,12 @@ func (s *Store) runReclaimer() {
 				candidates[r] = deletedBytes
 				continue
 			}
-			r.deletedBytes.Add(-deletedBytes)
-			if err := s.db.Compact(s.ctx, r.start, r.getPartition().End, false); errors.Is(err, errCompactionSuspended) {
-				r.deletedBytes.Add(deletedBytes)
-			} else if err != nil && s.ctx.Err() == nil {
+			err := s.db.Compact(s.ctx, r.start, r.getPartition().End, false)
+			if errors.Is(err, errCompactionSuspended) || s.ctx.Err() != nil {
+				continue
+			}
+			// The next applied entry saves the count. A restart before that repeats the compaction, which leaves the last level as it is.
+			if r.deletedBytes.Add(-deletedBytes); err != nil {
 				s.logger.Warn("cannot compact deleted rows", "partition", r.id, "error", err)
 			}
 		}

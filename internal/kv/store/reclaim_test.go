@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func TestRestartKeepsCountOfDeletedBytes(t *testing.T) {
@@ -22,10 +20,5 @@ func TestRestartKeepsCountOfDeletedBytes(t *testing.T) {
 	c.stop(2)
 	c.start(2)
 	c.expectEqualReplicas(makeKey(0))
-	knownissue.Expect(t, "restart_forgets_pending_reclaim", func() error {
-		if actual := getDeletedBytes(); actual != expected {
-			return knownissue.NewViolation("deletedBytes is %d after the restart, expected %d", actual, expected)
-		}
-		return nil
-	})
+	require.Equal(t, expected, getDeletedBytes())
 }

@@ -117,7 +117,7 @@ func (r *replica) getRoute() *protocol.Route {
 func (r *replica) getAppliedState() *protocol.AppliedState {
 	return &protocol.AppliedState{
 		ReplicaId: r.replicaID, Index: r.appliedIndex.Load(), Term: r.appliedTerm, SizeBytes: r.sizeBytes.Load(), ChangeIndex: r.changeIndex,
-		NewestTimestamp: uint64(r.machine.GetNewestTimestamp()),
+		NewestTimestamp: uint64(r.machine.GetNewestTimestamp()), DeletedBytes: r.deletedBytes.Load(),
 	}
 }
 
@@ -163,6 +163,7 @@ func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.App
 	r.appliedIndex.Store(applied.Index)
 	r.checks.start(applied.Index)
 	r.sizeBytes.Store(applied.SizeBytes)
+	r.deletedBytes.Store(applied.DeletedBytes)
 	config.Partition, config.AppliedIndex, config.AppliedTerm, config.StateMachine = partition, applied.Index, applied.Term, r
 	config.RecordsHistory = r.recordsHistory
 	r.history.isRecording.Store(machine.RecordsHistory())
