@@ -314,11 +314,13 @@ func (x *GroupRecord) GetLastHashBits() uint32 {
 // AutoIncrementRecord bounds the blocks that routers can still use by
 // [blocks_start, next_value - skipped_count). Absent fields give the widest range.
 type AutoIncrementRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TableId       uint32                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
-	NextValue     uint64                 `protobuf:"varint,2,opt,name=next_value,json=nextValue,proto3" json:"next_value,omitempty"`
-	BlocksStart   uint64                 `protobuf:"varint,3,opt,name=blocks_start,json=blocksStart,proto3" json:"blocks_start,omitempty"`
-	SkippedCount  uint64                 `protobuf:"varint,4,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	TableId      uint32                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	NextValue    uint64                 `protobuf:"varint,2,opt,name=next_value,json=nextValue,proto3" json:"next_value,omitempty"`
+	BlocksStart  uint64                 `protobuf:"varint,3,opt,name=blocks_start,json=blocksStart,proto3" json:"blocks_start,omitempty"`
+	SkippedCount uint64                 `protobuf:"varint,4,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
+	// The table had ordered values, and the counter has yet to be read from its partition.
+	IsInPartition bool `protobuf:"varint,10,opt,name=is_in_partition,json=isInPartition,proto3" json:"is_in_partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +381,13 @@ func (x *AutoIncrementRecord) GetSkippedCount() uint64 {
 		return x.SkippedCount
 	}
 	return 0
+}
+
+func (x *AutoIncrementRecord) GetIsInPartition() bool {
+	if x != nil {
+		return x.IsInPartition
+	}
+	return false
 }
 
 // OperatorRecord mirrors placement.Operator.
@@ -988,13 +997,15 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x126\n" +
 	"\x17initial_partition_count\x18\x02 \x01(\rR\x15initialPartitionCount\x12\x1a\n" +
 	"\bcreating\x18\x03 \x01(\bR\bcreating\x12$\n" +
-	"\x0elast_hash_bits\x18\x04 \x01(\rR\flastHashBits\"\x97\x01\n" +
+	"\x0elast_hash_bits\x18\x04 \x01(\rR\flastHashBits\"\xbf\x01\n" +
 	"\x13AutoIncrementRecord\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12\x1d\n" +
 	"\n" +
 	"next_value\x18\x02 \x01(\x04R\tnextValue\x12!\n" +
 	"\fblocks_start\x18\x03 \x01(\x04R\vblocksStart\x12#\n" +
-	"\rskipped_count\x18\x04 \x01(\x04R\fskippedCount\"\xc7\x04\n" +
+	"\rskipped_count\x18\x04 \x01(\x04R\fskippedCount\x12&\n" +
+	"\x0fis_in_partition\x18\n" +
+	" \x01(\bR\risInPartition\"\xc7\x04\n" +
 	"\x0eOperatorRecord\x12\x1f\n" +
 	"\voperator_id\x18\x01 \x01(\x04R\n" +
 	"operatorId\x12\x12\n" +

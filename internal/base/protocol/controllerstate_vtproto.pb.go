@@ -320,6 +320,16 @@ func (m *AutoIncrementRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsInPartition {
+		i--
+		if m.IsInPartition {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.SkippedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedCount))
 		i--
@@ -1063,6 +1073,9 @@ func (m *AutoIncrementRecord) SizeVT() (n int) {
 	}
 	if m.SkippedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkippedCount))
+	}
+	if m.IsInPartition {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2134,6 +2147,26 @@ func (m *AutoIncrementRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInPartition", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInPartition = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,7 +68,7 @@ func (c *serverConnection) admitByAccounts(method protocol.Method) bool {
 	switch method {
 	case protocol.MethodRaft:
 		c.server.RaiseMinAccountsVersion(c.accountsVersion)
-	case protocol.MethodRead, protocol.MethodWrite, protocol.MethodLock, protocol.MethodRelayList:
+	case protocol.MethodRead, protocol.MethodWrite, protocol.MethodLock, protocol.MethodRelayList, protocol.MethodAdvanceSequence:
 		return c.getAccountsVersion() >= c.server.GetMinAccountsVersion()
 	}
 	return true

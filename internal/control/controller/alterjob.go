@@ -120,10 +120,14 @@ func (u *update) replaceTable(record *protocol.JobRecord, definition *protocol.T
 
 func (u *update) commitAlter(record *protocol.JobRecord) {
 	request := record.PendingAlter
-	u.replaceTable(record, request.Table)
-	if request.MinAutoIncrement != 0 {
-		u.reserveAutoIncrement(request.Table.Id, request.MinAutoIncrement, 0)
+	final := request.Table.CloneVT()
+	if final.HasOrderedValues || u.state.needsOrderedValues(final) || u.state.autoIncrements[final.Id].GetIsInPartition() {
+		final.AutoIncrementFloor = max(final.AutoIncrementFloor, request.MinAutoIncrement)
+	} else if request.MinAutoIncrement != 0 {
+		u.reserveAutoIncrement(final.Id, request.MinAutoIncrement, 0)
 	}
+	u.selectAutoIncrementMode(final)
+	u.replaceTable(record, final)
 	record.PendingAlter, record.RenamedTables = nil, nil
 }
 

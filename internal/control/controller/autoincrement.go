@@ -11,10 +11,21 @@ import (
 
 // allocateAutoIncrement is not deduplicated: a repeated request leaves a gap.
 func (s *clusterState) allocateAutoIncrement(ctx context.Context, request *protocol.AllocateAutoIncrementRequest) (*protocol.AllocateAutoIncrementResponse, error) {
+	table, next, err := s.readPartitionCounter(ctx, request.TableId)
+	if err == nil && table != nil && !table.HasOrderedValues {
+		err = s.takeCounterBack(ctx, table, next)
+	}
+	if err != nil {
+		return nil, err
+	} else if table.GetHasOrderedValues() && request.Count == 0 && request.Minimum == 0 {
+		return &protocol.AllocateAutoIncrementResponse{First: next}, nil
+	}
 	var response *protocol.AllocateAutoIncrementResponse
-	err := s.commitUpdate(ctx, func(u *update) error {
-		if _, err := s.findTable(request.TableId); err != nil {
+	err = s.commitUpdate(ctx, func(u *update) error {
+		if table, err := s.findTable(request.TableId); err != nil {
 			return err
+		} else if table.HasOrderedValues || s.autoIncrements[table.Id].GetIsInPartition() {
+			return newMovedCounterError(table)
 		}
 		if request.Count > math.MaxUint64-max(1, s.autoIncrements[request.TableId].GetNextValue(), request.Minimum) {
 			return sqlerror.New(sqlerror.AutoIncrementExhausted, "Failed to read auto-increment value from storage engine")
@@ -53,7 +64,7 @@ func (u *update) revokeBlocks(record *protocol.JobRecord, request *protocol.Revo
 		return err
 	}
 	record.Description = fmt.Sprintf("revoke the AUTO_INCREMENT blocks of %s up to %d", current.FormatName(), request.Value)
-	if request.Value < current.AutoIncrementFloor {
+	if request.Value < current.AutoIncrementFloor || current.HasOrderedValues || u.state.autoIncrements[current.Id].GetIsInPartition() {
 		record.Done = true
 		return nil
 	}

@@ -71,7 +71,9 @@ func (u *update) createTable(record *protocol.JobRecord, request *protocol.Creat
 	if err := u.addTable(record, table); err != nil {
 		return err
 	}
-	if request.AutoIncrementStart > 1 {
+	if table.HasOrderedValues {
+		table.AutoIncrementFloor = request.AutoIncrementStart
+	} else if request.AutoIncrementStart > 1 {
 		u.putAutoIncrement(&protocol.AutoIncrementRecord{TableId: table.Id, NextValue: request.AutoIncrementStart, BlocksStart: request.AutoIncrementStart})
 	}
 	record.Description = "create table " + table.FormatName()
@@ -107,6 +109,7 @@ func (u *update) editGroupOf(table *protocol.Table, groupName string) (*protocol
 // addTable gives table and its indexes new ids and adds it to the catalog.
 func (u *update) addTable(record *protocol.JobRecord, table *protocol.Table) error {
 	table.Id, table.Version, table.AutoIncrementFloor = u.allocateTableID(), 1, 0
+	table.HasOrderedValues = u.state.needsOrderedValues(table)
 	for _, index := range table.Indexes {
 		index.Id, index.Public = u.allocateTableID(), true
 	}

@@ -134,6 +134,7 @@ func ValidateAlteration(current, final *protocol.Table) error {
 	// ValidateRedefinition compares the columns and indexes that both definitions have.
 	before, after := RestrictWrites(current, ListRowChecks(current, final)), final.CloneVT()
 	after.Database, after.Name, after.NextColumnId = current.Database, current.Name, current.NextColumnId
+	after.AutoIdCache = current.AutoIdCache
 	after.Columns = slices.DeleteFunc(after.Columns, func(column *protocol.Column) bool {
 		return column.Id >= current.NextColumnId && column.Id < final.NextColumnId && !column.AutoIncrement
 	})

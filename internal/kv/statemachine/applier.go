@@ -214,6 +214,8 @@ func (a *Applier) evaluate(request *protocol.WriteRequest) (response *protocol.W
 		err = a.dropTable(command.DropTableId, response)
 	case *protocol.WriteRequest_Barrier:
 		response.Barrier = a.evaluateBarrier(command.Barrier)
+	case *protocol.WriteRequest_RaiseCeiling:
+		response.Ceiling, err = a.raiseCeiling(command.RaiseCeiling)
 	case *protocol.WriteRequest_Backfill:
 		response.ResumeKey, err = a.backfillPage(request.Key, command.Backfill)
 	case *protocol.WriteRequest_Purge:

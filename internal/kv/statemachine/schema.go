@@ -92,6 +92,7 @@ func (a *Applier) setSchema(state *State, definition *protocol.Table) error {
 func (a *Applier) dropTable(tableID uint32, response *protocol.WriteResponse) error {
 	state, partition := a.current.state, a.current.partition
 	response.ResumeKey = partition.End
+	a.deleteCeiling(state, tableID)
 	state.reportAbandoned(response, func(transaction *protocol.TransactionRef) bool {
 		if partition.Layout == nil || !partition.ContainsKey(transaction.PrimaryKey) {
 			return false

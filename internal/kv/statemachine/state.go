@@ -21,6 +21,7 @@ import (
 
 // A metadata key is: group 0 | 'm' | partition id | kind | identifier.
 const (
+	kindCeiling       = 'a' // Table id.
 	kindBarrier       = 'b' // No identifier.
 	kindDeduplication = 'd' // Session and slot.
 	kindExpiryFloor   = 'e' // No identifier.
@@ -37,6 +38,8 @@ type State struct {
 	prefix []byte // The start of the metadata span.
 	start  []byte // The partition's first key.
 	tables map[uint32]table
+	// sequenceCeilings has the AUTO_INCREMENT ceilings by table id. It may be nil.
+	sequenceCeilings map[uint32]uint64
 
 	// Invariant: a request issued below expiryFloor, or the commit of a
 	// transaction started below it, is never applied, and the floor of a key
@@ -138,6 +141,8 @@ func (s *State) loadEntry(key, value []byte) error {
 		record := &protocol.TransactionRecord{}
 		s.records[string(identifier)] = record
 		return record.UnmarshalVT(value)
+	case kind == kindCeiling:
+		return s.loadCeiling(identifier, value)
 	case kind == kindTable:
 		return s.loadTable(value)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/kv/hotspot"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
+	"github.com/hotsplit/hotsplit/internal/kv/sequence"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 )
 
@@ -85,6 +86,7 @@ type replica struct {
 	listRate     listRate
 	locks        lockTransfer
 	history      replicaHistory
+	sequences    sequence.Allocator
 	// throttledUntil is the time, since Store.start, until which fewer writes are
 	// admitted so that a new member can catch up.
 	throttledUntil atomic.Int64

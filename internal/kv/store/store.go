@@ -186,6 +186,7 @@ func (s *Store) registerHandlers(server *transport.Server) {
 	server.Handle(protocol.MethodRead, s.handleRead)
 	s.serveBarriers(server)
 	server.Handle(protocol.MethodLock, s.handleLock)
+	server.Handle(protocol.MethodAdvanceSequence, s.handleSequence)
 	handleTask(s, server, protocol.MethodTakeLocks, s.exportLocks)
 	transport.HandleUnary(server, protocol.MethodAdmin, func(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 		return s.Admin(ctx, request), nil

@@ -120,7 +120,8 @@ func (w *write) dispatchSchemaChange() {
 // and drops, purges and history steps are the way to free space.
 func isAllowedOnFullDisk(request *protocol.WriteRequest) bool {
 	return statemachine.IsValidation(request) || statemachine.IsCleanup(request) ||
-		request.GetSetSchema() != nil || request.GetDropTableId() != 0 || request.GetPurge() != nil || request.GetHistory() != nil
+		request.GetSetSchema() != nil || request.GetDropTableId() != 0 || request.GetPurge() != nil || request.GetHistory() != nil ||
+		request.GetRaiseCeiling() != nil || request.GetTableLock() != nil
 }
 
 func (w *write) propose() {
@@ -152,6 +153,9 @@ func (w *write) finish(response *protocol.WriteResponse) {
 	response = w.finishLocks(response)
 	if w.replica != nil {
 		w.replica.reservations.recordOutcome(&w.request, response)
+		if tableID := w.request.GetDropTableId(); tableID != 0 && response.Failure == nil {
+			w.replica.sequences.ForgetTable(tableID)
+		}
 	}
 	w.release()
 	w.store.exports.pause.finishWrite(w)

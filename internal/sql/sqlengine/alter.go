@@ -49,6 +49,9 @@ func isDefinitionConflict(err error) bool {
 
 func (x *execution) planAlter(current *protocol.Table, node *syntax.AlterTable) (*protocol.AlterTable, error) {
 	final, err := ddl.AlterTable(current, node.Clauses, x.evaluateForColumn)
+	if err == nil {
+		err = x.checkAutoIDCache(final)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +83,14 @@ func (x *execution) applyAlter(stored *protocol.Table, request *protocol.AlterTa
 		return err
 	}
 	// Routers may still hold blocks of lower values.
-	if err = x.engine.setMinAutoIncrement(x.ctx, request.Table, request.MinAutoIncrement); err != nil && isRedefined {
+	err = x.retryWithNewerCatalog(func() error {
+		latest := x.snapshot.GetTableByID(stored.Id)
+		if latest == nil {
+			return newStaleSchemaError(stored)
+		}
+		return x.engine.setMinAutoIncrement(x.ctx, latest.Table, request.MinAutoIncrement)
+	})
+	if err != nil && isRedefined {
 		return sqlerror.New(sqlerror.OutcomeUnknown, "the table is altered, but lower AUTO_INCREMENT values may remain in use: %v", err)
 	}
 	return err

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -9,12 +10,13 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/sequence"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 )
 
 const (
-	// A router reserves AUTO_INCREMENT values in blocks. A block that lasts less
-	// than targetBlockLifetime doubles the size of the next one, so that inserts
+	// With AUTO_ID_CACHE, or before cluster version 4, a router reserves AUTO_INCREMENT values in blocks. Without
+	// that option, a block that lasts less than targetBlockLifetime doubles the size of the next one, so that inserts
 	// continue for a while without a controller.
 	initialBlockSize    = 1024
 	maxBlockSize        = 1 << 20
@@ -28,8 +30,14 @@ const (
 	maxBlocksPerStatement = 8
 )
 
-// sequence is this router's block of one table's AUTO_INCREMENT values.
-type sequence struct {
+// counterState is what this router knows of one table's AUTO_INCREMENT counter.
+type counterState struct {
+	ordered sequence.Client
+	block   blockState
+}
+
+// blockState is this router's block of one table's AUTO_INCREMENT values.
+type blockState struct {
 	// lock guards all fields. It is held across the controller call that reserves a block.
 	lock chan struct{}
 	// Invariant: no other router generates a value in [start, end), and every one
@@ -50,12 +58,15 @@ type sequence struct {
 }
 
 // skipTo discards the block's values below minimum.
-func (s *sequence) skipTo(minimum uint64) { s.next = min(max(s.next, minimum), s.end) }
+func (s *blockState) skipTo(minimum uint64) { s.next = min(max(s.next, minimum), s.end) }
 
 // AllocateAutoIncrement returns the first of count consecutive values that no
 // router has generated or stored before. The caller must write them with this
 // version of table, so that the stores refuse them if their block is revoked.
 func (e *Engine) AllocateAutoIncrement(ctx context.Context, table *protocol.Table, count int) (first uint64, err error) {
+	if table.HasOrderedValues {
+		return e.advanceCounter(ctx, table, 0, uint64(count))
+	}
 	state, err := e.lockSequence(ctx, table)
 	if err != nil {
 		return 0, err
@@ -108,7 +119,7 @@ func (s *Session) RecordGeneratedKeys(keys []query.GeneratedKey) {
 	}
 }
 
-func (e *Engine) lockSequence(ctx context.Context, table *protocol.Table) (*sequence, error) {
+func (e *Engine) getCounterState(table *protocol.Table) *counterState {
 	entry, found := e.sequences.Load(table.Id)
 	if !found {
 		e.sequences.Range(func(tableID, _ any) bool {
@@ -117,9 +128,13 @@ func (e *Engine) lockSequence(ctx context.Context, table *protocol.Table) (*sequ
 			}
 			return true
 		})
-		entry, _ = e.sequences.LoadOrStore(table.Id, &sequence{lock: make(chan struct{}, 1)})
+		entry, _ = e.sequences.LoadOrStore(table.Id, &counterState{block: blockState{lock: make(chan struct{}, 1)}})
 	}
-	state := entry.(*sequence)
+	return entry.(*counterState)
+}
+
+func (e *Engine) lockSequence(ctx context.Context, table *protocol.Table) (*blockState, error) {
+	state := &e.getCounterState(table).block
 	select {
 	case state.lock <- struct{}{}:
 		return state, nil
@@ -136,9 +151,9 @@ func (e *Engine) lockSequence(ctx context.Context, table *protocol.Table) (*sequ
 }
 
 // reserveBlock leaves at least count values in state.
-func (e *Engine) reserveBlock(ctx context.Context, table *protocol.Table, state *sequence, count uint64) error {
-	maxValue := getMaxAutoIncrement(table)
-	blockSize := min(state.getNextBlockSize(count), maxBlockSize, maxValue/minBlocksPerRange+1)
+func (e *Engine) reserveBlock(ctx context.Context, table *protocol.Table, state *blockState, count uint64) error {
+	maxValue, cacheSize := getMaxAutoIncrement(table), uint64(table.AutoIdCache)
+	blockSize := min(state.getNextBlockSize(count, cmp.Or(cacheSize, initialBlockSize)), cmp.Or(cacheSize, maxBlockSize), maxValue/minBlocksPerRange+1)
 	size := min(count+blockSize-1, math.MaxUint64-max(state.horizon, state.end))
 	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
 	defer cancel()
@@ -156,19 +171,23 @@ func (e *Engine) reserveBlock(ctx context.Context, table *protocol.Table, state 
 	state.end, state.blockSize, state.reserveTime, state.generatedCount = first+size, blockSize, time.Now(), 0
 	if state.end-state.next < count || state.next+count-1 > maxValue {
 		state.next = state.end
-		return sqlerror.New(sqlerror.AutoIncrementExhausted, "AUTO_INCREMENT of table '%s' has reached its maximum %d", table.Name, maxValue)
+		return newExhaustedError(table)
 	}
 	return nil
 }
 
+func newExhaustedError(table *protocol.Table) error {
+	return sqlerror.New(sqlerror.AutoIncrementExhausted, "AUTO_INCREMENT of table '%s' has reached its maximum %d", table.Name, getMaxAutoIncrement(table))
+}
+
 // getNextBlockSize returns the size of the block after one that lacks count values.
-func (s *sequence) getNextBlockSize(count uint64) uint64 {
+func (s *blockState) getNextBlockSize(count, initialSize uint64) uint64 {
 	switch demand := s.generatedCount + count; {
 	case s.blockSize == 0:
-		return initialBlockSize
+		return initialSize
 	case demand < s.blockSize/2:
-		return max(min(s.blockSize, initialBlockSize)/2, 2*demand, minBlockSize)
-	case s.blockSize < initialBlockSize, time.Since(s.reserveTime) < targetBlockLifetime && s.horizon <= s.end:
+		return max(min(s.blockSize, initialSize)/2, 2*demand, minBlockSize)
+	case s.blockSize < initialSize, time.Since(s.reserveTime) < targetBlockLifetime && s.horizon <= s.end:
 		return 2 * s.blockSize
 	}
 	return s.blockSize
@@ -190,6 +209,10 @@ func (x *execution) peekAutoIncrement(table *protocol.Table) (uint64, error) {
 	}
 	ctx, cancel := context.WithTimeout(x.ctx, controllerTimeout)
 	defer cancel()
+	if table.HasOrderedValues {
+		next, err := x.peekOrderedCounter(ctx, table)
+		return min(next, maxValue), err
+	}
 	next, err := x.engine.controller.AllocateAutoIncrement(ctx, table.Id, 0, 0)
 	if err != nil && x.isCatalogUnconfirmed && x.ctx.Err() == nil {
 		x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.Retryable, "the controller is unavailable; the definition omits the AUTO_INCREMENT counter"))

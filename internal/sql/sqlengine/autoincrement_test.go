@@ -24,7 +24,7 @@ func testExplicitValueInOtherBlock(t *testing.T, f *fixture, c *client) {
 	other := f.connect(t, 1, "root")
 	other.mustRun("USE " + c.GetDatabase())
 	for _, keys := range []string{"PRIMARY KEY (seller, id)", "PRIMARY KEY (seller), KEY (id)", "PRIMARY KEY (id)"} {
-		c.mustRun("CREATE TABLE t (seller INT, id BIGINT AUTO_INCREMENT, " + keys + ")")
+		c.mustRun("CREATE TABLE t (seller INT, id BIGINT AUTO_INCREMENT, " + keys + ") AUTO_ID_CACHE = 1024")
 		other.getTable("t")
 		for index, format := range []string{
 			"INSERT INTO t VALUES (%d, %d)",
@@ -52,7 +52,7 @@ func testExplicitValueInOtherBlock(t *testing.T, f *fixture, c *client) {
 
 // testRevokedBlock checks the holders of a block that cannot learn of its revocation in time.
 func testRevokedBlock(t *testing.T, f *fixture, c *client) {
-	c.mustRun("CREATE TABLE t (seller INT, id BIGINT AUTO_INCREMENT, PRIMARY KEY (seller, id)) PARTITION BY KEY (seller) PARTITIONS 8")
+	c.mustRun("CREATE TABLE t (seller INT, id BIGINT AUTO_INCREMENT, PRIMARY KEY (seller, id)) AUTO_ID_CACHE = 1024 PARTITION BY KEY (seller) PARTITIONS 8")
 	isolated := f.connectToEngine(t, f.startEngine(t), "root")
 	isolated.mustRun("USE " + c.GetDatabase())
 	isolated.expect("INSERT INTO t (seller) VALUES (0)", "affected 1, id 1")
@@ -79,7 +79,7 @@ func testRevokedBlock(t *testing.T, f *fixture, c *client) {
 // testExplicitValuesKeepBlocks checks that common uses of explicit values leave
 // the table's version, and so its open transactions, alone.
 func testExplicitValuesKeepBlocks(t *testing.T, f *fixture, c *client) {
-	c.mustRun("CREATE TABLE t (seller INT, id BIGINT AUTO_INCREMENT, n INT, PRIMARY KEY (seller, id)) AUTO_INCREMENT = 100")
+	c.mustRun("CREATE TABLE t (seller INT, id BIGINT AUTO_INCREMENT, n INT, PRIMARY KEY (seller, id)) AUTO_ID_CACHE = 1024 AUTO_INCREMENT = 100")
 	startWorkers(t, f, c, func(worker *client, workerIndex int) {
 		for index := range 100 {
 			worker.mustRun(fmt.Sprintf("INSERT INTO t VALUES (0, %d, 0)", 1+workerCount*(index*37%100)+workerIndex))
@@ -109,7 +109,7 @@ func testExplicitValuesKeepBlocks(t *testing.T, f *fixture, c *client) {
 // testConcurrentExplicitValues stores values just ahead of those that both engines
 // generate, so that revocations overlap each other and the inserts.
 func testConcurrentExplicitValues(t *testing.T, f *fixture, c *client) {
-	c.mustRun("CREATE TABLE t (attempt INT, id BIGINT AUTO_INCREMENT, PRIMARY KEY (attempt, id)) PARTITION BY KEY (attempt) PARTITIONS 8")
+	c.mustRun("CREATE TABLE t (attempt INT, id BIGINT AUTO_INCREMENT, PRIMARY KEY (attempt, id)) AUTO_ID_CACHE = 1024 PARTITION BY KEY (attempt) PARTITIONS 8")
 	var clock, latestID atomic.Uint64
 	var acknowledgeTimes sync.Map // Of explicit values.
 	var explicitWorkerCount atomic.Int32
@@ -139,7 +139,7 @@ func testConcurrentExplicitValues(t *testing.T, f *fixture, c *client) {
 // testRevokedValueUpdatedInTransaction has a router generate a value from a revoked
 // block, learn of the revocation, and write the row again before it commits.
 func testRevokedValueUpdatedInTransaction(t *testing.T, f *fixture, c *client) {
-	c.mustRun("CREATE TABLE t (seller INT, id BIGINT AUTO_INCREMENT, n INT, PRIMARY KEY (seller, id))")
+	c.mustRun("CREATE TABLE t (seller INT, id BIGINT AUTO_INCREMENT, n INT, PRIMARY KEY (seller, id)) AUTO_ID_CACHE = 1024")
 	isolated := f.connectToEngine(t, f.startEngine(t), "root")
 	isolated.mustRun("USE " + c.GetDatabase())
 	isolated.expect("INSERT INTO t (seller) VALUES (0)", "affected 1, id 1")

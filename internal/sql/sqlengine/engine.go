@@ -82,7 +82,7 @@ type Engine struct {
 	planReuseCount       atomic.Uint64
 	// sessions maps connection ids to *Session.
 	sessions sync.Map
-	// sequences maps table ids to *sequence.
+	// sequences maps table ids to *counterState.
 	sequences sync.Map
 }
 

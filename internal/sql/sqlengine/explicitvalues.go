@@ -11,7 +11,7 @@ import (
 
 // Invariant: once an explicit AUTO_INCREMENT value is stored, no later statement
 // stores it as a generated one. Before the write, the router makes sure that the
-// controller's next value is above it and that no other router's block holds it;
+// table's next value is above it and that no other router's block holds it;
 // if one may, it revokes all blocks. See journal/auto-increment.md.
 
 const (
@@ -26,12 +26,12 @@ const (
 )
 
 // isFree reports whether no other router can generate a value in [low, high].
-func (s *sequence) isFree(low, high uint64) bool {
+func (s *blockState) isFree(low, high uint64) bool {
 	return s.start <= low && high < s.end || high < s.horizon && (high < s.blocksStart || low >= s.blocksEnd)
 }
 
 // withSequence calls use with the table's sequence locked.
-func (e *Engine) withSequence(ctx context.Context, table *protocol.Table, use func(*sequence)) error {
+func (e *Engine) withSequence(ctx context.Context, table *protocol.Table, use func(*blockState)) error {
 	state, err := e.lockSequence(ctx, table)
 	if err != nil {
 		return err
@@ -43,9 +43,12 @@ func (e *Engine) withSequence(ctx context.Context, table *protocol.Table, use fu
 
 // raiseAboveValues moves all later blocks above count values in [low, high], and then calls use. It
 // leaves the router's own block alone, which a value that is refused later must not discard.
-func (e *Engine) raiseAboveValues(ctx context.Context, table *protocol.Table, low, high uint64, count int, use func(*sequence)) error {
+func (e *Engine) raiseAboveValues(ctx context.Context, table *protocol.Table, low, high uint64, count int, use func(*blockState)) error {
+	if table.HasOrderedValues {
+		return e.raiseOrderedCounter(ctx, table, high, use)
+	}
 	var minimum uint64
-	err := e.withSequence(ctx, table, func(state *sequence) {
+	err := e.withSequence(ctx, table, func(state *blockState) {
 		if state.explicitCount += uint64(count); high < state.horizon || state.isFree(low, high) {
 			use(state)
 			return
@@ -64,7 +67,7 @@ func (e *Engine) raiseAboveValues(ctx context.Context, table *protocol.Table, lo
 // TryObserveAutoIncrement is ObserveAutoIncrement for count values in [low, high],
 // unless another router's block may hold one. high is below the maximum uint64.
 func (e *Engine) TryObserveAutoIncrement(ctx context.Context, table *protocol.Table, low, high uint64, count int) (isObserved bool, err error) {
-	err = e.raiseAboveValues(ctx, table, low, high, count, func(state *sequence) {
+	err = e.raiseAboveValues(ctx, table, low, high, count, func(state *blockState) {
 		if isObserved = state.isFree(low, high); isObserved {
 			state.skipTo(high + 1)
 		}
@@ -75,13 +78,20 @@ func (e *Engine) TryObserveAutoIncrement(ctx context.Context, table *protocol.Ta
 // IsAboveGeneratedValues reports whether value is in the unused part of this router's block, or
 // above all blocks and explicit values. Any other value may have been generated already.
 func (e *Engine) IsAboveGeneratedValues(ctx context.Context, table *protocol.Table, value uint64) (isAbove bool, err error) {
+	if table.HasOrderedValues {
+		next := e.getCounterState(table).ordered.GetHorizon()
+		if value >= next {
+			next, err = e.advanceCounter(ctx, table, 0, 0)
+		}
+		return err == nil && value >= next, err
+	}
 	var isKnown bool
-	err = e.withSequence(ctx, table, func(state *sequence) {
+	err = e.withSequence(ctx, table, func(state *blockState) {
 		isAbove = max(state.next, table.AutoIncrementFloor) <= value && value < state.end
 		isKnown = value < max(state.horizon, state.end)
 	})
 	if err == nil && !isKnown {
-		err = e.raiseHorizon(ctx, table, 0, func(state *sequence) { isAbove = value >= state.horizon })
+		err = e.raiseHorizon(ctx, table, 0, func(state *blockState) { isAbove = value >= state.horizon })
 	}
 	return isAbove, err
 }
@@ -106,7 +116,7 @@ func (e *Engine) ObserveAutoIncrement(ctx context.Context, schema *rowcodec.Sche
 	}
 	var keys [][]byte
 	var values []uint64
-	err := e.raiseAboveValues(ctx, table, low, high, len(rows), func(state *sequence) {
+	err := e.raiseAboveValues(ctx, table, low, high, len(rows), func(state *blockState) {
 		for _, row := range rows {
 			if value := getValue(row); value != 0 && !state.isFree(value, value) {
 				keys, values = append(keys, schema.AppendKey(nil, row)), append(values, value)
@@ -139,7 +149,7 @@ func (e *Engine) ObserveAutoIncrement(ctx context.Context, schema *rowcodec.Sche
 			return err
 		}
 	}
-	if err = e.withSequence(ctx, table, func(state *sequence) { state.skipTo(high + 1) }); err != nil || highestNewValue == 0 {
+	if err = e.withSequence(ctx, table, func(state *blockState) { state.skipTo(high + 1) }); err != nil || highestNewValue == 0 {
 		return err
 	}
 	return e.checkVersionAfterRevocation(table)
@@ -165,8 +175,12 @@ func (e *Engine) checkVersionAfterRevocation(table *protocol.Table) error {
 
 // setMinAutoIncrement keeps every router from generating a value below minimum.
 func (e *Engine) setMinAutoIncrement(ctx context.Context, table *protocol.Table, minimum uint64) error {
+	if table.HasOrderedValues {
+		_, err := e.advanceCounter(ctx, table, minimum, 0)
+		return err
+	}
 	var contestedEnd uint64
-	err := e.raiseHorizon(ctx, table, minimum, func(state *sequence) {
+	err := e.raiseHorizon(ctx, table, minimum, func(state *blockState) {
 		state.skipTo(minimum)
 		if low, end := max(1, state.blocksStart), min(minimum, state.blocksEnd); low < end && !state.isFree(low, end-1) {
 			contestedEnd = end
@@ -180,14 +194,14 @@ func (e *Engine) setMinAutoIncrement(ctx context.Context, table *protocol.Table,
 
 // raiseHorizon raises the table's next value to minimum, learns where the blocks below it lie, and calls use.
 // The sequence is unlocked during the controller call, so that other sessions go on generating values.
-func (e *Engine) raiseHorizon(ctx context.Context, table *protocol.Table, minimum uint64, use func(*sequence)) error {
+func (e *Engine) raiseHorizon(ctx context.Context, table *protocol.Table, minimum uint64, use func(*blockState)) error {
 	callContext, cancel := context.WithTimeout(ctx, controllerTimeout)
 	defer cancel()
 	next, blocksStart, blocksEnd, err := e.controller.RaiseAutoIncrement(callContext, table.Id, minimum)
 	if err != nil {
 		return convertSequenceError(err, table)
 	}
-	return e.withSequence(ctx, table, func(state *sequence) {
+	return e.withSequence(ctx, table, func(state *blockState) {
 		// The answers of concurrent calls can arrive in any order.
 		if state.blocksStart = max(state.blocksStart, blocksStart); next >= state.horizon {
 			state.horizon, state.blocksEnd = next, blocksEnd
@@ -204,5 +218,5 @@ func (e *Engine) revokeBlocks(ctx context.Context, table *protocol.Table, high u
 	if err := e.watcher.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: operation}); err != nil {
 		return convertSequenceError(err, table)
 	}
-	return e.raiseHorizon(ctx, table, 0, func(state *sequence) { state.blocksStart = max(state.blocksStart, high+1) })
+	return e.raiseHorizon(ctx, table, 0, func(state *blockState) { state.blocksStart = max(state.blocksStart, high+1) })
 }

@@ -34,7 +34,7 @@ func testConsecutiveGeneratedValues(_ *testing.T, f *fixture, c *client) {
 func testRevocationsKeepValuesSmall(t *testing.T, f *fixture, c *client) {
 	const retryCount = 20
 	other := c.connectToOtherEngine(f)
-	c.mustRun("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)")
+	c.mustRun("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY) AUTO_ID_CACHE = 1024")
 	for range retryCount {
 		c.getTable("t")
 		c.mustRun("BEGIN")
@@ -48,7 +48,7 @@ func testRevocationsKeepValuesSmall(t *testing.T, f *fixture, c *client) {
 func testRetriesAfterImportKeepValuesSmall(t *testing.T, f *fixture, c *client) {
 	const importedRowCount, retryCount = 4000, 20
 	other := c.connectToOtherEngine(f)
-	c.mustRun("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)")
+	c.mustRun("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY) AUTO_ID_CACHE = 1024")
 	for start := 0; start < importedRowCount; start += 500 {
 		other.mustRun(fmt.Sprintf("INSERT INTO t %sSELECT %d + i FROM n", formatSequence(500), start))
 	}
@@ -63,7 +63,7 @@ func testRetriesAfterImportKeepValuesSmall(t *testing.T, f *fixture, c *client) 
 }
 
 func testRefusedExplicitValueKeepsBlock(t *testing.T, f *fixture, c *client) {
-	c.mustRun("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 1")
+	c.mustRun("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY) AUTO_ID_CACHE = 1024 PARTITION BY KEY (id) PARTITIONS 1")
 	c.mustRun("INSERT INTO t VALUES (NULL)")
 	f.processes.Controllers[0].Pause()
 	defer f.processes.Controllers[0].Resume()

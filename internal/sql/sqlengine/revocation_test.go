@@ -158,6 +158,7 @@ func TestLateRouterShowsAutoIncrementCounter(t *testing.T) {
 
 func TestShowCreateTableReportsUnavailableCounter(t *testing.T) {
 	f, root := createClerk(t)
+	root.mustRun("ALTER TABLE items AUTO_ID_CACHE = 1024")
 	root.mustRun("SELECT * FROM items") // It loads the routes, without which no partition could confirm the accounts.
 	f.processes.Controllers[0].Kill()
 	root.mustRun("SHOW CREATE TABLE items")

@@ -203,7 +203,11 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 		return nil, err
 	}
 	if node.Like.IsEmpty() {
-		return ddl.NewTable(node, database, x.evaluateForColumn)
+		request, err := ddl.NewTable(node, database, x.evaluateForColumn)
+		if err != nil {
+			return nil, err
+		}
+		return request, x.checkAutoIDCache(request.Table)
 	}
 	if node.GroupName != "" || len(node.PartitionColumns) > 0 || node.LastHashBits != 0 {
 		return nil, syntax.NewUnsupportedError("partition clauses in CREATE TABLE ... LIKE")

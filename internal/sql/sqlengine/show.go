@@ -2,10 +2,12 @@ package sqlengine
 
 import (
 	"cmp"
+	"errors"
 	"strings"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -13,7 +15,15 @@ import (
 )
 
 func (x *execution) show(node *syntax.Show) error {
-	relation, err := x.buildShowResult(node, cmp.Or(node.Table.Database, x.database))
+	var relation *scalar.Relation
+	build := func() (err error) {
+		relation, err = x.buildShowResult(node, cmp.Or(node.Table.Database, x.database))
+		return err
+	}
+	err := build()
+	if errors.Is(err, kvclient.ErrStaleSchema) { // From the partition with the AUTO_INCREMENT counter.
+		err = x.retryWithNewerCatalog(build)
+	}
 	if err != nil {
 		return err
 	}

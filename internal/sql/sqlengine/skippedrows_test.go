@@ -1,24 +1,38 @@
 package sqlengine
 
 import (
+	"fmt"
 	"testing"
-
-	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func TestSkippedRowsKeepAutoIncrementValues(t *testing.T) {
 	c := startFixture(t).connectToNewDatabase(t, "imports")
-	c.mustRun("CREATE TABLE t (id TINYINT AUTO_INCREMENT PRIMARY KEY, code INT UNIQUE)")
-	knownissue.Expect(t, "skipped_bulk_rows_exhaust_auto_increment", func() error {
-		for importIndex := range 10 {
-			_, err := c.run("INSERT IGNORE INTO t (code) " + formatSequence(20) + "SELECT i FROM n")
-			if sqlerror.HasCode(err, sqlerror.AutoIncrementExhausted) {
-				return knownissue.NewViolation("import %d of the same 20 rows: %v", importIndex+1, err)
-			} else if err != nil {
-				return err
+	for code := range 100 {
+		c.fileContent += fmt.Sprintln(code + 1)
+	}
+	const load = "LOAD DATA LOCAL INFILE 'rows' IGNORE INTO TABLE t (code)"
+	for _, options := range []string{"", "AUTO_ID_CACHE = 100"} {
+		for _, test := range []struct {
+			statement     string
+			batchRowCount int
+		}{
+			{"INSERT IGNORE INTO t (code) " + formatSequence(300) + "SELECT 1 + i % 100 FROM n", 0},
+			{"INSERT INTO t (code) " + formatSequence(100) + "SELECT i FROM n ON DUPLICATE KEY UPDATE code = VALUES(code)", 0},
+			{load, 0}, {load, 50},
+		} {
+			c.mustRun("CREATE TABLE t (id TINYINT AUTO_INCREMENT PRIMARY KEY, code INT UNIQUE) " + options)
+			c.mustRun(fmt.Sprint("SET hotsplit_load_batch_rows = ", test.batchRowCount))
+			for range 10 {
+				c.mustRun(test.statement)
 			}
+			c.expect("SELECT COUNT(*), MAX(id) FROM t", "100 | 100")
+			c.mustRun("DROP TABLE t")
 		}
-		return nil
-	})
+	}
+
+	// Each update frees the code, so two predicted duplicates are new rows.
+	c.mustRun("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, code INT UNIQUE)")
+	c.mustRun("INSERT INTO t (code) VALUES (1)")
+	c.mustRun("INSERT INTO t (code) " + formatSequence(4) + "SELECT 1 FROM n ON DUPLICATE KEY UPDATE code = -id")
+	c.expect("SELECT COUNT(*), SUM(code = -id), MAX(id) - LAST_INSERT_ID() FROM t", "3 | 2 | 1")
 }

@@ -35,6 +35,7 @@ func AlterTable(current *protocol.Table, clauses []any, evaluate Evaluator) (*pr
 		if options.Comment != nil {
 			a.final.Comment = *options.Comment
 		}
+		setAutoIDCache(a.final, options.AutoIDCache)
 	}
 	sortUniqueIndexes(a.final)
 	if err := catalog.ValidateAlteration(current, a.final); err != nil {

@@ -97,6 +97,9 @@ func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, next
 	if table.Comment != "" {
 		text += " COMMENT=" + ast.QuoteString(table.Comment)
 	}
+	if table.AutoIdCache != 0 {
+		text += fmt.Sprintf(" %s AUTO_ID_CACHE=%d */", lexer.ExtensionCommentPrefix, table.AutoIdCache)
+	}
 	extensions := ""
 	if !schema.Columns[schema.PartitionColumns[0]].Definition.IsRowId {
 		clause := " PARTITION BY KEY " + formatColumnList(schema, schema.PartitionColumns)

@@ -33,6 +33,7 @@ func NewTable(statement *syntax.CreateTable, database *protocol.Database, evalua
 		Database: database.Name, Name: statement.Table.Name, NextColumnId: 1,
 		Collation: collation, Comment: *cmp.Or(options.Comment, new("")),
 	}
+	setAutoIDCache(table, options.AutoIDCache)
 	request := &protocol.CreateTable{
 		Table: table, GroupName: statement.GroupName, PartitionCount: statement.PartitionCount,
 		AutoIncrementStart: *cmp.Or(options.AutoIncrement, new(uint64)),
@@ -54,6 +55,17 @@ func NewTable(statement *syntax.CreateTable, database *protocol.Database, evalua
 		return nil, err
 	}
 	return request, catalog.ValidateTable(table)
+}
+
+// setAutoIDCache applies the table option, if it is present. The sizes 0 and 1 mean no cache.
+func setAutoIDCache(table *protocol.Table, size *uint64) {
+	switch {
+	case size == nil:
+	case *size <= 1:
+		table.AutoIdCache = 0
+	default:
+		table.AutoIdCache = uint32(*size)
+	}
 }
 
 // checkDefinitionCounts precedes the searches by name, whose time is superlinear in these counts.

@@ -35,7 +35,7 @@ func (s *scope) compileInsert(node *ast.Insert) Write {
 	columnIndexes := s.resolveColumnList(schema, node.Columns)
 	var addRows func() error
 	hasValues := node.Query == nil
-	if hasValues {
+	if builder.isBulk = !hasValues; hasValues {
 		addRows = s.compileValues(builder, columnIndexes, node.Rows, len(node.Columns) == 0)
 	} else {
 		addRows = s.compileInsertSelect(builder, columnIndexes, node)
@@ -180,11 +180,10 @@ func (b *rowBuilder) writeEachRow(
 
 // writeRows applies the buffered rows, and removes them if it succeeds. onDuplicate is set for an upsert.
 func (b *rowBuilder) writeRows(kind protocol.MutationKind, onDuplicate *upsert) (counts kvclient.Result, err error) {
-	previousID := b.result.GeneratedID
-	if err := b.assignAutoIncrement(); err != nil || len(b.rows) == 0 {
-		return counts, err
+	if len(b.rows) == 0 {
+		return counts, nil
 	}
-	if counts, err = b.applyRows(kind, onDuplicate, previousID); err == nil {
+	if counts, err = b.numberAndApplyRows(kind, onDuplicate); err == nil {
 		if b.skippedUpdateCount > 0 {
 			b.Session.AddWarnings(b.skippedUpdateCount, newSkippedRowWarning(b.schema.Table))
 		}
@@ -200,7 +199,7 @@ func (b *rowBuilder) applyRows(kind protocol.MutationKind, onDuplicate *upsert, 
 		return b.Transaction.Mutate(b.Context, mutations...)
 	}
 	maySkipID := kind == kvclient.InsertIgnore && len(b.ids.runs) > 0 && b.hasKeyWithoutID() &&
-		(b.rowCount > 1 || b.ReadsStoredTables()) && !b.isBatched
+		(b.rowCount > 1 || b.ReadsStoredTables()) && !b.isBatched || len(b.ids.spareRows) > 0
 	if onDuplicate != nil {
 		assignments = onDuplicate.compileForStores(b.rows)
 		if maySkipID = assignments == nil || b.hasKeyWithoutID() || onDuplicate.assigns(b.autoIncrementIndex); maySkipID {

@@ -17,11 +17,22 @@ import (
 type generatedIDs struct {
 	// runs holds the buffered rows that got a value. The values of one run are consecutive.
 	runs [][][]rowcodec.Value
+	// spareRows holds the predicted duplicates. Each has the value after its run.
+	spareRows [][]rowcodec.Value
 	// [next, end) is reserved for the pending rows.
 	next, end uint64
 	// inserted holds the values of the buffered rows that the router has inserted for an upsert.
 	// A later row may have changed their keys.
 	inserted map[uint64]bool
+}
+
+func (g *generatedIDs) listRows() [][]rowcodec.Value {
+	return append(slices.Concat(g.runs...), g.spareRows...)
+}
+
+func (b *rowBuilder) needsValue(row []rowcodec.Value) bool {
+	value := row[b.autoIncrementIndex]
+	return value.IsNull() || value.Uint() == 0 && !b.KeepsZeroID
 }
 
 // hasKeyWithoutID reports whether a row can be the duplicate of one with another AUTO_INCREMENT
@@ -39,7 +50,7 @@ func (b *rowBuilder) recordLastRow(row []rowcodec.Value) {
 }
 
 func (b *rowBuilder) recordInsertedRow(row []rowcodec.Value) {
-	if len(b.ids.runs) == 0 {
+	if len(b.ids.runs)+len(b.ids.spareRows) == 0 {
 		return
 	}
 	if b.ids.inserted == nil {
@@ -49,28 +60,27 @@ func (b *rowBuilder) recordInsertedRow(row []rowcodec.Value) {
 }
 
 // assignAutoIncrement gives a value to each buffered row that has none, above every explicit value before it.
-func (b *rowBuilder) assignAutoIncrement() error {
-	if b.ids.runs, b.ids.inserted = nil, nil; b.autoIncrementIndex < 0 || len(b.rows) == 0 {
+func (b *rowBuilder) assignAutoIncrement(duplicates rowSet) error {
+	if b.ids.runs, b.ids.spareRows, b.ids.inserted = nil, nil, nil; b.autoIncrementIndex < 0 {
 		return nil
 	}
 	var explicitRows, run [][]rowcodec.Value
 	for _, row := range b.rows {
-		value := row[b.autoIncrementIndex]
-		if value.IsNull() || value.Uint() == 0 && !b.KeepsZeroID {
+		if b.needsValue(row) {
 			run = append(run, row)
 			continue
 		}
-		if endsRun, err := b.skipExplicitValue(value, len(run) > 0); err != nil {
+		if endsRun, err := b.skipExplicitValue(row[b.autoIncrementIndex], len(run) > 0); err != nil {
 			return err
 		} else if endsRun {
-			if err := b.generateValues(explicitRows, run); err != nil {
+			if err := b.generateValues(explicitRows, run, duplicates); err != nil {
 				return err
 			}
 			explicitRows, run = nil, nil
 		}
 		explicitRows = append(explicitRows, row)
 	}
-	err := b.generateValues(explicitRows, run)
+	err := b.generateValues(explicitRows, run, duplicates)
 	b.recordLastRow(b.rows[len(b.rows)-1])
 	return err
 }
@@ -91,13 +101,16 @@ func (b *rowBuilder) skipExplicitValue(value rowcodec.Value, hasRun bool) (isSki
 }
 
 // generateValues observes the values of explicitRows, and then gives consecutive values to run.
-func (b *rowBuilder) generateValues(explicitRows, run [][]rowcodec.Value) error {
+func (b *rowBuilder) generateValues(explicitRows, run [][]rowcodec.Value, duplicates rowSet) error {
 	explicitRows = slices.DeleteFunc(explicitRows, b.hasBufferedValue)
 	if err := b.AutoIncrement.ObserveAutoIncrement(b.Context, b.schema, b.autoIncrementIndex, explicitRows...); err != nil || len(run) == 0 {
 		return err
 	}
-	if b.ids.end-b.ids.next < uint64(len(run)) {
-		count := len(run) + b.pendingRowCount
+	spareRows := slices.DeleteFunc(slices.Clone(run), func(row []rowcodec.Value) bool { return !duplicates[&row[0]] })
+	run = slices.DeleteFunc(run, func(row []rowcodec.Value) bool { return duplicates[&row[0]] })
+	valueCount := len(run) + min(len(spareRows), 1)
+	if b.ids.end-b.ids.next < uint64(valueCount) {
+		count := valueCount + b.pendingRowCount
 		first, err := b.AutoIncrement.AllocateAutoIncrement(b.Context, b.schema.Table, count)
 		if err != nil {
 			return err
@@ -105,8 +118,15 @@ func (b *rowBuilder) generateValues(explicitRows, run [][]rowcodec.Value) error 
 		b.ids.next, b.ids.end = first, first+uint64(count)
 	}
 	first := b.ids.next
-	b.ids.next += uint64(len(run))
-	b.ids.runs, b.result.GeneratedID = append(b.ids.runs, run), cmp.Or(b.result.GeneratedID, first)
+	b.ids.next, b.ids.spareRows = first+uint64(valueCount), append(b.ids.spareRows, spareRows...)
+	for index := range spareRows {
+		if err := b.numberRows(spareRows[index:index+1], b.ids.next-1); err != nil {
+			return err
+		}
+	}
+	if len(run) > 0 {
+		b.ids.runs, b.result.GeneratedID = append(b.ids.runs, run), cmp.Or(b.result.GeneratedID, first)
+	}
 	return b.numberRows(run, first)
 }
 
@@ -180,7 +200,7 @@ func (b *rowBuilder) isInserted(row []rowcodec.Value) (bool, error) {
 
 // discardGeneratedValues prepares the rows of a batch for an attempt to write them.
 func (b *rowBuilder) discardGeneratedValues(previousGeneratedID uint64) {
-	for _, row := range slices.Concat(b.ids.runs...) {
+	for _, row := range b.ids.listRows() {
 		row[b.autoIncrementIndex] = rowcodec.Value{}
 	}
 	b.ids, b.result.GeneratedID = generatedIDs{}, previousGeneratedID

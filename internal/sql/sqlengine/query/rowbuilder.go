@@ -29,6 +29,8 @@ type rowBuilder struct {
 	result          WriteResult
 	// skippedUpdateCount counts the buffered rows of INSERT IGNORE whose update would have caused a duplicate.
 	skippedUpdateCount int
+	// isBulk is set for INSERT ... SELECT.
+	isBulk bool
 	// isBatched is set for a batched LOAD DATA, which gives up consecutive values to write without reading.
 	isBatched bool
 	// substitutesNull makes NULL the default of a nullable column without one, as MySQL does in
@@ -150,7 +152,7 @@ func (b *rowBuilder) addRow(values []rowcodec.Value, isSet []bool) (err error) {
 func (b *rowBuilder) encodeRows(kind protocol.MutationKind, assignments []byte) ([]kvclient.Mutation, error) {
 	var assertedRows [][]rowcodec.Value
 	if slices.Contains(b.schema.Primary.Columns, b.autoIncrementIndex) {
-		assertedRows = slices.Concat(b.ids.runs...)
+		assertedRows = b.ids.listRows()
 	}
 	for _, row := range assertedRows {
 		b.GeneratedKeys = append(b.GeneratedKeys, GeneratedKey{b.schema, b.schema.AppendKey(nil, row)})

@@ -57,9 +57,9 @@ type ObjectOptions struct {
 	CharacterSet, Collation string
 	// Algorithm is in lower case.
 	Algorithm string
-	// Comment and AutoIncrement are nil if they are absent.
-	Comment       *string
-	AutoIncrement *uint64
+	// Comment, AutoIncrement and AutoIDCache are nil if they are absent.
+	Comment                    *string
+	AutoIncrement, AutoIDCache *uint64
 }
 
 // readTableElement returns a *ColumnDefinition, an *IndexDefinition or a *Check.
@@ -298,6 +298,8 @@ func (p *parser) readObjectOption(options *ObjectOptions) (isFound bool) {
 		options.Comment = new(p.readString())
 	case p.acceptAny("AUTO_INCREMENT =", "AUTO_INCREMENT"):
 		options.AutoIncrement = new(p.readInteger(0, math.MaxUint64))
+	case p.acceptAny("AUTO_ID_CACHE =", "AUTO_ID_CACHE"):
+		options.AutoIDCache = new(p.readInteger(0, math.MaxUint32))
 	default:
 		return p.skipPhysicalOption()
 	}

@@ -1,0 +1,65 @@
+package sqlengine
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/kv/sequence"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// This file serves the tables with HasOrderedValues, whose AUTO_INCREMENT counter is in a partition.
+
+// checkAutoIDCache refuses the table option while the controller may be of a release that lacks it.
+func (x *execution) checkAutoIDCache(table *protocol.Table) error {
+	if table.AutoIdCache != 0 && clusterversion.Decode(x.snapshot.Catalog.ClusterVersion) < clusterversion.V4 {
+		return syntax.NewUnsupportedError("AUTO_ID_CACHE until the upgrade to cluster version 4 has ended")
+	}
+	return nil
+}
+
+// advanceCounter raises the counter to minimum, and then takes count values.
+func (e *Engine) advanceCounter(ctx context.Context, table *protocol.Table, minimum, count uint64) (first uint64, err error) {
+	limit := min(getMaxAutoIncrement(table), math.MaxUint64-1) + 1
+	request := sequence.Request{Table: table, Minimum: minimum, Count: count, Limit: limit}
+	first, err = e.getCounterState(table).ordered.Advance(ctx, e.kv, request)
+	if err == nil && count > limit-min(first, limit) {
+		return 0, newExhaustedError(table)
+	}
+	return first, err
+}
+
+// raiseOrderedCounter is raiseAboveValues. The only blocks are those from before the table got ordered values.
+func (e *Engine) raiseOrderedCounter(ctx context.Context, table *protocol.Table, high uint64, use func(*blockState)) error {
+	if high >= e.getCounterState(table).ordered.GetHorizon() {
+		if _, err := e.advanceCounter(ctx, table, high+1, 0); err != nil {
+			return err
+		}
+	}
+	state := blockState{horizon: high + 1}
+	if slices.Contains(e.watcher.Get().Catalog.TableIdsWithOldBlocks, table.Id) {
+		state.blocksEnd = table.AutoIncrementFloor
+	}
+	use(&state)
+	return nil
+}
+
+// peekOrderedCounter omits the counter with a warning if its partition stays
+// unavailable until ctx ends, so that the other rows of a damaged table can be dumped.
+func (x *execution) peekOrderedCounter(ctx context.Context, table *protocol.Table) (uint64, error) {
+	for ctx.Err() == nil {
+		if next, err := x.engine.advanceCounter(x.ctx, table, 0, 0); !sqlerror.HasCode(err, sqlerror.Retryable) {
+			return next, err
+		}
+		// The stores refuse a router that lacks a revocation, but any router may read the counter.
+		if next, err := x.engine.controller.AllocateAutoIncrement(ctx, table.Id, 0, 0); err == nil {
+			return next, nil
+		}
+	}
+	x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.Retryable, "a partition is unavailable; the definition omits the AUTO_INCREMENT counter"))
+	return 0, x.ctx.Err()
+}
