@@ -121,10 +121,8 @@ func (u *update) replaceTable(record *protocol.JobRecord, definition *protocol.T
 func (u *update) commitAlter(record *protocol.JobRecord) {
 	request := record.PendingAlter
 	final := request.Table.CloneVT()
-	if final.HasOrderedValues || u.state.needsOrderedValues(final) || u.state.autoIncrements[final.Id].GetIsInPartition() {
-		final.AutoIncrementFloor = max(final.AutoIncrementFloor, request.MinAutoIncrement)
-	} else if request.MinAutoIncrement != 0 {
-		u.reserveAutoIncrement(final.Id, request.MinAutoIncrement, 0)
+	if request.MinAutoIncrement != 0 {
+		u.raiseCounter(final, request.MinAutoIncrement)
 	}
 	u.selectAutoIncrementMode(final)
 	u.replaceTable(record, final)

@@ -24,7 +24,7 @@ func (s *clusterState) allocateAutoIncrement(ctx context.Context, request *proto
 	err = s.commitUpdate(ctx, func(u *update) error {
 		if table, err := s.findTable(request.TableId); err != nil {
 			return err
-		} else if table.HasOrderedValues || s.autoIncrements[table.Id].GetIsInPartition() {
+		} else if s.isCounterInPartition(table) {
 			return newMovedCounterError(table)
 		}
 		if request.Count > math.MaxUint64-max(1, s.autoIncrements[request.TableId].GetNextValue(), request.Minimum) {
@@ -64,7 +64,7 @@ func (u *update) revokeBlocks(record *protocol.JobRecord, request *protocol.Revo
 		return err
 	}
 	record.Description = fmt.Sprintf("revoke the AUTO_INCREMENT blocks of %s up to %d", current.FormatName(), request.Value)
-	if request.Value < current.AutoIncrementFloor || current.HasOrderedValues || u.state.autoIncrements[current.Id].GetIsInPartition() {
+	if request.Value < current.AutoIncrementFloor || u.state.isCounterInPartition(current) {
 		record.Done = true
 		return nil
 	}

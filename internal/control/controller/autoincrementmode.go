@@ -11,6 +11,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 )
 
@@ -24,6 +25,31 @@ const modeCheckInterval = 500 * time.Millisecond
 
 func (s *clusterState) needsOrderedValues(table *protocol.Table) bool {
 	return table.AutoIdCache == 0 && s.getClusterVersion() >= clusterversion.V4 && table.HasAutoIncrement()
+}
+
+// isCounterInPartition is also true until the controller has taken a counter back. The caller holds mu.
+func (s *clusterState) isCounterInPartition(table *protocol.Table) bool {
+	return table.HasOrderedValues || s.autoIncrements[table.Id].GetIsInPartition()
+}
+
+// isCounterLost reports whether a forced forget has given up the partition with the counter of table. The caller holds mu.
+func (s *clusterState) isCounterLost(table *protocol.Table) bool {
+	first := s.directory.findOwner(hashvector.AppendGroupPrefix(nil, table.GroupId))
+	return s.isCounterInPartition(table) && first != nil && s.stores.isPartitionLost(first.route.Partition)
+}
+
+// raiseCounter applies the option AUTO_INCREMENT = minimum to table, the update's next version of a table.
+func (u *update) raiseCounter(table *protocol.Table, minimum uint64) {
+	s := u.state
+	if !s.isCounterInPartition(table) && !s.needsOrderedValues(table) {
+		u.reserveAutoIncrement(table.Id, minimum, 0)
+		return
+	}
+	table.AutoIncrementFloor = max(table.AutoIncrementFloor, minimum)
+	if table.AutoIdCache != 0 && s.isCounterLost(table) { // Only the operator can name a value above the used ones.
+		table.HasOrderedValues = false
+		u.putAutoIncrement(&protocol.AutoIncrementRecord{TableId: table.Id, NextValue: table.AutoIncrementFloor, BlocksStart: table.AutoIncrementFloor})
+	}
 }
 
 // selectAutoIncrementMode moves the counter if table, the update's next version of a table, needs that.
@@ -47,10 +73,13 @@ func (s *clusterState) readPartitionCounter(ctx context.Context, tableID uint32)
 	for {
 		s.mu.Lock()
 		table, err := s.findTable(tableID)
-		isInPartition := table.GetHasOrderedValues() || s.autoIncrements[tableID].GetIsInPartition()
+		isInPartition, isLost := err == nil && s.isCounterInPartition(table), err == nil && s.isCounterLost(table)
 		s.mu.Unlock()
-		if err != nil || !isInPartition {
+		if !isInPartition {
 			return nil, 0, err
+		} else if isLost {
+			return nil, 0, sqlerror.New(sqlerror.Unknown, "the partition with the AUTO_INCREMENT counter of %s is lost; in one ALTER TABLE, "+
+				"set another AUTO_ID_CACHE above 1, and AUTO_INCREMENT above every used value", table.FormatName())
 		}
 		next, err := s.rows.AdvanceSequence(ctx, table, 0, 0, 0)
 		if !errors.Is(err, kvclient.ErrStaleSchema) {
