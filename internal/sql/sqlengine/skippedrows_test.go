@@ -18,6 +18,8 @@ func TestSkippedRowsKeepAutoIncrementValues(t *testing.T) {
 		}{
 			{"INSERT IGNORE INTO t (code) " + formatSequence(300) + "SELECT 1 + i % 100 FROM n", 0},
 			{"INSERT INTO t (code) " + formatSequence(100) + "SELECT i FROM n ON DUPLICATE KEY UPDATE code = VALUES(code)", 0},
+			{"INSERT INTO t (code) " + formatSequence(100) + "SELECT i FROM n ON DUPLICATE KEY UPDATE id = id", 0},
+			{"INSERT INTO t (code) " + formatSequence(100) + "SELECT i FROM n ON DUPLICATE KEY UPDATE id = LAST_INSERT_ID(id)", 0},
 			{load, 0}, {load, 50},
 		} {
 			c.mustRun("CREATE TABLE t (id TINYINT AUTO_INCREMENT PRIMARY KEY, code INT UNIQUE) " + options)
@@ -35,4 +37,10 @@ func TestSkippedRowsKeepAutoIncrementValues(t *testing.T) {
 	c.mustRun("INSERT INTO t (code) VALUES (1)")
 	c.mustRun("INSERT INTO t (code) " + formatSequence(4) + "SELECT 1 FROM n ON DUPLICATE KEY UPDATE code = -id")
 	c.expect("SELECT COUNT(*), SUM(code = -id), MAX(id) - LAST_INSERT_ID() FROM t", "3 | 2 | 1")
+
+	// Duplicates that store their proposed value get one each, although no key would refuse a shared one.
+	c.mustRun("CREATE TABLE u (seller INT, id INT AUTO_INCREMENT, code INT UNIQUE, PRIMARY KEY (seller, id))")
+	c.mustRun("INSERT INTO u (seller, code) " + formatSequence(3) + "SELECT i, i FROM n")
+	c.mustRun("INSERT INTO u (seller, code) " + formatSequence(3) + "SELECT 0, i FROM n ON DUPLICATE KEY UPDATE id = VALUES(id)")
+	c.expect("SELECT COUNT(DISTINCT id), MIN(id) > 3 FROM u", "3 | 1")
 }

@@ -222,11 +222,7 @@ func (b *rowBuilder) applyRows(kind protocol.MutationKind, onDuplicate *upsert, 
 			return counts, err
 		}
 	}
-	start, restoresInsertID := b.Transaction.GetSavepoint(), onDuplicate != nil && onDuplicate.readsAssignedInsertID
-	var startInsertID rowcodec.Value
-	if restoresInsertID {
-		startInsertID, _ = b.Session.GetInformation("last_insert_id")
-	}
+	rollBack := b.beginAttempt(onDuplicate)
 	counts, err := apply(mutations)
 	if err != nil {
 		return counts, err
@@ -235,14 +231,25 @@ func (b *rowBuilder) applyRows(kind protocol.MutationKind, onDuplicate *upsert, 
 	if b.result.GeneratedID = cmp.Or(previousID, firstID); err != nil || !isChanged {
 		return counts, err
 	}
-	if b.Transaction.RollbackTo(start); restoresInsertID {
-		b.Session.SetLastInsertID(startInsertID.Uint())
-	}
+	rollBack()
 	b.GeneratedKeys = b.GeneratedKeys[:keyCount]
 	if mutations, err = b.encodeRows(kind, assignments); err != nil {
 		return counts, err
 	}
 	return apply(mutations)
+}
+
+// beginAttempt returns the function that undoes the following writes, and a LAST_INSERT_ID(x) that onDuplicate reads back.
+func (b *rowBuilder) beginAttempt(onDuplicate *upsert) (rollBack func()) {
+	start := b.Transaction.GetSavepoint()
+	if onDuplicate == nil || !onDuplicate.readsAssignedInsertID {
+		return func() { b.Transaction.RollbackTo(start) }
+	}
+	startInsertID, _ := b.Session.GetInformation("last_insert_id")
+	return func() {
+		b.Transaction.RollbackTo(start)
+		b.Session.SetLastInsertID(startInsertID.Uint())
+	}
 }
 
 func (b *rowBuilder) finishResult(kind protocol.MutationKind, counts kvclient.Result) WriteResult {

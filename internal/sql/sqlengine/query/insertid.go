@@ -17,8 +17,10 @@ import (
 type generatedIDs struct {
 	// runs holds the buffered rows that got a value. The values of one run are consecutive.
 	runs [][][]rowcodec.Value
-	// spareRows holds the predicted duplicates. Each has the value after its run.
+	// spareRows holds the predicted duplicates. Each has the value after its run, so their values ascend.
 	spareRows [][]rowcodec.Value
+	// isSpareAssigned is set if an update has stored the value of one of spareRows.
+	isSpareAssigned bool
 	// [next, end) is reserved for the pending rows.
 	next, end uint64
 	// inserted holds the values of the buffered rows that the router has inserted for an upsert.

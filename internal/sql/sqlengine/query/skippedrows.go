@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -12,14 +13,14 @@ import (
 // As in MySQL, the duplicates in the input of INSERT ... SELECT and LOAD DATA do not take an AUTO_INCREMENT value each.
 // Values cannot be given back, so the statement first predicts its duplicates. They share one spare value.
 //
-// Invariant: no row is inserted with the spare value. If the prediction is wrong, the rows are written again without one.
+// Invariant: no row is inserted with the spare value, or updated to it. Otherwise the rows are written again without one.
 
 // rowSet identifies buffered rows by the address of their first value.
 type rowSet map[*rowcodec.Value]bool
 
 // numberAndApplyRows gives the buffered rows their AUTO_INCREMENT values, and writes them.
 func (b *rowBuilder) numberAndApplyRows(kind protocol.MutationKind, onDuplicate *upsert) (kvclient.Result, error) {
-	duplicates, err := b.predictDuplicates(kind, onDuplicate)
+	duplicates, err := b.predictDuplicates(kind)
 	if err != nil {
 		return kvclient.Result{}, err
 	}
@@ -33,26 +34,33 @@ func (b *rowBuilder) numberAndApplyRows(kind protocol.MutationKind, onDuplicate 
 	if len(duplicates) == 0 {
 		return attempt(nil)
 	}
-	start := b.Transaction.GetSavepoint()
+	rollBack := b.beginAttempt(onDuplicate)
 	counts, err := attempt(duplicates)
-	isWrong := err != nil && kvclient.MayDependOnRows(err) && !sqlerror.HasCode(err, sqlerror.AutoIncrementExhausted)
+	isWrong := b.ids.isSpareAssigned || err != nil && kvclient.MayDependOnRows(err) && !sqlerror.HasCode(err, sqlerror.AutoIncrementExhausted)
 	for index := 0; index < len(b.ids.spareRows) && err == nil && !isWrong; index++ {
 		isWrong, err = b.isInserted(b.ids.spareRows[index])
 	}
 	if !isWrong {
 		return counts, err
 	}
-	b.Transaction.RollbackTo(start)
+	rollBack()
 	b.discardGeneratedValues(previousID)
 	b.GeneratedKeys = b.GeneratedKeys[:keyCount]
 	return attempt(nil)
 }
 
+// recordAssignedID follows the update of a duplicate by an upsert that assigns the AUTO_INCREMENT column.
+func (b *rowBuilder) recordAssignedID(updated []rowcodec.Value) {
+	_, isSpare := slices.BinarySearchFunc(b.ids.spareRows, updated[b.autoIncrementIndex].Uint(), func(row []rowcodec.Value, value uint64) int {
+		return cmp.Compare(row[b.autoIncrementIndex].Uint(), value)
+	})
+	b.ids.isSpareAssigned = b.ids.isSpareAssigned || isSpare
+}
+
 // predictDuplicates returns the buffered rows without a value that have a unique key of a stored or an earlier row.
 // Its reads are no part of the transaction.
-func (b *rowBuilder) predictDuplicates(kind protocol.MutationKind, onDuplicate *upsert) (rowSet, error) {
-	if !b.isBulk && !b.IsLoad || len(b.rows) < 2 || kind != kvclient.InsertIgnore && kind != kvclient.Upsert || !b.hasKeyWithoutID() ||
-		onDuplicate != nil && (onDuplicate.assigns(b.autoIncrementIndex) || onDuplicate.readsAssignedInsertID) {
+func (b *rowBuilder) predictDuplicates(kind protocol.MutationKind) (rowSet, error) {
+	if !b.isBulk && !b.IsLoad || len(b.rows) < 2 || kind != kvclient.InsertIgnore && kind != kvclient.Upsert || !b.hasKeyWithoutID() {
 		return nil, nil
 	}
 	rows := slices.DeleteFunc(slices.Clone(b.rows), func(row []rowcodec.Value) bool { return !b.needsValue(row) })

@@ -129,6 +129,7 @@ func (u *upsert) applyRows(builder *rowBuilder, mutations []kvclient.Mutation) (
 		if err == nil && counts.AffectedRows == 0 {
 			counts, stored, err = u.updateDuplicate(builder, rows[index], builder.rowCount-len(rows)+index+1)
 			if err == nil && u.assigns(builder.autoIncrementIndex) {
+				builder.recordAssignedID(stored)
 				err = builder.checkAssignedID(stored, rows[index+1:])
 			}
 		} else if err == nil {
