@@ -9,9 +9,14 @@
 - **Rejected:** An exclusive lock would serialize the checkouts of every table with such a column. Taking the time at `COMMIT` only shortens the window, because concurrent commits apply in either order.
 - **Rejected by reasoning:** Storing the commit timestamp. An exclusive update that waited for the increment has an earlier statement time, so it would reverse the column where MySQL
   does not. The hybrid clock also runs up to a second ahead after a restart.
-- **Fix:** The client has not seen the implicit value, so any instant between its statement and its commit is a correct one. If the stored time is in that interval, the store keeps it,
-  plus 1 µs at six digits. A later stored time was explicit and is replaced, which the failed attempt got wrong. Explicit assignments are never changed, so an explicit `NOW()` can still go backwards.
-  The rule applies to every update that a store evaluates, from cluster version 4, and when a transaction reads its own increment. The lock stays shared.
-- **Limits:** The interval ends at the later of the router's and the stores' clocks. A router that is ahead of both by more than a commit's latency still causes a reversal, as it does with
-  exclusive locks. Sessions outside UTC evaluate the update in the router under an exclusive lock, as before.
-- **Test:** `TestSharedIncrementsKeepTheLaterUpdateTime` in `sqlengine`.
+- **Fix:** The client has not seen the implicit value, so any instant between its statement and its commit is a correct one. If the stored time is later than the statement's and came from a clock,
+  it is kept, plus 1 µs at six digits. Any other later time was explicit and is replaced, which the failed attempt got wrong. Stores apply the rule from cluster version 4. The lock stays shared.
+- **First bound, replaced:** "Came from a clock" meant "not after the stores' clocks or this router's". A router ahead of both still caused reversals, and the routers' own evaluation
+  (sessions outside UTC, joins, a transaction that reads its write) had no rule at all.
+- **Bound:** The highest `IssuedAt` of the partition's writes. The deduplication records already replicate it, and keep it while it is in the future, so it needs no new saved state.
+  Read and lock replies carry it to the routers while it is ahead of the store's clock. A router adds the microsecond only below its own clock, so no stored time passes the bound.
+- **Rejected by reasoning:** Correcting a router's `NOW()` by an offset measured against the stores, which misses its first write and the first after a jump. Raising the hybrid clock from
+  routers, with which one wrong clock would stop the cluster's. A fixed tolerance, which fails above it and keeps explicit times below it.
+- **Explicit times:** They are stored as given, so an increment that assigns one in a table with `ON UPDATE` does not share its lock. That serializes such checkouts as MySQL does; the cost was not measured.
+- **Limits:** After a router's clock was ahead, the rows that it wrote keep that time until the others reach it, and so does an explicit time below it. Explicit `NOW()` values of routers differ by their skew.
+- **Tests:** `update_time_test.go` in `sqlengine`, and `TestRouterTimeSurvivesReloadSplitAndMerge` in `statemachine`.

@@ -2694,8 +2694,10 @@ type ReadResponse struct {
 	// No key starts with ReadRequest.probed_prefix.
 	IsPrefixEmpty bool `protobuf:"varint,25,opt,name=is_prefix_empty,json=isPrefixEmpty,proto3" json:"is_prefix_empty,omitempty"`
 	// For ScanRequest.aggregation, in the order of their first rows.
-	Groups        []*RowGroup `protobuf:"bytes,31,rep,name=groups,proto3" json:"groups,omitempty"`
-	Pin           *PinResult  `protobuf:"bytes,50,opt,name=pin,proto3" json:"pin,omitempty"`
+	Groups []*RowGroup `protobuf:"bytes,31,rep,name=groups,proto3" json:"groups,omitempty"`
+	Pin    *PinResult  `protobuf:"bytes,50,opt,name=pin,proto3" json:"pin,omitempty"`
+	// The latest clock of a router that may have written the rows, in UnixNano. Zero unless it is ahead of the store's.
+	RouterTime    int64 `protobuf:"fixed64,51,opt,name=router_time,json=routerTime,proto3" json:"router_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2854,6 +2856,13 @@ func (x *ReadResponse) GetPin() *PinResult {
 		return x.Pin
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetRouterTime() int64 {
+	if x != nil {
+		return x.RouterTime
+	}
+	return 0
 }
 
 // PinResult answers PinStep.PIN. ReadResponse.applied_index is the pin's change index.
@@ -3501,7 +3510,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x123\n" +
 	"\n" +
 	"selections\x18\x02 \x03(\v2\x13.hotsplit.SelectionR\n" +
-	"selectionsJ\x04\b\x03\x10\x04\"\xe3\x05\n" +
+	"selectionsJ\x04\b\x03\x10\x04\"\x84\x06\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
@@ -3523,7 +3532,9 @@ const file_command_proto_rawDesc = "" +
 	"\x04list\x18\x15 \x01(\v2\x14.hotsplit.ListResultR\x04list\x12&\n" +
 	"\x0fis_prefix_empty\x18\x19 \x01(\bR\risPrefixEmpty\x12*\n" +
 	"\x06groups\x18\x1f \x03(\v2\x12.hotsplit.RowGroupR\x06groups\x12%\n" +
-	"\x03pin\x182 \x01(\v2\x13.hotsplit.PinResultR\x03pin\"\xf9\x02\n" +
+	"\x03pin\x182 \x01(\v2\x13.hotsplit.PinResultR\x03pin\x12\x1f\n" +
+	"\vrouter_time\x183 \x01(\x10R\n" +
+	"routerTime\"\xf9\x02\n" +
 	"\tPinResult\x122\n" +
 	"\tpartition\x18\x01 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12.\n" +

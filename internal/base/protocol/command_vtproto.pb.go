@@ -878,6 +878,7 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	r.List = m.List.CloneVT()
 	r.IsPrefixEmpty = m.IsPrefixEmpty
 	r.Pin = m.Pin.CloneVT()
+	r.RouterTime = m.RouterTime
 	if rhs := m.Rows; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2433,6 +2434,9 @@ func (this *ReadResponse) EqualVT(that *ReadResponse) bool {
 		}
 	}
 	if !this.Pin.EqualVT(that.Pin) {
+		return false
+	}
+	if this.RouterTime != that.RouterTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4972,6 +4976,14 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RouterTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RouterTime))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x99
+	}
 	if m.Pin != nil {
 		size, err := m.Pin.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6552,6 +6564,9 @@ func (m *ReadResponse) SizeVT() (n int) {
 	if m.Pin != nil {
 		l = m.Pin.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RouterTime != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12598,6 +12613,16 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 51:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RouterTime", wireType)
+			}
+			m.RouterTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RouterTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19434,6 +19459,16 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 51:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RouterTime", wireType)
+			}
+			m.RouterTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RouterTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -699,6 +699,8 @@ type LockResponse struct {
 	// LockRequest.prefix is locked, and no row has it.
 	IsPrefixEmpty bool `protobuf:"varint,4,opt,name=is_prefix_empty,json=isPrefixEmpty,proto3" json:"is_prefix_empty,omitempty"`
 	HasWaited     bool `protobuf:"varint,5,opt,name=has_waited,json=hasWaited,proto3" json:"has_waited,omitempty"`
+	// As in ReadResponse.
+	RouterTime    int64 `protobuf:"fixed64,51,opt,name=router_time,json=routerTime,proto3" json:"router_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +768,13 @@ func (x *LockResponse) GetHasWaited() bool {
 		return x.HasWaited
 	}
 	return false
+}
+
+func (x *LockResponse) GetRouterTime() int64 {
+	if x != nil {
+		return x.RouterTime
+	}
+	return 0
 }
 
 // TakeLocksRequest moves the locks in [start, end) to a new leader.
@@ -1023,14 +1032,16 @@ const file_rowlock_proto_rawDesc = "" +
 	"isProposed\x12D\n" +
 	"\x10other_increments\x18\x06 \x03(\v2\x19.hotsplit.ColumnIncrementR\x0fotherIncrements\x12%\n" +
 	"\x0eawaited_owners\x18\a \x03(\x06R\rawaitedOwners\x12,\n" +
-	"\x12is_holder_prepared\x18\b \x01(\bR\x10isHolderPrepared\"\xd2\x01\n" +
+	"\x12is_holder_prepared\x18\b \x01(\bR\x10isHolderPrepared\"\xf3\x01\n" +
 	"\fLockResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\rR\bkeyCount\x121\n" +
 	"\boutcomes\x18\x03 \x03(\v2\x15.hotsplit.LockOutcomeR\boutcomes\x12&\n" +
 	"\x0fis_prefix_empty\x18\x04 \x01(\bR\risPrefixEmpty\x12\x1d\n" +
 	"\n" +
-	"has_waited\x18\x05 \x01(\bR\thasWaited\":\n" +
+	"has_waited\x18\x05 \x01(\bR\thasWaited\x12\x1f\n" +
+	"\vrouter_time\x183 \x01(\x10R\n" +
+	"routerTime\":\n" +
 	"\x10TakeLocksRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"\xc6\x02\n" +

@@ -198,6 +198,7 @@ func (m *LockResponse) CloneVT() *LockResponse {
 	r.KeyCount = m.KeyCount
 	r.IsPrefixEmpty = m.IsPrefixEmpty
 	r.HasWaited = m.HasWaited
+	r.RouterTime = m.RouterTime
 	if rhs := m.Outcomes; rhs != nil {
 		tmpContainer := make([]*LockOutcome, len(rhs))
 		for k, v := range rhs {
@@ -582,6 +583,9 @@ func (this *LockResponse) EqualVT(that *LockResponse) bool {
 		return false
 	}
 	if this.HasWaited != that.HasWaited {
+		return false
+	}
+	if this.RouterTime != that.RouterTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1180,6 +1184,14 @@ func (m *LockResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RouterTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RouterTime))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x99
+	}
 	if m.HasWaited {
 		i--
 		if m.HasWaited {
@@ -1602,6 +1614,9 @@ func (m *LockResponse) SizeVT() (n int) {
 	}
 	if m.HasWaited {
 		n += 2
+	}
+	if m.RouterTime != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3000,6 +3015,16 @@ func (m *LockResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasWaited = bool(v != 0)
+		case 51:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RouterTime", wireType)
+			}
+			m.RouterTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RouterTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4743,6 +4768,16 @@ func (m *LockResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasWaited = bool(v != 0)
+		case 51:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RouterTime", wireType)
+			}
+			m.RouterTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RouterTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

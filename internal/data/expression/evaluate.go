@@ -3,7 +3,6 @@ package expression
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -26,8 +25,8 @@ type Evaluator struct {
 	// Meter, if not nil, gets the size of each value that is evaluated, which the time of an evaluation
 	// is proportional to. Its error ends the evaluation. Replicas must agree on these sizes, so they never change.
 	Meter func(byteCount int) error
-	// UpdateTimeLimit, unless zero, is the current time. ON UPDATE does not lower a stored time that precedes it.
-	UpdateTimeLimit time.Time
+	// UpdateTimeLimiter, if not nil, keeps ON UPDATE values from going backwards.
+	UpdateTimeLimiter UpdateTimeLimiter
 
 	schema *rowcodec.Schema
 	// Match decodes columns from encodedRow on demand. Assign uses row instead.
@@ -70,7 +69,7 @@ func (e *Evaluator) Assign(buffer []byte, schema *rowcodec.Schema, assignments, 
 		value := e.evaluate(&assignments, 0)
 		if e.err == nil && (!isOnUpdate || !slices.Equal(e.row, e.originalRow)) {
 			if isOnUpdate {
-				value = e.advanceUpdateTime(value, e.row[columnIndex])
+				value = ChooseUpdateTime(e.UpdateTimeLimiter, value, e.row[columnIndex])
 			}
 			e.row[columnIndex], e.err = schema.Columns[columnIndex].Convert(value, 1)
 		}

@@ -20,7 +20,7 @@ type UpdateAnalysis struct {
 	Overwritten rowcodec.ColumnSet
 	// Increments holds the assignments "column = column ± constant", in units of the column's last digit,
 	// rounded away from zero, and "column = constant". It is nil if there is none of the first form,
-	// or one of a third, or if a column is set twice.
+	// or one of a third, if a column is set twice, or if mayReorderTimes holds for one.
 	Increments []*protocol.ColumnIncrement
 	// IsExact says that ApplyIncrements has the same effect as the assignments.
 	IsExact bool
@@ -31,7 +31,8 @@ func (e *Evaluator) AnalyzeAssignments(schema *rowcodec.Schema, assignments []by
 	e.schema, e.err = schema, nil
 	analysis, hasOtherForm := UpdateAnalysis{IsExact: true}, false
 	for len(assignments) > 0 {
-		columnIndex := e.readUvarint(&assignments) >> 1
+		target := e.readUvarint(&assignments)
+		columnIndex, isOnUpdate := target>>1, target&1 != 0
 		if !e.requireWellFormed(columnIndex < uint64(len(schema.Columns)) && len(assignments) > 0) {
 			return UpdateAnalysis{Assigned: rowcodec.AllColumns}
 		}
@@ -41,7 +42,8 @@ func (e *Evaluator) AnalyzeAssignments(schema *rowcodec.Schema, assignments []by
 		case opConstant:
 			column := schema.Columns[columnIndex]
 			constant, err := column.Convert(e.evaluate(&assignments, 0), 1)
-			analysis.Overwritten, hasOtherForm = analysis.Overwritten.With(int(columnIndex)), hasOtherForm || err != nil
+			analysis.Overwritten = analysis.Overwritten.With(int(columnIndex))
+			hasOtherForm = hasOtherForm || err != nil || !isOnUpdate && mayReorderTimes(schema, column)
 			analysis.Increments = append(analysis.Increments,
 				&protocol.ColumnIncrement{ColumnId: column.Definition.Id, Constant: rowcodec.AppendValue(nil, constant)})
 		case opColumn, opInserted:

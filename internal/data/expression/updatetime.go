@@ -1,6 +1,7 @@
 package expression
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -9,19 +10,45 @@ import (
 
 const microsecondScale = 6
 
-// advanceUpdateTime returns the ON UPDATE value of a column that has the value stored.
+// UpdateTimeLimits keep an ON UPDATE value from going backwards.
 //
-// A stored time after statementTime and before UpdateTimeLimit is from an update that has overtaken this one, which
-// then counts as executed just after it. A later one was assigned explicitly, and is replaced as in MySQL.
-func (e *Evaluator) advanceUpdateTime(statementTime, stored rowcodec.Value) rowcodec.Value {
-	if e.UpdateTimeLimit.IsZero() || stored.Kind() != rowcodec.KindDateTime || statementTime.Kind() != rowcodec.KindDateTime ||
-		!stored.Time().After(statementTime.Time()) || stored.Time().After(e.UpdateTimeLimit) {
+// Invariant: a time that a row has from any router's clock is at most the IssuedAt of a request that its
+// partition has applied. Kept covers all of those, and Advanced does not exceed the next one.
+type UpdateTimeLimits struct {
+	// Kept is the latest stored time that can be from a clock. A later one was assigned explicitly, and is replaced as in MySQL.
+	Kept time.Time
+	// Advanced is the latest time to which a stored time is raised.
+	Advanced time.Time
+}
+
+// UpdateTimeLimiter is called after a row has been read, and only if its stored time is after the statement's.
+type UpdateTimeLimiter interface {
+	GetUpdateTimeLimits() UpdateTimeLimits
+}
+
+// ChooseUpdateTime returns the ON UPDATE value of a column that has the value stored. A stored time after statementTime
+// is from an update that has overtaken this one, or from a router whose clock is ahead. This one then follows it.
+// With a nil limiter it returns statementTime.
+func ChooseUpdateTime(limiter UpdateTimeLimiter, statementTime, stored rowcodec.Value) rowcodec.Value {
+	if limiter == nil || stored.Kind() != rowcodec.KindDateTime || statementTime.Kind() != rowcodec.KindDateTime ||
+		!stored.Time().After(statementTime.Time()) {
 		return statementTime
 	}
-	if statementTime.Scale() < microsecondScale {
-		return stored
+	limits := limiter.GetUpdateTimeLimits()
+	if stored.Time().After(limits.Kept) {
+		return statementTime
 	}
-	return rowcodec.NewDateTime(stored.Time().Add(time.Microsecond), microsecondScale)
+	if next := stored.Time().Add(time.Microsecond); statementTime.Scale() == microsecondScale && !next.After(limits.Advanced) {
+		return rowcodec.NewDateTime(next, microsecondScale)
+	}
+	return stored
+}
+
+// mayReorderTimes reports whether an explicit assignment to column must not commit after a later update of its row.
+// The user's time is stored as it is, so it could move ON UPDATE backwards, or differ from the NOW() that ON UPDATE took.
+func mayReorderTimes(schema *rowcodec.Schema, column *rowcodec.Column) bool {
+	return column.ValueKind == rowcodec.KindDateTime &&
+		slices.ContainsFunc(schema.Columns, func(other *rowcodec.Column) bool { return other.Definition.OnUpdateSql != "" })
 }
 
 // AdvanceUpdateTimes returns update, or a copy, whose increments have the ON UPDATE values that its assignments give on row.
@@ -37,7 +64,7 @@ func (e *Evaluator) AdvanceUpdateTimes(schema *rowcodec.Schema, update *protocol
 		if target&1 == 0 || columnIndex >= uint64(len(schema.Columns)) {
 			continue
 		}
-		advanced := e.advanceUpdateTime(statementTime, e.keepError(schema.DecodeColumn(row, int(columnIndex))))
+		advanced := ChooseUpdateTime(e.UpdateTimeLimiter, statementTime, e.keepError(schema.DecodeColumn(row, int(columnIndex))))
 		if advanced == statementTime {
 			continue
 		}

@@ -9,7 +9,6 @@ package mutation
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -64,8 +63,10 @@ type Evaluator struct {
 	oldKey, newKey, row  []byte
 }
 
-// SetUpdateTimeLimit sets expression.Evaluator.UpdateTimeLimit.
-func (e *Evaluator) SetUpdateTimeLimit(limit time.Time) { e.expressions.UpdateTimeLimit = limit }
+// SetUpdateTimeLimiter sets expression.Evaluator.UpdateTimeLimiter.
+func (e *Evaluator) SetUpdateTimeLimiter(limiter expression.UpdateTimeLimiter) {
+	e.expressions.UpdateTimeLimiter = limiter
+}
 
 // SetMeter sets the expression.Evaluator.Meter of filters and assignments.
 func (e *Evaluator) SetMeter(meter func(byteCount int) error) { e.expressions.Meter = meter }

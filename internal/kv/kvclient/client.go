@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
@@ -94,6 +95,7 @@ type Client struct {
 	version     clusterversion.Tracker
 	Catalog     atomic.Pointer[catalog.Snapshot] // The last one given to UpdateClusterVersion, or nil.
 	writeCount  atomic.Uint64                    // Gives each write its sequence number.
+	routerTime  hlc.Clock                        // The highest protocol.ReadResponse.RouterTime.
 	slotIDPools [256]slotIDPool
 
 	// missCalls and refreshCalls are semaphores; see maxLookupCalls.

@@ -79,6 +79,7 @@ func (c *Client) TryReads(
 			switch {
 			case received.err != nil || response.UnmarshalVTUnsafe(received.payload) != nil:
 			case response.Failure == nil:
+				c.recordRouterTime(response.RouterTime)
 				if err := handle(received.index, response); err != nil {
 					return err
 				}

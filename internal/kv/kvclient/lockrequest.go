@@ -37,6 +37,7 @@ func (c *Client) ExchangeLockRequest(op Operation, request *protocol.LockRequest
 		return nil, sqlerror.New(sqlerror.Unknown, "store handled %d of %d locks, with %d outcomes",
 			response.KeyCount, len(request.Keys), len(response.Outcomes))
 	}
+	c.recordRouterTime(response.RouterTime)
 	return response, nil
 }
 

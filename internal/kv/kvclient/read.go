@@ -20,6 +20,7 @@ func (c *Client) SendRead(op Operation, schema *rowcodec.Schema, request *protoc
 		case err != nil:
 		case response.RequiredReport != nil: // Only TakeSuccess has the report. The next attempt needs none.
 		case response.Failure == nil:
+			c.recordRouterTime(response.RouterTime)
 			return nil
 		case response.Failure.Code == protocol.FailureCode_SCHEMA_MISSING:
 			err = c.pushMissingSchema(&op, request.Key, response.Detail.GetTableId(), SchemaSet{schema})

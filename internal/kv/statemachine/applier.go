@@ -46,6 +46,7 @@ type Applier struct {
 	writeSet    writeSet
 	evaluator   mutation.Evaluator
 	expressions expression.Evaluator
+	routerTime  latestRouterTime
 	current     evaluation
 }
 
@@ -236,7 +237,7 @@ func (a *Applier) evaluateMutations(request *protocol.WriteRequest, response *pr
 	if err := a.verifyReads(request, response); err != nil {
 		return err
 	}
-	a.setUpdateTimeLimit(request)
+	a.setUpdateTimeLimiter(request)
 	for index, encoded := range request.Mutations {
 		result, err := a.applyMutation(encoded)
 		if encoded.MustChange && result.AffectedRows == 0 && (err == nil || toRefusal(err).isSQLError()) {

@@ -44,15 +44,17 @@ func (s *State) loadOutcome(identifier, value []byte) error {
 	if len(identifier) != len(slotID{}) || len(value) < 16 {
 		return errMalformedMetadata
 	}
-	s.outcomes[slotID(identifier)] = &outcome{
+	loaded := &outcome{
 		sequence: binary.BigEndian.Uint64(value),
 		issuedAt: int64(binary.BigEndian.Uint64(value[8:])),
 		response: slices.Clone(value[16:]),
 	}
+	s.outcomes[slotID(identifier)], s.latestIssuedAt = loaded, max(s.latestIssuedAt, loaded.issuedAt)
 	return nil
 }
 
 func (a *Applier) saveOutcome(state *State, id slotID, o *outcome) {
+	state.latestIssuedAt = max(state.latestIssuedAt, o.issuedAt)
 	value := binary.BigEndian.AppendUint64(a.metadata.value[:0], o.sequence)
 	value = binary.BigEndian.AppendUint64(value, uint64(o.issuedAt))
 	a.metadata.value = append(value, o.response...)

@@ -53,6 +53,8 @@ type State struct {
 	prepared    []*protocol.PreparedFragment           // One for each transaction, sorted by id.
 	locks       lockFilter                             // Summarizes prepared.
 	abridged    abridgedFragments
+	// latestIssuedAt is the highest outcome.issuedAt; see GetRouterTime.
+	latestIssuedAt int64
 	// extraPartCounts has, by transaction id, how many keys a saved fragment has beyond its first. No read uses it.
 	extraPartCounts map[string]int
 

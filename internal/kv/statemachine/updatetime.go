@@ -4,18 +4,30 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
 )
 
-// maxUpdateTimeLead is how far an ON UPDATE value may follow commit timestamps beyond the leader's wall clock.
-const maxUpdateTimeLead = 250 * time.Millisecond
+// GetRouterTime returns, in UnixNano, an upper bound of the routers' clocks at all writes that the partition has applied.
+//
+// Invariant: it is equal on all replicas, although latestIssuedAt is not saved. A replica that has
+// loaded its outcomes lacks only those below expiryFloor. Otherwise they would store different ON UPDATE values.
+func (s *State) GetRouterTime() int64 { return max(s.latestIssuedAt, s.expiryFloor) }
 
-// setUpdateTimeLimit gives the evaluators the latest time that the router, the leader or its peers have seen.
-// An entry without a timestamp gets none, because stores of cluster version 3 apply it too.
-func (a *Applier) setUpdateTimeLimit(request *protocol.WriteRequest) {
-	var limit time.Time
+// latestRouterTime is the expression.UpdateTimeLimiter of one request, in UnixNano.
+type latestRouterTime int64
+
+// GetUpdateTimeLimits implements expression.UpdateTimeLimiter.
+func (t *latestRouterTime) GetUpdateTimeLimits() expression.UpdateTimeLimits {
+	latest := time.Unix(0, int64(*t))
+	return expression.UpdateTimeLimits{Kept: latest, Advanced: latest}
+}
+
+// setUpdateTimeLimiter sets none for an entry without a timestamp, because stores of cluster version 3 apply it too.
+func (a *Applier) setUpdateTimeLimiter(request *protocol.WriteRequest) {
+	var limiter expression.UpdateTimeLimiter
 	if a.Timestamp != 0 {
-		limit = time.Unix(0, max(request.IssuedAt, min(int64(a.Timestamp), a.current.timestamp+int64(maxUpdateTimeLead))))
+		a.routerTime, limiter = latestRouterTime(max(request.IssuedAt, a.current.state.GetRouterTime())), &a.routerTime
 	}
-	a.expressions.UpdateTimeLimit = limit
-	a.evaluator.SetUpdateTimeLimit(limit)
+	a.expressions.UpdateTimeLimiter = limiter
+	a.evaluator.SetUpdateTimeLimiter(limiter)
 }

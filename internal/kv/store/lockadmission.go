@@ -57,6 +57,7 @@ func (c *lockCall) reply(response *protocol.LockResponse) {
 	if c.queue != nil {
 		c.store.gates.locks.Release(c.queue, lockBytes*len(c.request.Keys))
 	}
+	response.RouterTime = c.store.getLeadingRouterTime()
 	c.call.Reply(response)
 }
 

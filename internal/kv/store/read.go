@@ -197,6 +197,7 @@ func (q *read) plan() (p plannedRead) {
 	if q.changeIndex = r.changeIndex; q.request.Pin != nil {
 		return q.planPin()
 	}
+	q.store.recordRouterTime(r.machine.GetRouterTime())
 	p.plan, p.response = r.machine.PlanRead(r.getPartition(), &q.request)
 	if p.response == nil && (r.committingIndex == 0 || !r.machine.MayReadLastRun(&q.request)) {
 		p.iterator, p.err = p.plan.NewIterator(r.store.database)
@@ -207,7 +208,7 @@ func (q *read) plan() (p plannedRead) {
 func (q *read) refuse(failure *protocol.Failure) { q.finish(&protocol.ReadResponse{Failure: failure}) }
 
 func (q *read) finish(response *protocol.ReadResponse) {
-	response.RequiredReport = q.requiredReport
+	response.RequiredReport, response.RouterTime = q.requiredReport, q.store.getLeadingRouterTime()
 	if response.Failure != nil {
 		q.store.completeFailure(response.Failure, q.request.Key)
 		if span := q.request.Scan.GetSelection(); span != nil && response.Failure.Code == protocol.FailureCode_SPANS_PARTITIONS {

@@ -80,6 +80,7 @@ type Store struct {
 	valueSurveys valueSurveys
 	version      savedVersion
 	clock        hlc.Clock
+	routerTime   hlc.Clock // See recordRouterTime.
 
 	historyLeases historyLeases
 

@@ -94,6 +94,7 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 	if w.request.GetSetSchema() == nil && w.request.GetHistory() == nil { // These reach each partition once; the planner must not follow them.
 		r.recordWrite(&w.request, len(payload))
 	}
+	s.recordRouterTime(w.request.IssuedAt) // A lock can pass its row on before the write is applied.
 	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w}
 	if s.diskFull.Load() && !s.config.WritesBelowReserve && !isAllowedOnFullDisk(&w.request) {
 		return protocol.NewFailure(protocol.FailureCode_DISK_FULL, "store %d has less than %d bytes of free disk space", s.config.Identity.StoreId, s.config.DiskReserveBytes)

@@ -84,7 +84,8 @@ type Savepoint int
 func (c *Client) Begin() *Transaction {
 	buffers := c.commitBuffers.acquire()
 	buffers.evaluator.UniqueIndexesOnly, buffers.evaluator.MaintainsGlobalIndexes = true, true
-	buffers.evaluator.DefersUnfinishedIndexes = true
+	buffers.evaluator.DefersUnfinishedIndexes, buffers.expressions.UpdateTimeLimiter = true, c
+	buffers.evaluator.SetUpdateTimeLimiter(c)
 	return &Transaction{commitBuffers: buffers, client: c}
 }
 

@@ -153,7 +153,6 @@ func (t *Transaction) upgradeIncrement(
 		return false, err
 	}
 	current := rows[0].Value
-	t.expressions.UpdateTimeLimit = t.client.Config.Now()
 	updated := t.expressions.UpdateRow(schema, replayed.filter, replayed.assignments, current)
 	if updated == nil {
 		return false, kvclient.ErrConflict

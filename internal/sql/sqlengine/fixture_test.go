@@ -56,9 +56,19 @@ func (f *fixture) startEngineWith(t *testing.T, network transport.Network, timeo
 
 // startEngineOnPool calls onCatalog before the engine gets each catalog, and closes pool.
 func (f *fixture) startEngineOnPool(t *testing.T, pool *transport.Pool, timeout time.Duration, onCatalog func(*catalog.Snapshot)) *Engine {
-	t.Cleanup(pool.Close)
-	controller := controlclient.New(pool, []string{f.processes.Controllers[0].Address})
-	kv := txn.NewClient(kvclient.Config{Pool: pool, Directory: controller, Timeout: timeout})
+	return f.startEngineWithConfig(t, kvclient.Config{Pool: pool, Timeout: timeout}, onCatalog)
+}
+
+// startEngineOnClock takes the kvclient.Config.Now.
+func (f *fixture) startEngineOnClock(t *testing.T, getNow func() time.Time) *Engine {
+	return f.startEngineWithConfig(t, kvclient.Config{Pool: transport.NewPool(transport.TCP{}), Now: getNow}, func(*catalog.Snapshot) {})
+}
+
+func (f *fixture) startEngineWithConfig(t *testing.T, config kvclient.Config, onCatalog func(*catalog.Snapshot)) *Engine {
+	t.Cleanup(config.Pool.Close)
+	controller := controlclient.New(config.Pool, []string{f.processes.Controllers[0].Address})
+	config.Directory = controller
+	kv := txn.NewClient(config)
 	t.Cleanup(kv.Close)
 	watcher, err := controller.StartWatcher(t.Context(), controlclient.WatcherConfig{
 		OnRoutes: kv.UpdateRoutes,

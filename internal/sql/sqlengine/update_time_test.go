@@ -3,6 +3,7 @@ package sqlengine
 import (
 	"fmt"
 	"testing"
+	"time"
 )
 
 func TestSharedIncrementsKeepTheLaterUpdateTime(t *testing.T) {
@@ -46,4 +47,57 @@ func TestSharedIncrementStoresAllItsConstants(t *testing.T) {
 	second.mustRun("UPDATE shop.jobs SET version = version + 1, state = 2, run_at = '9000-01-01' WHERE id = 1")
 	first.mustRun("COMMIT")
 	first.expect("SELECT COUNT(*) FROM jobs WHERE version = 2 AND state = 1 AND run_at < '9000-01-01'", "1")
+}
+
+// TestUpdateTimeFollowsOtherRoutersClock writes through a router whose clock is an hour ahead,
+// and then through a new one, which can learn of that clock only from the stores.
+func TestUpdateTimeFollowsOtherRoutersClock(t *testing.T) {
+	f := startFixture(t)
+	f.connectToNewDatabase(t, "shop").mustRun(`CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, code INT UNIQUE,
+		instant TIMESTAMP(6) NULL ON UPDATE NOW(6), local_time DATETIME ON UPDATE NOW())`)
+	leadingEngine := f.startEngineOnClock(t, func() time.Time { return time.Now().Add(time.Hour) })
+	leading := f.connectToEngine(t, leadingEngine, "root")
+	for _, zone := range []string{"+00:00", "+09:00", "-05:00"} {
+		for _, statements := range [][]string{
+			{"UPDATE stock SET quantity = quantity - 1 WHERE id = 1"},
+			{"UPDATE stock SET quantity = LENGTH(MD5(code))"},
+			{"UPDATE stock a JOIN stock b ON b.id = a.code SET a.quantity = b.id"},
+			{"INSERT INTO stock (id, code) VALUES (2, 1) ON DUPLICATE KEY UPDATE quantity = 3"},
+			{"BEGIN", "UPDATE stock SET quantity = quantity - 1 WHERE id = 1", "COMMIT"},
+			{"BEGIN", "UPDATE stock SET quantity = quantity - 1 WHERE id = 1", "SELECT * FROM stock WHERE id = 1", "COMMIT"},
+			{"BEGIN", "UPDATE stock SET quantity = 7 WHERE id = 1", "SELECT * FROM stock WHERE id = 1", "COMMIT"},
+		} {
+			other := f.connectToEngine(t, f.startEngine(t), "root")
+			for _, c := range []*client{leading, other} {
+				c.mustRun("USE shop")
+				c.mustRun("SET time_zone = '" + zone + "'")
+			}
+			// The engine's NOW() ignores the injected clock, so the statement adds the lead.
+			for lead, expected := range map[string]string{"59 MINUTE": "1|1", "2 HOUR": "0|0"} {
+				leading.mustRun(fmt.Sprintf("REPLACE INTO stock VALUES (1, 100, 1, NOW(6) + INTERVAL %s, NOW() + INTERVAL %[1]s)", lead))
+				leading.mustRun("SELECT instant, local_time INTO @instant, @local_time FROM stock")
+				for _, statement := range statements {
+					other.mustRun(statement)
+				}
+				leading.expect("SELECT CONCAT(instant >= @instant, '|', local_time >= @local_time) FROM stock WHERE quantity <> 100", expected)
+			}
+		}
+	}
+}
+
+func TestIncrementWithExplicitTimeIsNotOvertaken(t *testing.T) {
+	f := startFixture(t)
+	first, second := f.connectToNewDatabase(t, "shop"), f.connect(t, 0, "root")
+	first.mustRun("CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, sold_at DATETIME(6), updated_at DATETIME(6) ON UPDATE NOW(6))")
+	first.mustRun("INSERT INTO stock VALUES (1, 100, NULL, NULL)")
+	second.mustRun("SET innodb_lock_wait_timeout = 1")
+	for assignment, condition := range map[string]string{
+		"sold_at = NOW(6)": "updated_at = sold_at", "updated_at = '2020-01-01'": "updated_at = '2020-01-01'",
+	} {
+		first.mustRun("BEGIN")
+		first.mustRun("UPDATE stock SET quantity = quantity - 1, " + assignment + " WHERE id = 1")
+		second.expect("UPDATE shop.stock SET quantity = quantity - 1 WHERE id = 1", "error 1205")
+		first.mustRun("COMMIT")
+		first.expect("SELECT "+condition+" FROM stock", "1")
+	}
 }

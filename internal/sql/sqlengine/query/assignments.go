@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/data/temporal"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -149,7 +152,7 @@ func (t *target) applyColumnRules(oldRow, newRow []rowcodec.Value, rowNumber int
 		value := newRow[index]
 		switch {
 		case hasOnUpdate(column) && !t.assigns(index):
-			newRow[index], err = t.ConvertForStorage(column, t.GetNow(column.Scale), rowNumber)
+			newRow[index], err = t.chooseUpdateTime(column, value, rowNumber)
 		case column.Definition.AutoIncrement && value != oldRow[index]:
 			err = t.AutoIncrement.ObserveAutoIncrement(t.Context, t.schema, index, newRow)
 		}
@@ -158,6 +161,29 @@ func (t *target) applyColumnRules(oldRow, newRow []rowcodec.Value, rowNumber int
 		}
 	}
 	return nil
+}
+
+func (t *target) chooseUpdateTime(column *rowcodec.Column, stored rowcodec.Value, rowNumber int) (rowcodec.Value, error) {
+	var limiter expression.UpdateTimeLimiter = t.Client
+	if !t.IsUTC() && column.Kind == protocol.TypeKind_TYPE_DATETIME {
+		limiter = localTimeLimiter{limiter, t.Location}
+	}
+	now, err := t.ConvertForStorage(column, t.GetNow(column.Scale), rowNumber)
+	return expression.ChooseUpdateTime(limiter, now, stored), err
+}
+
+// localTimeLimiter is for a DATETIME column, which stores the local time in location.
+type localTimeLimiter struct {
+	instants expression.UpdateTimeLimiter
+	location *time.Location
+}
+
+// GetUpdateTimeLimits implements expression.UpdateTimeLimiter.
+func (l localTimeLimiter) GetUpdateTimeLimits() expression.UpdateTimeLimits {
+	limits := l.instants.GetUpdateTimeLimits()
+	return expression.UpdateTimeLimits{
+		Kept: temporal.ToWallClock(limits.Kept, l.location), Advanced: temporal.ToWallClock(limits.Advanced, l.location),
+	}
 }
 
 // applyChanges applies mutations that depend on the transaction's reads. It
