@@ -6,3 +6,5 @@
 - **Rejected:** Only removing the refusal. A search with a watch evaluates the condition again for rows that changed meanwhile, so the write now records each match's argument by key.
 - **Still refused:** A write whose search assigns `LAST_INSERT_ID()` gets 1235 [if it also reads the value](set_reads_final_insert_id.md), because its matches then depend on the scan order.
 - **Tests:** `TestSortedWriteReportsOnlyChangedRow`, `TestSortedQueryAssignsIDOfLastRow` and the `Claim` cases of `TestLargeWriteIsSerializable` in `internal/sql/sqlengine`.
+- **Rows that `OFFSET` skips** still assigned the value, and a counter in the select list counted them, in scan order. Restoring the value afterwards cannot fix a counter, so such items are now
+  evaluated when their row is returned (`lateprojection.go`; `insert_id_offset.sql` in `test/conformance`). After a failed statement MySQL's manual leaves the value undefined, and it stays unchanged here.

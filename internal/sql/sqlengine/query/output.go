@@ -120,17 +120,13 @@ func (o *output) run(emit func([]rowcodec.Value) error) error {
 	if o.limit == 0 && !o.countsAllRows {
 		return nil
 	}
-	if o.countsAllRows && o.Session.AssignsLastInsertID() && o.projectsAfterLimit {
-		var restoreID func()
-		emit, restoreID = o.trackEmittedInsertID(emit)
-		defer restoreID()
-	}
+	projections, late := o.splitProjections()
 	// Each run has its own sentinel, because limits nest.
 	errLimitReached := errors.New("limit reached")
 	rowCount := 0
 	emitWithinLimit := func(row []rowcodec.Value) error {
 		if rowCount++; rowCount > o.offset && rowCount <= o.offset+o.limit {
-			if err := o.emitRow(row, emit); err != nil {
+			if err := o.emitRow(row, late, emit); err != nil {
 				return err
 			}
 		}
@@ -149,7 +145,10 @@ func (o *output) run(emit func([]rowcodec.Value) error) error {
 	if o.Session.AssignsLastInsertID() && !o.hasSortedWindow {
 		addRow, emitSorted = o.carryInsertID(addRow, emitSorted)
 	}
-	err := o.projectRows(func(row []rowcodec.Value) error {
+	err := o.projectRows(projections, func(row []rowcodec.Value) error {
+		if late != nil {
+			row = late.appendSources(row)
+		}
 		if !o.needsSort() {
 			return emitWithinLimit(row)
 		}
@@ -172,14 +171,19 @@ func (o *output) needsSort() bool {
 	return len(o.order) > 0 && (o.orderedTable == nil || !o.orderedTable.isOrdered)
 }
 
-func (o *output) emitRow(row []rowcodec.Value, emit func([]rowcodec.Value) error) error {
+func (o *output) emitRow(row []rowcodec.Value, late *lateProjection, emit func([]rowcodec.Value) error) (err error) {
+	if late != nil {
+		if row, err = late.evaluateItems(row); err != nil {
+			return err
+		}
+	}
 	if o.carriedCount > 0 {
 		return emit(slices.Concat(row[:o.fieldCount], row[len(row)-o.carriedCount:]))
 	}
 	return emit(row[:o.fieldCount])
 }
 
-func (o *output) projectRows(emit func([]rowcodec.Value) error) error {
+func (o *output) projectRows(projections []*scalar.Expression, emit func([]rowcodec.Value) error) error {
 	row := make([]rowcodec.Value, len(o.projections))
 	var seen *rowCounter
 	if o.isDistinct {
@@ -190,7 +194,7 @@ func (o *output) projectRows(emit func([]rowcodec.Value) error) error {
 		if err := o.CheckContext(); err != nil {
 			return err
 		}
-		if err := scalar.EvaluateAll(o.projections, row); err != nil {
+		if err := scalar.EvaluateAll(projections, row); err != nil {
 			return err
 		}
 		if seen != nil {

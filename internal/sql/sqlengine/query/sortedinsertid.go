@@ -27,22 +27,6 @@ func (s *Statement) carryInsertID(addRow, emit func([]rowcodec.Value) error) (wr
 	return wrappedAddRow, wrappedEmit
 }
 
-// trackEmittedInsertID wraps emit. restoreID undoes the assignments that follow the last emitted row,
-// which are those of the rows that SQL_CALC_FOUND_ROWS only counts.
-func (s *Statement) trackEmittedInsertID(emit func([]rowcodec.Value) error) (wrappedEmit func([]rowcodec.Value) error, restoreID func()) {
-	id, assignmentCount := uint64(0), 0
-	wrappedEmit = func(row []rowcodec.Value) error {
-		err := emit(row)
-		id, assignmentCount = s.Session.GetRepeatableInsertID()
-		return err
-	}
-	return wrappedEmit, func() {
-		if assignmentCount > 0 {
-			s.Session.SetLastInsertID(id)
-		}
-	}
-}
-
 // recordInsertID follows the evaluation of the conditions for a matching row of a write with a LIMIT.
 func (c *change) recordInsertID(row []rowcodec.Value) {
 	if id, count := c.Session.GetRepeatableInsertID(); count > 0 && c.insertIDs != nil {
