@@ -18,3 +18,10 @@ SELECT sku, seller_id, id - LAST_INSERT_ID() FROM items ORDER BY sku;
 CREATE TABLE codes (sku CHAR(2) PRIMARY KEY, id INT AUTO_INCREMENT, KEY (id));
 INSERT INTO codes (sku) VALUES ('a'), ('a'), ('b'), ('a') ON DUPLICATE KEY UPDATE sku = CONCAT(sku, 'x');
 SELECT sku, id - LAST_INSERT_ID() FROM codes ORDER BY sku;
+-- A duplicate that stores its generated id is not the first inserted row.
+CREATE TABLE renumbered (id INT AUTO_INCREMENT PRIMARY KEY, code INT UNIQUE);
+INSERT INTO renumbered (code) VALUES (1);
+INSERT INTO renumbered (code) VALUES (1), (17), (18) ON DUPLICATE KEY UPDATE id = VALUES(id);
+SELECT code, id, LAST_INSERT_ID() FROM renumbered ORDER BY code;
+INSERT INTO renumbered (code) VALUES (17), (18) ON DUPLICATE KEY UPDATE id = VALUES(id);
+SELECT code, id, LAST_INSERT_ID() FROM renumbered ORDER BY code;

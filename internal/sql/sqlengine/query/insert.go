@@ -227,7 +227,7 @@ func (b *rowBuilder) applyRows(kind protocol.MutationKind, onDuplicate *upsert, 
 	if err != nil {
 		return counts, err
 	}
-	firstID, isChanged, err := b.compactGeneratedValues()
+	firstID, isChanged, err := b.compactGeneratedValues(onDuplicate != nil && onDuplicate.assigns(b.autoIncrementIndex))
 	if b.result.GeneratedID = cmp.Or(previousID, firstID); err != nil || !isChanged {
 		return counts, err
 	}

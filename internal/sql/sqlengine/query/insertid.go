@@ -158,24 +158,25 @@ func (b *rowBuilder) numberRows(rows [][]rowcodec.Value, firstID uint64) (err er
 
 // compactGeneratedValues follows the transaction's write of the buffered rows. In each run, it gives the
 // first values to the rows that were inserted. If that changes a value, the rows must be written again.
-// firstID is the first value of an inserted row, or zero.
-func (b *rowBuilder) compactGeneratedValues() (firstID uint64, isChanged bool, err error) {
+// firstID is the first value of an inserted row, or zero. If the statement assignsID in its updates,
+// a duplicate that has stored its generated value keeps one too, but is not reported.
+func (b *rowBuilder) compactGeneratedValues(assignsID bool) (firstID uint64, isChanged bool, err error) {
 	for _, run := range b.ids.runs {
 		var inserted, skipped [][]rowcodec.Value
+		runStart := run[0][b.autoIncrementIndex].Uint()
 		for _, row := range run {
 			isInserted, err := b.isInserted(row)
 			switch {
 			case err != nil:
 				return 0, false, err
 			case isInserted:
+				if !assignsID || b.ids.inserted[row[b.autoIncrementIndex].Uint()] {
+					firstID = cmp.Or(firstID, runStart+uint64(len(inserted)))
+				}
 				inserted, isChanged = append(inserted, row), isChanged || len(skipped) > 0
 			default:
 				skipped = append(skipped, row)
 			}
-		}
-		runStart := run[0][b.autoIncrementIndex].Uint()
-		if len(inserted) > 0 {
-			firstID = cmp.Or(firstID, runStart)
 		}
 		if b.pendingRowCount > 0 {
 			b.ids.next -= uint64(len(skipped))
