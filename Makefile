@@ -44,7 +44,7 @@ test-quick:
 # The core packages whose tests run them inside the test process. Package placement has no goroutines.
 RACE_PACKAGES := base/transport base/workerpool control/controlclient kv/admission kv/kvclient kv/scan kv/txn \
 	kv/hotspot kv/multiraft kv/partitionmap kv/raftlog kv/restartmarker kv/rowlock kv/slowness kv/statemachine kv/store \
-	sql/mysqlserver
+	kv/barrier kv/sequence sql/fastpath sql/mysqlserver sql/sqlengine
 # These insert all their rows in one commit, which the race detector slows beyond the product's timeouts.
 RACE_SKIPS := LargeScansSurvive|SnapshotLimitIgnores|TopRowsCostDoesNotGrow|ScannedKeyLimitIgnores
 test-race: test-race-controller

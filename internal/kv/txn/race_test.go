@@ -1,6 +1,6 @@
 //go:build race
 
-package kvclient
+package txn
 
 // slowdownFactor is about how much longer these tests take with the race detector.
 const slowdownFactor = 10
