@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
 	"github.com/hotsplit/hotsplit/internal/base/adminhttp"
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
 	"github.com/hotsplit/hotsplit/internal/control/dashboard"
 	"github.com/hotsplit/hotsplit/internal/sql/router"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
@@ -56,6 +59,7 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 		return fmt.Errorf("invalid --listen: %w", err)
 	}
 	ctx := command.Context()
+	cpu := cpushare.Config{CPULimit: min(float64(runtime.GOMAXPROCS(0)), float64(runtime.NumCPU()), getCPUQuota()), Yield: osutil.NewYield()}
 	go adaptRouterRuntime(ctx)
 	n.logger.Info("loading the catalog and the partition map", "controllers", f.joinAddresses)
 	if err := (releaseCheck{n.network, n.logger, f.joinAddresses}).checkSeeds(ctx); err != nil {
@@ -65,7 +69,7 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 		Listener: listener, Network: n.network, Controllers: f.joinAddresses,
 		TLS: n.network.TLS, RequireTLS: isProtected && !f.isPlaintextAllowed, RequiresRootPassword: isProtected,
 		RootPassword: rootPassword, AllowsRemoteRoot: f.isInsecure, MaxConnections: f.maxConnectionCount,
-		MemoryBytes: limitRouterMemory(int64(f.memoryBytes)), Logger: n.logger, Metrics: n.metrics,
+		MemoryBytes: limitRouterMemory(int64(f.memoryBytes)), CPU: cpu, Logger: n.logger, Metrics: n.metrics,
 	})
 	if err != nil {
 		return ignoreCancellation(ctx, err)

@@ -2317,8 +2317,10 @@ type ReadRequest struct {
 	// For the next 10 s, the partition stays readable at read_timestamp or, if that is zero, at any timestamp
 	// from the clock of the response on. A longer reader sends RetainHistoryRequest.
 	RetainsHistory bool `protobuf:"varint,72,opt,name=retains_history,json=retainsHistory,proto3" json:"retains_history,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The statement has already cost much, so a scan or a read of many keys yields to other requests from its start.
+	IsBulk        bool `protobuf:"varint,73,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -2487,6 +2489,13 @@ func (x *ReadRequest) GetReadTable() []byte {
 func (x *ReadRequest) GetRetainsHistory() bool {
 	if x != nil {
 		return x.RetainsHistory
+	}
+	return false
+}
+
+func (x *ReadRequest) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
 	}
 	return false
 }
@@ -3475,7 +3484,7 @@ const file_command_proto_rawDesc = "" +
 	"\x10PartialAggregate\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x04R\n" +
 	"valueCount\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xc6\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xdf\x06\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -3498,7 +3507,8 @@ const file_command_proto_rawDesc = "" +
 	"\x0eread_timestamp\x18F \x01(\x06R\rreadTimestamp\x12\x1d\n" +
 	"\n" +
 	"read_table\x18G \x01(\fR\treadTable\x12'\n" +
-	"\x0fretains_history\x18H \x01(\bR\x0eretainsHistory\"S\n" +
+	"\x0fretains_history\x18H \x01(\bR\x0eretainsHistory\x12\x17\n" +
+	"\ais_bulk\x18I \x01(\bR\x06isBulk\"S\n" +
 	"\tWatchStep\x12.\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x12\x16\n" +
 	"\x06closes\x18\x02 \x01(\bR\x06closes\"d\n" +

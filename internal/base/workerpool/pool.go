@@ -55,6 +55,9 @@ func (s *Scheduler) BeginDiskRead() {
 	}
 }
 
+// CountDiskReads returns the number of disk reads in progress.
+func (s *Scheduler) CountDiskReads() int { return int(s.diskReadCount.Load()) }
+
 // EndDiskRead reverses BeginDiskRead.
 func (s *Scheduler) EndDiskRead() { s.diskReadCount.Add(-1) }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
@@ -72,6 +73,7 @@ type exchange struct {
 // attempt would not change.
 func (e *exchange) run(op *Operation) error {
 	e.reason = "no store answered"
+	cpushare.FindStatement(op.Ctx).Pause()
 	if err := e.enterWindow(op); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -63,7 +64,9 @@ func (c *Reader) readGroup(
 		for _, index := range group[1:] {
 			request.MoreKeys = append(request.MoreKeys, keys[index])
 		}
-		response, err := c.ReadInto(c.NewSheddableOperation(ctx), schema, request, &protocol.ReadResponse{})
+		op := c.NewSheddableOperation(ctx)
+		c.markIfBulk(cpushare.FindStatement(ctx), &op, request)
+		response, err := c.ReadInto(op, schema, request, &protocol.ReadResponse{})
 		if err != nil {
 			return err
 		}

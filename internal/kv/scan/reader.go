@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/barrier"
@@ -59,6 +60,14 @@ func (c *Reader) ReadInto(op kvclient.Operation, schema *rowcodec.Schema, reques
 	return response, nil
 }
 
+// markIfBulk lets the store run request after those of other statements, and gives it the time for that.
+func (c *Reader) markIfBulk(statement *cpushare.Statement, op *kvclient.Operation, request *protocol.ReadRequest) {
+	if statement.IsBulk() && c.HasTimestamps() {
+		request.IsBulk, op.IsSheddable = true, false
+		op.Deadline = op.Deadline.Add(kvclient.MaxExtension)
+	}
+}
+
 // readAll returns a response to each request. It calls retry for each whose first attempt fails.
 // It charges the rows of ListResults to memory, which may be nil, as they arrive.
 func (c *Reader) readAll(
@@ -101,5 +110,6 @@ func (c *Reader) tryCurrentReads(ctx context.Context, requests []*protocol.ReadR
 	if findFirstRead(ctx).Disprove(); FindSnapshot(ctx) != nil || checkMayRead(ctx) != nil {
 		return nil //nolint:nilerr // The caller repeats the requests with ReadInto.
 	}
+	cpushare.FindStatement(ctx).Pause()
 	return c.TryReads(ctx, requests, handle)
 }

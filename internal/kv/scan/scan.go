@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -25,6 +26,9 @@ const (
 
 // maxSheddableScanAge is the age from which a scan waits for an overloaded partition.
 const maxSheddableScanAge = 200 * time.Millisecond
+
+// rowsPerCount keeps the scheduler out of the cost of a row.
+const rowsPerCount = 32
 
 // Scan selects rows of a table through its primary key or a secondary index.
 //
@@ -71,6 +75,7 @@ type scanContext struct {
 	hashKey      uint64 // Of all its digests, which are summed.
 	ctx          context.Context
 	client       *Reader
+	statement    *cpushare.Statement // May be nil.
 	startTime    time.Time
 	transaction  Transaction // Nil in autocommit.
 	schema       *rowcodec.Schema
@@ -95,6 +100,7 @@ type Scanner struct {
 
 	transaction Transaction // Nil in autocommit.
 	memory      scanMemory
+	statement   *cpushare.Statement // May be nil.
 
 	limit, returnedCount int
 	// The transaction's writes when the scan began: the rows that the scan
@@ -116,7 +122,7 @@ func (c *Reader) newScanContext(ctx context.Context, transaction Transaction, sc
 	}
 	return scanContext{
 			ctx: ctx, client: c, startTime: time.Now(), transaction: transaction, schema: scan.Schema, order: scan.Order, selection: selection,
-			hashKey: c.HashKey,
+			hashKey: c.HashKey, statement: cpushare.FindStatement(ctx),
 		},
 		bytes.Compare(scan.Range.Lower, scan.Range.Upper) < 0
 }
@@ -133,7 +139,7 @@ func (c *Reader) NewScanner(ctx context.Context, transaction Transaction, scan S
 	if !isNonEmpty {
 		return s
 	}
-	if scan.Order != Unordered {
+	if s.statement = base.statement; scan.Order != Unordered {
 		base.memory = &s.memory
 	}
 	if transaction != nil {
@@ -216,6 +222,7 @@ func (s *scanContext) readPage(rows []scannedRow, pages *pageReads, scan *protoc
 	request := s.newPageRequest(scan)
 	op := s.client.NewRetryOperation(s.ctx, spent)
 	op.IsSheddable = time.Since(s.startTime) < maxSheddableScanAge
+	s.client.markIfBulk(s.statement, &op, request)
 	response, err := s.client.ReadInto(op, s.schema, request, &protocol.ReadResponse{})
 	if err == nil {
 		rows, err = s.decodePage(rows, pages, request, response)
@@ -273,7 +280,9 @@ func (s *Scanner) Next() (Row, bool) {
 		if s.err = s.cacheListedRow(next.Row); s.err != nil {
 			break
 		}
-		s.returnedCount++
+		if s.returnedCount++; s.returnedCount%rowsPerCount == 0 {
+			s.statement.CountSteps(rowsPerCount)
+		}
 		return next.Row, true
 	}
 	return Row{}, false

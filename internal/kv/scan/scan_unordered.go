@@ -2,10 +2,13 @@ package scan
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
@@ -21,6 +24,11 @@ const (
 	minBatchBytes = 128 << 10
 	// A group costs more than a row, so smaller groups on average end a scan's aggregation.
 	minRowsPerGroup = 4
+	// A page that takes slowPageDuration has waited at its store. The scan then reads fewer partitions
+	// ahead, so that the stores' queues stay well below their timeout.
+	slowPageDuration = 250 * time.Millisecond
+	// stepsPerBatch is the cost of a batch without keys; see cpushare.Task.CountSteps.
+	stepsPerBatch = 64
 )
 
 // storageOrderSource reads several partitions ahead and delivers their rows in
@@ -39,12 +47,14 @@ type storageOrderSource struct {
 	countsCost     bool
 	validationCost uint64
 
-	batches     []*batch         // In key order, all before selection.Start.
-	readAhead   backgroundMemory // Counts the pages of batches.
-	windowSize  int
-	isSparse    bool                 // The last batch read its whole span, which had few keys.
-	cancel      context.CancelFunc   // Nil until a goroutine is started.
-	recordCheck *protocol.RangeCheck // Covers the delivered batches of a transaction's scan.
+	batches    []*batch         // In key order, all before selection.Start.
+	readAhead  backgroundMemory // Counts the pages of batches.
+	windowSize int
+	// slowWindowSize limits the started batches after a slow page. Zero means no limit.
+	slowWindowSize int
+	isSparse       bool                 // The last batch read its whole span, which had few keys.
+	cancel         context.CancelFunc   // Nil until a goroutine is started.
+	recordCheck    *protocol.RangeCheck // Covers the delivered batches of a transaction's scan.
 }
 
 // batch is the pages read from the start of a span.
@@ -61,6 +71,7 @@ type batch struct {
 	digest         protocol.Digest
 	pages          pageReads
 	resumeKey      []byte
+	hasSlowPage    bool
 	err            error
 }
 
@@ -80,11 +91,12 @@ func (s *storageOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLa
 		s.startBatches(neededCount)
 	}
 	head := s.batches[0]
-	if head.done == nil {
+	if s.statement.Pause(); head.done == nil {
 		s.readBatch(head, neededCount, s.countsOnly)
 	} else {
 		<-head.done
 	}
+	s.adaptToBatch(head)
 	if s.transaction != nil && neededCount > 0 && len(head.rows) > neededCount {
 		// The rows that were read ahead depend on the boundaries, so the commit must not check them.
 		s.releasePages(head)
@@ -118,6 +130,16 @@ func (s *storageOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLa
 	return head.rows, len(s.batches) == 0 && bytes.Equal(s.selection.Start, s.selection.End), nil
 }
 
+// adaptToBatch counts the stores' work for b, and sets slowWindowSize.
+func (s *storageOrderSource) adaptToBatch(b *batch) {
+	s.statement.CountSteps(stepsPerBatch + max(int(b.examinedCount)-len(b.rows), 0))
+	if b.hasSlowPage {
+		s.slowWindowSize = max(min(cmp.Or(s.slowWindowSize, len(s.batches)), len(s.batches))/2, 1)
+	} else if s.slowWindowSize > 0 {
+		s.slowWindowSize++
+	}
+}
+
 func (s *storageOrderSource) releasePages(b *batch) {
 	_ = s.readAhead.addBytes(-b.pageBytes) // A release cannot fail.
 }
@@ -138,9 +160,10 @@ func (s *storageOrderSource) addBatches() error {
 
 func (s *storageOrderSource) startBatches(neededCount int) {
 	if s.cancel == nil {
-		s.ctx, s.cancel = context.WithCancel(s.ctx)
+		// The waits of these goroutines must not pause the statement.
+		s.ctx, s.cancel = context.WithCancel(cpushare.WithStatement(s.ctx, nil))
 	}
-	for _, next := range s.batches {
+	for _, next := range s.batches[:min(cmp.Or(s.slowWindowSize, len(s.batches)), len(s.batches))] {
 		if next.done == nil {
 			next.done = make(chan struct{})
 			go func() {
@@ -167,9 +190,11 @@ func (s *storageOrderSource) readBatch(b *batch, neededCount int, countsOnly boo
 			scan.RowLimit = uint32(neededCount - len(b.rows))
 		}
 		var response *protocol.ReadResponse
+		start := time.Now()
 		if b.rows, response, b.err = s.readPage(b.rows, &b.pages, scan, 0); b.err != nil {
 			return
 		}
+		b.hasSlowPage = b.hasSlowPage || time.Since(start) > slowPageDuration
 		b.pageBytes += len(response.Rows)
 		if b.err = s.readAhead.addBytes(len(response.Rows)); b.err != nil {
 			s.releasePages(b)

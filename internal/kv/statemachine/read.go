@@ -22,7 +22,7 @@ const (
 
 // ReadPlan is a read that has passed the checks against a State.
 type ReadPlan struct {
-	// OnScannedKey, if the caller sets it, is called for each key that a scan visits.
+	// OnScannedKey, if the caller sets it, is called for each key that a scan or a read of many keys visits.
 	OnScannedKey func()
 
 	partition   *protocol.Descriptor
@@ -222,6 +222,9 @@ func (p ReadPlan) Execute(iterator *storage.Iterator) (response *protocol.ReadRe
 func (p ReadPlan) readKeys(iterator *storage.Iterator) (*protocol.ReadResponse, error) {
 	response := &protocol.ReadResponse{}
 	for key, rest := p.request.Key, p.request.MoreKeys; ; key, rest = rest[0], rest[1:] {
+		if p.OnScannedKey != nil {
+			p.OnScannedKey()
+		}
 		value, err := iterator.SeekValue(key)
 		if err != nil {
 			return nil, err

@@ -1,12 +1,11 @@
 package store
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/admission"
-	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
-	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // partitionLimit bounds one partition's writes in progress, and its reads. It is at
@@ -21,17 +20,20 @@ var (
 )
 
 // gates admit a store's requests. A read that scans the tables passes reads, and
-// then scans once its leadership is confirmed.
+// then scans or bulkScans once its leadership is confirmed.
 type gates struct {
-	writes, reads, scans, locks *admission.Gate
-	partitionScanLimit          admission.Usage
+	writes, reads, scans, bulkScans, locks *admission.Gate
+	partitionScanLimit                     admission.Usage
+	// demotedCount counts the running scans that have left scans, because they became bulk work.
+	demotedCount    *atomic.Int64
+	maxDemotedCount int64
 }
 
 // queues holds a replica's state in the gates.
 type queues struct {
-	writes, reads, scans, locks admission.Queue
-	holdTime                    time.Time // When the last hold began. Owned by the goroutine that set replica.isBusy.
-	largeReply                  replyEstimate
+	writes, reads, scans, bulkScans, locks admission.Queue
+	holdTime                               time.Time // When the last hold began. Owned by the goroutine that set replica.isBusy.
+	largeReply                             replyEstimate
 }
 
 func newGates(cpuCount int, memoryBytes int64) gates {
@@ -47,12 +49,14 @@ func newGates(cpuCount int, memoryBytes int64) gates {
 	return gates{
 		writes: admission.NewGate(limits), reads: admission.NewGate(limits), partitionScanLimit: admission.Usage{Count: scanCount},
 		scans: admission.NewGate(admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: 16 * scanCount}),
-		locks: newLockGate(limits.Waiting),
+		// Routers read fewer pages ahead while they are slow, so a backlog of bulk scans is never shed.
+		bulkScans: admission.NewGate(admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: limits.Waiting.Count}),
+		locks:     newLockGate(limits.Waiting), demotedCount: new(atomic.Int64), maxDemotedCount: memoryBytes / (8 << 20),
 	}
 }
 
 func (g *gates) list() []*admission.Gate {
-	return []*admission.Gate{g.writes, g.reads, g.scans, g.locks}
+	return []*admission.Gate{g.writes, g.reads, g.scans, g.bulkScans, g.locks}
 }
 
 func (g *gates) countRequests() (runningCount, waitingCount uint64) {
@@ -136,34 +140,7 @@ func (q *read) Shed(isSustained bool) {
 
 func (q *read) release() {
 	if q.isAdmitted {
+		q.isAdmitted = false
 		q.store.gates.reads.Release(&q.replica.queues.reads, 0)
 	}
-}
-
-// plannedScan is a confirmed read that needs a goroutine of its own.
-type plannedScan struct {
-	read     *read
-	plan     statemachine.ReadPlan
-	iterator *storage.Iterator
-}
-
-// submitScan takes ownership of iterator. The caller must have entered the store.
-func (q *read) submitScan(plan statemachine.ReadPlan, iterator *storage.Iterator) {
-	g := &q.store.gates
-	g.scans.Submit(&q.replica.queues.scans, g.partitionScanLimit, admission.Request{Owner: &plannedScan{q, plan, iterator}})
-}
-
-// Admit implements admission.Owner. Its caller is a task of the store, so the store is not closed.
-func (p *plannedScan) Admit() {
-	s, r := p.read.store, p.read.replica
-	s.tasks.Go(func() {
-		p.read.complete(p.plan, p.iterator, nil, nil)
-		s.gates.scans.Release(&r.queues.scans, 0)
-	})
-}
-
-// Shed implements admission.Owner.
-func (p *plannedScan) Shed(isSustained bool) {
-	_ = p.iterator.Close() // An iterator that has read nothing has no error.
-	p.read.Shed(isSustained)
 }

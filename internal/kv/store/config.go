@@ -69,6 +69,8 @@ type Config struct {
 	GetCPUUtilization func() float64
 	// CPUCount is how many CPUs the store may use.
 	CPUCount int
+	// CPULimit is less than CPUCount under a fractional or small quota.
+	CPULimit float64
 	// Yield returns once the requests that wait for a CPU have had a turn.
 	Yield func()
 	// LeaseReads is off by default; see multiraft.Config.LeaseReads.
@@ -105,6 +107,7 @@ func (c Config) withDefaults() Config {
 		c.Yield = runtime.Gosched
 	}
 	c.CPUCount = cmp.Or(c.CPUCount, min(runtime.NumCPU(), runtime.GOMAXPROCS(0)))
+	c.CPULimit = min(cmp.Or(c.CPULimit, float64(c.CPUCount)), float64(c.CPUCount))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
 	c.LogFlushBytes = cmp.Or(c.LogFlushBytes, 128<<20)

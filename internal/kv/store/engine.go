@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/time/rate"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -40,6 +41,8 @@ const (
 	level0PollPeriod          = 100 * time.Millisecond
 	// maxIteratorAge is when a scan reopens its iterator, which keeps flushed memtables in memory.
 	maxIteratorAge = 50 * time.Millisecond
+	// keysPerClockCheck keeps the clock out of the cost of a key.
+	keysPerClockCheck = 32
 )
 
 // getMemTableBytes differs from store to store, so that the replicas of a partition
@@ -164,7 +167,6 @@ type engine struct {
 	db          *pebble.DB
 	flusher     flusher
 	soleVoter   soleVoterFile
-	bursts      burstSizer
 	pacer       scanPacer
 }
 
@@ -237,7 +239,7 @@ func (e *engine) runFlusher() {
 // scanSpan calls visit for each key of reader in span until it returns false. Unless
 // reader is a snapshot, later keys may be read from a later state.
 func (e *engine) scanSpan(ctx context.Context, reader pebble.Reader, span pebble.KeyRange, visit func(key, value []byte) bool) error {
-	burst := e.newBurst()
+	task, keyCount := e.cpu.NewTask(cpushare.Interactive), 0
 	for start, isComplete := span.Start, false; !isComplete; {
 		iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: span.End})
 		if err != nil {
@@ -246,7 +248,8 @@ func (e *engine) scanSpan(ctx context.Context, reader pebble.Reader, span pebble
 		isComplete = true
 		openTime := time.Now()
 		for valid := iterator.First(); valid; valid = iterator.Next() {
-			if burst.countKey(); burst.keyCount%keysPerClockCheck == 0 && (ctx.Err() != nil || time.Since(openTime) > maxIteratorAge) {
+			task.CountSteps(1)
+			if keyCount++; keyCount%keysPerClockCheck == 0 && (ctx.Err() != nil || time.Since(openTime) > maxIteratorAge) {
 				start, isComplete, err = bytes.Clone(iterator.Key()), false, ctx.Err()
 				break
 			}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
@@ -99,8 +100,8 @@ func (e *exports) serveExport(ctx context.Context, request *protocol.ExportReque
 		defer found.release()
 		if plan, isPinned := found.plans[request.PartitionId]; isPinned {
 			defer e.engine.pacer.startPage()(ctx)
-			burst := e.engine.newBurst()
-			return plan.ReadPage(found.snapshot, request, burst.countKey)
+			task := e.engine.cpu.NewTask(cpushare.Interactive)
+			return plan.ReadPage(found.snapshot, request, func() { task.CountSteps(1) })
 		}
 	}
 	if request.PartitionId != 0 {

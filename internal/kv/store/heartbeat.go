@@ -167,9 +167,9 @@ func (h *heartbeater) send(request *protocol.StoreHeartbeatRequest) {
 }
 
 func (h *heartbeater) measureResources(statistics *protocol.StoreStatistics) {
-	now, cpuTime := time.Now(), h.config.GetCPUTime()
+	now, cpuTime := time.Now(), h.getRequestCPUTime()
 	if elapsed := now.Sub(h.lastSent); elapsed > 0 {
-		statistics.CpuCoresUsed = float64(cpuTime-h.lastCPUTime) / float64(elapsed)
+		statistics.CpuCoresUsed = float64(max(cpuTime-h.lastCPUTime, 0)) / float64(elapsed)
 	}
 	h.lastSent, h.lastCPUTime = now, cpuTime
 	statistics.Congested = h.gates.writes.IsCongested() || h.gates.reads.IsCongested()

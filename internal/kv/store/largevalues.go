@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -158,7 +159,7 @@ func (v *valueSurveys) scanValueSizes(partition *protocol.Descriptor) (sizes []v
 // are assumed to be distributed like those in the files.
 func (v *valueSurveys) estimateValueSizes(partition *protocol.Descriptor, survey *valueSurvey) ([]valueSize, error) {
 	expansion := float64(survey.sizeBytes) / float64(max(1, survey.diskBytes))
-	ranges, burst := []valueSize{{}}, v.engine.newBurst()
+	ranges, task := []valueSize{{}}, v.engine.cpu.NewTask(cpushare.Interactive)
 	for freeBitCount := 63; freeBitCount >= 0; freeBitCount-- {
 		var halves []valueSize
 		for _, parent := range ranges {
@@ -167,7 +168,7 @@ func (v *valueSurveys) estimateValueSizes(partition *protocol.Descriptor, survey
 				if bytes.Compare(span.Start, span.End) >= 0 {
 					continue
 				}
-				burst.countSeek()
+				task.CountSteps(stepsPerSeek)
 				diskBytes, err := v.engine.db.EstimateDiskUsage(span.Start, span.End)
 				if err != nil {
 					return nil, err

@@ -8,15 +8,19 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
+	"github.com/hotsplit/hotsplit/internal/base/workerpool"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 )
 
-// lifecycle is what all parts of a store share: its configuration, its tasks and its failure.
+// lifecycle is what all parts of a store share: its configuration, its CPUs, its tasks and its failure.
 // It is safe for concurrent use.
 type lifecycle struct {
-	config Config
-	logger *slog.Logger
-	start  time.Time
+	config  Config
+	logger  *slog.Logger
+	start   time.Time
+	workers *workerpool.Scheduler
+	cpu     *cpushare.Scheduler
 
 	ctx      context.Context // Ends when the store fails or closes.
 	cancel   context.CancelFunc
@@ -28,6 +32,10 @@ type lifecycle struct {
 
 func newLifecycle(config Config) *lifecycle {
 	l := &lifecycle{config: config, logger: config.Logger, start: time.Now(), failed: make(chan error, 1)}
+	l.workers = workerpool.NewScheduler(config.CPUCount)
+	l.cpu = cpushare.NewScheduler(cpushare.Config{
+		CPULimit: config.CPULimit, GetCPUTime: config.GetCPUTime, Yield: config.Yield, CountDiskReads: l.workers.CountDiskReads,
+	})
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l
 }

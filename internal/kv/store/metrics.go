@@ -59,6 +59,7 @@ func (s *Store) registerMetrics() {
 	addCounter("apply_cache_misses_total", "Keys that were not prefetched by the time of their apply.", &m.applyMissCount)
 	if s.config.Metrics != nil {
 		s.config.Metrics.MustRegister(prometheus.CollectorFunc(s.collectEngineMetrics))
+		s.cpu.RegisterMetrics(s.config.Metrics)
 	}
 	addGauge("table_bytes", "Disk space of the tables.", m.tableBytes.Load)
 	addGauge("log_bytes", "Disk space of the Raft log.", func() uint64 { _, diskBytes := s.log.GetUsage(); return diskBytes })

@@ -42,7 +42,7 @@ type read struct {
 	call           transport.Call
 	local          chan *protocol.ReadResponse // Replaces call for a caller in this process.
 	lockCall       *lockCall                   // Replaces call for the read of locked rows.
-	// scannedKeyCount is the number of keys that a scan has visited in the tables.
+	// scannedKeyCount is the number of keys that a scan has visited in the tables before it became bulk work.
 	scannedKeyCount int
 	backlogDeadline time.Duration // From lifecycle.start. Zero until the read is deferred.
 	reservedBytes   int64         // Of Store.largeReplies.
@@ -78,6 +78,9 @@ func (q *read) start(payload []byte) {
 	if q.confirmation.Timestamp = hlc.Timestamp(q.request.ReadTimestamp); q.confirmation.Timestamp != 0 && q.confirmation.Timestamp > q.store.clock.Get() {
 		q.refuse(newInvalidFailure(fmt.Errorf("read_timestamp %v is above the clock of the sender", q.confirmation.Timestamp)))
 		return
+	}
+	if !q.request.IsBulk {
+		q.store.cpu.RecordRequest()
 	}
 	if q.request.Pin != nil {
 		q.startPinStep()
@@ -157,13 +160,6 @@ func (q *read) complete(plan statemachine.ReadPlan, iterator *storage.Iterator, 
 	if iterator != nil {
 		if q.deferIfBacklogged(iterator) {
 			return
-		}
-		if q.request.Scan != nil {
-			burst := q.store.newBurst()
-			plan.OnScannedKey = func() {
-				q.scannedKeyCount++
-				burst.countSeek()
-			}
 		}
 		response, err = plan.Execute(iterator)
 		if err = errors.Join(err, iterator.Close()); err == nil && q.discardIfBacklogged(response) {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/storage"
@@ -117,9 +118,9 @@ func (s *spool) addChunk(chunk *protocol.SnapshotResponse) error {
 		}
 		return err
 	}
-	burst := s.store.newBurst()
+	task := s.store.cpu.NewTask(cpushare.Interactive)
 	return visitPackedRows(s.decoded, func(key, value []byte) error {
-		burst.countKey()
+		task.CountSteps(1)
 		return s.addRow(key, value)
 	})
 }

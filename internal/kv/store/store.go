@@ -54,7 +54,6 @@ type Store struct {
 	prefetcher    *statemachine.Prefetcher
 	applier       *statemachine.Applier // For control entries.
 	writeRuns     sync.Pool             // Of *writeRun.
-	workers       *workerpool.Scheduler
 	pointReaders  *workerpool.Pool
 	rowCache      *statemachine.RowCache
 	pool          *transport.Pool // For merges, row locks and relayed lists.
@@ -100,7 +99,6 @@ func Open(config Config) (*Store, error) {
 		maintenanceWakeup: make(chan struct{}, 1),
 		catalogCopy:       catalogCopyFile{config: &config, lock: make(chan struct{}, 1)},
 		witnesses:         newWitnessQueue(),
-		workers:           workerpool.NewScheduler(config.CPUCount),
 		gates:             newGates(config.CPUCount, config.MemoryBytes),
 	}
 	s.setServerIdentity(config.Server)
@@ -135,7 +133,7 @@ func Open(config Config) (*Store, error) {
 	s.rowCache.Prefetcher = s.prefetcher
 	s.node = multiraft.NewNode(multiraft.Config{
 		Identity: config.Identity, Log: s.log, Marker: s.marker, Network: config.Network, Host: (*raftHost)(s),
-		Now: config.Now, Logger: config.Logger, GetCPUUtilization: config.GetCPUUtilization, LeaseReads: config.LeaseReads,
+		Now: config.Now, Logger: config.Logger, GetCPUUtilization: s.newUtilizationReader(), LeaseReads: config.LeaseReads,
 		GetWorkload: s.newWorkloadReader(), GetClusterVersion: s.GetClusterVersion, AdmitWrites: s.admitFollowerWrites,
 		Workers: s.workers, EntryCacheBytes: config.MemoryBytes * entryCachePercent / 100,
 		Clock: &s.clock, IgnoresPhysicalTime: config.IgnoresPhysicalTime, HistoryLease: &s.historyLeases.gossip,

@@ -41,6 +41,7 @@ func (f *observedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	start := time.Since(f.store.start)
 	f.store.workers.BeginDiskRead()
+	f.store.cpu.NotifyDiskRead()
 	// The attempt above has started the disk read, so on a busy store it ends while the other goroutines run.
 	runtime.Gosched()
 	byteCount, err := len(buffer), error(nil)

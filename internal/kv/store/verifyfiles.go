@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
@@ -73,7 +74,7 @@ func (e *engine) verifyTableFile(ctx context.Context, path string, options sstab
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(&pacedReader{File: file, ctx: ctx, burst: e.newBurst()})
+	readable, err := sstable.NewSimpleReadable(&pacedReader{File: file, ctx: ctx, task: e.cpu.NewTask(cpushare.Interactive)})
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
@@ -110,14 +111,14 @@ func verifyValueBlocks(ctx context.Context, reader *sstable.Reader) error {
 // pacedReader yields between its reads, and fails them once ctx ends.
 type pacedReader struct {
 	vfs.File
-	ctx   context.Context
-	burst burst
+	ctx  context.Context
+	task cpushare.Task
 }
 
 func (r *pacedReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	if err := r.ctx.Err(); err != nil {
 		return 0, err
 	}
-	r.burst.yieldIfDue()
+	r.task.Checkpoint()
 	return r.File.ReadAt(buffer, offset)
 }

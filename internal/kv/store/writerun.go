@@ -29,6 +29,7 @@ func newWriteRun(database *storage.Database, gate *statemachine.MemoryGate) *wri
 // apply applies the first entries, answers their proposals, and returns their count.
 func (run *writeRun) apply(r *replica, entries []multiraft.Entry) (count int) {
 	run.replica = r
+	r.store.cpu.RecordRequest()
 	count, err := run.prepare(entries)
 	count = r.applyUnlessStopped(&entries[0], func() (int, error) {
 		if err != nil {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
@@ -51,6 +52,8 @@ type Config struct {
 	MaxConnections int
 	// MemoryBytes limits what statements, results and open transactions hold together; zero means 1 GiB.
 	MemoryBytes int64
+	// CPU configures the scheduling of costly statements.
+	CPU cpushare.Config
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -110,9 +113,11 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	if err := kv.LoadRoutes(ctx); err != nil {
 		return nil, fmt.Errorf("open router: load the partition map from %v: %w", config.Controllers, err)
 	}
+	cpu := cpushare.NewScheduler(config.CPU)
+	cpu.RegisterMetrics(config.Metrics)
 	engine, err := sqlengine.New(ctx, sqlengine.Config{
 		KV: kv, Controller: controller, Watcher: watcher, Logger: logger, RootPassword: config.RootPassword,
-		AllowsRemoteRoot: config.AllowsRemoteRoot, RequiresRootPassword: config.RequiresRootPassword,
+		AllowsRemoteRoot: config.AllowsRemoteRoot, RequiresRootPassword: config.RequiresRootPassword, CPU: cpu,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open router: %w", err)

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
@@ -65,6 +66,8 @@ type Config struct {
 	// StatementMemoryBytes defaults to DefaultStatementMemoryBytes.
 	StatementMemoryBytes int
 	Logger               *slog.Logger
+	// CPU, if not nil, schedules the costly statements.
+	CPU *cpushare.Scheduler
 }
 
 // Engine is safe for concurrent use. It has no goroutines.
@@ -73,6 +76,7 @@ type Engine struct {
 	controller           *controlclient.Client
 	watcher              *controlclient.Watcher
 	logger               *slog.Logger
+	cpu                  *cpushare.Scheduler
 	startTime            time.Time
 	statementMemoryBytes int
 	accounts             atomic.Pointer[accountsVersion]
@@ -88,7 +92,7 @@ type Engine struct {
 
 // New returns an Engine. In a new cluster it creates the root account.
 func New(ctx context.Context, config Config) (*Engine, error) {
-	e := &Engine{kv: config.KV, controller: config.Controller, watcher: config.Watcher, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), startTime: time.Now()}
+	e := &Engine{kv: config.KV, controller: config.Controller, cpu: config.CPU, watcher: config.Watcher, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), startTime: time.Now()}
 	e.statementMemoryBytes = cmp.Or(config.StatementMemoryBytes, DefaultStatementMemoryBytes)
 	e.requiresRootPassword = config.RequiresRootPassword
 	if err := e.initializeAccounts(ctx, config); err != nil {

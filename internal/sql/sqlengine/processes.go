@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
@@ -38,6 +39,8 @@ type activity struct {
 
 	// ctx is shared by the statements up to the next KILL QUERY, so that none has to allocate one.
 	ctx context.Context
+	// cost, which is part of ctx, classifies the running statement.
+	cost *cpushare.Statement
 
 	mu          sync.Mutex
 	database    string             // Guarded by mu.
@@ -64,7 +67,8 @@ func (s *Session) StartStatement(connection context.Context, startTime time.Time
 	if a.setStartTime(startTime); a.ctx == nil || a.ctx.Err() != nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.ctx, a.cancel = context.WithCancel(connection)
+		a.cost = s.engine.cpu.NewStatement()
+		a.ctx, a.cancel = context.WithCancel(cpushare.WithStatement(connection, a.cost))
 	}
 	return a.ctx
 }
@@ -73,6 +77,7 @@ func (s *Session) StartStatement(connection context.Context, startTime time.Time
 func (s *Session) EndStatement() {
 	s.activity.hasWrites.Store(s.hasWrites())
 	s.activity.runningNumber.Store(0)
+	s.activity.cost.End()
 }
 
 // GetStatementContext returns the result of the latest StartStatement.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -65,9 +66,9 @@ type Environment struct {
 	err           error
 	reservedBytes int
 	// keyTreeBytes is the part of reservedBytes that ReserveKeyTrees has added.
-	keyTreeBytes int
-	checkCount   int
-	nodeCount    int
+	keyTreeBytes              int
+	checkCount, slowStepCount int
+	nodeCount                 int
 	// unreservedColumnCount counts the columns that ReserveColumns has not charged yet.
 	unreservedColumnCount int
 }
@@ -97,6 +98,7 @@ func (e *Environment) CheckInterrupt() error {
 	if e.checkCount++; e.checkCount%checkInterval != 0 {
 		return nil
 	}
+	cpushare.FindStatement(e.Context).CountSteps(checkInterval)
 	return e.Context.Err()
 }
 

@@ -1,11 +1,20 @@
 package scalar
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
+)
+
+const slowStepsPerCount = 16
 
 // CheckContext is CheckInterrupt for a step that may be slow, and so checks at every call.
 func (e *Environment) CheckContext() error {
 	if e.Context == nil {
 		return nil // A template is being compiled.
+	}
+	if e.slowStepCount++; e.slowStepCount%slowStepsPerCount == 0 {
+		cpushare.FindStatement(e.Context).CountSteps(slowStepsPerCount)
 	}
 	return e.Context.Err()
 }

@@ -1,0 +1,154 @@
+package cpushare
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const stepDuration = 50 * time.Microsecond
+
+// simulatedProcess has one CPU on synctest's clock, where a computation is a sleep.
+type simulatedProcess struct {
+	*Scheduler
+	cpuTime, diskReadCount        atomic.Int64
+	runningCount, maxRunningCount atomic.Int64
+	tasks                         sync.WaitGroup
+	ctx                           context.Context
+}
+
+// runProcess runs the tasks that start adds for 2 s, beside requests that take requestShare of the CPU.
+func runProcess(t *testing.T, requestShare float64, start func(*simulatedProcess)) *simulatedProcess {
+	p := &simulatedProcess{}
+	synctest.Test(t, func(t *testing.T) {
+		p.Scheduler = NewScheduler(Config{
+			CPULimit: 1, GetCPUTime: func() time.Duration { return time.Duration(p.cpuTime.Load()) },
+			CountDiskReads: func() int { return int(p.diskReadCount.Load()) },
+		})
+		var cancel context.CancelFunc
+		p.ctx, cancel = context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		start(p)
+		for ; requestShare > 0 && p.ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			p.RecordRequest()
+			p.cpuTime.Add(int64(scale(time.Millisecond, requestShare)))
+		}
+		p.tasks.Wait()
+	})
+	return p
+}
+
+func (p *simulatedProcess) compute() {
+	if count := p.runningCount.Add(1); count > p.maxRunningCount.Load() {
+		p.maxRunningCount.Store(count)
+	}
+	time.Sleep(stepDuration)
+	p.cpuTime.Add(int64(stepDuration))
+	p.runningCount.Add(-1)
+}
+
+// startTasks returns the steps of each task, which are valid once runProcess has returned.
+func (p *simulatedProcess) startTasks(class Class, count int, step func()) []int {
+	stepCounts := make([]int, count)
+	for index := range stepCounts {
+		p.tasks.Go(func() {
+			task := p.NewTask(class)
+			defer task.Pause()
+			for task.Checkpoint(); p.ctx.Err() == nil; task.Checkpoint() {
+				step()
+				stepCounts[index]++
+			}
+		})
+	}
+	return stepCounts
+}
+
+func getShare(stepCounts ...int) (share float64) {
+	for _, count := range stepCounts {
+		share += float64(count) * stepDuration.Seconds() / 2
+	}
+	return share
+}
+
+func TestShareFollowsTheRequests(t *testing.T) {
+	for requestShare, expected := range map[float64]float64{0: 1, 0.01: 0.79, 0.5: 0.3, 0.95: minShare} {
+		var stepCounts []int
+		p := runProcess(t, requestShare, func(p *simulatedProcess) { stepCounts = p.startTasks(Bulk, 16, p.compute) })
+		require.InDelta(t, expected, getShare(stepCounts...), 0.04, "request share %v", requestShare)
+		require.EqualValues(t, 1, p.maxRunningCount.Load())
+		for _, count := range stepCounts {
+			require.InEpsilon(t, stepCounts[0], count, 0.1)
+		}
+	}
+}
+
+func TestClassesShareEqually(t *testing.T) {
+	for _, counts := range [][2]int{{16, 1}, {1, 16}} {
+		var bulkSteps, backgroundSteps []int
+		runProcess(t, 0.4, func(p *simulatedProcess) {
+			bulkSteps, backgroundSteps = p.startTasks(Bulk, counts[0], p.compute), p.startTasks(Background, counts[1], p.compute)
+		})
+		require.InDelta(t, 0.2, getShare(bulkSteps...), 0.03)
+		require.InDelta(t, 0.2, getShare(backgroundSteps...), 0.03)
+	}
+}
+
+func TestInteractiveTaskWaitsForNoTurn(t *testing.T) {
+	var stepCounts []int
+	runProcess(t, 0.95, func(p *simulatedProcess) {
+		p.startTasks(Bulk, 16, p.compute)
+		stepCounts = p.startTasks(Interactive, 1, p.compute)
+	})
+	require.InDelta(t, 1, getShare(stepCounts...), 0.01)
+}
+
+func TestBlockedTaskLosesItsTurn(t *testing.T) {
+	var stepCounts []int
+	runProcess(t, 0, func(p *simulatedProcess) {
+		p.startTasks(Bulk, 2, func() { time.Sleep(500 * time.Millisecond) })
+		abandoned := p.NewTask(Bulk)
+		abandoned.Checkpoint()
+		stepCounts = p.startTasks(Bulk, 1, p.compute)
+	})
+	require.InDelta(t, 1, getShare(stepCounts...), 0.03)
+}
+
+func TestDiskReadsOverlap(t *testing.T) {
+	var stepCounts []int
+	runProcess(t, 0.2, func(p *simulatedProcess) {
+		stepCounts = p.startTasks(Bulk, 8, func() {
+			p.diskReadCount.Add(1)
+			p.NotifyDiskRead()
+			time.Sleep(time.Millisecond)
+			p.diskReadCount.Add(-1)
+			p.compute()
+		})
+	})
+	require.Greater(t, getShare(stepCounts...), 0.25, "one task at a time would have a share of 0.05")
+}
+
+func TestStatementBecomesBulkByItsSteps(t *testing.T) {
+	s := NewScheduler(Config{})
+	statement := FindStatement(WithStatement(t.Context(), s.NewStatement()))
+	statement.CountSteps(BulkStepCount - 1)
+	require.False(t, statement.IsBulk())
+	statement.CountSteps(1)
+	require.True(t, statement.IsBulk())
+	statement.End()
+	require.False(t, statement.IsBulk())
+	require.False(t, s.hasRequest.Load())
+	require.Positive(t, s.GetUsedTime(Bulk))
+	require.Empty(t, s.running)
+
+	statement.End()
+	require.True(t, s.hasRequest.Load())
+
+	absent := FindStatement(t.Context())
+	absent.CountSteps(BulkStepCount)
+	require.False(t, absent.IsBulk())
+}

@@ -1,0 +1,105 @@
+package store
+
+import (
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/admission"
+	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
+)
+
+// A read of the tables becomes cpushare.Bulk once it has visited maxInteractiveKeys. An ordered one
+// does so only after maxListCost, because many lists can wait for it. See journal/scheduling-classes.md.
+const (
+	maxInteractiveKeys = 2048
+	maxListCost        = 20 * time.Millisecond
+	// stepsPerSeek applies to keys that may each take a seek.
+	stepsPerSeek = 8
+)
+
+// plannedScan is a confirmed read that needs a goroutine of its own.
+type plannedScan struct {
+	read     *read
+	plan     statemachine.ReadPlan
+	iterator *storage.Iterator
+	task     cpushare.Task
+	// The gate that admits it, which is nil once it counts in gates.demotedCount instead.
+	gate  *admission.Gate
+	queue *admission.Queue
+}
+
+// submitScan takes ownership of iterator. The caller must have entered the store.
+func (q *read) submitScan(plan statemachine.ReadPlan, iterator *storage.Iterator) {
+	s, queues := q.store, &q.replica.queues
+	p := &plannedScan{read: q, plan: plan, iterator: iterator, task: s.cpu.NewTask(cpushare.Interactive), gate: s.gates.scans, queue: &queues.scans}
+	if q.request.IsBulk {
+		q.release() // Its wait is no congestion of the reads.
+		p.task, p.gate, p.queue = s.cpu.NewTask(cpushare.Bulk), s.gates.bulkScans, &queues.bulkScans
+	}
+	p.gate.Submit(p.queue, s.gates.partitionScanLimit, admission.Request{Owner: p})
+}
+
+// Admit implements admission.Owner. Its caller is a task of the store, so the store is not closed.
+func (p *plannedScan) Admit() {
+	p.read.store.tasks.Go(func() {
+		p.plan.OnScannedKey = p.countKey
+		p.task.Checkpoint()
+		p.read.complete(p.plan, p.iterator, nil, nil)
+		if p.task.Pause(); p.gate != nil {
+			p.gate.Release(p.queue, 0)
+		} else {
+			p.read.store.gates.demotedCount.Add(-1)
+		}
+	})
+}
+
+// Shed implements admission.Owner.
+func (p *plannedScan) Shed(isSustained bool) {
+	_ = p.iterator.Close() // An iterator that has read nothing has no error.
+	p.read.Shed(isSustained)
+}
+
+// countKey counts only the keys of an interactive scan as load. Bulk work yields to the requests, so it needs no split.
+func (p *plannedScan) countKey() {
+	if q := p.read; p.task.GetClass() == cpushare.Interactive {
+		isOrdered := q.request.List != nil || q.request.Scan.GetOrder() != protocol.ScanOrder_ORDER_STORAGE
+		if q.scannedKeyCount++; q.scannedKeyCount > maxInteractiveKeys && !isOrdered || p.task.GetCost() > maxListCost {
+			p.demote()
+		}
+	}
+	p.task.CountSteps(stepsPerSeek)
+}
+
+// demote lets another interactive scan start, unless the started bulk scans fill their memory.
+func (p *plannedScan) demote() {
+	g := &p.read.store.gates
+	p.task.SetClass(cpushare.Bulk)
+	if g.demotedCount.Add(1) > g.maxDemotedCount {
+		g.demotedCount.Add(-1)
+		return
+	}
+	p.read.release()
+	p.gate.Release(p.queue, 0)
+	p.gate = nil
+}
+
+// getRequestCPUTime returns the CPU time of the process without that of the bulk work, which yields to the requests.
+func (l *lifecycle) getRequestCPUTime() time.Duration {
+	return l.config.GetCPUTime() - l.cpu.GetUsedTime(cpushare.Bulk)
+}
+
+// newUtilizationReader returns Config.GetCPUUtilization without the bulk work.
+func (l *lifecycle) newUtilizationReader() func() float64 {
+	if l.config.GetCPUUtilization == nil {
+		return nil
+	}
+	lastTime, lastBulkTime := time.Now(), time.Duration(0)
+	return func() float64 {
+		now, bulkTime := time.Now(), l.cpu.GetUsedTime(cpushare.Bulk)
+		bulkCPUs := float64(bulkTime-lastBulkTime) / float64(max(now.Sub(lastTime), 1))
+		lastTime, lastBulkTime = now, bulkTime
+		return max(l.config.GetCPUUtilization()-bulkCPUs/l.config.CPULimit, 0)
+	}
+}
