@@ -27,6 +27,7 @@ const (
 	// names the cluster in every connection.
 	V3 Version = 3
 	// V4 gives each commit a timestamp.
+	// Routers mark the reads of costly statements (ReadRequest.is_bulk).
 	// It keeps AUTO_INCREMENT counters in partitions, and accepts AUTO_ID_CACHE.
 	V4 Version = 4
 
