@@ -46,10 +46,11 @@ func newStoreForgetCommand() *cobra.Command {
 	command.Flags().BoolVar(&isPartial, "partial", false, "accept the risk of an old disk only in partitions that have a majority without the store")
 	command.MarkFlagsMutuallyExclusive("force", "partial")
 	return newAdminCommand(command, func(ctx context.Context, session *adminSession, arguments []string) error {
-		action, outcome := protocol.StoreAction_STORE_ACTION_FORGET, "is gone for good; its replicas are being rebuilt"
 		if isForced {
-			action, outcome = protocol.StoreAction_STORE_ACTION_FORCE_FORGET, "is gone for good; only partitions with a majority are rebuilt"
-		} else if isPartial {
+			return session.forgetStoreByForce(ctx, arguments[0])
+		}
+		action, outcome := protocol.StoreAction_STORE_ACTION_FORGET, "is gone for good; its replicas are being rebuilt"
+		if isPartial {
 			action, outcome = protocol.StoreAction_STORE_ACTION_PARTIAL_FORGET, "is given up where a majority remains, and may return to the other partitions"
 		}
 		if err := session.changeStore(ctx, arguments[0], action); err != nil {

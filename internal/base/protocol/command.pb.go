@@ -818,6 +818,7 @@ type TransactionStep struct {
 	Action      TransactionStep_Action `protobuf:"varint,1,opt,name=action,proto3,enum=hotsplit.TransactionStep_Action" json:"action,omitempty"`
 	Transaction *TransactionRef        `protobuf:"bytes,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// For COMMIT: the spans that hold everything that the transaction prepared.
+	// For RESOLVE_ABORTED, unless empty: it is refused if it would discard a write outside them. That requires cluster version 4.
 	PreparedSpans []*KeySpan `protobuf:"bytes,3,rep,name=prepared_spans,json=preparedSpans,proto3" json:"prepared_spans,omitempty"`
 	// For FORGET: the ids of further transactions. The partition must own all of prepared_spans,
 	// which then hold their primary keys. Requires cluster version 2.
@@ -830,8 +831,11 @@ type TransactionStep struct {
 	ChecksReservations bool `protobuf:"varint,6,opt,name=checks_reservations,json=checksReservations,proto3" json:"checks_reservations,omitempty"`
 	// For RESOLVE_COMMITTED: TransactionRecord.commit_timestamp.
 	CommitTimestamp uint64 `protobuf:"fixed64,7,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For RESOLVE_COMMITTED: an increment without is_applied_in_place is applied in place if the schema refuses
+	// its result. Requires cluster version 4.
+	SkipsNoIncrement bool `protobuf:"varint,8,opt,name=skips_no_increment,json=skipsNoIncrement,proto3" json:"skips_no_increment,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TransactionStep) Reset() {
@@ -911,6 +915,13 @@ func (x *TransactionStep) GetCommitTimestamp() uint64 {
 		return x.CommitTimestamp
 	}
 	return 0
+}
+
+func (x *TransactionStep) GetSkipsNoIncrement() bool {
+	if x != nil {
+		return x.SkipsNoIncrement
+	}
+	return false
 }
 
 // IndexStep processes one page of an index backfill or a purge, from the
@@ -2309,6 +2320,8 @@ type ReadRequest struct {
 	Watch *WatchStep `protobuf:"bytes,60,opt,name=watch,proto3" json:"watch,omitempty"`
 	// Replaces the read of key.
 	TableLock *TableLockCheck `protobuf:"bytes,90,opt,name=table_lock,json=tableLock,proto3" json:"table_lock,omitempty"`
+	// Replaces the scan. Requires cluster version 4.
+	Prepared *PreparedQuery `protobuf:"bytes,110,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	// If nonzero, the keys or the scan are read as of this hlc.Timestamp, or refused with BELOW_HORIZON. Only writes
 	// that were prepared at or below it cause LOCKED. This and the following fields require cluster version 4.
 	ReadTimestamp uint64 `protobuf:"fixed64,70,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
@@ -2472,6 +2485,13 @@ func (x *ReadRequest) GetTableLock() *TableLockCheck {
 	return nil
 }
 
+func (x *ReadRequest) GetPrepared() *PreparedQuery {
+	if x != nil {
+		return x.Prepared
+	}
+	return nil
+}
+
 func (x *ReadRequest) GetReadTimestamp() uint64 {
 	if x != nil {
 		return x.ReadTimestamp
@@ -2500,6 +2520,52 @@ func (x *ReadRequest) GetIsBulk() bool {
 	return false
 }
 
+// PreparedQuery reads prepared_transactions or, with a transaction_id, that one's prepared_writes.
+// The response's resume_key is the end of the partition.
+type PreparedQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId []byte                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreparedQuery) Reset() {
+	*x = PreparedQuery{}
+	mi := &file_command_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreparedQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreparedQuery) ProtoMessage() {}
+
+func (x *PreparedQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreparedQuery.ProtoReflect.Descriptor instead.
+func (*PreparedQuery) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *PreparedQuery) GetTransactionId() []byte {
+	if x != nil {
+		return x.TransactionId
+	}
+	return nil
+}
+
 // WatchStep reads a watch: the keys of the rows that a selection has gained, or whose values it has changed.
 // The response has those after cursor as packed rows, the next cursor, and the end of the watched span as its
 // resume_key. If the replica does not have the watch of cursor, it starts one with another log_id.
@@ -2514,7 +2580,7 @@ type WatchStep struct {
 
 func (x *WatchStep) Reset() {
 	*x = WatchStep{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2592,7 @@ func (x *WatchStep) String() string {
 func (*WatchStep) ProtoMessage() {}
 
 func (x *WatchStep) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2605,7 @@ func (x *WatchStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchStep.ProtoReflect.Descriptor instead.
 func (*WatchStep) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchStep) GetCursor() *ChangeCursor {
@@ -2569,7 +2635,7 @@ type ChangeCursor struct {
 
 func (x *ChangeCursor) Reset() {
 	*x = ChangeCursor{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2647,7 @@ func (x *ChangeCursor) String() string {
 func (*ChangeCursor) ProtoMessage() {}
 
 func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2660,7 @@ func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCursor.ProtoReflect.Descriptor instead.
 func (*ChangeCursor) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeCursor) GetLogId() uint64 {
@@ -2630,7 +2696,7 @@ type ChangeCheck struct {
 
 func (x *ChangeCheck) Reset() {
 	*x = ChangeCheck{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2708,7 @@ func (x *ChangeCheck) String() string {
 func (*ChangeCheck) ProtoMessage() {}
 
 func (x *ChangeCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2721,7 @@ func (x *ChangeCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCheck.ProtoReflect.Descriptor instead.
 func (*ChangeCheck) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeCheck) GetCursor() *ChangeCursor {
@@ -2706,14 +2772,17 @@ type ReadResponse struct {
 	Groups []*RowGroup `protobuf:"bytes,31,rep,name=groups,proto3" json:"groups,omitempty"`
 	Pin    *PinResult  `protobuf:"bytes,50,opt,name=pin,proto3" json:"pin,omitempty"`
 	// The latest clock of a router that may have written the rows, in UnixNano. Zero unless it is ahead of the store's.
-	RouterTime    int64 `protobuf:"fixed64,51,opt,name=router_time,json=routerTime,proto3" json:"router_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RouterTime int64 `protobuf:"fixed64,51,opt,name=router_time,json=routerTime,proto3" json:"router_time,omitempty"`
+	// For PreparedQuery. Each write is text that names an operation, a table and a primary key.
+	PreparedTransactions []*TransactionRef `protobuf:"bytes,110,rep,name=prepared_transactions,json=preparedTransactions,proto3" json:"prepared_transactions,omitempty"`
+	PreparedWrites       []string          `protobuf:"bytes,111,rep,name=prepared_writes,json=preparedWrites,proto3" json:"prepared_writes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2794,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2807,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadResponse) GetFailure() *Failure {
@@ -2874,6 +2943,20 @@ func (x *ReadResponse) GetRouterTime() int64 {
 	return 0
 }
 
+func (x *ReadResponse) GetPreparedTransactions() []*TransactionRef {
+	if x != nil {
+		return x.PreparedTransactions
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetPreparedWrites() []string {
+	if x != nil {
+		return x.PreparedWrites
+	}
+	return nil
+}
+
 // PinResult answers PinStep.PIN. ReadResponse.applied_index is the pin's change index.
 type PinResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2893,7 +2976,7 @@ type PinResult struct {
 
 func (x *PinResult) Reset() {
 	*x = PinResult{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +2988,7 @@ func (x *PinResult) String() string {
 func (*PinResult) ProtoMessage() {}
 
 func (x *PinResult) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +3001,7 @@ func (x *PinResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinResult.ProtoReflect.Descriptor instead.
 func (*PinResult) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PinResult) GetPartition() *Descriptor {
@@ -2979,7 +3062,7 @@ type PreparedWrite struct {
 
 func (x *PreparedWrite) Reset() {
 	*x = PreparedWrite{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2991,7 +3074,7 @@ func (x *PreparedWrite) String() string {
 func (*PreparedWrite) ProtoMessage() {}
 
 func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3004,7 +3087,7 @@ func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
 func (*PreparedWrite) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PreparedWrite) GetKey() []byte {
@@ -3064,7 +3147,7 @@ type PreparedIncrement struct {
 
 func (x *PreparedIncrement) Reset() {
 	*x = PreparedIncrement{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3159,7 @@ func (x *PreparedIncrement) String() string {
 func (*PreparedIncrement) ProtoMessage() {}
 
 func (x *PreparedIncrement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3172,7 @@ func (x *PreparedIncrement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedIncrement.ProtoReflect.Descriptor instead.
 func (*PreparedIncrement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PreparedIncrement) GetUpdate() *Mutation {
@@ -3148,7 +3231,7 @@ type CommittedIncrement struct {
 
 func (x *CommittedIncrement) Reset() {
 	*x = CommittedIncrement{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3243,7 @@ func (x *CommittedIncrement) String() string {
 func (*CommittedIncrement) ProtoMessage() {}
 
 func (x *CommittedIncrement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3256,7 @@ func (x *CommittedIncrement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedIncrement.ProtoReflect.Descriptor instead.
 func (*CommittedIncrement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CommittedIncrement) GetTimestamp() uint64 {
@@ -3216,7 +3299,7 @@ type PreparedFragment struct {
 
 func (x *PreparedFragment) Reset() {
 	*x = PreparedFragment{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3311,7 @@ func (x *PreparedFragment) String() string {
 func (*PreparedFragment) ProtoMessage() {}
 
 func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3324,7 @@ func (x *PreparedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedFragment.ProtoReflect.Descriptor instead.
 func (*PreparedFragment) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PreparedFragment) GetTransaction() *TransactionRef {
@@ -3345,7 +3428,7 @@ const file_command_proto_rawDesc = "" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x03 \x01(\x10R\tstartedAt\"\xf3\x03\n" +
+	"started_at\x18\x03 \x01(\x10R\tstartedAt\"\xa1\x04\n" +
 	"\x0fTransactionStep\x128\n" +
 	"\x06action\x18\x01 \x01(\x0e2 .hotsplit.TransactionStep.ActionR\x06action\x12:\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x128\n" +
@@ -3353,7 +3436,8 @@ const file_command_proto_rawDesc = "" +
 	"\bmore_ids\x18\x04 \x03(\fR\amoreIds\x12*\n" +
 	"\x11only_locks_ranges\x18\x05 \x01(\bR\x0fonlyLocksRanges\x12/\n" +
 	"\x13checks_reservations\x18\x06 \x01(\bR\x12checksReservations\x12)\n" +
-	"\x10commit_timestamp\x18\a \x01(\x06R\x0fcommitTimestamp\"\x8c\x01\n" +
+	"\x10commit_timestamp\x18\a \x01(\x06R\x0fcommitTimestamp\x12,\n" +
+	"\x12skips_no_increment\x18\b \x01(\bR\x10skipsNoIncrement\"\x8c\x01\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPREPARE\x10\x01\x12\n" +
@@ -3484,7 +3568,7 @@ const file_command_proto_rawDesc = "" +
 	"\x10PartialAggregate\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x04R\n" +
 	"valueCount\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xdf\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x94\a\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -3503,12 +3587,15 @@ const file_command_proto_rawDesc = "" +
 	"\x03pin\x182 \x01(\v2\x11.hotsplit.PinStepR\x03pin\x12)\n" +
 	"\x05watch\x18< \x01(\v2\x13.hotsplit.WatchStepR\x05watch\x127\n" +
 	"\n" +
-	"table_lock\x18Z \x01(\v2\x18.hotsplit.TableLockCheckR\ttableLock\x12%\n" +
+	"table_lock\x18Z \x01(\v2\x18.hotsplit.TableLockCheckR\ttableLock\x123\n" +
+	"\bprepared\x18n \x01(\v2\x17.hotsplit.PreparedQueryR\bprepared\x12%\n" +
 	"\x0eread_timestamp\x18F \x01(\x06R\rreadTimestamp\x12\x1d\n" +
 	"\n" +
 	"read_table\x18G \x01(\fR\treadTable\x12'\n" +
 	"\x0fretains_history\x18H \x01(\bR\x0eretainsHistory\x12\x17\n" +
-	"\ais_bulk\x18I \x01(\bR\x06isBulk\"S\n" +
+	"\ais_bulk\x18I \x01(\bR\x06isBulk\"6\n" +
+	"\rPreparedQuery\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\"S\n" +
 	"\tWatchStep\x12.\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x12\x16\n" +
 	"\x06closes\x18\x02 \x01(\bR\x06closes\"d\n" +
@@ -3520,7 +3607,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x123\n" +
 	"\n" +
 	"selections\x18\x02 \x03(\v2\x13.hotsplit.SelectionR\n" +
-	"selectionsJ\x04\b\x03\x10\x04\"\x84\x06\n" +
+	"selectionsJ\x04\b\x03\x10\x04\"\xfc\x06\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
@@ -3544,7 +3631,9 @@ const file_command_proto_rawDesc = "" +
 	"\x06groups\x18\x1f \x03(\v2\x12.hotsplit.RowGroupR\x06groups\x12%\n" +
 	"\x03pin\x182 \x01(\v2\x13.hotsplit.PinResultR\x03pin\x12\x1f\n" +
 	"\vrouter_time\x183 \x01(\x10R\n" +
-	"routerTime\"\xf9\x02\n" +
+	"routerTime\x12M\n" +
+	"\x15prepared_transactions\x18n \x03(\v2\x18.hotsplit.TransactionRefR\x14preparedTransactions\x12'\n" +
+	"\x0fprepared_writes\x18o \x03(\tR\x0epreparedWrites\"\xf9\x02\n" +
 	"\tPinResult\x122\n" +
 	"\tpartition\x18\x01 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12.\n" +
@@ -3616,7 +3705,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_command_proto_goTypes = []any{
 	(MutationKind)(0),           // 0: hotsplit.MutationKind
 	(ScanOrder)(0),              // 1: hotsplit.ScanOrder
@@ -3645,33 +3734,34 @@ var file_command_proto_goTypes = []any{
 	(*RowGroup)(nil),            // 24: hotsplit.RowGroup
 	(*PartialAggregate)(nil),    // 25: hotsplit.PartialAggregate
 	(*ReadRequest)(nil),         // 26: hotsplit.ReadRequest
-	(*WatchStep)(nil),           // 27: hotsplit.WatchStep
-	(*ChangeCursor)(nil),        // 28: hotsplit.ChangeCursor
-	(*ChangeCheck)(nil),         // 29: hotsplit.ChangeCheck
-	(*ReadResponse)(nil),        // 30: hotsplit.ReadResponse
-	(*PinResult)(nil),           // 31: hotsplit.PinResult
-	(*PreparedWrite)(nil),       // 32: hotsplit.PreparedWrite
-	(*PreparedIncrement)(nil),   // 33: hotsplit.PreparedIncrement
-	(*CommittedIncrement)(nil),  // 34: hotsplit.CommittedIncrement
-	(*PreparedFragment)(nil),    // 35: hotsplit.PreparedFragment
-	nil,                         // 36: hotsplit.PinResult.TableVersionsEntry
-	(*ColumnIncrement)(nil),     // 37: hotsplit.ColumnIncrement
-	(*Table)(nil),               // 38: hotsplit.Table
-	(*BarrierStep)(nil),         // 39: hotsplit.BarrierStep
-	(*CeilingStep)(nil),         // 40: hotsplit.CeilingStep
-	(*TableLockStep)(nil),       // 41: hotsplit.TableLockStep
-	(*Failure)(nil),             // 42: hotsplit.Failure
-	(*BarrierResult)(nil),       // 43: hotsplit.BarrierResult
-	(*ListStep)(nil),            // 44: hotsplit.ListStep
-	(*PinStep)(nil),             // 45: hotsplit.PinStep
-	(*TableLockCheck)(nil),      // 46: hotsplit.TableLockCheck
-	(*TermReport)(nil),          // 47: hotsplit.TermReport
-	(*ListResult)(nil),          // 48: hotsplit.ListResult
-	(*Descriptor)(nil),          // 49: hotsplit.Descriptor
+	(*PreparedQuery)(nil),       // 27: hotsplit.PreparedQuery
+	(*WatchStep)(nil),           // 28: hotsplit.WatchStep
+	(*ChangeCursor)(nil),        // 29: hotsplit.ChangeCursor
+	(*ChangeCheck)(nil),         // 30: hotsplit.ChangeCheck
+	(*ReadResponse)(nil),        // 31: hotsplit.ReadResponse
+	(*PinResult)(nil),           // 32: hotsplit.PinResult
+	(*PreparedWrite)(nil),       // 33: hotsplit.PreparedWrite
+	(*PreparedIncrement)(nil),   // 34: hotsplit.PreparedIncrement
+	(*CommittedIncrement)(nil),  // 35: hotsplit.CommittedIncrement
+	(*PreparedFragment)(nil),    // 36: hotsplit.PreparedFragment
+	nil,                         // 37: hotsplit.PinResult.TableVersionsEntry
+	(*ColumnIncrement)(nil),     // 38: hotsplit.ColumnIncrement
+	(*Table)(nil),               // 39: hotsplit.Table
+	(*BarrierStep)(nil),         // 40: hotsplit.BarrierStep
+	(*CeilingStep)(nil),         // 41: hotsplit.CeilingStep
+	(*TableLockStep)(nil),       // 42: hotsplit.TableLockStep
+	(*Failure)(nil),             // 43: hotsplit.Failure
+	(*BarrierResult)(nil),       // 44: hotsplit.BarrierResult
+	(*ListStep)(nil),            // 45: hotsplit.ListStep
+	(*PinStep)(nil),             // 46: hotsplit.PinStep
+	(*TableLockCheck)(nil),      // 47: hotsplit.TableLockCheck
+	(*TermReport)(nil),          // 48: hotsplit.TermReport
+	(*ListResult)(nil),          // 49: hotsplit.ListResult
+	(*Descriptor)(nil),          // 50: hotsplit.Descriptor
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
-	37, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
+	38, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
 	7,  // 2: hotsplit.RowCheck.digest:type_name -> hotsplit.Digest
 	6,  // 3: hotsplit.RangeCheck.selection:type_name -> hotsplit.Selection
 	7,  // 4: hotsplit.RangeCheck.digest:type_name -> hotsplit.Digest
@@ -3682,25 +3772,25 @@ var file_command_proto_depIdxs = []int32{
 	8,  // 9: hotsplit.WriteRequest.row_checks:type_name -> hotsplit.RowCheck
 	9,  // 10: hotsplit.WriteRequest.range_checks:type_name -> hotsplit.RangeCheck
 	11, // 11: hotsplit.WriteRequest.step:type_name -> hotsplit.TransactionStep
-	38, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
+	39, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
 	12, // 13: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
 	12, // 14: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
 	13, // 15: hotsplit.WriteRequest.history:type_name -> hotsplit.HistoryStep
-	39, // 16: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
-	40, // 17: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
-	41, // 18: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
+	40, // 16: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
+	41, // 17: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
+	42, // 18: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
 	14, // 19: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
 	10, // 20: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
 	16, // 21: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
 	17, // 22: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
 	10, // 23: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
 	5,  // 24: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	42, // 25: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	43, // 25: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
 	18, // 26: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
 	7,  // 27: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
 	19, // 28: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
 	16, // 29: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
-	43, // 30: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
+	44, // 30: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
 	14, // 31: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
 	6,  // 32: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
 	1,  // 33: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
@@ -3710,38 +3800,40 @@ var file_command_proto_depIdxs = []int32{
 	25, // 37: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
 	21, // 38: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
 	17, // 39: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
-	28, // 40: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
-	29, // 41: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	44, // 42: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
-	45, // 43: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
-	27, // 44: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
-	46, // 45: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
-	28, // 46: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
-	28, // 47: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
-	6,  // 48: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	42, // 49: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	18, // 50: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	7,  // 51: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	28, // 52: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	47, // 53: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	48, // 54: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
-	24, // 55: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
-	31, // 56: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
-	49, // 57: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
-	16, // 58: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
-	36, // 59: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
-	33, // 60: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
-	4,  // 61: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	34, // 62: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
-	37, // 63: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
-	10, // 64: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	32, // 65: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	6,  // 66: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	29, // 40: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
+	30, // 41: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
+	45, // 42: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	46, // 43: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
+	28, // 44: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
+	47, // 45: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
+	27, // 46: hotsplit.ReadRequest.prepared:type_name -> hotsplit.PreparedQuery
+	29, // 47: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
+	29, // 48: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
+	6,  // 49: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
+	43, // 50: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	18, // 51: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	7,  // 52: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	29, // 53: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
+	48, // 54: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	49, // 55: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	24, // 56: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
+	32, // 57: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
+	10, // 58: hotsplit.ReadResponse.prepared_transactions:type_name -> hotsplit.TransactionRef
+	50, // 59: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
+	16, // 60: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
+	37, // 61: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
+	34, // 62: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	4,  // 63: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	35, // 64: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
+	38, // 65: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
+	10, // 66: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	33, // 67: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	6,  // 68: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3774,7 +3866,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

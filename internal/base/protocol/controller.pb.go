@@ -3640,7 +3640,7 @@ type ClusterEvent struct {
 	EventId uint64 `protobuf:"varint,1,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
 	// When the operation ended.
 	UnixNanoseconds int64 `protobuf:"varint,2,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	// "split", "merge", "move", "leader", "schema", "store", "controller", "router" or "settings".
+	// "split", "merge", "move", "leader", "schema", "store", "in-doubt", "controller", "router" or "settings".
 	Kind                string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	GroupId             uint32 `protobuf:"varint,4,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	PartitionId         uint64 `protobuf:"varint,5,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`

@@ -2,6 +2,7 @@ package controlclient
 
 import (
 	"context"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -79,6 +80,11 @@ func (c *Client) ChangePartitions(ctx context.Context, request *protocol.ChangeP
 func (c *Client) ChangeStore(ctx context.Context, store string, action protocol.StoreAction) error {
 	_, err := callLeader[protocol.ControllerAck](ctx, c, protocol.MethodChangeStore, requestTimeout, &protocol.ChangeStoreRequest{Store: store, Action: action})
 	return err
+}
+
+// ResolveInDoubt ends the prepared transactions whose primary key is in a lost partition. Events name their rows.
+func (c *Client) ResolveInDoubt(ctx context.Context) (*protocol.ResolveInDoubtResponse, error) {
+	return callLeader[protocol.ResolveInDoubtResponse](ctx, c, protocol.MethodResolveInDoubt, time.Minute, &protocol.ResolveInDoubtRequest{})
 }
 
 // SetSettings replaces all cluster settings.

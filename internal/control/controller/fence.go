@@ -151,6 +151,13 @@ func (j *schemaJob) fenceTables() error {
 			return err
 		}
 	}
+	// DropTable skips a lost partition. Once its group is deleted, routers would abort the transactions that it decided.
+	j.state.mu.Lock()
+	deletesLostPartition := slices.ContainsFunc(record.DroppedGroupIds, func(id uint32) bool { return j.state.findLostPartitionOfGroup(id) != nil })
+	j.state.mu.Unlock()
+	if deletesLostPartition {
+		return j.runStep(func() bool { return true }, j.state.resolveAllInDoubt)
+	}
 	return nil
 }
 

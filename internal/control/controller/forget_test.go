@@ -155,3 +155,18 @@ func TestControllerThatCrashesDuringItsRemovalVotesUntilItEnds(t *testing.T) {
 		require.NoError(c.t, c.changeSchema(newCreateDatabase("shop")))
 	})
 }
+
+func TestHeartbeatResponseListsForgottenAndRemovedStores(t *testing.T) {
+	runCluster(t, 4, func(c *testCluster) {
+		recipient, forgotten, removed := c.stores[0], c.stores[1], c.stores[2]
+		for _, node := range c.stores[:3] {
+			node.kill()
+		}
+		c.waitForStoreState(removed, protocol.StoreState_STORE_DOWN)
+		require.NoError(c.t, c.changeStore(forgotten, protocol.StoreAction_STORE_ACTION_FORGET))
+		require.NoError(c.t, c.changeStore(removed, protocol.StoreAction_STORE_ACTION_REMOVE))
+		response, err := c.client.SendHeartbeat(c.ctx, &protocol.StoreHeartbeatRequest{Identity: recipient.identity})
+		require.NoError(c.t, err)
+		require.ElementsMatch(c.t, []uint64{forgotten.identity.StoreId, removed.identity.StoreId}, response.ForgottenStoreIds)
+	})
+}

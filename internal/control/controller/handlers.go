@@ -48,6 +48,7 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, protocol.MethodChangeSchema, withCatalogCopy(bindPart(getJobs, (*jobRunner).changeSchema)))
 	handleOnLeader(c, protocol.MethodChangePartitions, bindPart(getJobs, (*jobRunner).changePartitions))
 	handleOnLeader(c, protocol.MethodChangeStore, bindPart(getStoreHandler, (*storeHandler).changeStore))
+	handleOnLeader(c, protocol.MethodResolveInDoubt, bindPart(getState, (*clusterState).serveResolveInDoubt))
 	handleOnLeader(c, protocol.MethodGetStatus, bindPart(getMonitor, (*monitor).getStatus))
 	handleOnLeader(c, protocol.MethodListPartitions, bindPart(getState, (*clusterState).listPartitions))
 	handleOnLeader(c, protocol.MethodListHotValues, bindPart(getHotValues, (*hotValueTable).listHotValues))

@@ -9,10 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
@@ -75,36 +72,5 @@ func TestRowCheckWithALostPartitionIsRefused(t *testing.T) {
 		require.ErrorContains(c.t, <-result, "is lost")
 		require.True(c.t, c.getTable("orders").Table.Columns[2].Nullable)
 		require.NoError(c.t, c.changeSchema(newRenameTable(table.Id, "renamed")))
-	})
-}
-
-func TestRowWhoseCommitRecordIsLost(t *testing.T) {
-	runCluster(t, 5, func(c *testCluster) {
-		orders, archive := c.createTable("orders", "", 1), c.createArchive()
-		c.loseWrites(isResolution)
-		row := c.newMutation(kvclient.Insert, archive, 1, 1)
-		_, err := c.rows.Mutate(c.ctx, c.newMutation(kvclient.Insert, orders, 1, 1), row)
-		require.NoError(c.t, err)
-		lostStores := c.listOtherStores(archive)
-		for _, node := range lostStores {
-			node.kill()
-		}
-		time.Sleep(outageDuration)
-		c.network.SetInterceptor(nil)
-		for _, node := range lostStores {
-			c.forgetStore(node)
-		}
-		time.Sleep(outageDuration)
-		knownissue.Expect(c.t, "forced_forget_leaves_rows_locked", func() error {
-			_, err := c.rows.Get(c.ctx, archive, row.Key)
-			if sqlerror.HasCode(err, sqlerror.Retryable) {
-				return knownissue.NewViolation("a row of a surviving partition cannot be read: %v", err)
-			}
-			return err
-		})
-		rename := newRenameTable(archive.Table.Id, "renamed")
-		require.NoError(c.t, c.changeSchema(rename))
-		_, err = c.rows.Get(c.ctx, c.getTable("renamed"), row.Key)
-		require.NoError(c.t, err)
 	})
 }

@@ -24,6 +24,7 @@ type clusterState struct {
 	routers   *routerReports
 
 	updateLock    semaphore // Held by commitUpdate.
+	inDoubtLock   semaphore // Held by resolveInDoubt.
 	planRequests  signal
 	flushRequests signal
 
@@ -51,6 +52,7 @@ func newClusterState(term *leaderTerm) *clusterState {
 		watchers:       newWatchHub(term.clusterID, term.term, term.listControllerAddresses),
 		routers:        newRouterReports(),
 		updateLock:     make(semaphore, 1),
+		inDoubtLock:    make(semaphore, 1),
 		planRequests:   make(signal, 1),
 		flushRequests:  make(signal, 1),
 		groups:         map[uint32]*protocol.GroupRecord{},

@@ -8,7 +8,7 @@ import (
 )
 
 // LostPartitionFinder is a Directory that knows which partitions the operator has given up.
-// A Client with such a Directory skips them in schema changes and in the resolution of transactions.
+// A Client with such a Directory skips them in schema changes and in the resolution of decided transactions.
 type LostPartitionFinder interface {
 	// FindLostPartition returns the partition of key if its forgotten stores leave it no quorum, or nil.
 	FindLostPartition(key []byte) *protocol.Descriptor

@@ -78,6 +78,9 @@ func (c *Client) WriteIdempotent(op *Operation, request *protocol.WriteRequest, 
 		err := e.run(op)
 		switch {
 		case err != nil:
+			if request.GetStep().GetAction() == protocol.TransactionStep_ABORT {
+				break // A lost partition may have recorded a commit.
+			}
 			if resumeKey := c.SkipLostPartition(op, request.Key, err); resumeKey != nil {
 				return &protocol.WriteResponse{ResumeKey: resumeKey}, nil
 			}

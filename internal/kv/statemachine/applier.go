@@ -68,11 +68,12 @@ type evaluation struct {
 
 	sharedKeys [][]byte // The readKeys that a successful prepare does not write.
 
-	transactionID []byte // Its own locks do not block the request.
-	isPreparing   bool
-	isInserting   bool                      // Set while an insert is evaluated.
-	readKeys      [][]byte                  // Collected only if isPreparing.
-	increments    []*protocol.PreparedWrite // Those that the request prepares, or commits into a batch.
+	transactionID    []byte // Its own locks do not block the request.
+	isPreparing      bool
+	skipsNoIncrement bool                      // See protocol.TransactionStep.
+	isInserting      bool                      // Set while an insert is evaluated.
+	readKeys         [][]byte                  // Collected only if isPreparing.
+	increments       []*protocol.PreparedWrite // Those that the request prepares, or commits into a batch.
 }
 
 // NewApplier returns an Applier for database.

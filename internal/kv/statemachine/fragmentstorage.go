@@ -129,8 +129,15 @@ func (s *State) finishLoadedFragment() {
 
 // readFragment returns what reader has saved of abridged, in the metadata span that starts at prefix.
 func readFragment(reader storage.Reader, prefix []byte, abridged *protocol.PreparedFragment) (*protocol.PreparedFragment, error) {
+	return decodeFragmentParts(func(span storage.Span) (*storage.Iterator, error) { return storage.NewSpanIterator(reader, span) }, prefix, abridged)
+}
+
+// decodeFragmentParts is readFragment from an iterator that openIterator returns.
+func decodeFragmentParts(
+	openIterator func(storage.Span) (*storage.Iterator, error), prefix []byte, abridged *protocol.PreparedFragment,
+) (*protocol.PreparedFragment, error) {
 	start := slices.Concat(prefix, []byte{kindPrepared}, abridged.Transaction.Id)
-	iterator, err := storage.NewSpanIterator(reader, storage.Span{Start: start, End: hashvector.GetPrefixEnd(start)})
+	iterator, err := openIterator(storage.Span{Start: start, End: hashvector.GetPrefixEnd(start)})
 	if err != nil {
 		return nil, err
 	}

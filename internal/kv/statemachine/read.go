@@ -33,6 +33,7 @@ type ReadPlan struct {
 	list        *listPlan              // Nil unless the request is a ListStep.
 	cursor      *protocol.ChangeCursor // Nil unless the request tracks changes.
 	changes     *changePlan            // Nil unless the request is a ChangeCheck.
+	prepared    *preparedPlan          // Nil unless the request is a PreparedQuery.
 	cacheMiss   CacheMiss              // Receives the row of a point read of one key.
 	ceilingMiss CacheMiss              // Receives the ceiling that probePrefix finds.
 	generations []storage.Generation   // Those whose undo records the read needs.
@@ -65,6 +66,10 @@ func (s *State) planCurrentRead(partition *protocol.Descriptor, request *protoco
 	switch {
 	case request.Scan == nil:
 		plan.schema, err = s.getSchemaForKey(request.TableId, request.TableVersion, request.Key)
+	case request.Prepared != nil:
+		var response *protocol.ReadResponse
+		plan.prepared, response = s.planPreparedQuery(partition, request.Prepared)
+		return plan, response
 	case !bytes.Equal(request.Key, request.Scan.Selection.GetStart()):
 		err = newInvalidRequest("scan starts at %x, not at the request's key %x", request.Scan.Selection.GetStart(), request.Key)
 	default:
@@ -199,6 +204,8 @@ func (p ReadPlan) Execute(iterator *storage.Iterator) (response *protocol.ReadRe
 		iterator.SetTimestamp(hlc.Timestamp(p.request.ReadTimestamp), p.generations)
 	}
 	switch scan := p.request.Scan; {
+	case p.prepared != nil:
+		return p.prepared.describeWrites(iterator)
 	case p.changes != nil:
 		isChanged, err := p.changes.findChange(iterator)
 		return &protocol.ReadResponse{IsUnchanged: !isChanged}, err

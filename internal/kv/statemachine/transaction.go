@@ -144,7 +144,12 @@ func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protoco
 		response.ResumeKey = a.current.partition.End
 		isCommitted := action == protocol.TransactionStep_RESOLVE_COMMITTED
 		if isCommitted {
-			a.Timestamp = hlc.Timestamp(request.GetStep().CommitTimestamp)
+			a.Timestamp, a.current.skipsNoIncrement = hlc.Timestamp(request.GetStep().CommitTimestamp), request.GetStep().SkipsNoIncrement
+		}
+		if action == protocol.TransactionStep_RESOLVE_ABORTED {
+			if err := state.checkDiscardedKeys(request.GetStep()); err != nil {
+				return err
+			}
 		}
 		if err := a.resolveFragment(transaction.Id, isCommitted); err != nil {
 			return err

@@ -192,6 +192,7 @@ func (s *Store) registerHandlers(server *transport.Server) {
 	})
 	handleTask(s, server, protocol.MethodRetainHistory, s.serveRetainHistory)
 	handleTask(s, server, protocol.MethodInspect, s.inspect)
+	handleTask(s, server, protocol.MethodFindRecords, s.findRecords)
 	handleTask(s, server, protocol.MethodSurvey, s.serveSurvey)
 	handleTask(s, server, protocol.MethodExport, s.exports.serveExport)
 	handleTask(s, server, protocol.MethodPin, s.exports.servePin)
