@@ -30,8 +30,10 @@ A directory of format 3 gives up its start ballast first, because raising the fo
 
 ## What remains
 
-- Old log entries must apply as they did, so an increment that version 2 prepared is still skipped if its schema refuses the result.
-  A leader refuses schema changes until such increments are resolved; one that the old release already applied remains a known issue.
-- A promoted key never stored its name. The upgrade and the restore mark all old tables, and a conditional drop of an unknown name is refused.
-  Tables that passed through eff73624 cannot be told from its own, and marking those would break every idempotent migration.
+- Old log entries must apply as they did. So a resolution at version 4 carries a flag, with which an increment of version 2 is applied in place if its schema
+  refuses the result. The sender sets it, because a store may not know the new version yet. Such a row can pass 1 MiB by some bytes, which backups accept.
+  While a cluster is at version 3 the old rule holds, and a leader refuses schema changes until such increments are resolved.
+- A promoted key never stored its name, and a conditional drop of an unknown name is refused in marked tables. At first only direct upgrades and restores marked them,
+  to spare idempotent migrations; tables that passed through eff73624 kept the silent failure. The event log cannot tell those apart: it is truncated, and omits restores.
+  So all tables from below version 4 are marked, and ``ALTER INDEX `PRIMARY` VISIBLE``, which has no effect in MySQL, clears the mark.
 - `AddColumn`, `CreateIndex`, `DropIndex` and `UpdateTable` requests now come only from tests. Their saved jobs must still resume.

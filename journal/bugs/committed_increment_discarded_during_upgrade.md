@@ -22,7 +22,7 @@ through a new router, 218 through both and 2,257 through an old one, without a f
 Through an old router, the leader's check took that benchmark from 4,400–4,700 to 3,900–4,100 orders/s. With its table treated as one of large rows, it made 76 to 93, and a fifth of the carts timed out,
 because the holders of a shared batch lock polled for the row. So the leader also makes batch locks exclusive while it unmarks: 120 to 243 orders/s, with 0 to 52 failures in 5 s.
 
-**Still open.** An increment of an old router can be skipped while an old store leads its partition.
+**Left open, until [rolling upgrades from version 2 ended](../old-cluster-versions.md).** An increment of an old router can be skipped while an old store leads its partition.
 
 - For two increments that together pass 1 MiB, no fix is possible. The old router and the old leader commit both entries without a new node, and a new follower that applied them differently would diverge.
 - For an added column, a new controller could refuse every `ADD COLUMN` on a table of large rows until the stores are new. That was not built: it would refuse the statement for any table with a JSON column,
@@ -30,4 +30,4 @@ because the holders of a shared batch lock polled for the row. So the leader als
 
 **Tests.** `TestCommittedIncrementSurvivesAddedColumnAtEveryVersion` in `kvclient`, `TestTypeChangeIsRefusedDuringAnUpgrade` in `controller`.
 `legacyincrements_test.go` in `statemachine`, and `TestLegacyIncrementIsUnmarkedInRequestAndLog` in `store`.
-`TestCommittedIncrementSurvivesSchemaChangeDuringAnUpgrade` in `statemachine` applies the entries of an old leader, and shows the open part.
+`TestCommittedIncrementSurvivesSchemaChangeDuringAnUpgrade` in `statemachine` applies the entries of an old leader.

@@ -19,14 +19,17 @@ import (
 )
 
 func TestUpgradeOfKilledCluster(t *testing.T) {
-	for _, version := range []clusterversion.Version{clusterversion.V1, clusterversion.V2} {
+	for _, version := range []clusterversion.Version{clusterversion.V1, clusterversion.V2, clusterversion.V3} {
 		t.Run(releaseCommits[version], func(t *testing.T) {
+			t.Parallel()
 			c := clustertest.Start(t, cluster.Options{Executable: buildRelease(t, version), ControllerCount: 1})
 			c.Execute(c.OpenDatabase(0, "shop"), "CREATE TABLE promoted (a INT NOT NULL, UNIQUE KEY by_a (a))",
 				"CREATE TABLE orders (id BIGINT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 8",
 				"CREATE TABLE totals (id INT PRIMARY KEY, n BIGINT NOT NULL)", "INSERT INTO totals VALUES (0, 0), (1, 0), (2, 0), (3, 0)")
 			for _, node := range []*cluster.Node{c.Stores[0], c.Routers[0], c.Controllers[0]} {
-				verifyNewBinaryIsRefused(t, c, node)
+				if version < clusterversion.Oldest {
+					verifyNewBinaryIsRefused(t, c, node)
+				}
 			}
 			acknowledgedIDs := killUnderLoad(t, c)
 			for _, node := range c.ListNodes() {
@@ -44,9 +47,9 @@ func TestUpgradeOfKilledCluster(t *testing.T) {
 				queryText(t, db, "SELECT id, n FROM totals ORDER BY id"))
 			_, err := db.Exec("ALTER TABLE promoted DROP INDEX IF EXISTS by_a")
 			require.ErrorContains(t, err, "Error 1235")
+			verifyKeyNameIsUnknown(t, c, "orders")
 			c.Execute(db, "INSERT INTO promoted VALUES (1)", "ALTER TABLE totals ADD note INT", "UPDATE totals SET n = n + 1")
-			output, err := clustertest.RunCommand(t, "check", "--dir", c.Directory)
-			require.NoError(t, err, output)
+			runCommand(t, c, "check")
 		})
 	}
 }

@@ -54,7 +54,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	db := c.OpenDatabase(0, "shop")
 	c.Execute(db, "CREATE TABLE t (id BIGINT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 8",
 		"CREATE USER reader IDENTIFIED BY 'example'", "GRANT SELECT ON shop.* TO reader")
-	stopLoad, stopInserts := startLoad(t, c), startInserts(t, db)
+	snapshots, stopLoad, stopInserts := startSnapshotLoad(t, c), startLoad(t, c), startInserts(t, db)
 
 	upgradeNodes(t, c, slices.Concat(c.Controllers, c.Stores[1:])...)
 	waitForVersion(t, c, oldVersion, 2) // A store and the routers.
@@ -67,17 +67,27 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	upgradeNodes(t, c, c.Stores[0])
 	waitForVersion(t, c, oldVersion, 1)
 	rowCount := stopInserts() // A router's clients must reconnect.
-	upgradeNodes(t, c, c.Routers...)
-	waitForVersion(t, c, clusterversion.Latest, 0)
-	time.Sleep(stageDuration)
+	upgradeNodes(t, c, c.Routers[0])
+	snapshots.waitForCommits()
+	// The old router must be able to use a table that a new one creates.
+	c.Execute(c.OpenDatabase(0, "shop"), "CREATE TABLE mixed (id INT AUTO_INCREMENT PRIMARY KEY)", "INSERT INTO mixed VALUES ()")
+	c.Execute(c.OpenDatabase(1, "shop"), "ALTER TABLE mixed ADD n INT", "INSERT INTO mixed VALUES ()")
+	snapshots.runAround(true, func() { // These transactions begin at the old version, and end at the new one.
+		upgradeNodes(t, c, c.Routers[1])
+		waitForVersion(t, c, clusterversion.Latest, 0)
+		time.Sleep(stageDuration)
+	})
+	snapshots.runAround(false, func() { time.Sleep(time.Second) }) // The transfers no longer fail them.
+	snapshots.waitForCommits()
+	snapshots.stop()
 	stopLoad()
+	verifyKeyNameIsUnknown(t, c, "t")
 
 	reader, err := sql.Open("mysql", "reader:example@tcp("+c.Routers[1].Address+")/shop")
 	require.NoError(t, err)
 	defer reader.Close()
 	require.Equal(t, fmt.Sprintln(rowCount), queryText(t, reader, "SELECT COUNT(*) FROM t"))
-	output, err := clustertest.RunCommand(t, "check", "--dir", c.Directory)
-	require.NoError(t, err, output)
+	runCommand(t, c, "check")
 	verifyOldBinaryIsRefused(t, c, oldBinary)
 }
 

@@ -673,7 +673,7 @@ type Table struct {
 	// routers may already store values that this version's types exclude. Requires
 	// cluster version 3.
 	IsWideningKey bool `protobuf:"varint,18,opt,name=is_widening_key,json=isWideningKey,proto3" json:"is_widening_key,omitempty"`
-	// The table dates from cluster version 1 or 2, which stored neither has_promoted_key
+	// The table may date from cluster version 1 or 2, which stored neither has_promoted_key
 	// nor promoted_key_name. Requires cluster version 4.
 	HasUnknownKeyName bool `protobuf:"varint,32,opt,name=has_unknown_key_name,json=hasUnknownKeyName,proto3" json:"has_unknown_key_name,omitempty"`
 	// The table option AUTO_ID_CACHE if it is above 1: the size of a router's block of

@@ -145,6 +145,8 @@ func TestUpgradeClearsColumnGuards(t *testing.T) {
 		require.NoError(c.t, c.changeSchema(newUpdateTable(original, func(table *protocol.Table) { table.Columns[2].RejectsNewNulls = true })))
 		release()
 		c.waitUntil("the upgrade", func() bool { return c.watcher.Get().Catalog.ClusterVersion == uint32(clusterversion.Latest) })
+		original = original.CloneVT()
+		original.HasUnknownKeyName = true // The upgrade marks each table.
 		c.requireDefinition(original)
 		_, err := c.rows.Mutate(c.ctx, c.newNullAmount(c.getTable("orders")))
 		require.NoError(c.t, err)

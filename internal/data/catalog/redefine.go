@@ -14,6 +14,7 @@ import (
 func ValidateRedefinition(current, changed *protocol.Table) error {
 	expected := current.CloneVT()
 	expected.Comment, expected.Columns = changed.Comment, changed.Columns
+	expected.HasUnknownKeyName = current.HasUnknownKeyName && changed.HasUnknownKeyName
 	for position := range min(len(expected.Indexes), len(changed.Indexes)) {
 		expected.Indexes[position].Name = changed.Indexes[position].Name
 	}

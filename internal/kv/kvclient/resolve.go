@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
@@ -46,7 +47,7 @@ func (c *Client) ResolveLock(op *Operation, holder *protocol.LockHolder) error {
 	record := &protocol.TransactionRecord{Transaction: holder.Transaction}
 	resolution, err := c.abortUnlessCommitted(op, record)
 	if err == nil {
-		_, err = c.WriteIdempotent(op, newResolutionRequest(resolution, record, holder.Key), nil)
+		_, err = c.WriteIdempotent(op, c.newResolutionRequest(resolution, record, holder.Key), nil)
 	}
 	return err
 }
@@ -67,9 +68,12 @@ func (c *Client) abortUnlessCommitted(op *Operation, record *protocol.Transactio
 	return protocol.TransactionStep_RESOLVE_ABORTED, err
 }
 
-func newResolutionRequest(resolution protocol.TransactionStep_Action, record *protocol.TransactionRecord, key []byte) *protocol.WriteRequest {
+func (c *Client) newResolutionRequest(resolution protocol.TransactionStep_Action, record *protocol.TransactionRecord, key []byte) *protocol.WriteRequest {
 	request := NewStepRequest(resolution, record.Transaction, key)
 	request.GetStep().CommitTimestamp = record.CommitTimestamp
+	// A commit with a timestamp has no increment of cluster version 2.
+	request.GetStep().SkipsNoIncrement = record.CommitTimestamp == 0 && resolution == protocol.TransactionStep_RESOLVE_COMMITTED &&
+		c.GetClusterVersion() >= clusterversion.V4
 	return request
 }
 
@@ -126,7 +130,7 @@ func (c *Client) ResolveSpans(
 	return RunUntilError(len(record.PreparedSpans), func(index int) error {
 		span := record.PreparedSpans[index]
 		for key := span.Start; bytes.Compare(key, span.End) < 0; {
-			request := newResolutionRequest(resolution, record, key)
+			request := c.newResolutionRequest(resolution, record, key)
 			request.LockOwner, request.BlockedSince = lockOwner, blockedSince
 			response, err := c.WriteIdempotent(&Operation{Ctx: c.Background, Deadline: time.Now().Add(timeout)}, request, nil)
 			if errors.Is(err, ErrStaleSchema) {

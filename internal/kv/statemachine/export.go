@@ -134,7 +134,7 @@ func (p ExportPlan) listCommittedWrites(
 		if !found {
 			row = write.Value
 		}
-		if incrementedRows[string(write.Key)], err = applyIncrement(&evaluator, p.tables, row, write); err != nil {
+		if incrementedRows[string(write.Key)], err = applyIncrement(&evaluator, p.tables, row, write, true); err != nil {
 			return nil, err
 		}
 	}

@@ -201,7 +201,7 @@ func (a *Applier) finishIncrement(write *protocol.PreparedWrite, isCommitted boo
 		if commits = a.appendCommit(commits, write.Increment.Update, len(row) > 0); len(row) == 0 {
 			row = write.Value
 		}
-		if row, err = applyIncrement(&a.expressions, state.tables, row, write); err != nil {
+		if row, err = applyIncrement(&a.expressions, state.tables, row, write, a.current.skipsNoIncrement); err != nil {
 			return err
 		}
 	}
@@ -224,18 +224,20 @@ func (a *Applier) finishIncrement(write *protocol.PreparedWrite, isCommitted boo
 // Invariant: it does not fail, because schema changes only widen a column that has values, so the result is
 // in the range that the prepare has checked. An error is therefore no refusal: it stops the replica, which
 // would otherwise lose an acknowledged write.
-func applyIncrement(e *expression.Evaluator, tables map[uint32]table, row []byte, write *protocol.PreparedWrite) ([]byte, error) {
+func applyIncrement(
+	e *expression.Evaluator, tables map[uint32]table, row []byte, write *protocol.PreparedWrite, skipsNoIncrement bool,
+) ([]byte, error) {
 	update := write.Increment.Update
 	schema := tables[update.TableId].schema
 	if schema == nil {
 		return row, nil
 	}
 	if !write.Increment.IsAppliedInPlace {
-		// Stores of cluster version 2 keep the row if the schema refuses the result, and all replicas must agree.
 		if updated := e.ApplyIncrements(schema, row, update.Increments); updated != nil {
 			return updated, nil
+		} else if !skipsNoIncrement {
+			return row, nil // Earlier releases may have applied this entry so, and all replicas must agree.
 		}
-		return row, nil
 	}
 	updated, err := expression.ApplyIncrementsInPlace(schema, row, update.Increments)
 	if err != nil {

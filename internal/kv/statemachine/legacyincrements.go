@@ -4,8 +4,8 @@ import "github.com/hotsplit/hotsplit/internal/base/protocol"
 
 // CheckLegacyIncrements returns the refusal with which a leader keeps definition out of its log, or nil.
 //
-// A legacy increment was prepared at cluster version 2, before an upgrade. Every release skips its resolution
-// if the schema refuses the result; see applyIncrement. So its table must not change until it is resolved.
+// A legacy increment was prepared at cluster version 2, before an upgrade. Below version 4, its resolution is
+// skipped if the schema refuses the result; see applyIncrement. So its table must not change until it is resolved.
 func (s *State) CheckLegacyIncrements(definition *protocol.Table) *protocol.WriteResponse {
 	if current := s.tables[definition.Id].schema; current == nil || current.Table.Version >= definition.Version {
 		return nil

@@ -12,7 +12,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 var ampleBudget = &protocol.WriteCost{RowBytes: 1 << 30, IndexBytes: 1 << 30, ReadBytes: 1 << 30}
@@ -138,12 +137,15 @@ func addLargeDefault(table *protocol.Table) {
 	})
 }
 
+// refusingChanges make the schema refuse the new encoding of a row near the size limit.
+var refusingChanges = map[string]func(*protocol.Table){
+	"write guard":   func(table *protocol.Table) { table.Columns[5].RejectsNewValues = true },
+	"large default": addLargeDefault,
+}
+
 func TestCommittedIncrementSurvivesSchemaChange(t *testing.T) {
-	for name, change := range map[string]func(*protocol.Table){
-		"write guard":   func(table *protocol.Table) { table.Columns[5].RejectsNewValues = true },
-		"large default": addLargeDefault,
-	} {
-		// Without a budget, the replica must do what stores of cluster version 2 do.
+	for name, change := range refusingChanges {
+		// Without a budget or SkipsNoIncrement, the entries are of cluster version 2, and must apply as they did.
 		for budget, expected := range map[*protocol.WriteCost]int64{ampleBudget: -1, nil: 0} {
 			f := newFixture(t, smallMemTable)
 			f.allowLargeNotes()
@@ -155,7 +157,7 @@ func TestCommittedIncrementSurvivesSchemaChange(t *testing.T) {
 				CommittedIds: [][]byte{bytes.Repeat([]byte{1}, TransactionIDLength)},
 			}, func() {})
 			require.NoError(t, err)
-			require.Equal(t, expected, f.decodeAmount(exported.Rows), name)
+			require.EqualValues(t, -1, f.decodeAmount(exported.Rows), name)
 			f.resolveCommitted(1)
 			row, values := f.readOrder(1)
 			require.Equal(t, expected, values[amountColumn].Int(), name)
@@ -166,18 +168,19 @@ func TestCommittedIncrementSurvivesSchemaChange(t *testing.T) {
 
 // A router of cluster version 2 sends increments without a budget.
 func TestCommittedIncrementSurvivesSchemaChangeDuringAnUpgrade(t *testing.T) {
-	f := newFixture(t, smallMemTable)
-	f.allowLargeNotes()
-	f.insertLargeOrder(1, rowcodec.MaxRowBytes-1000)
-	require.Zero(t, f.prepareWithBudget(1, nil, f.newAddition(1, map[int]int64{amountColumn: -1})))
-	f.alterOrders(addLargeDefault)
-	f.resolveCommitted(1)
-	knownissue.Expect(t, "committed_increment_discarded_during_upgrade", func() error {
-		if _, values := f.readOrder(1); values[amountColumn].Int() != -1 {
-			return knownissue.NewViolation("the amount is %d after a committed decrement, expected -1", values[amountColumn].Int())
+	for name, change := range refusingChanges {
+		f := newFixture(t, smallMemTable)
+		f.allowLargeNotes()
+		f.insertLargeOrder(1, rowcodec.MaxRowBytes-1000)
+		require.Zero(t, f.prepareWithBudget(1, nil, f.newAddition(1, map[int]int64{amountColumn: -1})))
+		f.alterOrders(change)
+		step := &protocol.TransactionStep{
+			Action: protocol.TransactionStep_RESOLVE_COMMITTED, Transaction: f.state.prepared[0].Transaction, SkipsNoIncrement: true,
 		}
-		return nil
-	})
+		require.Nil(t, f.write(&protocol.WriteRequest{Key: f.getOrderKey(1), Command: &protocol.WriteRequest_Step{Step: step}}).Failure)
+		_, values := f.readOrder(1)
+		require.EqualValues(t, -1, values[amountColumn].Int(), name)
+	}
 }
 
 func TestIncrementsNeverExceedRowLimitTogether(t *testing.T) {

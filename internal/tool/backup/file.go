@@ -20,6 +20,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/osutil"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
@@ -159,7 +160,9 @@ func readRecords(compressed io.Reader, maxRecordBytes uint64, visit func(tag uin
 
 // ReadDataFile verifies a file of the backup in directory, and then calls visit, unless it is nil, for each row.
 func ReadDataFile(directory string, file *protocol.BackupFile, visit func(tableID uint32, row []byte) error) error {
-	return readFile(filepath.Join(directory, file.Name), file.Sha256, rowcodec.MaxRowBytes, visit)
+	// Increments of cluster version 2 can together take a row past the limit.
+	const maxRowBytes = rowcodec.MaxRowBytes + catalog.MaxColumnCount*rowcodec.MaxNumberBytes
+	return readFile(filepath.Join(directory, file.Name), file.Sha256, maxRowBytes, visit)
 }
 
 // writeManifest completes a backup: a directory without a manifest is never restored.

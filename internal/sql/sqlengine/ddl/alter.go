@@ -8,6 +8,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -93,8 +94,9 @@ func (a *alteration) dropConstraints() error {
 			owned.column.Checks = slices.DeleteFunc(owned.column.Checks, func(check *protocol.ColumnCheck) bool { return check == owned.check })
 			delete(checksByName, foldCase(clause.Name))
 		case clause.IfExists && namesIndex && a.final.HasUnknownKeyName && !hasIndex(a.current, clause.Name):
-			return syntax.NewUnsupportedError("a conditional drop of '%s', which may be the declared name of the primary key "+
-				"of this table from cluster version 1 or 2; check SHOW INDEX, and omit the clause", clause.Name)
+			return syntax.NewUnsupportedError("a conditional drop of '%s', which may be the declared name of the primary key of this table "+
+				"from an earlier release; if that key was declared PRIMARY, confirm it once with ALTER TABLE %s ALTER INDEX `PRIMARY` VISIBLE",
+				clause.Name, ast.QuoteName(a.current.Name))
 		case clause.IfExists:
 		case clause.Kind == syntax.CheckConstraint:
 			return sqlerror.New(sqlerror.UnknownCheck, "Check constraint '%s' is not found in the table.", clause.Name)
@@ -126,7 +128,9 @@ func (a *alteration) alterIndexes() error {
 		unrenamed.Indexes = slices.Delete(unrenamed.Indexes, position, position+1)
 	}
 	for _, clause := range ListClauses[*syntax.AlterIndex](a.clauses) {
-		if !hasIndex(a.current, clause.Name) && !strings.EqualFold(clause.Name, "primary") {
+		if strings.EqualFold(clause.Name, "primary") {
+			a.final.HasUnknownKeyName = false // The user has confirmed the name.
+		} else if !hasIndex(a.current, clause.Name) {
 			return newUnknownIndexError(a.current, clause.Name)
 		}
 	}
