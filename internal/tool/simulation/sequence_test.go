@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/sequence"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
@@ -81,5 +82,50 @@ func TestSequencesUnderRandomFaults(t *testing.T) {
 		requireSuccess("create the table", c.control.ChangeSchema(ctx, request))
 		w := &sequenceWorkload{clients: map[*router]*sequence.Client{}, isTaken: map[uint64]bool{}}
 		c.runUnderRandomFaults(slices.Repeat([]workload{w}, 4)...)
+	})
+}
+
+// Random faults rarely bring a request to a leader that has unused values below its ceiling and has not noticed its successor.
+func TestDeposedLeaderGeneratesNoValues(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		table := s.router.getSchema("counters").Table
+		var next uint64
+		// A router would first ask the deposed leader, and use up its values.
+		tryTakeValues := func(storeID, count uint64) (isServed bool) {
+			ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+			defer cancel()
+			request := &protocol.SequenceRequest{GroupId: table.GroupId, TableId: table.Id, TableVersion: table.Version, Count: count, Limit: math.MaxInt64}
+			var response protocol.SequenceResponse
+			err := s.pool.Call(ctx, transport.Target{Address: s.getStore(storeID).address}, protocol.MethodAdvanceSequence, request, &response)
+			if err != nil || response.Failure != nil {
+				return false
+			} else if response.First < next {
+				failf("store %d generated value %d, expected at least %d", storeID, response.First, next)
+			}
+			next = response.First + count
+			return true
+		}
+		takeValues := func(storeID uint64) {
+			for range 2 { // The first request of a term leaves no reserve.
+				waitFor("take values", func() bool { return tryTakeValues(storeID, 1000) })
+			}
+		}
+		takeValues(1)
+		s.move(s.parentID, 2, 1, 3)
+		takeValues(2)
+		s.move(s.parentID, 1, 2, 3) // Store 1 has the counter of its earlier term in memory.
+		waitFor("take one value", func() bool { return tryTakeValues(1, 1) })
+		childID := s.splitAtWatchedRow()
+		takeValues(1)
+		s.merge(childID)
+		takeValues(1)
+
+		heal := s.isolateUnnoticed("store1", func(simnet.Frame) bool { return true })
+		takeValues(s.waitForLeader(s.parentID, 1).LeaderStoreId)
+		s.requireStillLeading(1, s.parentID)
+		tryTakeValues(1, 1)
+		heal()
+		s.move(s.parentID, 4, 2, 3)
+		takeValues(4)
 	})
 }
