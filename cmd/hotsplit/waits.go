@@ -24,6 +24,8 @@ const leaderSearchInterval = time.Second
 // noMajorityRemedy replaces forget where that would be refused.
 const noMajorityRemedy = "start another one, or restore a backup"
 
+const oldDiskRisk = "If a remaining disk is an old copy, that loses the writes that only it and the missing node had."
+
 var errControllersWaiting = fmt.Errorf("%w until the missing one returns or is forgotten",
 	controlclient.ErrUnavailable)
 
@@ -33,17 +35,19 @@ type waitView struct {
 	Address      string `json:"address"`
 	ReplicaCount uint32 `json:"waiting_replicas"`
 	// Remedy ends the wait if the node is gone for good.
-	Remedy  string `json:"remedy"`
+	Remedy string `json:"remedy"`
+	// Risk is what Remedy may lose.
+	Risk    string `json:"risk,omitempty"`
 	storeID uint64
 }
 
 func newWaitView(node *protocol.NodeAddress) waitView {
 	if controller.IsController(&protocol.StoreIdentity{StoreId: node.StoreId}) {
-		return waitView{Node: "controller", Address: node.Address, Remedy: "hotsplit controller forget " + node.Address}
+		return waitView{Node: "controller", Address: node.Address, Remedy: "hotsplit controller forget " + node.Address, Risk: oldDiskRisk}
 	}
 	return waitView{
 		Node: fmt.Sprint("store ", node.StoreId), Address: node.Address,
-		Remedy: fmt.Sprint("hotsplit store forget ", node.StoreId), storeID: node.StoreId,
+		Remedy: fmt.Sprint("hotsplit store forget ", node.StoreId), Risk: oldDiskRisk, storeID: node.StoreId,
 	}
 }
 
@@ -52,6 +56,9 @@ func printWaits(output io.Writer, waits []waitView) {
 		fmt.Fprintf(output, "\n%s at %s is missing, and %s for it.\nStart it, or if its disk is gone for good: %s\n",
 			view.Node, escapeText(view.Address),
 			english.Plural(int(view.ReplicaCount), "replica waits", "replicas wait"), escapeText(view.Remedy))
+		if view.Risk != "" {
+			fmt.Fprintln(output, view.Risk)
+		}
 	}
 }
 
@@ -92,14 +99,31 @@ func (s *adminSession) listStoreWaits(ctx context.Context, status *protocol.Clus
 	waits := s.listWaits(ctx, status.ClusterId, nodes, isUp)
 	for _, store := range status.Stores {
 		index := slices.IndexFunc(waits, func(view waitView) bool { return view.storeID == store.StoreId })
-		if index >= 0 && store.RequiredReplicaCount > 0 {
-			waits[index].Remedy = noMajorityRemedy
-			if store.RequiredReplicaCount < store.ReplicaCount {
-				waits[index].Remedy = fmt.Sprint("hotsplit store forget --partial ", store.StoreId)
-			}
+		if index < 0 && store.BlockedCount > 0 { // Its peers have not restarted, and lack only its vote.
+			view := newWaitView(&protocol.NodeAddress{StoreId: store.StoreId, Address: store.Address})
+			view.ReplicaCount = store.BlockedCount
+			index, waits = len(waits), append(waits, view)
+		}
+		if index >= 0 {
+			waits[index].selectRemedy(store, status.UnavailableCount < status.PartitionCount)
 		}
 	}
 	return waits
+}
+
+// selectRemedy replaces a forget that would be refused.
+func (v *waitView) selectRemedy(store *protocol.StoreStatus, hasAvailablePartition bool) {
+	switch {
+	case store.RequiredReplicaCount == 0:
+	case store.WaivableCount > 0:
+		v.Remedy = fmt.Sprint("hotsplit store forget --partial ", store.StoreId)
+	case hasAvailablePartition:
+		v.Remedy = fmt.Sprint("hotsplit store forget --force ", store.StoreId)
+		v.Risk = fmt.Sprintf("That can lose all rows of %s. To keep them, %s.",
+			english.Plural(int(store.RequiredReplicaCount), "partition", ""), noMajorityRemedy)
+	default:
+		v.Remedy, v.Risk = noMajorityRemedy, ""
+	}
 }
 
 // leaderlessView is the status of a cluster whose controllers wait for a missing one.
@@ -198,7 +222,7 @@ func listQuorumWaits(group *protocol.Descriptor, isUp map[uint64]bool) (waits []
 		if slices.Contains(voterIDs, node.StoreId) && !isUp[node.StoreId] {
 			view := newWaitView(node)
 			if view.ReplicaCount = uint32(len(isUp)); len(voterIDs) > 2 {
-				view.Remedy = noMajorityRemedy
+				view.Remedy, view.Risk = noMajorityRemedy, ""
 			}
 			waits = append(waits, view)
 		}

@@ -2109,7 +2109,9 @@ type SplitHotValue struct {
 	Prefix      []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	ColumnCount uint32 `protobuf:"varint,2,opt,name=column_count,json=columnCount,proto3" json:"column_count,omitempty"`
 	// 1 only isolates the value (EXTRACT).
-	PieceCount    uint32 `protobuf:"varint,3,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	PieceCount uint32 `protobuf:"varint,3,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	// For events, such as "seller_id=88". Older routers leave it empty.
+	Label         string `protobuf:"bytes,4,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2163,6 +2165,13 @@ func (x *SplitHotValue) GetPieceCount() uint32 {
 		return x.PieceCount
 	}
 	return 0
+}
+
+func (x *SplitHotValue) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
 }
 
 type MergePartitions struct {
@@ -2493,6 +2502,10 @@ type StoreStatus struct {
 	Fault string `protobuf:"bytes,22,opt,name=fault,proto3" json:"fault,omitempty"`
 	// The available partitions that would become unavailable without this store.
 	CriticalCount uint32 `protobuf:"varint,23,opt,name=critical_count,json=criticalCount,proto3" json:"critical_count,omitempty"`
+	// For a store that is neither running nor forgotten, the partitions in which it votes and that have no majority.
+	BlockedCount uint32 `protobuf:"varint,24,opt,name=blocked_count,json=blockedCount,proto3" json:"blocked_count,omitempty"`
+	// Those of blocked_count that STORE_ACTION_PARTIAL_FORGET would recover.
+	WaivableCount uint32 `protobuf:"varint,25,opt,name=waivable_count,json=waivableCount,proto3" json:"waivable_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2635,6 +2648,20 @@ func (x *StoreStatus) GetFault() string {
 func (x *StoreStatus) GetCriticalCount() uint32 {
 	if x != nil {
 		return x.CriticalCount
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetBlockedCount() uint32 {
+	if x != nil {
+		return x.BlockedCount
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetWaivableCount() uint32 {
+	if x != nil {
+		return x.WaivableCount
 	}
 	return 0
 }
@@ -3640,7 +3667,7 @@ type ClusterEvent struct {
 	EventId uint64 `protobuf:"varint,1,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
 	// When the operation ended.
 	UnixNanoseconds int64 `protobuf:"varint,2,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	// "split", "merge", "move", "leader", "schema", "store", "in-doubt", "controller", "router" or "settings".
+	// "split", "merge", "move", "leader", "schema", "store", "in-doubt", "zone", "availability", "controller", "router" or "settings".
 	Kind                string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	GroupId             uint32 `protobuf:"varint,4,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	PartitionId         uint64 `protobuf:"varint,5,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -4282,12 +4309,13 @@ const file_controller_proto_rawDesc = "" +
 	"\x12split_partition_id\x18\x04 \x01(\x04H\x00R\x10splitPartitionId\x12F\n" +
 	"\x10merge_partitions\x18\x05 \x01(\v2\x19.hotsplit.MergePartitionsH\x00R\x0fmergePartitions\x12C\n" +
 	"\x0fmove_partitions\x18\x06 \x01(\v2\x18.hotsplit.MovePartitionsH\x00R\x0emovePartitionsB\v\n" +
-	"\toperation\"k\n" +
+	"\toperation\"\x81\x01\n" +
 	"\rSplitHotValue\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12!\n" +
 	"\fcolumn_count\x18\x02 \x01(\rR\vcolumnCount\x12\x1f\n" +
 	"\vpiece_count\x18\x03 \x01(\rR\n" +
-	"pieceCount\"6\n" +
+	"pieceCount\x12\x14\n" +
+	"\x05label\x18\x04 \x01(\tR\x05label\"6\n" +
 	"\x0fMergePartitions\x12#\n" +
 	"\rpartition_ids\x18\x01 \x03(\x04R\fpartitionIds\"K\n" +
 	"\x0eMovePartitions\x12#\n" +
@@ -4308,7 +4336,7 @@ const file_controller_proto_rawDesc = "" +
 	"\tStopCheck\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x04R\bstoreIds\x12%\n" +
 	"\x0eblocking_count\x18\x02 \x01(\rR\rblockingCount\x12O\n" +
-	"\x13blocking_partitions\x18\x03 \x03(\v2\x1e.hotsplit.UnavailablePartitionR\x12blockingPartitions\"\xe8\x04\n" +
+	"\x13blocking_partitions\x18\x03 \x03(\v2\x1e.hotsplit.UnavailablePartitionR\x12blockingPartitions\"\xb4\x05\n" +
 	"\vStoreStatus\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -4329,7 +4357,9 @@ const file_controller_proto_rawDesc = "" +
 	"\rlagging_count\x18\x14 \x01(\rR\flaggingCount\x124\n" +
 	"\x16required_replica_count\x18\x15 \x01(\rR\x14requiredReplicaCount\x12\x14\n" +
 	"\x05fault\x18\x16 \x01(\tR\x05fault\x12%\n" +
-	"\x0ecritical_count\x18\x17 \x01(\rR\rcriticalCount\"\x7f\n" +
+	"\x0ecritical_count\x18\x17 \x01(\rR\rcriticalCount\x12#\n" +
+	"\rblocked_count\x18\x18 \x01(\rR\fblockedCount\x12%\n" +
+	"\x0ewaivable_count\x18\x19 \x01(\rR\rwaivableCount\"\x7f\n" +
 	"\x10ControllerStatus\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\x04R\fcontrollerId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +

@@ -1947,6 +1947,13 @@ func (m *SplitHotValue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Label) > 0 {
+		i -= len(m.Label)
+		copy(dAtA[i:], m.Label)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Label)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.PieceCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PieceCount))
 		i--
@@ -2294,6 +2301,20 @@ func (m *StoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WaivableCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaivableCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.BlockedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockedCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.CriticalCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CriticalCount))
@@ -4648,6 +4669,10 @@ func (m *SplitHotValue) SizeVT() (n int) {
 	if m.PieceCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PieceCount))
 	}
+	l = len(m.Label)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4820,6 +4845,12 @@ func (m *StoreStatus) SizeVT() (n int) {
 	}
 	if m.CriticalCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CriticalCount))
+	}
+	if m.BlockedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BlockedCount))
+	}
+	if m.WaivableCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaivableCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9705,6 +9736,38 @@ func (m *SplitHotValue) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Label = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10856,6 +10919,44 @@ func (m *StoreStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CriticalCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockedCount", wireType)
+			}
+			m.BlockedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlockedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaivableCount", wireType)
+			}
+			m.WaivableCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaivableCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -344,9 +344,13 @@ type GroupLoad struct {
 	// The first 16 bits of each band's first hash, ascending.
 	BandStarts []uint32 `protobuf:"varint,3,rep,packed,name=band_starts,json=bandStarts,proto3" json:"band_starts,omitempty"`
 	// The requests per second of each band's busiest partition.
-	BandRates     []uint32 `protobuf:"varint,4,rep,packed,name=band_rates,json=bandRates,proto3" json:"band_rates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BandRates []uint32 `protobuf:"varint,4,rep,packed,name=band_rates,json=bandRates,proto3" json:"band_rates,omitempty"`
+	// As in Overview.group_names, which lacks a group once it is dropped.
+	Name string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	// Busiest first.
+	BusiestPartitions []*BusyPartition `protobuf:"bytes,6,rep,name=busiest_partitions,json=busiestPartitions,proto3" json:"busiest_partitions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GroupLoad) Reset() {
@@ -407,6 +411,97 @@ func (x *GroupLoad) GetBandRates() []uint32 {
 	return nil
 }
 
+func (x *GroupLoad) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GroupLoad) GetBusiestPartitions() []*BusyPartition {
+	if x != nil {
+		return x.BusiestPartitions
+	}
+	return nil
+}
+
+type BusyPartition struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	// In the units of GroupLoad.band_starts and GroupLoad.band_rates.
+	Start         uint32   `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	Rate          uint32   `protobuf:"varint,3,opt,name=rate,proto3" json:"rate,omitempty"`
+	LeaderStoreId uint64   `protobuf:"varint,4,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"`
+	VoterStoreIds []uint64 `protobuf:"varint,5,rep,packed,name=voter_store_ids,json=voterStoreIds,proto3" json:"voter_store_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BusyPartition) Reset() {
+	*x = BusyPartition{}
+	mi := &file_monitoring_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BusyPartition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BusyPartition) ProtoMessage() {}
+
+func (x *BusyPartition) ProtoReflect() protoreflect.Message {
+	mi := &file_monitoring_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BusyPartition.ProtoReflect.Descriptor instead.
+func (*BusyPartition) Descriptor() ([]byte, []int) {
+	return file_monitoring_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BusyPartition) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *BusyPartition) GetStart() uint32 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *BusyPartition) GetRate() uint32 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *BusyPartition) GetLeaderStoreId() uint64 {
+	if x != nil {
+		return x.LeaderStoreId
+	}
+	return 0
+}
+
+func (x *BusyPartition) GetVoterStoreIds() []uint64 {
+	if x != nil {
+		return x.VoterStoreIds
+	}
+	return nil
+}
+
 type ValueLoad struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -425,7 +520,7 @@ type ValueLoad struct {
 
 func (x *ValueLoad) Reset() {
 	*x = ValueLoad{}
-	mi := &file_monitoring_proto_msgTypes[4]
+	mi := &file_monitoring_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +532,7 @@ func (x *ValueLoad) String() string {
 func (*ValueLoad) ProtoMessage() {}
 
 func (x *ValueLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[4]
+	mi := &file_monitoring_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +545,7 @@ func (x *ValueLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueLoad.ProtoReflect.Descriptor instead.
 func (*ValueLoad) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{4}
+	return file_monitoring_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ValueLoad) GetGroupId() uint32 {
@@ -514,7 +609,7 @@ type ListLoadSamplesRequest struct {
 
 func (x *ListLoadSamplesRequest) Reset() {
 	*x = ListLoadSamplesRequest{}
-	mi := &file_monitoring_proto_msgTypes[5]
+	mi := &file_monitoring_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +621,7 @@ func (x *ListLoadSamplesRequest) String() string {
 func (*ListLoadSamplesRequest) ProtoMessage() {}
 
 func (x *ListLoadSamplesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[5]
+	mi := &file_monitoring_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +634,7 @@ func (x *ListLoadSamplesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLoadSamplesRequest.ProtoReflect.Descriptor instead.
 func (*ListLoadSamplesRequest) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{5}
+	return file_monitoring_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListLoadSamplesRequest) GetStartTime() int64 {
@@ -572,7 +667,7 @@ type ListLoadSamplesResponse struct {
 
 func (x *ListLoadSamplesResponse) Reset() {
 	*x = ListLoadSamplesResponse{}
-	mi := &file_monitoring_proto_msgTypes[6]
+	mi := &file_monitoring_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +679,7 @@ func (x *ListLoadSamplesResponse) String() string {
 func (*ListLoadSamplesResponse) ProtoMessage() {}
 
 func (x *ListLoadSamplesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[6]
+	mi := &file_monitoring_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +692,7 @@ func (x *ListLoadSamplesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLoadSamplesResponse.ProtoReflect.Descriptor instead.
 func (*ListLoadSamplesResponse) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{6}
+	return file_monitoring_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListLoadSamplesResponse) GetSamples() []*LoadSample {
@@ -628,7 +723,7 @@ type StoreLoad struct {
 
 func (x *StoreLoad) Reset() {
 	*x = StoreLoad{}
-	mi := &file_monitoring_proto_msgTypes[7]
+	mi := &file_monitoring_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +735,7 @@ func (x *StoreLoad) String() string {
 func (*StoreLoad) ProtoMessage() {}
 
 func (x *StoreLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[7]
+	mi := &file_monitoring_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +748,7 @@ func (x *StoreLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLoad.ProtoReflect.Descriptor instead.
 func (*StoreLoad) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{7}
+	return file_monitoring_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreLoad) GetStoreId() uint64 {
@@ -741,7 +836,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_monitoring_proto_msgTypes[8]
+	mi := &file_monitoring_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +848,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[8]
+	mi := &file_monitoring_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +861,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{8}
+	return file_monitoring_proto_rawDescGZIP(), []int{9}
 }
 
 // Overview is the controller's latest observation of the cluster.
@@ -790,13 +885,15 @@ type Overview struct {
 	StoreRiskCount uint32        `protobuf:"varint,12,opt,name=store_risk_count,json=storeRiskCount,proto3" json:"store_risk_count,omitempty"`
 	ZoneRiskCount  uint32        `protobuf:"varint,13,opt,name=zone_risk_count,json=zoneRiskCount,proto3" json:"zone_risk_count,omitempty"`
 	Zones          []*ZoneStatus `protobuf:"bytes,14,rep,name=zones,proto3" json:"zones,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The table groups that have an unavailable partition, by name.
+	UnavailableGroups []string `protobuf:"bytes,15,rep,name=unavailable_groups,json=unavailableGroups,proto3" json:"unavailable_groups,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_monitoring_proto_msgTypes[9]
+	mi := &file_monitoring_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +905,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[9]
+	mi := &file_monitoring_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +918,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{9}
+	return file_monitoring_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Overview) GetSample() *LoadSample {
@@ -922,6 +1019,13 @@ func (x *Overview) GetZones() []*ZoneStatus {
 	return nil
 }
 
+func (x *Overview) GetUnavailableGroups() []string {
+	if x != nil {
+		return x.UnavailableGroups
+	}
+	return nil
+}
+
 // StoreLatency counts the short reads that a router has sent to one store since its previous report.
 type StoreLatency struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -937,7 +1041,7 @@ type StoreLatency struct {
 
 func (x *StoreLatency) Reset() {
 	*x = StoreLatency{}
-	mi := &file_monitoring_proto_msgTypes[10]
+	mi := &file_monitoring_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1053,7 @@ func (x *StoreLatency) String() string {
 func (*StoreLatency) ProtoMessage() {}
 
 func (x *StoreLatency) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[10]
+	mi := &file_monitoring_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1066,7 @@ func (x *StoreLatency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLatency.ProtoReflect.Descriptor instead.
 func (*StoreLatency) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{10}
+	return file_monitoring_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreLatency) GetStoreId() uint64 {
@@ -1011,7 +1115,7 @@ type RouterReportResponse struct {
 
 func (x *RouterReportResponse) Reset() {
 	*x = RouterReportResponse{}
-	mi := &file_monitoring_proto_msgTypes[11]
+	mi := &file_monitoring_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1127,7 @@ func (x *RouterReportResponse) String() string {
 func (*RouterReportResponse) ProtoMessage() {}
 
 func (x *RouterReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[11]
+	mi := &file_monitoring_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1140,7 @@ func (x *RouterReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterReportResponse.ProtoReflect.Descriptor instead.
 func (*RouterReportResponse) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{11}
+	return file_monitoring_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RouterReportResponse) GetProbedStores() []*NodeAddress {
@@ -1093,14 +1197,22 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x0fdown_node_count\x18\r \x01(\rR\rdownNodeCount\x12\x1d\n" +
 	"\n" +
 	"move_count\x18\x0e \x01(\rR\tmoveCount\x12.\n" +
-	"\x06events\x18\x0f \x03(\v2\x16.hotsplit.ClusterEventR\x06events\"\x96\x01\n" +
+	"\x06events\x18\x0f \x03(\v2\x16.hotsplit.ClusterEventR\x06events\"\xf2\x01\n" +
 	"\tGroupLoad\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x02R\x11requestsPerSecond\x12\x1f\n" +
 	"\vband_starts\x18\x03 \x03(\rR\n" +
 	"bandStarts\x12\x1d\n" +
 	"\n" +
-	"band_rates\x18\x04 \x03(\rR\tbandRates\"\xdd\x01\n" +
+	"band_rates\x18\x04 \x03(\rR\tbandRates\x12\x12\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\x12F\n" +
+	"\x12busiest_partitions\x18\x06 \x03(\v2\x17.hotsplit.BusyPartitionR\x11busiestPartitions\"\xac\x01\n" +
+	"\rBusyPartition\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\rR\x05start\x12\x12\n" +
+	"\x04rate\x18\x03 \x01(\rR\x04rate\x12&\n" +
+	"\x0fleader_store_id\x18\x04 \x01(\x04R\rleaderStoreId\x12&\n" +
+	"\x0fvoter_store_ids\x18\x05 \x03(\x04R\rvoterStoreIds\"\xdd\x01\n" +
 	"\tValueLoad\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x14\n" +
@@ -1132,7 +1244,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x04zone\x18\n" +
 	" \x01(\tR\x04zone\x12\x14\n" +
 	"\x05fault\x18\v \x01(\tR\x05fault\"\x14\n" +
-	"\x12GetOverviewRequest\"\x88\x06\n" +
+	"\x12GetOverviewRequest\"\xb7\x06\n" +
 	"\bOverview\x12,\n" +
 	"\x06sample\x18\x01 \x01(\v2\x14.hotsplit.LoadSampleR\x06sample\x122\n" +
 	"\x15is_collecting_reports\x18\x02 \x01(\bR\x13isCollectingReports\x12'\n" +
@@ -1150,7 +1262,8 @@ const file_monitoring_proto_rawDesc = "" +
 	"\fmajor_events\x18\v \x03(\v2\x16.hotsplit.ClusterEventR\vmajorEvents\x12(\n" +
 	"\x10store_risk_count\x18\f \x01(\rR\x0estoreRiskCount\x12&\n" +
 	"\x0fzone_risk_count\x18\r \x01(\rR\rzoneRiskCount\x12*\n" +
-	"\x05zones\x18\x0e \x03(\v2\x14.hotsplit.ZoneStatusR\x05zones\x1a=\n" +
+	"\x05zones\x18\x0e \x03(\v2\x14.hotsplit.ZoneStatusR\x05zones\x12-\n" +
+	"\x12unavailable_groups\x18\x0f \x03(\tR\x11unavailableGroups\x1a=\n" +
 	"\x0fGroupNamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb8\x01\n" +
@@ -1179,48 +1292,50 @@ func file_monitoring_proto_rawDescGZIP() []byte {
 	return file_monitoring_proto_rawDescData
 }
 
-var file_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_monitoring_proto_goTypes = []any{
 	(*RouterReport)(nil),            // 0: hotsplit.RouterReport
 	(*StatementCounts)(nil),         // 1: hotsplit.StatementCounts
 	(*LoadSample)(nil),              // 2: hotsplit.LoadSample
 	(*GroupLoad)(nil),               // 3: hotsplit.GroupLoad
-	(*ValueLoad)(nil),               // 4: hotsplit.ValueLoad
-	(*ListLoadSamplesRequest)(nil),  // 5: hotsplit.ListLoadSamplesRequest
-	(*ListLoadSamplesResponse)(nil), // 6: hotsplit.ListLoadSamplesResponse
-	(*StoreLoad)(nil),               // 7: hotsplit.StoreLoad
-	(*GetOverviewRequest)(nil),      // 8: hotsplit.GetOverviewRequest
-	(*Overview)(nil),                // 9: hotsplit.Overview
-	(*StoreLatency)(nil),            // 10: hotsplit.StoreLatency
-	(*RouterReportResponse)(nil),    // 11: hotsplit.RouterReportResponse
-	nil,                             // 12: hotsplit.Overview.GroupNamesEntry
-	(*ClusterEvent)(nil),            // 13: hotsplit.ClusterEvent
-	(*NodeLiveness)(nil),            // 14: hotsplit.NodeLiveness
-	(*OperatorStatus)(nil),          // 15: hotsplit.OperatorStatus
-	(*ZoneStatus)(nil),              // 16: hotsplit.ZoneStatus
-	(*NodeAddress)(nil),             // 17: hotsplit.NodeAddress
+	(*BusyPartition)(nil),           // 4: hotsplit.BusyPartition
+	(*ValueLoad)(nil),               // 5: hotsplit.ValueLoad
+	(*ListLoadSamplesRequest)(nil),  // 6: hotsplit.ListLoadSamplesRequest
+	(*ListLoadSamplesResponse)(nil), // 7: hotsplit.ListLoadSamplesResponse
+	(*StoreLoad)(nil),               // 8: hotsplit.StoreLoad
+	(*GetOverviewRequest)(nil),      // 9: hotsplit.GetOverviewRequest
+	(*Overview)(nil),                // 10: hotsplit.Overview
+	(*StoreLatency)(nil),            // 11: hotsplit.StoreLatency
+	(*RouterReportResponse)(nil),    // 12: hotsplit.RouterReportResponse
+	nil,                             // 13: hotsplit.Overview.GroupNamesEntry
+	(*ClusterEvent)(nil),            // 14: hotsplit.ClusterEvent
+	(*NodeLiveness)(nil),            // 15: hotsplit.NodeLiveness
+	(*OperatorStatus)(nil),          // 16: hotsplit.OperatorStatus
+	(*ZoneStatus)(nil),              // 17: hotsplit.ZoneStatus
+	(*NodeAddress)(nil),             // 18: hotsplit.NodeAddress
 }
 var file_monitoring_proto_depIdxs = []int32{
 	1,  // 0: hotsplit.RouterReport.statements:type_name -> hotsplit.StatementCounts
-	10, // 1: hotsplit.RouterReport.store_latencies:type_name -> hotsplit.StoreLatency
+	11, // 1: hotsplit.RouterReport.store_latencies:type_name -> hotsplit.StoreLatency
 	3,  // 2: hotsplit.LoadSample.groups:type_name -> hotsplit.GroupLoad
-	4,  // 3: hotsplit.LoadSample.values:type_name -> hotsplit.ValueLoad
-	13, // 4: hotsplit.LoadSample.events:type_name -> hotsplit.ClusterEvent
-	2,  // 5: hotsplit.ListLoadSamplesResponse.samples:type_name -> hotsplit.LoadSample
-	2,  // 6: hotsplit.Overview.sample:type_name -> hotsplit.LoadSample
-	14, // 7: hotsplit.Overview.down_nodes:type_name -> hotsplit.NodeLiveness
-	7,  // 8: hotsplit.Overview.stores:type_name -> hotsplit.StoreLoad
-	12, // 9: hotsplit.Overview.group_names:type_name -> hotsplit.Overview.GroupNamesEntry
-	15, // 10: hotsplit.Overview.operators:type_name -> hotsplit.OperatorStatus
-	13, // 11: hotsplit.Overview.latest_events:type_name -> hotsplit.ClusterEvent
-	13, // 12: hotsplit.Overview.major_events:type_name -> hotsplit.ClusterEvent
-	16, // 13: hotsplit.Overview.zones:type_name -> hotsplit.ZoneStatus
-	17, // 14: hotsplit.RouterReportResponse.probed_stores:type_name -> hotsplit.NodeAddress
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	5,  // 3: hotsplit.LoadSample.values:type_name -> hotsplit.ValueLoad
+	14, // 4: hotsplit.LoadSample.events:type_name -> hotsplit.ClusterEvent
+	4,  // 5: hotsplit.GroupLoad.busiest_partitions:type_name -> hotsplit.BusyPartition
+	2,  // 6: hotsplit.ListLoadSamplesResponse.samples:type_name -> hotsplit.LoadSample
+	2,  // 7: hotsplit.Overview.sample:type_name -> hotsplit.LoadSample
+	15, // 8: hotsplit.Overview.down_nodes:type_name -> hotsplit.NodeLiveness
+	8,  // 9: hotsplit.Overview.stores:type_name -> hotsplit.StoreLoad
+	13, // 10: hotsplit.Overview.group_names:type_name -> hotsplit.Overview.GroupNamesEntry
+	16, // 11: hotsplit.Overview.operators:type_name -> hotsplit.OperatorStatus
+	14, // 12: hotsplit.Overview.latest_events:type_name -> hotsplit.ClusterEvent
+	14, // 13: hotsplit.Overview.major_events:type_name -> hotsplit.ClusterEvent
+	17, // 14: hotsplit.Overview.zones:type_name -> hotsplit.ZoneStatus
+	18, // 15: hotsplit.RouterReportResponse.probed_stores:type_name -> hotsplit.NodeAddress
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_monitoring_proto_init() }
@@ -1236,7 +1351,7 @@ func file_monitoring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_monitoring_proto_rawDesc), len(file_monitoring_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

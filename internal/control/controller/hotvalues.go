@@ -3,7 +3,6 @@ package controller
 import (
 	"bytes"
 	"context"
-	"encoding/hex"
 	"slices"
 	"strings"
 	"time"
@@ -164,7 +163,7 @@ func (t *hotValueTable) decodeValue(ctx context.Context, key []byte, columnCount
 	}
 	text = &valueText{}
 	for index, column := range schema.PartitionColumns[:columnCount] {
-		text.names, text.values = append(text.names, schema.Columns[column].Name), append(text.values, formatValue(values[index]))
+		text.names, text.values = append(text.names, schema.Columns[column].Name), append(text.values, values[index].FormatLabel())
 	}
 	t.cacheValueText(prefix, text)
 	return text
@@ -177,11 +176,4 @@ func (t *hotValueTable) cacheValueText(prefix string, text *valueText) {
 		clear(t.texts)
 	}
 	t.texts[prefix] = text
-}
-
-func formatValue(value rowcodec.Value) string {
-	if value.Kind() == rowcodec.KindBytes {
-		return "0x" + hex.EncodeToString(value.Bytes())
-	}
-	return strings.Clone(value.String())
 }

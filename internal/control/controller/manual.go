@@ -2,6 +2,7 @@ package controller
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/control/loadhistory"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 )
 
@@ -86,7 +88,8 @@ func (u *update) beginHotValueSplit(record *protocol.JobRecord, group *protocol.
 	}
 	start, end := hashvector.NormalizeBoundary(prefix), hashvector.NormalizeBoundary(hashvector.GetPrefixEnd(prefix))
 	record.SplitKeys = slices.Concat([][]byte{start}, hashvector.DividePrefix(layout, prefix, columnCount, pieceCount), [][]byte{end})
-	record.Description = fmt.Sprintf("split hot value %s of %s into %d", hashvector.FormatBoundary(group.Id, prefix), group.Name, pieceCount)
+	label := cmp.Or(loadhistory.TruncateLabel(request.Label), hashvector.FormatBoundary(group.Id, prefix))
+	record.Description = fmt.Sprintf("split hot value %s of %s into %d", label, u.state.getDisplayName(group), pieceCount)
 	u.addPin(&protocol.KeySpan{Start: start, End: end})
 	return nil
 }
@@ -101,7 +104,7 @@ func (u *update) beginPartitionSplit(record *protocol.JobRecord, group *protocol
 		return sqlerror.New(sqlerror.WrongArguments, "Can't split partition 'p%d': it holds a single hash vector", partitionID)
 	}
 	record.SplitKeys = [][]byte{key}
-	record.Description = fmt.Sprintf("split p%d of %s", partitionID, group.Name)
+	record.Description = fmt.Sprintf("split p%d of %s", partitionID, u.state.getDisplayName(group))
 	u.addPin(&protocol.KeySpan{Start: key, End: key})
 	return nil
 }
@@ -156,7 +159,7 @@ func (u *update) beginMerge(record *protocol.JobRecord, group *protocol.TableGro
 		return sqlerror.New(sqlerror.WrongArguments, "Can't merge: the result would have %s, above the maximum partition size %s", humanize.IBytes(sizeBytes), humanize.IBytes(limit))
 	}
 	record.MergeSpan = span
-	record.Description = fmt.Sprintf("merge %d partitions of %s", len(entries), group.Name)
+	record.Description = fmt.Sprintf("merge %d partitions of %s", len(entries), s.getDisplayName(group))
 	// A pin with boundaries outside the span still protects those.
 	u.deletePins(func(pin *protocol.KeySpan) bool {
 		return bytes.Compare(span.Start, pin.Start) <= 0 && bytes.Compare(pin.End, span.End) <= 0 &&
@@ -182,6 +185,6 @@ func (u *update) beginMove(record *protocol.JobRecord, group *protocol.TableGrou
 		record.MovedPartitions = append(record.MovedPartitions, entry.route.Partition)
 	}
 	record.TargetStoreId = target.record.StoreId
-	record.Description = fmt.Sprintf("move %d partitions of %s to store %d", len(entries), group.Name, target.record.StoreId)
+	record.Description = fmt.Sprintf("move %d partitions of %s to store %d", len(entries), s.getDisplayName(group), target.record.StoreId)
 	return nil
 }

@@ -49,6 +49,7 @@ type monitor struct {
 	listeningSince time.Time // The start of the service, or the end of its last pause.
 	lastEventID    uint64
 	hadReports     bool // The stores' reports were complete at the previous sample.
+	availability   availabilityLog
 }
 
 // observation is immutable.

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -30,7 +31,8 @@ func (m *monitor) observeCluster(sample *protocol.LoadSample) *protocol.Overview
 	status, isPlannerWaiting := m.newStatus(route), m.state.stores.isAwaitingReports()
 	stores := m.state.stores.addStoreStatus(status)
 	m.state.mu.Unlock()
-	overview.GroupNames = m.readDirectory(status, stores)
+	var unavailableGroups []string
+	overview.GroupNames, unavailableGroups = m.readDirectory(status, stores)
 	overview.PartitionCount, overview.OperatorCount = status.PartitionCount, uint32(len(status.Operators))
 	overview.Operators = status.Operators[:min(len(status.Operators), listedOperatorCount)]
 	conditions := m.observeNodes(overview, status)
@@ -45,6 +47,8 @@ func (m *monitor) observeCluster(sample *protocol.LoadSample) *protocol.Overview
 	if !overview.IsCollectingReports {
 		sample.UnavailableCount, overview.UnderReplicatedCount = status.UnavailableCount, status.UnderReplicatedCount
 		overview.StoreRiskCount, overview.ZoneRiskCount, overview.Zones = status.StoreRiskCount, status.ZoneRiskCount, status.Zones
+		overview.UnavailableGroups = unavailableGroups
+		m.observeAvailability(overview)
 	}
 	loadhistory.RecordStatements(sample, m.routers.takeStatements())
 	events, _ := m.state.selectEvents(&protocol.ListEventsRequest{AfterId: m.lastEventID})
@@ -126,20 +130,25 @@ func (m *monitor) classifyController(member *protocol.ControllerStatus) nodeCond
 	}
 }
 
-// readDirectory fills m.partitions, counts them in status and stores, and returns the names of their groups.
+// readDirectory fills m.partitions, counts them in status and stores, and returns the names of their groups
+// and of those that have an unavailable partition.
 func (m *monitor) readDirectory(
 	status *protocol.ClusterStatus, stores map[uint64]*protocol.StoreStatus,
-) map[uint32]string {
+) (groupNames map[uint32]string, unavailableGroups []string) {
 	now, groupNames := time.Now(), map[uint32]string{}
 	m.partitions = m.partitions[:0]
 	var group *protocol.TableGroup
 	readEntry := func(entry *directoryEntry) {
+		previousCount := status.UnavailableCount
 		m.state.stores.addPartitionStatus(status, stores, entry, now)
 		if groupID := hashvector.GetGroupID(entry.start); group.GetId() != groupID {
 			if group = m.state.catalog.GetGroupByID(groupID); group == nil {
 				return
 			}
 			groupNames[groupID] = m.state.getDisplayName(group)
+		}
+		if status.UnavailableCount > previousCount {
+			unavailableGroups = append(unavailableGroups, groupNames[group.Id])
 		}
 		partition := loadhistory.Partition{Route: entry.route, Load: entry.getCurrentLoad(stores, now)}
 		m.partitions = append(m.partitions, partition)
@@ -158,7 +167,7 @@ func (m *monitor) readDirectory(
 		})
 		m.state.mu.Unlock()
 	}
-	return groupNames
+	return groupNames, slices.Compact(unavailableGroups)
 }
 
 // getDisplayName names an implicit group, whose own name is generated, after its table. The caller holds mu.

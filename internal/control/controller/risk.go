@@ -69,6 +69,19 @@ func (t *storeTable) addRisks(status *protocol.ClusterStatus, stores map[uint64]
 	status.ZoneRiskCount += zoneRisk
 }
 
+// addBlockingStores counts a partition without a majority for each voter whose return or forget it awaits.
+func (t *storeTable) addBlockingStores(stores map[uint64]*protocol.StoreStatus, partition *protocol.Descriptor) {
+	for _, replica := range partition.Replicas {
+		store := stores[replica.StoreId]
+		if store == nil || isStoreRunning(store) || t.isForgotten(replica.StoreId) || replica.Role == protocol.ReplicaRole_ROLE_LEARNER {
+			continue
+		}
+		if store.BlockedCount++; partition.HasQuorumWithProxies(t.isRunning, func(uint64) bool { return false }) {
+			store.WaivableCount++
+		}
+	}
+}
+
 // listStoppedStoreIDs resolves the stores and zones of request. The caller holds mu.
 func (s *clusterState) listStoppedStoreIDs(request *protocol.GetStatusRequest) (storeIDs []uint64, err error) {
 	for _, name := range request.GetStoppedStores() {

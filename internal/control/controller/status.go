@@ -176,8 +176,12 @@ func (t *storeTable) addPartitionStatus(status *protocol.ClusterStatus, stores m
 	}
 	// The piece of a split has no leader hint until its first report.
 	isNewPiece := entry.route.LeaderStoreId == 0 && partition.Generation > 1 && entry.isSizeEstimated && now.Sub(entry.hintTime) < leaderChangeTimeout
-	if leaderStoreID == 0 && !isNewPiece || 2*len(workingStoreIDs) <= voterCount || 2*workingOldVoterCount <= oldVoterCount {
+	hasMajority := 2*len(workingStoreIDs) > voterCount && 2*workingOldVoterCount > oldVoterCount
+	if leaderStoreID == 0 && !isNewPiece || !hasMajority {
 		status.UnavailableCount++
+		if !hasMajority {
+			t.addBlockingStores(stores, partition)
+		}
 		status.UnavailablePartitions = append(status.UnavailablePartitions, &protocol.UnavailablePartition{
 			PartitionId: partition.PartitionId, LeaderStoreId: leaderStoreID, VoterStoreIds: partition.ListVoterStoreIDs(), WorkingStoreIds: append([]uint64(nil), workingStoreIDs...),
 		})

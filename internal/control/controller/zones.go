@@ -54,7 +54,7 @@ func (s *clusterState) updateZoneOutages() {
 		if isDown {
 			description += fmt.Sprintf("; their replicas are rebuilt only after %v", GetZoneDeadTimeout(s.cluster.Settings))
 		}
-		s.queueEventLocked(&protocol.ClusterEvent{Kind: "store", Description: description})
+		s.queueEventLocked(&protocol.ClusterEvent{Kind: "zone", Description: description})
 	}
 }
 

@@ -27,6 +27,9 @@ func TestBrowser(t *testing.T) {
 		"Sale": testSale, "EmptyCluster": testEmptyCluster, "ControllerFailover": testControllerFailover,
 		"DownNodes": testDownNodes, "StoppedRouter": testStoppedRouter, "PastSale": testPastSale,
 		"EquallyBusyGroups": testEquallyBusyGroups, "LongValues": testLongValues, "NarrowWindow": testNarrowWindow,
+		"HotRow": testHotRow, "HotValueOfAQuieterGroup": testHotValueOfAQuieterGroup, "DroppedGroup": testDroppedGroup,
+		"ZoneOutage": testZoneOutage, "BusiestPartition": testBusiestPartition, "FailingStatements": testFailingStatements,
+		"FocusBesideNewEvents": testFocusBesideNewEvents,
 	} {
 		t.Run(name, func(t *testing.T) { test(ctx, t) })
 	}
@@ -114,7 +117,7 @@ func testDownNodes(ctx context.Context, t *testing.T) {
 	p.waitForText("#alert", "store 3 at db3:7100 is down", "controller db2:7000 is down", "router app9:4000 is down")
 
 	c.changeState(func() { c.overview.Sample.UnavailableCount = 0 })
-	p.waitForText("#headline", "No request reaches the stores.")
+	p.waitForText("#headline", "The cluster is idle, and 3 nodes are down.")
 	c.changeState(func() {
 		c.overview.Sample.HasLoad = false
 		for _, store := range c.overview.Stores {

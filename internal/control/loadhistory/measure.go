@@ -45,7 +45,7 @@ func RecordEvents(sample *protocol.LoadSample, events []*protocol.ClusterEvent) 
 		switch event.Kind {
 		case "move", "leader", "merge":
 			sample.MoveCount++
-		case "split", "store", "controller", "router":
+		case "split", "zone", "availability", "store", "controller", "router":
 			sample.Events = append(sample.Events, event)
 		}
 	}
@@ -68,7 +68,7 @@ func RecordLoad(overview *protocol.Overview, partitions []Partition, values []*p
 		}
 	}
 	sample.Values = selectValues(sample.Values)
-	recordGroups(sample, partitions)
+	recordGroups(sample, partitions, overview.GroupNames)
 	recordStores(overview.Stores, partitions, highlighted)
 	sample.LoadRatio = getLoadRatio(overview.Stores)
 }
@@ -84,12 +84,20 @@ func formatLabel(value *protocol.HotValue) string {
 		return hash
 	}
 	if len(label) > maxLabelBytes {
-		label = label[:maxLabelBytes] + "… (" + hash + ")"
+		return TruncateLabel(label) + " (" + hash + ")"
+	}
+	return TruncateLabel(label)
+}
+
+// TruncateLabel returns valid UTF-8, and ends a long label between two characters.
+func TruncateLabel(label string) string {
+	if len(label) > maxLabelBytes {
+		label = strings.ToValidUTF8(label[:maxLabelBytes], "") + "…"
 	}
 	return strings.ToValidUTF8(label, "\uFFFD")
 }
 
-func recordGroups(sample *protocol.LoadSample, partitions []Partition) {
+func recordGroups(sample *protocol.LoadSample, partitions []Partition, names map[uint32]string) {
 	members := map[uint32][]Partition{}
 	for len(partitions) > 0 {
 		groupID, count := hashvector.GetGroupID(partitions[0].Route.Partition.Start), 0
@@ -104,7 +112,7 @@ func recordGroups(sample *protocol.LoadSample, partitions []Partition) {
 		}
 		sample.WritesPerSecond += float32(writeRate)
 		sample.ReadsPerSecond += float32(readRate)
-		group := &protocol.GroupLoad{GroupId: groupID, RequestsPerSecond: float32(writeRate + readRate)}
+		group := &protocol.GroupLoad{GroupId: groupID, Name: names[groupID], RequestsPerSecond: float32(writeRate + readRate)}
 		sample.Groups = append(sample.Groups, group)
 		members[groupID], partitions = partitions[:count], partitions[count:]
 	}
@@ -120,6 +128,12 @@ func recordBands(group *protocol.GroupLoad, partitions []Partition, cellWidth ui
 		descriptor := partition.Route.Partition
 		start, end := getPosition(group.GroupId, descriptor.Start), getPosition(group.GroupId, descriptor.End)
 		rate := uint32(math.Round(partition.Load.GetWritesPerSecond() + partition.Load.GetReadsPerSecond()))
+		if busiest := group.BusiestPartitions; rate > 0 && (len(busiest) < maxBusyPartitionCount || rate > busiest[len(busiest)-1].Rate) {
+			group.BusiestPartitions = selectBusyPartitions(append(busiest, &protocol.BusyPartition{
+				PartitionId: descriptor.PartitionId, Start: start, Rate: rate,
+				LeaderStoreId: partition.Route.LeaderStoreId, VoterStoreIds: descriptor.ListVoterStoreIDs(),
+			}))
+		}
 		switch last := len(group.BandStarts) - 1; {
 		case last >= 0 && end-start < cellWidth && group.BandStarts[last]/cellWidth == start/cellWidth:
 			group.BandRates[last] = max(group.BandRates[last], rate)

@@ -106,3 +106,28 @@ func BenchmarkRecordLoad(b *testing.B) {
 	}
 	b.ReportMetric(float64(overview.Sample.SizeVT()), "bytes/sample")
 }
+
+func TestSamplesKeepTheBusiestPartitions(t *testing.T) {
+	newSample := func(startTime int64, busiestIndex int, rate float64) *protocol.LoadSample {
+		partitions, _ := newSale(12, 5000)
+		for index, partition := range partitions {
+			partition.Route.Partition.PartitionId = uint64(index)
+		}
+		partitions[busiestIndex].Load = &protocol.PartitionLoad{WritesPerSecond: rate}
+		overview := newOverview(12)
+		overview.GroupNames = map[uint32]string{hashvector.FirstUserGroupID: "shop.orders"}
+		overview.Sample.StartTime, overview.Sample.EndTime = startTime, startTime+1000
+		RecordLoad(overview, partitions, nil)
+		return overview.Sample
+	}
+	group := mergeSamples(newSample(0, 4000, 900), newSample(1000, 12, 700)).Groups[0]
+	require.Equal(t, "shop.orders", group.Name)
+	require.Len(t, group.BusiestPartitions, maxBusyPartitionCount)
+	first, second := group.BusiestPartitions[0], group.BusiestPartitions[1]
+	require.Equal(t, []uint64{4000, 900, 12, 700}, []uint64{first.PartitionId, uint64(first.Rate), second.PartitionId, uint64(second.Rate)})
+	require.Equal(t, []uint64{1, 2, 3}, second.VoterStoreIds)
+}
+
+func TestLongLabelEndsBetweenCharacters(t *testing.T) {
+	require.Equal(t, strings.Repeat("店", maxLabelBytes/3)+"…", TruncateLabel(strings.Repeat("店", 100)))
+}

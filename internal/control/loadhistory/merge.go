@@ -13,6 +13,8 @@ const (
 	maxGroupCount = 16
 	maxValueCount = 12
 	maxEventCount = 6
+	// maxBusyPartitionCount applies to each group.
+	maxBusyPartitionCount = 3
 )
 
 // mergeSamples returns a new sample that covers a and its successor b.
@@ -51,7 +53,8 @@ func mergeGroups(earlier, later []*protocol.GroupLoad, getMean func(a, b float32
 			a, b := findGroup(earlier, group.GroupId), findGroup(later, group.GroupId)
 			merged = append(merged, &protocol.GroupLoad{
 				GroupId: group.GroupId, RequestsPerSecond: getMean(a.GetRequestsPerSecond(), b.GetRequestsPerSecond()),
-				BandStarts: group.BandStarts, BandRates: mergeBandRates(group, a),
+				BandStarts: group.BandStarts, BandRates: mergeBandRates(group, a), Name: group.Name,
+				BusiestPartitions: selectBusyPartitions(slices.Concat(a.GetBusiestPartitions(), b.GetBusiestPartitions())),
 			})
 		}
 	}
@@ -88,6 +91,18 @@ func selectGroups(groups []*protocol.GroupLoad) []*protocol.GroupLoad {
 	return slices.Clone(groups[:min(len(groups), maxGroupCount)])
 }
 
+// selectBusyPartitions returns the busiest partitions, each as it was at its highest rate.
+func selectBusyPartitions(partitions []*protocol.BusyPartition) (selected []*protocol.BusyPartition) {
+	slices.SortStableFunc(partitions, func(a, b *protocol.BusyPartition) int { return cmp.Compare(b.Rate, a.Rate) })
+	for _, partition := range partitions {
+		isSame := func(other *protocol.BusyPartition) bool { return other.PartitionId == partition.PartitionId }
+		if len(selected) < maxBusyPartitionCount && !slices.ContainsFunc(selected, isSame) {
+			selected = append(selected, partition)
+		}
+	}
+	return selected
+}
+
 // selectValues returns the hottest values, each as it was at its highest share.
 func selectValues(values []*protocol.ValueLoad) (selected []*protocol.ValueLoad) {
 	slices.SortStableFunc(values, func(a, b *protocol.ValueLoad) int { return cmp.Compare(b.Share, a.Share) })
@@ -113,7 +128,7 @@ func selectEvents(events []*protocol.ClusterEvent, limit int) []*protocol.Cluste
 // rankEvent returns a lower number for a more important event.
 func rankEvent(event *protocol.ClusterEvent) int {
 	switch {
-	case event.IsValueSplit:
+	case event.IsValueSplit || event.Kind == "zone" || event.Kind == "availability":
 		return 0
 	case event.Kind == "store" || event.Kind == "controller":
 		return 1

@@ -63,11 +63,11 @@ func (x *execution) alterPartitions(node *syntax.AlterPartitions) error {
 		if namedTables == nil {
 			namedTables = members
 		}
-		prefix, err := x.encodeHashPrefix(namedTables, node.HotValues)
+		prefix, label, err := x.encodeHashPrefix(namedTables, node.HotValues)
 		if err != nil {
 			return err
 		}
-		split := &protocol.SplitHotValue{Prefix: prefix, ColumnCount: uint32(len(node.HotValues)), PieceCount: node.PieceCount}
+		split := &protocol.SplitHotValue{Prefix: prefix, ColumnCount: uint32(len(node.HotValues)), PieceCount: node.PieceCount, Label: label}
 		request.Operation = &protocol.ChangePartitionsRequest_SplitHotValue{SplitHotValue: split}
 	case syntax.SplitPartition:
 		if len(node.PartitionIDs) != 1 {
@@ -85,20 +85,21 @@ func (x *execution) alterPartitions(node *syntax.AlterPartitions) error {
 
 // encodeHashPrefix returns the key prefix of values of the leading partition columns
 // of tables, which are of one group.
-func (x *execution) encodeHashPrefix(tables []*rowcodec.Schema, nodes []ast.Expr) ([]byte, error) {
+func (x *execution) encodeHashPrefix(tables []*rowcodec.Schema, nodes []ast.Expr) (prefix []byte, label string, err error) {
 	schema := tables[0]
 	if len(nodes) > len(schema.PartitionColumns) {
-		return nil, sqlerror.New(sqlerror.WrongArguments, "%d values were given, but table '%s' has %d partition columns", len(nodes), schema.Table.Name, len(schema.PartitionColumns))
+		return nil, "", sqlerror.New(sqlerror.WrongArguments, "%d values were given, but table '%s' has %d partition columns", len(nodes), schema.Table.Name, len(schema.PartitionColumns))
 	}
 	var values []rowcodec.Value
+	var pairs []string
 	for index, node := range nodes {
 		value, err := x.evaluatePartitionValue(node, tables, index)
 		if err != nil {
-			return nil, err
+			return nil, "", err
 		}
-		values = append(values, value)
+		values, pairs = append(values, value), append(pairs, schema.Columns[schema.PartitionColumns[index]].Name+"="+value.FormatLabel())
 	}
-	return schema.AppendHashPrefix(nil, values), nil
+	return schema.AppendHashPrefix(nil, values), strings.Join(pairs, ", "), nil
 }
 
 // evaluatePartitionValue converts node for the partition column at position. That column can
@@ -152,7 +153,7 @@ func (x *execution) showTopology(ctx context.Context, node *syntax.ShowTopology)
 	if err != nil {
 		return nil, err
 	}
-	prefix, err := x.encodeHashPrefix([]*rowcodec.Schema{schema}, node.Values)
+	prefix, _, err := x.encodeHashPrefix([]*rowcodec.Schema{schema}, node.Values)
 	if err != nil {
 		return nil, err
 	}

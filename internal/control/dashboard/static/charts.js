@@ -4,7 +4,7 @@ import {
   attachTooltip, axisWidth, createTimeScale, drawGaps, drawLine, drawText, getColor, prepareCanvas,
 } from "./canvas.js";
 import { isRunning } from "./data.js";
-import { formatBytes, formatCount, formatNumber, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatDateTime, formatNumber, formatTime } from "./format.js";
 
 // Below this mean load, differences between stores are random.
 const minMeanLoad = 20;
@@ -56,7 +56,7 @@ export function drawLineChart(canvas, period, { series, minimum, minRange, forma
   }
   attachTooltip(canvas, (x) => {
     const sample = samples.find(({ startTime, endTime }) => getX(startTime) <= x && x < getX(endTime));
-    return sample && [formatTime(sample.startTime), ...series.flatMap(([name, , getValue]) =>
+    return sample && [formatDateTime(sample.startTime), ...series.flatMap(([name, , getValue]) =>
       getValue(sample) === null ? [] : [`${name}: ${formatValue(getValue(sample))}`])].join("\n");
   });
 }
@@ -64,6 +64,7 @@ export function drawLineChart(canvas, period, { series, minimum, minRange, forma
 export function describeStore(store) {
   const state = isRunning(store) && store.slowReason ? `slow: ${store.slowReason}` : store.state;
   const details = [formatCount(store.replicaCount, "replica"), formatBytes(store.sizeBytes)];
+  if (store.zone) details.unshift(`zone ${store.zone}`);
   if (isRunning(store)) details.push(formatCount(store.leaderCount, "leader"), `load ${formatNumber(store.load)}`);
   return [`store ${store.storeId} at ${store.address} is ${state}`, details.join(", ")];
 }

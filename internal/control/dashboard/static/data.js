@@ -55,8 +55,17 @@ export class History {
   }
 }
 
-// Returns the busiest group of the samples. currentID stays unless another has twice its requests.
-export function selectBusiestGroup(samples, groupIDs, currentID) {
+// Adds the groups that were dropped since the samples.
+export function mapGroupNames(samples, groupNames) {
+  const groups = samples.flatMap((sample) => sample.groups).filter(({ name }) => name);
+  return { ...Object.fromEntries(groups.map(({ groupId, name }) => [groupId, `${name} (dropped)`])), ...groupNames };
+}
+
+// Returns the busiest group of the samples, among those with a hot value in values if there are any.
+// currentID stays unless another has twice its requests.
+export function selectBusiestGroup(samples, values, allIDs, currentID) {
+  const hotIDs = allIDs.filter((id) => values.some((value) => value.groupId === id && value.share >= highlightShare));
+  const groupIDs = hotIDs.length > 0 ? hotIDs : allIDs;
   const counts = new Map(groupIDs.map((id) => [id, 0]));
   for (const { groups, startTime, endTime } of samples) {
     for (const { groupId, requestsPerSecond } of groups) {

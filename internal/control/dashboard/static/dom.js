@@ -10,6 +10,11 @@ export function createElement(tagName, className, ...children) {
 // Changes only what differs, so that the selection, the focus and the scroll position survive an update.
 function updateChildren(parent, sources) {
   sources.forEach((source, index) => {
+    // A row with a key keeps its element when rows are inserted or removed before it.
+    const key = source.dataset?.key;
+    const keptRow = key && [...parent.childNodes].slice(index).find((row) => row.dataset?.key === key);
+    if (key && !keptRow) return parent.insertBefore(source, parent.childNodes[index] ?? null);
+    while (keptRow && parent.childNodes[index] !== keptRow) parent.childNodes[index].remove();
     const node = parent.childNodes[index];
     if (!node) return parent.append(source);
     if (node.isEqualNode(source)) return;

@@ -25,3 +25,10 @@ export function formatBytes(byteCount) {
 export function formatTime(unixMilliseconds) {
   return new Date(unixMilliseconds).toLocaleTimeString("en-GB");
 }
+
+// For example "2027-01-08 09:59:50 UTC", in the browser's time zone.
+export function formatDateTime(unixMilliseconds) {
+  const date = new Date(unixMilliseconds);
+  const time = date.toLocaleTimeString("en-GB", { hour: "2-digit", minute: "2-digit", second: "2-digit", timeZoneName: "short" });
+  return `${date.toLocaleDateString("sv-SE")} ${time}`;
+}

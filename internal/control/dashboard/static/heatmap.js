@@ -7,11 +7,12 @@ import {
   attachTooltip, axisWidth, createTimeScale, drawGaps, drawLine, drawText, getColor, prepareCanvas,
 } from "./canvas.js";
 import { getEventTime, isHighlighted, listPeakValues } from "./data.js";
-import { formatCount, formatNumber, formatShare, formatTime } from "./format.js";
+import { formatCount, formatDateTime, formatNumber, formatShare } from "./format.js";
 
 const positionCount = 2 ** 16;
 const maxMagnifiedCount = 4;
 const markerHeight = 18;
+const pointerRadius = 3;
 const rateColors = [[18, 25, 46], [38, 62, 130], [74, 111, 196], [176, 206, 255]];
 const shareColors = [[34, 27, 38], [128, 52, 52], [228, 96, 52], [255, 148, 71]];
 const fullShare = 0.35;
@@ -56,8 +57,9 @@ function drawStripLabel(context, { label, top, bottom }, width) {
   const x = axisWidth - 6;
   drawLine(context, [[x + 4, top + 1], [x, top + 1], [x, bottom - 1], [x + 4, bottom - 1]], "hot", { lineWidth: 1.5 });
   let text = label;
-  for (let count = label.length >> 1; count > 0 && context.measureText(text).width > width - axisWidth - 16; count--) {
-    text = `${label.slice(0, count)}…${label.slice(-count)}`;
+  const characters = [...new Intl.Segmenter().segment(label)].map(({ segment }) => segment);
+  for (let count = characters.length >> 1; count > 0 && context.measureText(text).width > width - axisWidth - 16; count--) {
+    text = `${characters.slice(0, count).join("")}…${characters.slice(-count).join("")}`;
   }
   context.fillStyle = getColor("page");
   context.fillRect(axisWidth + 3, top + 3, context.measureText(text).width + 8, 16);
@@ -80,6 +82,17 @@ function drawEventMarkers(context, { samples, startTime, endTime }, groupID, get
       drawText(context, "split", labelEnd - 5, 6, "text", "right");
     }
   }
+}
+
+function describeStripe({ bandStarts, bandRates, busiestPartitions }, getDistance, isAbove) {
+  const index = bandStarts.findLastIndex(isAbove);
+  const findBand = (position) => bandStarts.findLastIndex((start) => start <= position);
+  // A stripe can be thinner than the pointer is exact.
+  const busiest = busiestPartitions.find(({ start, rate }) =>
+    rate === bandRates[findBand(start)] && (findBand(start) === index || getDistance(start) <= pointerRadius));
+  if (!busiest) return `${formatNumber(bandRates[index] ?? 0)} requests/s on the stripe's busiest partition`;
+  const { rate, partitionId, voterStoreIds, leaderStoreId } = busiest;
+  return `${formatNumber(rate)} requests/s on p${partitionId}\nstores ${voterStoreIds.join(", ")}; store ${leaderStoreId} leads`;
 }
 
 // Draws one table group and returns the rate of the brightest colour.
@@ -126,7 +139,7 @@ export function drawHeatMap(canvas, period, groupID) {
   attachTooltip(canvas, (x, y) => {
     const sample = samples.find(({ startTime, endTime }) => getX(startTime) <= x && x < getX(endTime));
     if (!sample) return null;
-    const time = formatTime(sample.startTime);
+    const time = formatDateTime(sample.startTime);
     if (y < markerHeight) return `${time}\n${formatNumber(sample.moveCount)} moves and merges`;
     const strip = strips.find(({ top, bottom }) => top <= y && y < bottom);
     const value = strip && findValue(sample, strip);
@@ -134,9 +147,7 @@ export function drawHeatMap(canvas, period, groupID) {
       return value && `${time}\n${value.label}\n` +
         `${formatShare(value.share)} of the load in ${formatCount(value.partitionCount, "partition")}`;
     }
-    const { bandStarts, bandRates } = findGroup(sample);
-    const rate = bandRates[bandStarts.findLastIndex((start) => getY(start) <= y)] ?? 0;
-    return `${time}\n${formatNumber(rate)} requests/s on the stripe's busiest partition`;
+    return `${time}\n${describeStripe(findGroup(sample), (start) => Math.abs(getY(start) - y), (start) => getY(start) <= y)}`;
   });
   return maximumRate;
 }

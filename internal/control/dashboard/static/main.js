@@ -2,11 +2,11 @@
 
 import { axisWidth } from "./canvas.js";
 import { drawLineChart, drawStoreChart } from "./charts.js";
-import { fetchMessage, History, listPeakValues, selectBusiestGroup } from "./data.js";
+import { fetchMessage, History, listPeakValues, mapGroupNames, selectBusiestGroup } from "./data.js";
 import { setContent } from "./dom.js";
-import { formatCompactNumber, formatNumber, formatTime } from "./format.js";
+import { formatCompactNumber, formatDateTime, formatNumber } from "./format.js";
 import { drawHeatMap, rateGradient, shareGradient } from "./heatmap.js";
-import { showEvents, showGroups, showHotValues, showOperators, showStores } from "./panels.js";
+import { showEvents, showGroups, showHotValues, showOperators, showStores, showZones } from "./panels.js";
 import { listAlerts, showAlerts, showSummary } from "./summary.js";
 import { changeView, readView } from "./view.js";
 
@@ -79,21 +79,33 @@ function showFigures(samples, prefix) {
 
 function renderPage() {
   const current = isStale() ? null : overview;
-  const staleMessage = overview ? `Not updating since ${formatTime(overview.sample.endTime)}.` : "Not updating.";
+  const staleMessage = overview ? `Not updating since ${formatDateTime(overview.sample.endTime)}.` : "Not updating.";
   showSummary(current, groupID);
   showAlerts(current ? listAlerts(current) : [`${staleMessage} ${failureMessage}`]);
   if (!overview) return;
   const period = getPeriod();
   const stores = current && !current.isCollectingReports ? current.stores : [];
   getElement("live").ariaPressed = view.endTime === 0;
-  showGroups(overview.groupNames, groupID, view.groupID);
+  setContent("period-end", `until ${formatDateTime(period.endTime)}`);
+  showGroups(mapGroupNames(history.samples, overview.groupNames), groupID, view.groupID);
   if (view.endTime) showFigures(period.samples, "peak ");
   else showFigures(current ? [current.sample] : [], "");
   showStores(stores);
+  showZones(current?.zones ?? []);
   showOperators(current);
   showEvents(overview);
   drawStoreChart(getElement("store-chart"), stores);
   drawTimeline(period);
+}
+
+// The automatic choice of a live view is a group that still exists.
+function selectGroup() {
+  const { samples } = history;
+  const groupNames = mapGroupNames(samples, overview.groupNames);
+  if (view.groupID in groupNames) return view.groupID;
+  const groupIDs = Object.keys(view.endTime ? groupNames : overview.groupNames).map(Number);
+  const values = (view.endTime ? samples : [overview.sample]).flatMap((sample) => sample.values);
+  return selectBusiestGroup(samples, values, groupIDs, groupID);
 }
 
 async function updatePage() {
@@ -103,8 +115,7 @@ async function updatePage() {
     await history.fetchSamples(view.endTime || latest.sample.endTime);
     if (latest.sample.endTime !== overview?.sample.endTime) arrivalTime = responseTime;
     [overview, failureMessage] = [latest, ""];
-    const groupIDs = Object.keys(overview.groupNames).map(Number);
-    groupID = groupIDs.includes(view.groupID) ? view.groupID : selectBusiestGroup(history.samples, groupIDs, groupID);
+    groupID = selectGroup();
   } catch (error) {
     failureMessage = error.message;
   }

@@ -3,7 +3,7 @@
 import { describeStore } from "./charts.js";
 import { getEventTime, isHighlighted } from "./data.js";
 import { createElement, setContent, setRows } from "./dom.js";
-import { formatNumber, formatShare, formatTime } from "./format.js";
+import { formatCount, formatDateTime, formatNumber, formatShare } from "./format.js";
 import { describeSpread } from "./summary.js";
 import { formatLocation } from "./view.js";
 
@@ -34,6 +34,13 @@ export function showStores(stores) {
   setRows("stores", stores.map(describeStore).map(([title, detail]) => createRow("", title, "", detail)), "Unknown.");
 }
 
+export function showZones(zones) {
+  document.getElementById("zones").hidden = zones.length < 2;
+  setRows("zones", zones.map(({ name, runningCount, storeCount, criticalCount }) => createRow(
+    runningCount < storeCount ? "failed" : "", `zone ${name}`,
+    `${runningCount}/${storeCount} up${criticalCount > 0 ? `, needed by ${formatCount(criticalCount, "partition")}` : ""}`, "")));
+}
+
 // The hashes of the listed values, in their order.
 let listedHashes = [];
 
@@ -58,7 +65,9 @@ export function showHotValues(values, note) {
 
 function createEventRow(event, title) {
   const className = event.error ? "failed" : event.kind === "split" ? "split" : "";
-  return createRow(className, title, formatTime(getEventTime(event)), event.error || event.reason);
+  const row = createRow(className, title, "", [formatDateTime(getEventTime(event)), event.error || event.reason].filter(Boolean).join(" · "));
+  row.dataset.key = event.eventId;
+  return row;
 }
 
 export function showEvents({ latestEvents, majorEvents }) {

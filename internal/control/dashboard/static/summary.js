@@ -2,7 +2,11 @@
 
 import { isHighlighted, isRunning } from "./data.js";
 import { createElement, setContent, setRows } from "./dom.js";
-import { formatCount, formatNumber, formatShare, formatTime } from "./format.js";
+import { formatCount, formatDateTime, formatNumber, formatShare } from "./format.js";
+
+// The headline reports failures from this share of the requests.
+const minFailureShare = 0.1;
+const maxListedGroupCount = 8;
 
 export function describeSpread(value) {
   return `${formatCount(value.partitionCount, "partition")} on ${formatCount(value.storeCount, "store")}`;
@@ -15,6 +19,12 @@ function describeValue(value) {
   return [createElement("b", "", value.label), ` has ${formatShare(value.share)} of the load${outcome}`];
 }
 
+// A split cannot spread a value whose load is mostly on one whole partition key.
+function findCause(value, values) {
+  return values.find((other) => other.isUnsplittable && other.groupId === value.groupId &&
+    other.hashes.startsWith(value.hashes) && 2 * other.share > value.share) ?? value;
+}
+
 function describeCluster(overview, groupID) {
   if (!overview) return ["The cluster's state is unknown."];
   const { sample, stores, groupNames, partitionCount } = overview;
@@ -23,16 +33,21 @@ function describeCluster(overview, groupID) {
   if (sample.unavailableCount > 0) {
     return [`${formatNumber(sample.unavailableCount)} of ${formatCount(partitionCount, "partition")} cannot serve.`];
   }
-  if (!(groupID in groupNames)) return ["No tables yet."];
+  const requestRate = sample.writesPerSecond + sample.readsPerSecond;
+  if (sample.errorsPerSecond > minFailureShare * requestRate) {
+    return [`${formatCount(Math.ceil(sample.errorsPerSecond), "failed statement")} a second.`];
+  }
+  if (Object.keys(groupNames).length === 0) return ["No tables yet."];
   const highlighted = sample.values.filter(isHighlighted);
   const hottest = highlighted.find((value) => value.groupId === groupID);
-  if (hottest) return describeValue(hottest);
+  if (hottest) return describeValue(findCause(hottest, sample.values));
   if (highlighted.length > 0) {
-    return [`No value of ${groupNames[groupID]} is hot. See ${groupNames[highlighted[0].groupId]}.`];
+    return [`No value of ${groupNames[groupID] ?? "the dropped table"} is hot. See ${groupNames[highlighted[0].groupId]}.`];
   }
-  if (sample.writesPerSecond + sample.readsPerSecond > 0) return ["No value is hot."];
-  const isHealthy = overview.downNodes.length === 0 && sample.errorsPerSecond === 0;
-  return [isHealthy ? "The cluster is idle." : "No request reaches the stores."];
+  if (requestRate > 0) return ["No value is hot."];
+  const { downNodes } = overview;
+  if (downNodes.length === 0) return ["The cluster is idle."];
+  return [`The cluster is idle, and ${downNodes.length > 1 ? `${downNodes.length} nodes are` : `${downNodes[0].name} is`} down.`];
 }
 
 export function showSummary(overview, groupID) {
@@ -41,20 +56,31 @@ export function showSummary(overview, groupID) {
   setContent("headline", ...describeCluster(overview, groupID));
   setContent("write-rate", sample?.hasLoad ? formatNumber(sample.writesPerSecond) : "–");
   setContent("read-rate", sample?.hasLoad ? formatNumber(sample.readsPerSecond) : "–");
+  setContent("error-rate", sample ? formatNumber(sample.errorsPerSecond) : "–");
   setContent("partition-count", overview ? formatNumber(overview.partitionCount) : "–");
   setContent("store-count", stores ? `${stores.filter(isRunning).length}/${stores.length}` : "–");
 }
 
-export function listAlerts({ sample, underReplicatedCount, downNodes, stores }) {
+function describeDownZone({ name, storeCount, runningCount, rebuildDelayNanoseconds }, now) {
+  const rebuild = rebuildDelayNanoseconds > 0 ? `; its replicas are kept until ${formatDateTime(now + rebuildDelayNanoseconds / 1e6)}` : "";
+  return `zone ${name} is down, with ${runningCount} of ${formatCount(storeCount, "store")} running${rebuild}`;
+}
+
+export function listAlerts({ sample, underReplicatedCount, storeRiskCount, zoneRiskCount, unavailableGroups, zones, downNodes, stores }) {
+  const names = unavailableGroups.slice(0, maxListedGroupCount).join(", ") + (unavailableGroups.length > maxListedGroupCount ? ", …" : "");
   const describePartitions = (count, problem) => (count > 0 ? [`${formatCount(count, "partition")} ${problem}`] : []);
   const nodes = ["controller", "store", "router"].flatMap((kind) => downNodes.filter((node) => node.kind === kind));
   return [
-    ...describePartitions(sample.unavailableCount, "without a leader or a majority of working replicas"),
+    ...describePartitions(sample.unavailableCount, `${names && `of ${names} `}without a leader or a majority of working replicas`),
+    ...zones.filter((zone) => zone.isDown).map((zone) => describeDownZone(zone, sample.endTime)),
     ...describePartitions(underReplicatedCount, "with a missing replica"),
+    ...describePartitions(storeRiskCount, "would not survive the loss of one more store"),
+    ...describePartitions(zoneRiskCount, "would not survive the loss of one more zone"),
     ...(nodes.length > 1 ? [`${formatNumber(nodes.length)} nodes are down:`] : []),
-    ...nodes.map((node) => `${node.name} is down since ${formatTime(node.downUnixNanoseconds / 1e6)}`),
+    ...nodes.map((node) => `${node.name} is down since ${formatDateTime(node.downUnixNanoseconds / 1e6)}`),
     ...stores.filter((store) => isRunning(store) && store.slowReason)
       .map((store) => `store ${store.storeId} at ${store.address} is slow: ${store.slowReason}`),
+    ...stores.filter((store) => store.fault).map((store) => `store ${store.storeId} at ${store.address} ${store.fault}`),
   ];
 }
 

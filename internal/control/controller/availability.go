@@ -1,0 +1,42 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+const maxListedGroupCount = 8
+
+// availabilityLog holds the names of table groups with unavailable partitions.
+type availabilityLog struct {
+	sampled  []string // At the previous sample.
+	reported []string // In an event, since all partitions were last available.
+}
+
+// observeAvailability records an event once a table group has been unavailable in two consecutive samples,
+// which outlasts an election, and another once no group is.
+func (m *monitor) observeAvailability(overview *protocol.Overview) {
+	log, names := &m.availability, overview.UnavailableGroups
+	isNew := func(name string) bool {
+		return slices.Contains(log.sampled, name) && !slices.Contains(log.reported, name)
+	}
+	var description string
+	if slices.ContainsFunc(names, isNew) {
+		listed := strings.Join(names[:min(len(names), maxListedGroupCount)], ", ")
+		if len(names) > maxListedGroupCount {
+			listed += fmt.Sprintf(" and %d more", len(names)-maxListedGroupCount)
+		}
+		description = fmt.Sprintf("%s of %s cannot serve", english.Plural(int(overview.Sample.UnavailableCount), "partition", ""), listed)
+		log.reported = slices.Compact(slices.Sorted(slices.Values(slices.Concat(log.reported, names))))
+	} else if len(names) == 0 && log.reported != nil {
+		description, log.reported = "all partitions serve again", nil
+	}
+	if log.sampled = names; description != "" {
+		m.state.queueEvent(&protocol.ClusterEvent{Kind: "availability", Description: description})
+	}
+}
