@@ -106,3 +106,4 @@ Each file gives a problem, the options that were tried, and the reason for the c
 
 - [Zones, reboots and crash loops](fleet-liveness.md)
 - [Snapshot transactions](snapshot-transactions.md)
+- [Table locks](table-locks.md)

@@ -20,6 +20,7 @@ require_gem() {
 
 require_file mariadb-server-core mariadbd # Unlike mariadb-server, it starts no service.
 require_file mariadb-client mariadb-dump
+require_file mydumper mydumper
 require_file libmariadb-java /usr/share/java/mariadb-java-client.jar
 require_file default-jdk-headless javac
 require_file sysbench sysbench

@@ -10,9 +10,6 @@ outcomes for it: two holders could interleave their `REPLACE` statements, and a 
 **Fix.** `LOCK TABLES ... WRITE` gets error 1235. Dumps cannot do without the statement, so it is accepted after their header, which turns
 `foreign_key_checks` or `unique_checks` off. `READ` locks stay: their holder sees one state or gets 1213.
 
-**Not built.** A real lock would be a table version that names its holder, with a lease at the controller. It would abort the table's open
-transactions twice for each lock, and let every `mariadb-dump` stop a sale.
+**Second fix.** The accepted locks still blocked nobody, so a parallel dump could be inconsistent. [Real table locks](../table-locks.md) replace the refusal from cluster version 4.
 
-**What remains.** The accepted locks block no other session.
-
-**Test.** `TestEngine/TableLocks` in `sqlengine`, which marks that remainder as a known issue.
+**Tests.** `TestEngine/TableLocks` in `sqlengine`, and `tablelocks_test.go` in `test/clients`.

@@ -106,7 +106,7 @@ func TestDumpDuringWritesFailsOrIsConsistent(t *testing.T) {
 		for range 5 {
 			output, err := exec.CommandContext(t.Context(), "mariadb-dump", "--no-defaults", "-h", f.host, "-P", f.port, "-u", "root", option, "shop").CombinedOutput()
 			if err != nil {
-				if !strings.Contains(string(output), "pause the writes") {
+				if !strings.Contains(string(output), brokenLockMessage) {
 					t.Fatalf("%s: %v\n%s", option, err, output)
 				}
 				continue

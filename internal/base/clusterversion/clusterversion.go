@@ -30,6 +30,7 @@ const (
 	// Routers mark the reads of costly statements (ReadRequest.is_bulk).
 	// It keeps AUTO_INCREMENT counters in partitions, and accepts AUTO_ID_CACHE.
 	// It can list prepared transactions, and resolves old increments with TransactionStep.SkipsNoIncrement.
+	// It replicates table locks.
 	V4 Version = 4
 
 	// Oldest is the lowest version beside whose nodes this binary runs.

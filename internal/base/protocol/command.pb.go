@@ -2776,8 +2776,10 @@ type ReadResponse struct {
 	// For PreparedQuery. Each write is text that names an operation, a table and a primary key.
 	PreparedTransactions []*TransactionRef `protobuf:"bytes,110,rep,name=prepared_transactions,json=preparedTransactions,proto3" json:"prepared_transactions,omitempty"`
 	PreparedWrites       []string          `protobuf:"bytes,111,rep,name=prepared_writes,json=preparedWrites,proto3" json:"prepared_writes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For TableLockCheck.owner: those of the locks that the owner has published and not released.
+	TableLockChecks []*TableLockCheck `protobuf:"bytes,90,rep,name=table_lock_checks,json=tableLockChecks,proto3" json:"table_lock_checks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -2953,6 +2955,13 @@ func (x *ReadResponse) GetPreparedTransactions() []*TransactionRef {
 func (x *ReadResponse) GetPreparedWrites() []string {
 	if x != nil {
 		return x.PreparedWrites
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetTableLockChecks() []*TableLockCheck {
+	if x != nil {
+		return x.TableLockChecks
 	}
 	return nil
 }
@@ -3607,7 +3616,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x123\n" +
 	"\n" +
 	"selections\x18\x02 \x03(\v2\x13.hotsplit.SelectionR\n" +
-	"selectionsJ\x04\b\x03\x10\x04\"\xfc\x06\n" +
+	"selectionsJ\x04\b\x03\x10\x04\"\xc2\a\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
@@ -3633,7 +3642,8 @@ const file_command_proto_rawDesc = "" +
 	"\vrouter_time\x183 \x01(\x10R\n" +
 	"routerTime\x12M\n" +
 	"\x15prepared_transactions\x18n \x03(\v2\x18.hotsplit.TransactionRefR\x14preparedTransactions\x12'\n" +
-	"\x0fprepared_writes\x18o \x03(\tR\x0epreparedWrites\"\xf9\x02\n" +
+	"\x0fprepared_writes\x18o \x03(\tR\x0epreparedWrites\x12D\n" +
+	"\x11table_lock_checks\x18Z \x03(\v2\x18.hotsplit.TableLockCheckR\x0ftableLockChecks\"\xf9\x02\n" +
 	"\tPinResult\x122\n" +
 	"\tpartition\x18\x01 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12.\n" +
@@ -3819,21 +3829,22 @@ var file_command_proto_depIdxs = []int32{
 	24, // 56: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
 	32, // 57: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
 	10, // 58: hotsplit.ReadResponse.prepared_transactions:type_name -> hotsplit.TransactionRef
-	50, // 59: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
-	16, // 60: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
-	37, // 61: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
-	34, // 62: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
-	4,  // 63: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	35, // 64: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
-	38, // 65: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
-	10, // 66: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	33, // 67: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	6,  // 68: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	47, // 59: hotsplit.ReadResponse.table_lock_checks:type_name -> hotsplit.TableLockCheck
+	50, // 60: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
+	16, // 61: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
+	37, // 62: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
+	34, // 63: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	4,  // 64: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	35, // 65: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
+	38, // 66: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
+	10, // 67: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	33, // 68: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	6,  // 69: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }

@@ -938,6 +938,13 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 		copy(tmpContainer, rhs)
 		r.PreparedWrites = tmpContainer
 	}
+	if rhs := m.TableLockChecks; rhs != nil {
+		tmpContainer := make([]*TableLockCheck, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.TableLockChecks = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2503,6 +2510,23 @@ func (this *ReadResponse) EqualVT(that *ReadResponse) bool {
 	}
 	if this.RouterTime != that.RouterTime {
 		return false
+	}
+	if len(this.TableLockChecks) != len(that.TableLockChecks) {
+		return false
+	}
+	for i, vx := range this.TableLockChecks {
+		vy := that.TableLockChecks[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TableLockCheck{}
+			}
+			if q == nil {
+				q = &TableLockCheck{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	if len(this.PreparedTransactions) != len(that.PreparedTransactions) {
 		return false
@@ -5166,6 +5190,20 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if len(m.TableLockChecks) > 0 {
+		for iNdEx := len(m.TableLockChecks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.TableLockChecks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if m.RouterTime != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RouterTime))
@@ -6781,6 +6819,12 @@ func (m *ReadResponse) SizeVT() (n int) {
 	}
 	if m.RouterTime != 0 {
 		n += 10
+	}
+	if len(m.TableLockChecks) > 0 {
+		for _, e := range m.TableLockChecks {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.PreparedTransactions) > 0 {
 		for _, e := range m.PreparedTransactions {
@@ -13010,6 +13054,40 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RouterTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableLockChecks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TableLockChecks = append(m.TableLockChecks, &TableLockCheck{})
+			if err := m.TableLockChecks[len(m.TableLockChecks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PreparedTransactions", wireType)
@@ -20080,6 +20158,40 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RouterTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableLockChecks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TableLockChecks = append(m.TableLockChecks, &TableLockCheck{})
+			if err := m.TableLockChecks[len(m.TableLockChecks)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PreparedTransactions", wireType)

@@ -30,6 +30,9 @@ const (
 	TableLockStep_ACQUIRE TableLockStep_Action = 1
 	TableLockStep_RENEW   TableLockStep_Action = 2
 	TableLockStep_RELEASE TableLockStep_Action = 3
+	TableLockStep_BREAK   TableLockStep_Action = 4
+	// Stores owner and check, or is refused with TABLE_LOCK_BROKEN.
+	TableLockStep_PUBLISH TableLockStep_Action = 5
 )
 
 // Enum value maps for TableLockStep_Action.
@@ -39,12 +42,16 @@ var (
 		1: "ACQUIRE",
 		2: "RENEW",
 		3: "RELEASE",
+		4: "BREAK",
+		5: "PUBLISH",
 	}
 	TableLockStep_Action_value = map[string]int32{
 		"UNSPECIFIED": 0,
 		"ACQUIRE":     1,
 		"RENEW":       2,
 		"RELEASE":     3,
+		"BREAK":       4,
+		"PUBLISH":     5,
 	}
 )
 
@@ -144,11 +151,13 @@ type TableLock struct {
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The locked tables of the partition's group. Empty for a shared lock of all of them.
 	Tables []*LockedTable `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
-	// Set by the partition: the keys in [start, end) are locked.
-	Start []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
-	End   []byte `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
 	// Set by the partition: UnixNano on the leader's clock.
-	RenewedAt     int64 `protobuf:"fixed64,5,opt,name=renewed_at,json=renewedAt,proto3" json:"renewed_at,omitempty"`
+	RenewedAt int64 `protobuf:"fixed64,3,opt,name=renewed_at,json=renewedAt,proto3" json:"renewed_at,omitempty"`
+	// Set by the partition: the lock no longer excludes anything.
+	IsBroken bool `protobuf:"varint,4,opt,name=is_broken,json=isBroken,proto3" json:"is_broken,omitempty"`
+	// Set by PUBLISH: the holder's client process, and the check that its snapshots must pass in this table group.
+	Owner         string          `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	Check         *TableLockCheck `protobuf:"bytes,6,opt,name=check,proto3" json:"check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,20 +206,6 @@ func (x *TableLock) GetTables() []*LockedTable {
 	return nil
 }
 
-func (x *TableLock) GetStart() []byte {
-	if x != nil {
-		return x.Start
-	}
-	return nil
-}
-
-func (x *TableLock) GetEnd() []byte {
-	if x != nil {
-		return x.End
-	}
-	return nil
-}
-
 func (x *TableLock) GetRenewedAt() int64 {
 	if x != nil {
 		return x.RenewedAt
@@ -218,11 +213,32 @@ func (x *TableLock) GetRenewedAt() int64 {
 	return 0
 }
 
+func (x *TableLock) GetIsBroken() bool {
+	if x != nil {
+		return x.IsBroken
+	}
+	return false
+}
+
+func (x *TableLock) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *TableLock) GetCheck() *TableLockCheck {
+	if x != nil {
+		return x.Check
+	}
+	return nil
+}
+
 // TableLockStep changes a partition's record of a lock. The response has the partition's end as its resume_key.
 type TableLockStep struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Action TableLockStep_Action   `protobuf:"varint,1,opt,name=action,proto3,enum=hotsplit.TableLockStep_Action" json:"action,omitempty"`
-	// Only ACQUIRE needs more than the id.
+	// Only ACQUIRE and PUBLISH need more than the id.
 	Lock          *TableLock `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -272,7 +288,7 @@ func (x *TableLockStep) GetLock() *TableLock {
 	return nil
 }
 
-// TableLockCheck succeeds if the partition has the lock, exactly these versions of tables, and no prepared
+// TableLockCheck succeeds if the partition has the lock, no newer version of these tables, and no prepared
 // write of one of them. The response has only resume_key.
 type TableLockCheck struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -280,6 +296,10 @@ type TableLockCheck struct {
 	TableIds []uint32               `protobuf:"varint,2,rep,packed,name=table_ids,json=tableIds,proto3" json:"table_ids,omitempty"`
 	// One for each of table_ids.
 	TableVersions []uint64 `protobuf:"varint,3,rep,packed,name=table_versions,json=tableVersions,proto3" json:"table_versions,omitempty"`
+	// For a published lock of all tables: their number in the catalog. The partition ignores it.
+	CatalogTableCount uint32 `protobuf:"varint,5,opt,name=catalog_table_count,json=catalogTableCount,proto3" json:"catalog_table_count,omitempty"`
+	// Replaces the other fields, and asks for ReadResponse.table_lock_checks.
+	Owner         string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +355,20 @@ func (x *TableLockCheck) GetTableVersions() []uint64 {
 	return nil
 }
 
+func (x *TableLockCheck) GetCatalogTableCount() uint32 {
+	if x != nil {
+		return x.CatalogTableCount
+	}
+	return 0
+}
+
+func (x *TableLockCheck) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
 var File_tablelock_proto protoreflect.FileDescriptor
 
 const file_tablelock_proto_rawDesc = "" +
@@ -343,26 +377,31 @@ const file_tablelock_proto_rawDesc = "" +
 	"\vLockedTable\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
-	"\fis_exclusive\x18\x03 \x01(\bR\visExclusive\"\x91\x01\n" +
+	"\fis_exclusive\x18\x03 \x01(\bR\visExclusive\"\xcc\x01\n" +
 	"\tTableLock\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12-\n" +
-	"\x06tables\x18\x02 \x03(\v2\x15.hotsplit.LockedTableR\x06tables\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\fR\x03end\x12\x1d\n" +
+	"\x06tables\x18\x02 \x03(\v2\x15.hotsplit.LockedTableR\x06tables\x12\x1d\n" +
 	"\n" +
-	"renewed_at\x18\x05 \x01(\x10R\trenewedAt\"\xb0\x01\n" +
+	"renewed_at\x18\x03 \x01(\x10R\trenewedAt\x12\x1b\n" +
+	"\tis_broken\x18\x04 \x01(\bR\bisBroken\x12\x14\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\x12.\n" +
+	"\x05check\x18\x06 \x01(\v2\x18.hotsplit.TableLockCheckR\x05check\"\xc8\x01\n" +
 	"\rTableLockStep\x126\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1e.hotsplit.TableLockStep.ActionR\x06action\x12'\n" +
-	"\x04lock\x18\x02 \x01(\v2\x13.hotsplit.TableLockR\x04lock\">\n" +
+	"\x04lock\x18\x02 \x01(\v2\x13.hotsplit.TableLockR\x04lock\"V\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aACQUIRE\x10\x01\x12\t\n" +
 	"\x05RENEW\x10\x02\x12\v\n" +
-	"\aRELEASE\x10\x03\"m\n" +
+	"\aRELEASE\x10\x03\x12\t\n" +
+	"\x05BREAK\x10\x04\x12\v\n" +
+	"\aPUBLISH\x10\x05\"\xb3\x01\n" +
 	"\x0eTableLockCheck\x12\x17\n" +
 	"\alock_id\x18\x01 \x01(\x06R\x06lockId\x12\x1b\n" +
 	"\ttable_ids\x18\x02 \x03(\rR\btableIds\x12%\n" +
-	"\x0etable_versions\x18\x03 \x03(\x04R\rtableVersionsB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\x0etable_versions\x18\x03 \x03(\x04R\rtableVersions\x12.\n" +
+	"\x13catalog_table_count\x18\x05 \x01(\rR\x11catalogTableCount\x12\x14\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05ownerB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_tablelock_proto_rawDescOnce sync.Once
@@ -387,13 +426,14 @@ var file_tablelock_proto_goTypes = []any{
 }
 var file_tablelock_proto_depIdxs = []int32{
 	1, // 0: hotsplit.TableLock.tables:type_name -> hotsplit.LockedTable
-	0, // 1: hotsplit.TableLockStep.action:type_name -> hotsplit.TableLockStep.Action
-	2, // 2: hotsplit.TableLockStep.lock:type_name -> hotsplit.TableLock
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 1: hotsplit.TableLock.check:type_name -> hotsplit.TableLockCheck
+	0, // 2: hotsplit.TableLockStep.action:type_name -> hotsplit.TableLockStep.Action
+	2, // 3: hotsplit.TableLockStep.lock:type_name -> hotsplit.TableLock
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tablelock_proto_init() }

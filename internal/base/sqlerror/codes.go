@@ -43,6 +43,8 @@ const (
 	UnknownConnection         Code = 1094
 	KillDenied                Code = 1095
 	NoTablesUsed              Code = 1096
+	TableNotLockedForWrite    Code = 1099
+	TableNotLocked            Code = 1100
 	BlobDefault               Code = 1101
 	WrongDatabaseName         Code = 1102
 	WrongTableName            Code = 1103
@@ -74,6 +76,7 @@ const (
 	PrimaryKeyRequired        Code = 1173
 	UnknownIndex              Code = 1176
 	OutcomeUnknown            Code = 1180
+	ActiveTableLocks          Code = 1192
 	UnknownSystemVariable     Code = 1193
 	TransactionTooLarge       Code = 1197
 	LockWaitTimeout           Code = 1205
@@ -83,6 +86,7 @@ const (
 	Retryable                 Code = 1213
 	WrongUsage                Code = 1221
 	SelectColumnCount         Code = 1222
+	ConflictingReadLock       Code = 1223
 	PrivilegeRequired         Code = 1227
 	WrongVariableValue        Code = 1231
 	WrongOptionPlacement      Code = 1234

@@ -87,6 +87,8 @@ func ConvertFailure(failure *protocol.Failure, detail *protocol.FailureDetail) e
 		return ErrStaleSchema
 	case protocol.FailureCode_CONFLICT:
 		return ErrConflict
+	case protocol.FailureCode_TABLE_LOCK_BROKEN:
+		return ErrTableLockBroken
 	case protocol.FailureCode_OVERLOADED:
 		return sqlerror.New(sqlerror.Retryable, "%s; not applied, retry after a delay", failure.Message)
 	case protocol.FailureCode_DISK_FULL:
@@ -99,6 +101,11 @@ func ConvertFailure(failure *protocol.Failure, detail *protocol.FailureDetail) e
 
 // ErrConflict says that reads contradict each other or the stored rows. RunTransaction retries after it.
 var ErrConflict error = sqlerror.New(sqlerror.Retryable, "rows that the transaction read have changed; not applied, try restarting transaction")
+
+// ErrTableLockBroken says that a partition no longer has the session's table lock.
+var ErrTableLockBroken error = sqlerror.New(sqlerror.Retryable,
+	"a table lock of this client is broken, because a write waited 1 s for it or a locked table was altered; "+
+		"not applied, roll back, unlock and retry, or dump on one connection with --single-transaction")
 
 // IsConflict reports whether err says that rows changed after a transaction read them.
 func IsConflict(err error) bool { return errors.Is(err, ErrConflict) }

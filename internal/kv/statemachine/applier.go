@@ -3,6 +3,7 @@ package statemachine
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/invariants"
@@ -218,6 +219,8 @@ func (a *Applier) evaluate(request *protocol.WriteRequest) (response *protocol.W
 		response.Barrier = a.evaluateBarrier(command.Barrier)
 	case *protocol.WriteRequest_RaiseCeiling:
 		response.Ceiling, err = a.raiseCeiling(command.RaiseCeiling)
+	case *protocol.WriteRequest_TableLock:
+		response.ResumeKey, err = a.current.partition.End, a.evaluateLockStep(request.Key, command.TableLock)
 	case *protocol.WriteRequest_Backfill:
 		response.ResumeKey, err = a.backfillPage(request.Key, command.Backfill)
 	case *protocol.WriteRequest_Purge:
@@ -233,6 +236,10 @@ func (a *Applier) evaluate(request *protocol.WriteRequest) (response *protocol.W
 // evaluateMutations verifies the request's checks and applies its mutations to the write set.
 func (a *Applier) evaluateMutations(request *protocol.WriteRequest, response *protocol.WriteResponse) error {
 	if err := checkOwnership(a.current.partition, request); err != nil {
+		return err
+	}
+	brokenLockIDs, err := a.current.state.checkSessionLocks(request)
+	if err != nil {
 		return err
 	}
 	if err := a.verifyReads(request, response); err != nil {
@@ -254,6 +261,7 @@ func (a *Applier) evaluateMutations(request *protocol.WriteRequest, response *pr
 		response.AffectedRows += result.AffectedRows
 		response.FoundRows += result.FoundRows
 	}
+	a.breakSessionLocks(a.current.state, func(lock *protocol.TableLock) bool { return slices.Contains(brokenLockIDs, lock.Id) })
 	if !a.current.isPreparing {
 		for _, write := range a.current.increments {
 			if err := a.finishIncrement(write, true); err != nil {

@@ -48,6 +48,10 @@ func IsPointRead(request *protocol.ReadRequest) bool {
 // schemas and locks. A non-nil response is the answer to the request: a refusal,
 // or a cached row.
 func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadRequest) (ReadPlan, *protocol.ReadResponse) {
+	if request.TableLock != nil {
+		response, _ := toReadResponse(s.answerLockCheck(partition, request))
+		return ReadPlan{}, response
+	}
 	if request.ReadTimestamp != 0 {
 		return s.planHistoricalRead(partition, request)
 	}

@@ -84,6 +84,7 @@ func (a *Applier) setSchema(state *State, definition *protocol.Table) error {
 	if err != nil {
 		return newInvalidRequest("compile schema of table %d: %v", definition.Id, err)
 	}
+	a.breakRenamedLocks(state, definition)
 	a.putTable(state, compiled)
 	return nil
 }

@@ -39,6 +39,9 @@ func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, 
 		}
 		child.rows.shareEpoch(&state.rows)
 		a.copyMetadata(child, state, piece)
+		for _, lock := range state.sessionLocks {
+			a.putSessionLock(child, lock)
+		}
 		a.splitHistory(child, state, piece)
 		if err := a.addClippedFragments(child, fragments, piece); err != nil {
 			return nil, err
@@ -85,6 +88,7 @@ func (a *Applier) Merge(left, right *State, merged *protocol.Descriptor) (*State
 	}
 	left.rows.startEpoch()
 	a.copyMetadata(left, right, merged)
+	a.breakSessionLocks(left, func(lock *protocol.TableLock) bool { return right.requireSessionLock(lock.Id) != nil })
 	a.mergeHistory(left, right)
 	if err := a.addClippedFragments(left, fragments, merged); err != nil {
 		return nil, err

@@ -26,6 +26,7 @@ const (
 	kindDeduplication = 'd' // Session and slot.
 	kindExpiryFloor   = 'e' // No identifier.
 	kindHistory       = 'h' // No identifier.
+	kindSessionLock   = 'l' // Lock id.
 	kindPrepared      = 'p' // Transaction id, and for each part after the first its index.
 	kindRecord        = 'r' // Transaction id.
 	kindTable         = 't' // Table id.
@@ -40,6 +41,7 @@ type State struct {
 	tables map[uint32]table
 	// sequenceCeilings has the AUTO_INCREMENT ceilings by table id. It may be nil.
 	sequenceCeilings map[uint32]uint64
+	sessionLocks     []*protocol.TableLock // Sorted by id.
 
 	// Invariant: a request issued below expiryFloor, or the commit of a
 	// transaction started below it, is never applied, and the floor of a key
@@ -145,6 +147,10 @@ func (s *State) loadEntry(key, value []byte) error {
 		return record.UnmarshalVT(value)
 	case kind == kindCeiling:
 		return s.loadCeiling(identifier, value)
+	case kind == kindSessionLock:
+		lock := &protocol.TableLock{}
+		s.sessionLocks = append(s.sessionLocks, lock)
+		return lock.UnmarshalVT(value)
 	case kind == kindTable:
 		return s.loadTable(value)
 	}

@@ -49,6 +49,7 @@ type Client struct {
 	commitBuffers objectPool[commitBuffers]
 
 	twoPhaseCommits, deadlocks prometheus.Counter
+	tableLockDeadlines         tableLockDeadlines
 }
 
 // NewClient returns a Client. The caller must close it before config.Pool.

@@ -26,6 +26,11 @@ const reservationDelay = 500 * time.Millisecond
 // Without other partitions, that entry is all there is.
 func (c *Client) commit(op kvclient.Operation, buffers *commitBuffers) (kvclient.Result, error) {
 	defer c.releaseCommitBuffers(buffers)
+	tableLocks, err := c.newTableLockPolicy(&op, &buffers.work)
+	if err != nil {
+		buffers.locks.releaseAll()
+		return kvclient.Result{}, err
+	}
 	op.Deadline = op.Deadline.Add(buffers.getExtraTimeout(buffers.getMaxReadBytes()))
 	op.IsSheddable = buffers.getExtraTimeout(0) == 0 // Few commits read as much as they could.
 	var blockedKey []byte
@@ -33,7 +38,7 @@ func (c *Client) commit(op kvclient.Operation, buffers *commitBuffers) (kvclient
 	for {
 		attempt := commitAttempt{
 			client: c, buffers: buffers, locks: buffers.locks, schemas: buffers.schemas, work: buffers.work,
-			blockedKey: blockedKey, confirmsError: confirmsError, checksReservations: true,
+			blockedKey: blockedKey, confirmsError: confirmsError, checksReservations: true, tableLocks: tableLocks,
 		}
 		if !op.LockedSince.IsZero() && time.Since(op.LockedSince) >= reservationDelay {
 			attempt.blockedSince = op.LockedSince.UnixNano()
@@ -57,6 +62,8 @@ func (c *Client) commit(op kvclient.Operation, buffers *commitBuffers) (kvclient
 				return c.mutateInTransaction(op.Ctx, []kvclient.Mutation{increment})
 			}
 			err = c.waitForRow(&op, buffers, buffers.work.mutations[refused.mutationIndex].Key)
+		case refused.response.Failure.Code == protocol.FailureCode_TABLE_LOCKED:
+			err = c.waitForTableLocks(&op, &tableLocks, refused.response.Detail.GetTableLockIds())
 		case refused.response.Failure.Code == protocol.FailureCode_ABORTED:
 			err = op.WaitToRetry(refused.Error())
 		case attempt.hasUncomparedRanges && isMutationError(err):
@@ -102,6 +109,7 @@ type commitAttempt struct {
 	// from a stale scan, and the next attempt has confirmsError.
 	hasUncomparedRanges, confirmsError bool
 
+	tableLocks         tableLockPolicy
 	checksReservations bool  // See protocol.TransactionStep.
 	blockedSince       int64 // See protocol.WriteRequest.
 
@@ -166,6 +174,7 @@ func (a *commitAttempt) buildPrimaryRequest(op *kvclient.Operation, work *worklo
 	}
 	a.locks.markRequest(work.fillRequest(&a.buffers.request, step)).Budget = a.getPrimaryBudget()
 	a.buffers.request.BlockedSince = a.blockedSince
+	a.tableLocks.markRequest(&a.buffers.request)
 	return work, nil
 }
 
@@ -290,6 +299,7 @@ func (a *commitAttempt) prepareParts(op *kvclient.Operation, parts []*workload) 
 		Action: protocol.TransactionStep_PREPARE, Transaction: a.transaction, OnlyLocksRanges: a.onlyLocksRanges,
 		ChecksReservations: a.checksReservations,
 	}
+	tableLocks := a.tableLocks
 	responses, errs := make([]*protocol.WriteResponse, len(parts)), make([]error, len(parts))
 	start, latencies := time.Now(), make([]time.Duration, len(parts))
 	firstErr := kvclient.RunUntilError(len(parts), func(index int) error {
@@ -299,6 +309,7 @@ func (a *commitAttempt) prepareParts(op *kvclient.Operation, parts []*workload) 
 		}
 		request := locks.markRequest(parts[index].fillRequest(&protocol.WriteRequest{}, step))
 		request.Budget, request.BlockedSince = shares[index], blockedSince
+		tableLocks.markRequest(request)
 		responses[index], errs[index] = client.WriteOnce(&own, request, &protocol.WriteResponse{}, schemas)
 		if errs[index] == nil {
 			latencies[index] = time.Since(sendTime)

@@ -76,6 +76,7 @@ type connection struct {
 	// requiresCursor says that the client cannot read a streamed result after it has requested a cursor.
 	// MariaDB Connector/C leaves those rows unread, and takes them for the responses to its next commands.
 	requiresCursor bool
+	processID      string
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {

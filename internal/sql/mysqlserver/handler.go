@@ -25,7 +25,9 @@ type Client struct {
 	ConnectionID uint32
 	User         string
 	// Host is the client's IP address.
-	Host        string
+	Host string
+	// ProcessID is the connection attribute _pid, or empty.
+	ProcessID   string
 	CollationID uint16
 	// CountsFoundRows is CLIENT_FOUND_ROWS: UPDATE reports matched rows instead
 	// of changed rows.

@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"net"
+	"strings"
 	"time"
 )
 
@@ -46,6 +47,7 @@ const (
 	tlsRequestLength = 32
 	// maxHandshakePacketBytes limits the packets of an unauthenticated client.
 	maxHandshakePacketBytes = 128 << 10
+	maxProcessIDLength      = 32
 )
 
 // loginRequest is a handshake response or a COM_CHANGE_USER command.
@@ -57,6 +59,7 @@ type loginRequest struct {
 	database     string
 	plugin       string
 	clientName   string
+	processID    string
 }
 
 // performHandshake authenticates the client and opens its session.
@@ -86,6 +89,7 @@ func (c *connection) performHandshake() error {
 		return err
 	}
 	c.capabilities, c.requiresCursor = request.capabilities, request.clientName == "libmariadb"
+	c.processID = strings.Clone(request.processID[:min(len(request.processID), maxProcessIDLength)])
 	if err := c.logIn(request); err != nil {
 		return err
 	}
@@ -143,7 +147,8 @@ func decodeHandshakeResponse(payload []byte) (loginRequest, error) {
 		return loginRequest{}, errBadHandshake
 	}
 	if request.capabilities&clientConnectAttributes != 0 {
-		request.clientName = findAttribute(fields.readString(), "_client_name")
+		attributes := fields.readString()
+		request.clientName, request.processID = findAttribute(attributes, "_client_name"), findAttribute(attributes, "_pid")
 	}
 	return request, nil
 }
@@ -198,6 +203,7 @@ func (c *connection) logIn(request loginRequest) (err error) {
 		ConnectionID:    c.id,
 		User:            request.user,
 		Host:            host,
+		ProcessID:       c.processID,
 		CollationID:     request.collationID,
 		CountsFoundRows: c.capabilities&clientFoundRows != 0,
 		OpenLocalFile:   c.openLocalFile,

@@ -28,6 +28,7 @@ func (h *handler) OpenSession(_ context.Context, client mysqlserver.Client) (mys
 		ConnectionID:    client.ConnectionID,
 		User:            client.User,
 		Host:            client.Host,
+		ProcessID:       client.ProcessID,
 		CollationID:     client.CollationID,
 		FoundRows:       client.CountsFoundRows,
 		Memory:          client.Memory,

@@ -38,6 +38,8 @@ var (
 // which sends no BEGIN, so they run, and Commit fails once.
 type abortedTransaction struct {
 	abortTime time.Time
+	// readErr, if not nil, also fails the statements that only read a table.
+	readErr error
 	// The latest refused write, and how often it was sent in a row.
 	refusedHash maphash.Hash
 	repeatCount int

@@ -19,12 +19,12 @@ var (
 	errSnapshotChanged = sqlerror.New(sqlerror.Retryable,
 		"rows that were read under LOCK TABLES or WITH CONSISTENT SNAPSHOT have changed, because neither blocks writers; pause the writes and retry, or use hotsplit backup")
 	errExclusiveTableLock = sqlerror.New(sqlerror.NotSupported,
-		"LOCK TABLES ... WRITE cannot block other sessions; use a transaction or GET_LOCK, or SET foreign_key_checks = 0 to load a dump into tables that nobody else uses")
+		"LOCK TABLES ... WRITE cannot block other sessions before cluster version 4; use a transaction or GET_LOCK, or SET foreign_key_checks = 0 to load a dump into tables that nobody else uses")
 	errUnprotectedAccess = sqlerror.New(sqlerror.NotSupported,
-		"LOCK TABLES blocks no other session, so reads and writes under it must share one transaction; not applied, use BEGIN and COMMIT, or SET autocommit = 0")
+		"LOCK TABLES blocks no other session before cluster version 4, so reads and writes under it must share one transaction; not applied, use BEGIN and COMMIT, or SET autocommit = 0")
 )
 
-// tableLock tracks the statements between LOCK TABLES and UNLOCK TABLES. No lock
+// tableLock tracks the statements between LOCK TABLES and UNLOCK TABLES before cluster version 4. No lock
 // is taken, so only these sequences are accepted: queries alone, which are
 // validated together; inserts of constants alone, as in a dump; one statement or
 // one transaction.
@@ -99,6 +99,7 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 	if err := x.checkAutocommitKnown(); err != nil {
 		return err
 	}
+	consume = x.verifyLocksAfterQuery(consume, statement.IsLocking)
 	if err := x.admitUnderLock(true, false); err != nil {
 		return err
 	}

@@ -2,8 +2,6 @@ package sqlengine
 
 import (
 	"testing"
-
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // createPair creates the tables a and b with the row (1, 10), and returns a session of the other engine.
@@ -31,48 +29,10 @@ func testSnapshot(t *testing.T, f *fixture, c *client) {
 				c.mustRun("COMMIT")
 				continue
 			}
+			c.expect("SELECT n FROM a WHERE id = 1", "error 1213")
 			c.expect("SELECT n FROM b WHERE id = 1", "error 1213")
-			c.mustRun("UNLOCK TABLES")
+			c.expect("UNLOCK TABLES", "error 1213")
 			c.expect("SELECT n FROM b WHERE id = 1", "10")
 		}
 	}
-}
-
-func testTableLocks(t *testing.T, f *fixture, c *client) {
-	other := createPair(t, f, c)
-	const read, update, insert = "SELECT n FROM a", "UPDATE a SET n = n + 1", "REPLACE INTO a VALUES (1, 11)"
-	for _, statement := range []string{"LOCK TABLES a WRITE", "LOCK TABLE a READ, b AS c LOW_PRIORITY WRITE"} {
-		c.expect(statement, "error 1235")
-	}
-	c.mustRun("/*!40014 SET @OLD_FOREIGN_KEY_CHECKS=@@FOREIGN_KEY_CHECKS, FOREIGN_KEY_CHECKS=0 */")
-	knownissue.Expect(t, "lock_tables_blocks_nobody", func() error {
-		for _, statement := range []string{"LOCK TABLES a READ", "LOCK TABLES a WRITE"} {
-			c.mustRun(statement)
-			other.mustRun(insert)
-		}
-		return knownissue.NewViolation("another session wrote under the table locks of a dump")
-	})
-	for _, pair := range [][2]string{
-		{read, update}, {read, insert}, {update, read}, {insert, read}, {update, update}, {read, "TRUNCATE a"},
-		{"SET @n = (SELECT n FROM a)", insert}, {insert, "INSERT INTO a VALUES ((SELECT MAX(id) + 1 FROM b), 0)"},
-	} {
-		c.mustRun("LOCK TABLES a WRITE, b READ")
-		c.mustRun(pair[0])
-		c.expect(pair[1], "error 1235")
-	}
-	for _, statement := range []string{"LOCK TABLES a WRITE", insert, insert, "UNLOCK TABLES", "SET autocommit = 0", "SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED"} {
-		c.mustRun(statement)
-	}
-	for _, expected := range []string{"error 1213", "affected 0"} {
-		c.mustRun("LOCK TABLES a WRITE, b WRITE")
-		c.mustRun(read)
-		if expected == "error 1213" {
-			other.mustRun(update)
-		}
-		c.mustRun("UPDATE b SET n = n + 1")
-		c.expect("COMMIT", expected)
-		c.expect(insert, "error 1235")
-		c.mustRun("UNLOCK TABLES")
-	}
-	other.expect("SELECT n FROM b", "11")
 }

@@ -72,6 +72,8 @@ type execution struct {
 	hasCommitted bool
 	// hasUsedTable says that the statement is a transaction, or part of one.
 	hasUsedTable bool
+	// lockedNames are the targets of the session's table locks that the statement has resolved.
+	lockedNames []string
 	// statements hold memory reservations until the execution ends.
 	statements []*query.Statement
 	treeMemory scalar.Environment
@@ -286,7 +288,7 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 		if x.tableLock != nil && x.tableLock.hasRead {
 			return errUnprotectedAccess
 		}
-		return x.runSchemaChange(change)
+		return x.runChangeUnderLocks(statement.Node, change)
 	}
 	return syntax.NewUnsupportedError("the statement %.60q", statement.Text)
 }

@@ -1,6 +1,9 @@
 package sqlengine
 
 import (
+	"cmp"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
@@ -12,18 +15,30 @@ var maintenancePrivileges = map[syntax.MaintenanceKind]Privilege{
 }
 
 // runMaintenance accepts the statements that dumps and tools send and that
-// change nothing on the stores. They keep MySQL's implicit commit.
+// change no row or definition. They keep MySQL's implicit commit.
 func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
+	commit := func() error {
+		x.acknowledgeAbort()
+		return x.commitImplicitly()
+	}
+	canLock := x.engine.kv.GetClusterVersion() >= clusterversion.V4
 	switch kind := statement.Kind; {
+	case kind == syntax.UnlockTables && x.lockedTables != nil:
+		return cmp.Or(x.unlockTables(x.ctx, commit), x.unlockGlobally())
 	case kind == syntax.UnlockTables && x.tableLock == nil:
-		return nil
-	case statement.HasWriteLock && !x.isLoadingDump():
+		return x.unlockGlobally()
+	case kind == syntax.FlushWithReadLock && (!canLock || x.tableLock != nil):
+		return syntax.NewUnsupportedError("FLUSH TABLES WITH READ LOCK until the upgrade to cluster version 4 has ended")
+	case statement.HasWriteLock() && !canLock && !x.isLoadingDump():
 		return errExclusiveTableLock
+	case kind == syntax.LockTables && x.lockedTables != nil:
+		if err := x.unlockTables(x.ctx, commit); err != nil {
+			return err
+		}
 	case kind == syntax.UnlockTables || kind == syntax.LockTables:
 		x.tableLock, x.initialCatalog = nil, nil
 	}
-	x.acknowledgeAbort()
-	if err := x.commitImplicitly(); err != nil {
+	if err := commit(); err != nil {
 		return err
 	}
 	if err := x.confirmKnownAccess(); err != nil {
@@ -31,6 +46,9 @@ func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
 	}
 	if err := x.checkMaintenancePrivileges(statement); err != nil {
 		return err
+	}
+	if canLock && (statement.Kind == syntax.LockTables || statement.Kind == syntax.FlushWithReadLock) {
+		return x.acquireTableLock(statement)
 	}
 	var rows [][]any
 	for _, name := range statement.Tables {
@@ -53,6 +71,11 @@ func (x *execution) checkMaintenancePrivileges(statement *syntax.Maintenance) er
 	switch statement.Kind {
 	case syntax.Flush:
 		return x.getGrants().Check("", "", accounts.PrivilegeReload)
+	case syntax.FlushWithReadLock:
+		if err := x.getGrants().Check("", "", accounts.PrivilegeReload); err != nil {
+			return err
+		}
+		fallthrough
 	case syntax.LockTables:
 		for _, name := range statement.Tables {
 			if err := x.checkTableAccess(name, accounts.PrivilegeSelect); err != nil {

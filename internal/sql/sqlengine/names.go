@@ -62,9 +62,14 @@ func (x *execution) ResolveTable(name ast.TableName, privilege Privilege) (*rowc
 	if err := x.checkTableAccess(name, privilege); err != nil {
 		return nil, err
 	}
+	if err := x.checkLockedAccess(name, privilege); err != nil {
+		return nil, err
+	}
 	schema := x.snapshot.GetTable(x.qualifyName(name))
 	if schema == nil {
 		return nil, x.newUnknownTableError(name)
+	} else if err := x.checkSnapshotIncludes(schema.Table.GroupId); err != nil {
+		return nil, err
 	}
 	if err := cmp.Or(x.checkShownDefinition(schema), x.checkNameNotReassigned(schema), x.checkPastTable(name, schema.Table)); err != nil {
 		return nil, err
@@ -89,6 +94,9 @@ func (x *execution) ResolveSystemTable(name ast.TableName) (*scalar.Relation, er
 	switch strings.ToLower(database) {
 	case metadata.InformationSchemaName:
 		view, err := x.newMetadataView()
+		if err == nil {
+			err = x.checkLockedDefinitions()
+		}
 		if err != nil {
 			return nil, err
 		}

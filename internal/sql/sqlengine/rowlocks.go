@@ -15,7 +15,10 @@ func (s *Session) getTransactionOptions() txn.TransactionOptions {
 	}
 }
 
-// LimitLockWaits applies @@innodb_lock_wait_timeout to the statements that run under the result.
+// LimitLockWaits applies @@innodb_lock_wait_timeout to the statements that run under the result, and lets them pass the session's table lock.
 func (s *Session) LimitLockWaits(ctx context.Context) context.Context {
+	if s.lockedTables != nil {
+		ctx = txn.WithTableLockHolder(ctx, s.lockedTables)
+	}
 	return txn.WithLockWaitTimeout(ctx, s.settings.lockWaitTimeout)
 }

@@ -26,7 +26,9 @@ import (
 type SessionOptions struct {
 	ConnectionID uint32
 	// Host is the client's IP address.
-	User, Host  string
+	User, Host string
+	// ProcessID is the connection attribute _pid, or empty.
+	ProcessID   string
 	CollationID uint16
 	// FoundRows is the CLIENT_FOUND_ROWS capability.
 	FoundRows bool
@@ -93,7 +95,11 @@ type sessionState struct {
 	savepoints []savepoint
 	// snapshotReads is set in a transaction WITH CONSISTENT SNAPSHOT.
 	snapshotReads *scan.ReadSet
-	// tableLock is set between LOCK TABLES and UNLOCK TABLES.
+	// excludedGroups has the error for each table group that verifyOwnerLocks has excluded from the latest snapshot.
+	excludedGroups map[uint32]error
+	// lockedTables is set under LOCK TABLES, and globalLock under FLUSH TABLES WITH READ LOCK.
+	lockedTables, globalLock *heldLock
+	// tableLock replaces lockedTables before cluster version 4.
 	tableLock *tableLock
 	// shownSchemas holds the results of SHOW CREATE TABLE under snapshotReads or tableLock, by qualified name.
 	// A nil value marks a table for which information_schema has since had an incompatible definition.
@@ -138,6 +144,7 @@ func (e *Engine) NewSession(options SessionOptions) (*Session, error) {
 func (s *Session) Reset(ctx context.Context) {
 	s.Rollback()
 	s.releaseSessionMemory()
+	s.abandonTableLocks()
 	s.namedLocks.ReleaseAll(ctx)
 	s.sessionState = sessionState{settings: newSettings(s.loginCollation), rowCount: -1}
 	s.reportCharacterSet()
@@ -149,6 +156,7 @@ func (s *Session) Close() {
 	s.releaseSessionMemory()
 	// EnforceAccounts waits for this, and the release waits for a controller.
 	s.engine.sessions.CompareAndDelete(s.options.ConnectionID, s)
+	s.abandonTableLocks()
 	s.namedLocks.ReleaseAll(context.Background())
 }
 
@@ -185,7 +193,7 @@ func (s *Session) AllowsPlanCache() bool { return s.settings.allowsPlanCache }
 
 // AllowsTemplates reports whether a query.Template means what it does in a new session.
 func (s *Session) AllowsTemplates() bool {
-	return !s.settings.keepsZeroID && s.settings.location == time.UTC && s.next == nil && s.aborted == nil &&
+	return s.listHeldLocks() == nil && !s.settings.keepsZeroID && s.settings.location == time.UTC && s.next == nil && s.aborted == nil &&
 		s.skippedAutocommit == 0 && !s.getCharacteristics().isReadOnly && s.getRetainedReads() == nil && !s.settings.hasBinaryCharacterSet()
 }
 

@@ -22,7 +22,10 @@ func (x *execution) takeConsistentSnapshot() error {
 		later, isCurrent := x.engine.tryRefresh(x.ctx)
 		isUnchanged := later.GetVersion() == x.initialCatalog.GetVersion()
 		if x.isSnapshotCatalogConfirmed = isCurrent && isUnchanged; isUnchanged || attemptCount == maxSnapshotAttempts {
-			return err
+			if err != nil {
+				return err
+			}
+			return x.verifyOwnerLocks(isCurrent)
 		}
 	}
 }

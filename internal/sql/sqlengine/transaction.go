@@ -84,7 +84,7 @@ func (s *Session) GetReadTransaction(isLocking bool) (_ *txn.Transaction, isVali
 
 // Begin commits the open transaction, if any, and starts another.
 func (s *Session) Begin(ctx context.Context) error {
-	if err := s.commitAndKeepAccessMode(ctx); err != nil {
+	if err := s.unlockTables(ctx, func() error { return s.commitAndKeepAccessMode(ctx) }); err != nil {
 		s.abortNextTransaction()
 		return err
 	}

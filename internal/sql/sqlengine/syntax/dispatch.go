@@ -124,17 +124,23 @@ const (
 	LockTables MaintenanceKind = iota
 	UnlockTables
 	Flush
+	// FlushWithReadLock locks all tables if it names none.
+	FlushWithReadLock
 	Analyze
 	// ToggleKeys is ALTER TABLE ... DISABLE KEYS or ENABLE KEYS.
 	ToggleKeys
 )
 
-// Maintenance is a statement that dumps and tools send, and that changes nothing on the stores.
+// Maintenance is a statement that dumps and tools send, and that changes no row or definition.
 type Maintenance struct {
-	Kind         MaintenanceKind
-	Tables       []ast.TableName
-	HasWriteLock bool // LOCK TABLES names the mode WRITE.
+	Kind   MaintenanceKind
+	Tables []ast.TableName
+	// WriteLockIndexes has the index in Tables of each table with the mode WRITE.
+	WriteLockIndexes []int
 }
+
+// HasWriteLock reports whether LOCK TABLES names the mode WRITE.
+func (m *Maintenance) HasWriteLock() bool { return len(m.WriteLockIndexes) > 0 }
 
 func (p *parser) expectTables() {
 	if !p.accept("TABLE") {
@@ -145,14 +151,17 @@ func (p *parser) expectTables() {
 func parseLockTables(p *parser) any {
 	p.expectTables()
 	statement := &Maintenance{Kind: LockTables}
+	tableIndex := -1
 	acceptMode := func() bool {
 		isWrite := p.acceptAny("LOW_PRIORITY WRITE", "WRITE")
-		statement.HasWriteLock = statement.HasWriteLock || isWrite
+		if isWrite {
+			statement.WriteLockIndexes = append(statement.WriteLockIndexes, tableIndex)
+		}
 		return isWrite || p.acceptAny("READ LOCAL", "READ")
 	}
 	statement.Tables = readList(p, func() ast.TableName {
 		name := p.readTableName()
-		if !acceptMode() {
+		if tableIndex++; !acceptMode() {
 			p.accept("AS")
 			if p.readIdentifier(); !acceptMode() {
 				p.failAtToken("READ or WRITE")
@@ -174,10 +183,16 @@ func parseFlush(p *parser) any {
 			defer p.accept("LOGS")
 			return p.readKeyword()
 		})
-	} else if p.isIdentifier() {
-		readList(p, p.readTableName)
+		return &Maintenance{Kind: Flush}
 	}
-	p.refuse("FLUSH TABLES WITH READ LOCK or FOR EXPORT", "WITH READ LOCK", "FOR EXPORT")
+	var tables []ast.TableName
+	if p.isIdentifier() {
+		tables = readList(p, p.readTableName)
+	}
+	if p.accept("WITH READ LOCK") {
+		return &Maintenance{Kind: FlushWithReadLock, Tables: tables}
+	}
+	p.refuse("FLUSH TABLES FOR EXPORT", "FOR EXPORT")
 	return &Maintenance{Kind: Flush}
 }
 

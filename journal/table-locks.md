@@ -1,0 +1,35 @@
+# Table locks
+
+## Problem
+
+`LOCK TABLES ... READ` blocked nobody, so `mydumper --lock-all-tables` exited with 0 and a payment without its order. `FLUSH TABLES WITH READ LOCK`, its default,
+was refused. A lock as in MySQL would let one careless dump stop a sale. The goal: a lock excludes all writers or gives its holder an error, and delays a write for at most 1 s.
+
+## Where the lock lives
+
+| Option | Verdict |
+|---|---|
+| A table version that names the holder | Aborts the table's open transactions twice for each lock, and breaking it puts the controller on the write path. Not built |
+| The barrier's pause, validated at `UNLOCK TABLES` | Costs one message for each store. But it stops all tables and the holder's own writes, is lost with a leader, and needs a second mechanism for conflicting locks. Not built |
+| A replicated record in each partition, which a write marks as broken in its own log entry | Chosen. The log orders lock and write, so leader changes and moves need no code, and no clock decides. Splits copy it; a merge breaks it unless both sides have it. Without a lock, apply loops over an empty slice |
+
+The router measures the 900 ms, from its first refusal by that lock. A wait for each commit would repeat in every partition and every retried transaction.
+Acquiring waits for prepared writes, because their primary may be in a table that is not locked.
+
+## The holder's error is not enough
+
+The first version only failed the holder. mydumper 0.10 with `-B` sends nothing on that connection after its workers have started, except an `UNLOCK TABLES` whose result it ignores.
+
+| Option | Verdict |
+|---|---|
+| Workers read at the lock's timestamp | Always succeeds, but an unrelated snapshot would silently miss acknowledged writes |
+| Fail every snapshot while a broken lock exists | One forgotten session would fail all reports |
+| Fail the snapshots of the holder's user and client process (`_pid`) | Built first. Tests that share a process and a cluster failed each other's snapshots of unrelated tables, as an application's threads would |
+| Fail only their reads of the broken table groups | Chosen. The lock is published in the first partition of each group, so any router finds it. It costs each `WITH CONSISTENT SNAPSHOT` one read for each table group |
+
+A dead router's publication expires after a minute. A worker that starts later is unprotected, as in MySQL once the lock's connection is lost.
+
+## Measured
+
+One run on four shared CPUs: three stores, 10 partitions, the peak of a sale of 3,000 requests/s. Six of six dumps by mydumper with four threads, three of them with
+`--lock-all-tables`, wrote 15 to 18 MB in 0.5 to 0.9 s, and had the same orders in both tables. The longest request in their seconds took 229 to 352 ms, and none failed.
