@@ -69,18 +69,20 @@ var normalizedConditionGrammar = grammar{
 	"join":        {"JOIN", "JOIN", "LEFT JOIN", "RIGHT JOIN"},
 	"key":         joinedUpdateGrammar["key"],
 	"assignments": {"a.x = b.x, a.y = a.x", "a.x = b.x, a.y = a.x", "b.x = 0, b.y = b.x", "b.id = b.id + 50, b.y = b.id"},
-	"condition":   {"$fixed", "$fixed", "($fixed OR $false)", "($fixed AND $filter OR $fixed)", "($fixed OR $filter)", "$range", "$unlisted"},
+	"condition":   {"$fixed", "$fixed", "($fixed OR $false)", "($fixed AND $filter OR $fixed)", "($fixed OR $filter)", "$range", "$unlisted", "$unlisted"},
 	"fixed": {
 		"b.id = 2", "NOT b.id <> 2", "NOT b.id NOT IN (2)", "NOT (b.id != 2 OR a.x < 0)", "NOT NOT ($fixed)", "b.id BETWEEN 2 AND 2",
 		"NOT b.id NOT BETWEEN 2 AND 2", "2 BETWEEN b.id AND b.id", "b.id IN (SELECT 2)", "NOT b.id <> ALL (SELECT 2)", "(b.id, b.k) IN ((2, 2))",
 		"NOT (b.id, b.k) <> (2, 2)", "((b.id = 2 OR b.k < 2) AND b.k = 2)", "b.id <=> 2",
 	},
-	"false":  {"0", "NULL", "1 IS NULL", "(SELECT 0)", "a.x <> a.x", "b.id = 2.5", "a.x > 9999999999", "(a.j = 1 AND a.j = 2)"},
+	"false":  {"0", "NULL", "1 IS NULL", "(SELECT 0)", "a.x <> a.x", "b.id = 2.5", "a.x > 9999999999", "(a.j = 1 AND a.j = 2)", "@unset IS NOT NULL"},
 	"filter": {"a.x > 11", "a.id = 2", "b.j = 4", "a.x < b.x"},
-	"range":  {"b.id BETWEEN 2 AND 3", "b.id >= 2 AND b.id <= 2", "b.id IN (2, 2)", "(b.id = 2 OR b.id = 1 + 1)"},
+	"range":  {"b.id BETWEEN 2 AND 3", "b.id >= 2 AND b.id <= 2", "b.id IN (2, 2)", "(b.id = 2 OR b.id = 3)"},
 	// These are outside the allowlist, so their refusals do not count against the limit.
 	"unlisted": {
-		"b.id = a.j - 1 AND a.j = 3", "(b.id = 2) IS TRUE",
+		"b.id = a.j - 1 AND a.j = 3", "(b.id = 2) IS TRUE", "(b.id, b.k) = (SELECT 2, 2)", "(b.id = 2 OR b.id = 1 + 1)", "(b.id = '2' OR b.id = 2)",
+		"(b.id = a.j - 1 AND a.j = 3 OR b.id = 2)", "(b.id = 2 OR EXISTS (SELECT 1 FROM c WHERE 0))",
+		"b.id IN (SELECT k FROM c WHERE k = 2)", "EXISTS (SELECT 1 FROM c WHERE c.k = b.id AND c.k = 2)",
 		"b.id IN (SELECT id FROM c WHERE id = 2)", "EXISTS (SELECT 1 FROM c WHERE NOT id <> 1)", "b.id IN (SELECT MAX(k) FROM c WHERE id = 1)",
 	},
 }
@@ -164,6 +166,17 @@ func compareJoinedUpdates(t *testing.T, setup string, rules grammar) {
 		}
 		assert.Less(t, refusedCount, statementCount/10)
 	})
+}
+
+func TestJoinedUpdateWithDisjunctionThatMayFixKey(t *testing.T) {
+	c := startFixture(t).startComparison(t, "disjunction", joinedUpdateSetup+"; ALTER TABLE a ADD state CHAR(1)")
+	for condition, isRefused := range map[string]bool{
+		"a.state = 'x' AND a.state = 'y'": true, "EXISTS (SELECT 1 FROM c WHERE x < 0)": true, "b.id = 2.0": true,
+		"a.state = 'x'": false, "EXISTS (SELECT 1 FROM c WHERE c.x < a.j)": false, "b.id = 3": false, "b.id IN (3, 4)": false,
+	} {
+		statement := "UPDATE a JOIN b ON a.k = b.id SET a.x = b.x, a.y = a.x WHERE b.id = 2 OR " + condition
+		assert.Equal(t, isRefused, c.connections[1].runAndRollBack(statement, (*connection).run) == "error 1235", condition)
+	}
 }
 
 // TestJoinedUpdateOutsideAllowlist expects MySQL's result, or 1235 where the listed plans read new values of another table.

@@ -28,6 +28,8 @@ type mysqlPlans struct {
 	hasSemijoin, hasAntijoin bool
 	// hasConstantSemijoin says that a table of a semijoin is constant, and so precedes all tables that are not.
 	hasConstantSemijoin bool
+	// exportsConstant says that a semijoin fixes a unique key of one of the statement's tables, which MySQL may then read first.
+	exportsConstant bool
 }
 
 // deferral says in which of the plans that begin with a target it is deferred.
@@ -44,13 +46,13 @@ func (c *change) analyzeMySQLPlans(where ast.Expr) *mysqlPlans {
 	p := &mysqlPlans{change: c, isConstant: map[*scalar.Source]bool{}}
 	p.simplifyOuterJoins()
 	p.innerConditions = p.getCompiler().FoldConditions(p.innerConditions)
-	for _, condition := range append([]ast.Expr{where}, c.innerJoinClauses...) {
-		p.findSubqueryJoins(condition, false)
-	}
 	p.isFixed = p.findFixedColumns()
 	p.hasConstantKey = maps.Clone(p.isFixed)
 	for column := range p.findCommonConstants(p.innerConditions, nil) {
 		p.hasConstantKey[column] = true
+	}
+	for _, condition := range append([]ast.Expr{where}, c.innerJoinClauses...) {
+		p.findSubqueryJoins(condition, false)
 	}
 	p.findConstantTables()
 	return p
@@ -212,9 +214,10 @@ func (p *mysqlPlans) mergesConstantTable(joined *table) bool {
 }
 
 func (p *mysqlPlans) listFirstTables() []*table {
-	if first := p.findFirstConstantTable(); first != nil {
+	switch first := p.findFirstConstantTable(); {
+	case first != nil && (!p.exportsConstant || first == p.listIndependentTables()[0]):
 		return []*table{first}
-	} else if p.hasConstantSemijoin {
+	case p.hasConstantSemijoin || p.exportsConstant:
 		return nil
 	}
 	return p.listIndependentTables()
@@ -247,16 +250,26 @@ func (p *mysqlPlans) findSubqueryJoins(condition ast.Expr, isNegated bool) {
 	case isNegated:
 		p.hasAntijoin = true
 	default:
-		p.hasSemijoin, p.hasConstantSemijoin = true, p.hasConstantSemijoin || p.hasConstantTable(p.subqueryBlocks[subquery.Query])
+		p.hasSemijoin = true
+		if block := p.subqueryBlocks[subquery.Query]; block != nil && !block.grouping.isNeeded() {
+			p.findSemijoinConstants(block)
+		}
 	}
 }
 
-// hasConstantTable reports whether the conditions of an ungrouped subquery fix a unique key of one of its tables.
-func (p *mysqlPlans) hasConstantTable(block *scope) bool {
-	return block != nil && !block.grouping.isNeeded() && slices.ContainsFunc(block.from.tables, func(joined *table) bool {
-		conditions := slices.DeleteFunc(p.getCompiler().NormalizeConditions(joined.localConditions), canMatchSeveralKeys)
-		return !joined.source.IsOptional && joined.hasAtMostOneRow(p.findEquatedColumns(conditions, (*scalar.Expression).IsConstant))
-	})
+// findSemijoinConstants sets hasConstantSemijoin and exportsConstant for an ungrouped subquery, whose conditions MySQL adds to the statement's.
+func (p *mysqlPlans) findSemijoinConstants(block *scope) {
+	conditions := p.getCompiler().NormalizeConditions(block.unplannedConditions)
+	if block.inOperand != nil {
+		conditions = append(conditions, p.getCompiler().NewComparison(expression.Equal, block.inOperand, block.selectList[0].Expression))
+	}
+	isFixed := p.findEquatedColumns(slices.DeleteFunc(append(conditions, p.innerConditions...), p.cannotFixKey), (*scalar.Expression).IsConstant)
+	p.hasConstantSemijoin = p.hasConstantSemijoin ||
+		slices.ContainsFunc(block.from.tables, func(joined *table) bool { return !joined.source.IsOptional && joined.hasAtMostOneRow(isFixed) })
+	p.exportsConstant = p.exportsConstant ||
+		slices.ContainsFunc(p.from.tables, func(joined *table) bool {
+			return joined.hasAtMostOneRow(isFixed) && !joined.hasAtMostOneRow(p.hasConstantKey)
+		})
 }
 
 func isJoinable(subquery *ast.Subquery) bool {

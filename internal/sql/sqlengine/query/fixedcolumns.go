@@ -11,7 +11,7 @@ import (
 // findFixedColumns returns the columns that innerConditions equate with a constant, once MySQL has
 // replaced the fixed columns in expressions by their constants.
 func (p *mysqlPlans) findFixedColumns() map[termID]bool {
-	equalities := slices.DeleteFunc(slices.Clone(p.innerConditions), canMatchSeveralKeys)
+	equalities := slices.DeleteFunc(slices.Clone(p.innerConditions), p.cannotFixKey)
 	plainEqualities := slices.DeleteFunc(slices.Clone(equalities), func(e *scalar.Expression) bool { return e.Operator != expression.Equal })
 	isReplaced := p.findEquatedColumns(plainEqualities, (*scalar.Expression).IsConstant)
 	return p.findEquatedColumns(equalities, func(value *scalar.Expression) bool {
@@ -24,7 +24,7 @@ func (p *mysqlPlans) findFixedColumns() map[termID]bool {
 // enclosing holds the equalities that apply to conjuncts too.
 func (p *mysqlPlans) findCommonConstants(conjuncts, enclosing []*scalar.Expression) map[termID]*scalar.Expression {
 	constants := map[termID]*scalar.Expression{}
-	equalities := slices.DeleteFunc(slices.Concat(enclosing, conjuncts), func(e *scalar.Expression) bool { return !isEquality(e) || canMatchSeveralKeys(e) })
+	equalities := slices.DeleteFunc(slices.Concat(enclosing, conjuncts), func(e *scalar.Expression) bool { return !isEquality(e) || p.cannotFixKey(e) })
 	for previousCount := -1; len(constants) != previousCount && p.CheckContext() == nil; {
 		previousCount = len(constants)
 		visitEqualities(equalities, func(column termID, other *scalar.Expression) {
@@ -49,6 +49,12 @@ func (p *mysqlPlans) findCommonConstants(conjuncts, enclosing []*scalar.Expressi
 		maps.Copy(constants, common)
 	}
 	return constants
+}
+
+// cannotFixKey adds to canMatchSeveralKeys the equalities that may come from a row subquery, which MySQL does not split.
+func (p *mysqlPlans) cannotFixKey(equality *scalar.Expression) bool {
+	return canMatchSeveralKeys(equality) || equality.HasSubquery() &&
+		slices.ContainsFunc(slices.Collect(maps.Values(p.subqueryBlocks)), func(block *scope) bool { return !block.isExistsOperand && len(block.selectList) > 1 })
 }
 
 // canMatchSeveralKeys reports whether an equality can be true for several rows of a unique index.

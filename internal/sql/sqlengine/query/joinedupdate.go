@@ -38,7 +38,7 @@ func (c *change) deferTargets(where ast.Expr) {
 		slices.ContainsFunc(plans, func(plan updatePlan) bool { return plan.immediate != plans[0].immediate }) {
 		plans = slices.DeleteFunc(plans, func(plan updatePlan) bool { return !c.evaluatesTablesIndependently(plan) })
 	}
-	if len(plans) == 0 {
+	if len(plans) == 0 || analysis.mayFixFurtherKey() {
 		c.Fail(syntax.NewUnsupportedError("a joined UPDATE whose plan would decide whether SET reads the old or the new value of an assigned column"))
 		return
 	}

@@ -49,6 +49,10 @@ type scope struct {
 	innerJoinClauses []ast.Expr
 	// subqueryBlocks, unless nil, receives the scope of each subquery of this block.
 	subqueryBlocks map[ast.Query]*scope
+	// inOperand is the left side of an IN in any clause whose subquery is this block, or nil.
+	inOperand *scalar.Expression
+	// unplannedConditions are those of WHERE and the inner joins. They are set only for the blocks in subqueryBlocks.
+	unplannedConditions []*scalar.Expression
 	// inserted is the proposed row of ON DUPLICATE KEY UPDATE.
 	inserted *table
 	// sought is the left side of an IN in WHERE whose subquery is this block, or nil.
@@ -94,6 +98,9 @@ func (s *scope) compileCondition(node ast.Expr, clause string) []*scalar.Express
 func (s *scope) compileWhere(where ast.Expr) {
 	if where != nil {
 		s.from.group.conditions = append(s.from.group.conditions, s.compileCondition(where, "where clause")...)
+	}
+	if s.parent != nil && s.parent.subqueryBlocks != nil {
+		s.unplannedConditions = slices.Clone(s.from.group.conditions)
 	}
 }
 
@@ -226,7 +233,7 @@ func (s *scope) ResolveFieldVariable(name string) *scalar.Expression {
 // CompileSubquery compiles a query that may read the current rows of this block.
 func (s *scope) CompileSubquery(node ast.Query, sought *scalar.Expression) *scalar.Relation {
 	child := s.newChild()
-	if s.clause == "where clause" {
+	if child.inOperand = sought; s.clause == "where clause" {
 		child.sought = sought
 	}
 	return child.compileAsSubquery(node)

@@ -13,13 +13,13 @@ import (
 // same rows as its argument, for the current values of the parameters and variables. Neither reads a table.
 
 // NormalizeConditions moves NOT into the comparisons, turns other spellings of an equality into one, and removes
-// constant predicates. MySQL does that before it simplifies outer joins.
+// the predicates that literals decide. MySQL does that before it simplifies outer joins.
 func (c Compiler) NormalizeConditions(conditions []*Expression) []*Expression {
 	return SplitConjunction(c.pushNegation(newLogical(expression.And, conditions...), false))
 }
 
-// FoldConditions removes from normalized conditions the predicates that the types of integer columns or the
-// equalities on them decide. MySQL does that before it chooses a join order.
+// FoldConditions removes from normalized conditions the predicates that parameters, variables, the types of integer
+// columns or the equalities on them decide. MySQL does that before it chooses a join order.
 func (c Compiler) FoldConditions(conditions []*Expression) []*Expression {
 	return SplitConjunction(c.foldCondition(newFlatLogical(expression.And, conditions), nil))
 }
@@ -61,6 +61,9 @@ var dualOperators = map[expression.Operator]expression.Operator{expression.And: 
 
 // pushNegation returns condition or its negation without a NOT above AND, OR or a comparison.
 func (c Compiler) pushNegation(condition *Expression, isNegated bool) *Expression {
+	if folded := cmp.Or(condition.foldedField, condition); folded.isFolded {
+		return columnValues{}.decide(negateIf(isNegated, folded))
+	}
 	condition = c.rewriteAsEquality(condition)
 	switch operator := condition.Operator; {
 	case operator == expression.Not:
@@ -79,7 +82,7 @@ func (c Compiler) pushNegation(condition *Expression, isNegated bool) *Expressio
 	case isNegated && getIntegerColumn(condition) != nil:
 		return c.NewComparison(expression.Equal, condition, NewConstant(rowcodec.NewInt(0)))
 	}
-	return columnValues{}.decide(negateIf(isNegated, cmp.Or(condition.foldedField, condition)))
+	return negateIf(isNegated, condition)
 }
 
 // rewriteAsEquality handles IN with one candidate, also from a subquery without tables, and BETWEEN with identical bounds.
@@ -107,6 +110,14 @@ func AreIdentical(left, right *Expression) bool {
 	leftValue, leftErr := left.Evaluate()
 	rightValue, rightErr := right.Evaluate()
 	return leftErr == nil && rightErr == nil && leftValue == rightValue
+}
+
+// MayBeMerged reports whether MySQL may take two constants that one column is equated with for the same key.
+func (c Compiler) MayBeMerged(left, right *Expression) bool {
+	if !left.isKnown() || !right.isKnown() {
+		return true
+	}
+	return !left.isParameter && !right.isParameter && columnValues{}.decide(c.NewComparison(expression.Equal, left, right)) != falseCondition
 }
 
 // columnValues holds the values that equalities give to integer columns, by the address from which a column is read.
