@@ -13,7 +13,7 @@ was refused. A lock as in MySQL would let one careless dump stop a sale. The goa
 | The barrier's pause, validated at `UNLOCK TABLES` | Costs one message for each store. But it stops all tables and the holder's own writes, is lost with a leader, and needs a second mechanism for conflicting locks. Not built |
 | A replicated record in each partition, which a write marks as broken in its own log entry | Chosen. The log orders lock and write, so leader changes and moves need no code, and no clock decides. Splits copy it; a merge breaks it unless both sides have it. Without a lock, apply loops over an empty slice |
 
-The router measures the 900 ms, from its first refusal by that lock. A wait for each commit would repeat in every partition and every retried transaction.
+The router measures the wait, from its first refusal by that lock. A wait for each commit would repeat in every partition and every retried transaction.
 Acquiring waits for prepared writes, because their primary may be in a table that is not locked.
 
 ## The holder's error is not enough
@@ -33,3 +33,16 @@ A dead router's publication expires after a minute. A worker that starts later i
 
 One run on four shared CPUs: three stores, 10 partitions, the peak of a sale of 3,000 requests/s. Six of six dumps by mydumper with four threads, three of them with
 `--lock-all-tables`, wrote 15 to 18 MB in 0.5 to 0.9 s, and had the same orders in both tables. The longest request in their seconds took 229 to 352 ms, and none failed.
+
+That run waited 900 ms. Beside 18 writers of three hot rows, the slowest transaction then took 1.01 s, so the wait became 800 ms, and the slowest 0.86 s. None failed.
+A dump of 176,000 rows loaded in 2.1 s with and without its `WRITE` lock, twice each.
+
+| Partitions, idle; range of three runs | `LOCK TABLES` | A worker's snapshot | `UNLOCK TABLES` |
+|---|---|---|---|
+| 16 | 2 to 4 ms | 4 to 20 ms | 2 to 3 ms |
+| 1,000 | 34 to 38 ms | 6 to 14 ms | 33 to 46 ms |
+| 8,000 | 571 to 588 ms | 90 to 135 ms | 594 to 640 ms |
+
+## Not done
+
+The cost grows with the partitions, so with several thousand, a parallel dump beside writes fails. Workers that name one timestamp, as with `AS OF`, would need no lock.

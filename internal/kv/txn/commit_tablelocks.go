@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxTableLockDelay is how long a write waits before it breaks a table lock. The rest of a second is for the write itself.
-	maxTableLockDelay = 900 * time.Millisecond
+	maxTableLockDelay = 800 * time.Millisecond
 	maxKnownLockCount = 256
 )
 

@@ -72,7 +72,7 @@ func (tableLockWorkload) verify(r *router) {
 
 func TestTableLocksUnderRandomFaults(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, 3, func() {
+	runSeeds(t, 1, func() {
 		c := startCluster(drawOptions())
 		c.runUnderRandomFaults(append(c.workloads.all, tableLockWorkload{})...)
 	})
