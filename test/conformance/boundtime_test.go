@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestBoundStringBesideTimeIsComparedAsTime(t *testing.T) {
@@ -86,6 +87,24 @@ func TestBoundStringBesideComputedTime(t *testing.T) {
 	} {
 		assert.NoError(t, c.checkRows(t, "SELECT id FROM t WHERE "+condition+" ORDER BY id", parameters...))
 	}
+}
+
+// TestMySQLReadsBoundTimeByEarlierExecution shows that MySQL reads a bound '11:00:00' as a date, and so as
+// midnight, until an execution has given the placeholder the type of a string. hotsplit always has the latter result.
+func TestMySQLReadsBoundTimeByEarlierExecution(t *testing.T) {
+	c := startFixture(t).startComparison(t, "timeasdate", derivedTimeSetup)
+	var first, later [3]string
+	for index, current := range c.connections {
+		prepared, err := current.session.PrepareContext(t.Context(), "SELECT id FROM t WHERE TIME(opens) BETWEEN ? AND TIME(?) AND id > ?")
+		require.NoError(t, err)
+		first[index] = current.formatRows(prepared.QueryContext(t.Context(), "09:00:00", "11:00:00", 0))
+		current.formatRows(prepared.QueryContext(t.Context(), "09:00:00", "9:00", 0.5))
+		later[index] = current.formatRows(prepared.QueryContext(t.Context(), "09:00:00", "11:00:00", 0))
+		require.NoError(t, prepared.Close())
+	}
+	assert.Empty(t, c.describeDifference(later))
+	assert.NotEqual(t, later[0], first[0])
+	assert.Equal(t, later[1:], first[1:])
 }
 
 func TestStringBeforeCorrelatedAnyOfTimes(t *testing.T) {

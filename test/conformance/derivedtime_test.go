@@ -36,8 +36,7 @@ func TestTimeOfMaterializedDerivedTableIsComparedAsTime(t *testing.T) {
 		if index >= materializedCount {
 			continue
 		}
-		// For the omitted condition, see TestMySQLMissesBoundTimeInList in test/parametersweep.
-		for condition := range strings.SplitSeq(strings.Replace(conditions, " x IN (@, '8:00');", "", 1), ";") {
+		for condition := range strings.SplitSeq(conditions, ";") {
 			for _, parameter := range []string{"10:00", "9:00:00"} {
 				query := formatQuery(condition, "?")
 				assert.Empty(t, c.describeDifference(c.runWithParameters(query, parameter)), "%s with %s", query, parameter)

@@ -8,28 +8,17 @@ import (
 )
 
 // listLastResults returns the rows of the last execution in MySQL, and in hotsplit with and without the plan cache.
-func (c *comparison) listLastResults(text string, executions ...[]value) (results []string) {
+func (c *comparison) listLastResults(current testCase) (results []string) {
 	for _, server := range []*client{c.reference, c.cached, c.uncached} {
-		outcomes := server.runCase(testCase{text: text, executions: executions})
+		outcomes := server.runCase(current)
 		results = append(results, strings.Join(outcomes[len(outcomes)-1].rows, ","))
 	}
 	return results
 }
 
-func TestMySQLReadsBoundTimeAsDate(t *testing.T) {
-	c := startServers(t)(t, "hours")
-	assert.Equal(t, []string{"0|10", "10|10", "10|10"}, c.listLastResults("SELECT HOUR(?), HOUR('10:00:00')", []value{newString("10:00:00")}))
-}
-
-func TestMySQLMissesBoundTimeInList(t *testing.T) {
-	c, bound := startServers(t)(t, "lists"), newString("9:00")
-	assert.Equal(t, []string{"1|0", "1|1", "1|1"},
-		c.listLastResults("SELECT t2 = ?, t2 IN (?, ?) FROM t WHERE id = 2", []value{bound, bound, bound}))
-}
-
 func TestMySQLAltersAssignedValueAfterEarlierExecution(t *testing.T) {
 	c := startServers(t)(t, "assigned")
-	results := c.listLastResults("UPDATE t SET s = ? WHERE id = 1", []value{newInteger(1)}, []value{newString("00123")})
+	results := c.listLastResults(parseCase(t, "UPDATE t SET s = ? WHERE id = 1 <- 1 <- '00123'"))
 	for index, expected := range []string{"|123|", "|00123|", "|00123|"} {
 		assert.Contains(t, results[index], expected)
 	}
@@ -55,5 +44,5 @@ func TestResultTypesMatchMySQL(t *testing.T) {
 func TestMySQLComparesEmptyRowSubqueryByPlan(t *testing.T) {
 	c := startServers(t)(t, "emptyrow")
 	const query = "SELECT (NULL, NULL) <=> (SELECT i, b FROM t WHERE i = 5), (NULL, NULL) <=> (SELECT i, b FROM t WHERE FALSE)"
-	assert.Equal(t, []string{"1|0", "1|1", "1|1"}, c.listLastResults(query, nil))
+	assert.Equal(t, []string{"1|0", "1|1", "1|1"}, c.listLastResults(parseCase(t, query)))
 }

@@ -1,7 +1,6 @@
 package parametersweep
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"regexp"
@@ -84,8 +83,4 @@ func (g generator) generateCase() testCase {
 		result.executions = append(result.executions, values)
 	}
 	return result
-}
-
-func (c testCase) String() string {
-	return fmt.Sprintf("%s with %v, isNamed=%t", c.text, c.executions, c.isNamed)
 }

@@ -6,17 +6,12 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
@@ -40,9 +35,9 @@ const setupScript = `CREATE DATABASE ~; USE ~;
 
 // comparison holds sessions with equal tables.
 type comparison struct {
-	t                           *testing.T
-	reference, cached, uncached *client
-	comparedCount, refusedCount int
+	t                                            *testing.T
+	reference, cached, uncached                  *client
+	comparedCount, documentedCount, refusedCount int
 }
 
 // startServers returns a function that connects to both servers, in new databases.
@@ -65,22 +60,18 @@ func startServers(t *testing.T) func(t *testing.T, name string) *comparison {
 
 func TestGeneratedStatementsMatchMySQL(t *testing.T) {
 	rules, connect := readGrammar(t), startServers(t)
-	content, err := os.ReadFile("testdata/differences.txt")
-	require.NoError(t, err)
-	knownDifferences := strings.Split(string(content), "\n")
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			c, g := connect(t, fmt.Sprint("seed", seed)), generator{rand.New(rand.NewPCG(seed, 0)), rules}
 			for range *statementCount {
 				current := g.generateCase()
-				if slices.Contains(knownDifferences, current.String()) {
-					knownissue.Expect(t, "mixed_bound_types_differ", func() error { return c.checkCase(current) })
-				} else if err := c.checkCase(current); err != nil {
+				if err := c.checkCase(current); err != nil {
+					current, err = c.shrinkCase(current, err)
 					t.Errorf("%s => %v", current, err)
 				}
 			}
-			t.Logf("%d executions compared, %d refused", c.comparedCount, c.refusedCount)
+			t.Logf("%d executions compared: %d documented differences, %d refusals", c.comparedCount, c.documentedCount, c.refusedCount)
 		})
 	}
 }
@@ -89,36 +80,32 @@ func TestGeneratedStatementsMatchMySQL(t *testing.T) {
 func (c *comparison) checkCase(current testCase) error {
 	expected, cached, uncached := c.reference.runCase(current), c.cached.runCase(current), c.uncached.runCase(current)
 	for index, actual := range uncached {
-		difference := describeDifference(actual, expected[index])
-		if difference != "" && index > 0 {
-			// After earlier executions MySQL can alter a value; see TestMySQLAltersAssignedValueAfterEarlierExecution.
-			first := testCase{current.text, current.executions[index : index+1], current.isNamed}
-			if describeDifference(actual, c.reference.runCase(first)[0]) == "" {
-				difference = ""
-			}
-		}
-		if c.comparedCount++; difference != "" && isRefusal(actual, expected[index]) {
-			difference = ""
-			c.refusedCount++
-		}
 		if cacheDifference := describeDifference(cached[index], actual); cacheDifference != "" {
 			c.t.Errorf("%s depends on the plan cache: %s", current, cacheDifference)
 		}
-		if difference != "" {
-			return knownissue.NewViolation("execution %d: %s", index+1, difference)
+		c.comparedCount++
+		switch difference := describeDifference(actual, expected[index]); {
+		case difference == "":
+		case index > 0 && c.dependsOnEarlierExecution(current, index, actual, expected[index]), isDocumentedDifference(current, actual, expected[index]):
+			c.documentedCount++
+		case isDocumentedRefusal(actual):
+			c.refusedCount++
+		default:
+			return fmt.Errorf("execution %d: %s", index+1, difference)
 		}
 	}
 	return nil
 }
 
-// isRefusal reports whether hotsplit has refused an unsupported operand, or text that a write reads
-// as a number, or MySQL a mix of collations. Neither server then has a result to compare with.
-func isRefusal(actual, expected outcome) bool {
-	if actual.err == nil {
-		return expected.err != nil && strings.HasPrefix(expected.err.Message, "Illegal mix of collations")
+// shrinkCase removes the executions without which current still differs from MySQL.
+func (c *comparison) shrinkCase(current testCase, difference error) (testCase, error) {
+	for index := len(current.executions) - 1; index >= 0; index-- {
+		shrunk := testCase{current.text, slices.Delete(slices.Clone(current.executions), index, index+1), current.isNamed}
+		if err := c.checkCase(shrunk); err != nil {
+			current, difference = shrunk, err
+		}
 	}
-	return actual.err.Number == uint16(sqlerror.NotSupported) ||
-		strings.HasPrefix(actual.err.Message, "Truncated incorrect INTEGER") || strings.HasPrefix(actual.err.Message, "Truncated incorrect DOUBLE")
+	return current, difference
 }
 
 // describeDifference returns "" if the rows are equal, or both outcomes are errors.

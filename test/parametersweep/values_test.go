@@ -53,11 +53,13 @@ func newDouble(number float64) value {
 	return value{literal: strconv.FormatFloat(number, 'f', -1, 64) + "e0", fieldType: mysqlserver.TypeDouble, encoded: encoded}
 }
 
+const dateTimeLayout = "TIMESTAMP '2006-01-02 15:04:05.999999'"
+
 func newDateTime(day, hour, microsecond int) value {
 	instant := time.Date(2024, time.March, day, hour, 0, 0, microsecond*1000, time.UTC)
 	encoded := append(binary.LittleEndian.AppendUint16([]byte{11}, 2024), byte(time.March), byte(day), byte(hour), 0, 0)
 	return value{
-		literal: instant.Format("TIMESTAMP '2006-01-02 15:04:05.999999'"), fieldType: mysqlserver.TypeDateTime,
+		literal: instant.Format(dateTimeLayout), fieldType: mysqlserver.TypeDateTime,
 		encoded: binary.LittleEndian.AppendUint32(encoded, uint32(microsecond)),
 	}
 }

@@ -241,7 +241,8 @@ var refusalCodes = []uint16{1235, 1267, 1292, 1300, 1301, 1406, 1525, 1690, 3156
 func (w *worker) check(c testCase) {
 	w.checkedCount.Add(1)
 	c.addEquivalents(w.respellISODateTimes)
-	if w.timeZone == "+00:00" && len(c.parameters) > 0 { // Only hotsplit knows the suffix "Z".
+	// Whether MySQL keeps the time of a bound string with "Z" depends on its earlier executions; test/parametersweep shows that.
+	if w.timeZone == "+00:00" && len(c.parameters) > 0 {
 		respelled := slices.Clone(c.parameters)
 		for index, parameter := range respelled {
 			if text, isText := parameter.(string); isText && utcDateTimePattern.MatchString(text) {

@@ -77,6 +77,8 @@ type Session interface {
 type Statement interface {
 	// GetParameterKinds returns the kind of each parameter, or KindNull if it is unknown.
 	GetParameterKinds() []rowcodec.Kind
+	// GetTypeBytes returns the memory that holds the types of the parameters. It does not change.
+	GetTypeBytes() int
 	// GetColumns returns the result columns, if they are known before execution.
 	GetColumns() []Column
 	Execute(ctx context.Context, parameters []rowcodec.Value, writer *ResultWriter) (Result, error)

@@ -209,6 +209,8 @@ type testStatement struct {
 	text    string
 }
 
+func (*testStatement) GetTypeBytes() int { return 0 }
+
 func (s *testStatement) GetParameterKinds() []rowcodec.Kind {
 	return make([]rowcodec.Kind, strings.Count(s.text, "?"))
 }

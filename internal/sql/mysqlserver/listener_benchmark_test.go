@@ -65,6 +65,7 @@ func (s *fixedRowSession) OpenSession(context.Context, Client) (Session, error) 
 func (s *fixedRowSession) UseDatabase(context.Context, string) error            { return nil }
 func (s *fixedRowSession) Prepare(context.Context, string) (Statement, error)   { return s, nil }
 func (s *fixedRowSession) GetParameterKinds() []rowcodec.Kind                   { return make([]rowcodec.Kind, 1) }
+func (s *fixedRowSession) GetTypeBytes() int                                    { return 0 }
 func (s *fixedRowSession) GetColumns() []Column                                 { return s.columns.columns }
 
 func (s *fixedRowSession) Query(ctx context.Context, _ []byte, writer *ResultWriter) (Result, error) {

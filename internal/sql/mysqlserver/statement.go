@@ -141,7 +141,7 @@ func (c *connection) clearLongData(prepared *preparedStatement) {
 
 func (p *preparedStatement) getMetadataBytes() int {
 	const statementBytes, columnBytes, parameterBytes = 448, 96, 3
-	return statementBytes + columnBytes*len(p.statement.GetColumns()) + parameterBytes*p.binder.parameterCount
+	return statementBytes + columnBytes*len(p.statement.GetColumns()) + parameterBytes*p.binder.parameterCount + p.statement.GetTypeBytes()
 }
 
 func (c *connection) chargeStatements() error {

@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +20,8 @@ type Binder struct {
 	catalogVersion   uint64
 	// hasUnresolvedTypes says that Bind has reset the types of NULL values.
 	hasUnresolvedTypes bool
+	// hasStaticTypes is false if all placeholders act as literals, as in most INSERT statements.
+	hasStaticTypes bool
 }
 
 // IsCurrent reports whether the types were derived at catalogVersion.
@@ -29,7 +32,7 @@ func (b *Binder) IsCurrent(catalogVersion uint64) bool {
 // SetDerivedTypes records the result of a Pass. It keeps the changes by earlier executions if derived is unchanged.
 func (b *Binder) SetDerivedTypes(derived Parameters, catalogVersion uint64) {
 	if b.derived == nil || !slices.Equal(derived, b.derived) {
-		*b = Binder{derived: derived, current: derived}
+		*b = Binder{derived: derived, current: derived, hasStaticTypes: slices.ContainsFunc(derived, Parameter.HasStaticType)}
 	}
 	b.catalogVersion = catalogVersion
 }
@@ -54,46 +57,76 @@ func (b *Binder) CompleteTypes(runPass func(Parameters) error) error {
 // needs a warning. actsAsLiterals is false if there is one, or a NULL whose type is not that of its context.
 // A second call with the same input has the same result.
 func (b *Binder) Bind(values []rowcodec.Value, location *time.Location) (actsAsLiterals bool) {
+	if b.losesText(values, location) {
+		b.current, b.hasUnresolvedTypes = b.derived, false
+	}
 	areAccepted := true
 	for index, parameter := range b.current {
-		value := &values[index]
-		if parameter.origin == originAssignment {
-			parameter.convertAssignedValue(value)
-			continue
+		if parameter.origin != originAssignment {
+			values[index] = parameter.parseValue(values[index], location)
+			areAccepted = areAccepted && (!parameter.HasStaticType() || parameter.acceptsKind(values[index].Kind()))
 		}
-		if value.Kind().IsString() && value.Kind() != parameter.Kind {
-			*value = parameter.parseString(*value, location)
-		} else if value.Kind().IsNumber() && parameter.isTemporal() {
-			*value = parameter.readTemporal(*value, location)
-		}
-		areAccepted = areAccepted && (!parameter.HasStaticType() || parameter.acceptsKind(value.Kind()))
 	}
-	if !areAccepted {
-		b.adoptValueTypes(values)
+	if !areAccepted || !b.acceptsAssignedValues(values, location) {
+		b.adoptValueTypes(values, location)
 	}
 	actsAsLiterals = !b.hasUnresolvedTypes
 	for index, parameter := range b.current {
 		switch value := &values[index]; {
+		case parameter.origin == originAssignment:
+			parameter.convertAssignedValue(value)
 		case !parameter.HasStaticType():
 		case value.IsNull():
 			actsAsLiterals = actsAsLiterals && parameter.Type == b.derived[index].Type
 		case value.Kind() != parameter.Kind || parameter.isTemporal():
-			*value = parameter.widenValue(*value, location)
+			*value = parameter.widenValue(*value)
 			actsAsLiterals = actsAsLiterals && (value.Kind() == parameter.Kind || value.Kind().HasDate() && parameter.Kind.HasDate())
 		}
 	}
 	return actsAsLiterals
 }
 
+// losesText reports whether an earlier execution has made a number or time of a text placeholder whose value is none.
+func (b *Binder) losesText(values []rowcodec.Value, location *time.Location) bool {
+	for index, parameter := range b.current {
+		if parameter.origin == originValue && !parameter.Kind.IsString() && b.derived[index].Kind.IsString() &&
+			parameter.parseValue(values[index], location).Kind().IsString() {
+			return true
+		}
+	}
+	return false
+}
+
+// acceptsAssignedValues reports whether the values that are assigned to columns leave the other placeholders' types as they are.
+func (b *Binder) acceptsAssignedValues(values []rowcodec.Value, location *time.Location) bool {
+	if !b.hasStaticTypes {
+		return true
+	}
+	for index, parameter := range b.current {
+		if parameter.origin == originAssignment {
+			// Of the types for which a string is parsed, DATETIME and DOUBLE accept each result.
+			checked := parameter.getCheckedType()
+			if checked.Kind != rowcodec.KindDateTime && checked.Kind != rowcodec.KindDouble &&
+				!checked.acceptsKind(checked.parseValue(values[index], location).Kind()) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // adoptValueTypes does what MySQL does when it prepares a statement again.
-func (b *Binder) adoptValueTypes(values []rowcodec.Value) {
+func (b *Binder) adoptValueTypes(values []rowcodec.Value, location *time.Location) {
 	b.current = slices.Clone(b.current)
 	for index, value := range values {
-		if parameter := &b.current[index]; parameter.HasStaticType() {
-			*parameter = Parameter{Type{Kind: value.Kind(), keepsBytes: parameter.keepsBytes}, originValue}
-			if value.IsNull() {
-				*parameter, b.hasUnresolvedTypes = Parameter{}, true
-			}
+		switch parameter := &b.current[index]; {
+		case parameter.origin == originAssignment:
+			parameter.adoptedKind = parameter.getCheckedType().parseValue(value, location).Kind()
+		case !parameter.HasStaticType():
+		case value.IsNull():
+			*parameter, b.hasUnresolvedTypes = Parameter{}, true
+		default:
+			*parameter = Parameter{Type: Type{Kind: value.Kind(), keepsBytes: parameter.keepsBytes}, origin: originValue}
 		}
 	}
 }
@@ -124,20 +157,15 @@ func (t Type) convertAssignedValue(value *rowcodec.Value) {
 	}
 }
 
-// parseString returns the value of p's type class that text spells, which can have another kind than p, or else text.
-func (p Parameter) parseString(text rowcodec.Value, location *time.Location) rowcodec.Value {
-	switch {
-	case p.Kind.IsNumber():
-		return parseNumber(text, p.Kind)
-	case p.isTemporal():
-		return p.readTemporal(text, location)
-	case !p.HasStaticType():
-	case p.Kind == rowcodec.KindBytes:
-		return rowcodec.NewBytes(text.Bytes())
-	case !p.keepsBytes && utf8.ValidString(text.Text()):
-		return rowcodec.NewString(text.Text())
+// parseValue returns the number or temporal value that value spells for t, which can have another kind than t, or else value.
+func (t Type) parseValue(value rowcodec.Value, location *time.Location) rowcodec.Value {
+	switch kind := value.Kind(); {
+	case kind.IsString() && t.Kind.IsNumber():
+		return parseNumber(value, t.Kind)
+	case (kind.IsString() || kind.IsNumber()) && t.isTemporal():
+		return addFullFraction(t.readTemporal(value, location))
 	}
-	return text
+	return value
 }
 
 func parseNumber(value rowcodec.Value, kind rowcodec.Kind) rowcodec.Value {
@@ -169,7 +197,9 @@ func (t Type) readTemporal(value rowcodec.Value, location *time.Location) rowcod
 	date, dateStatus := value.ReadDateTime(location)
 	isDateTime := dateStatus == temporal.Valid && date.Kind() == rowcodec.KindDateTime &&
 		strings.Contains(value.Text(), " ") && temporal.IsDateTimeSyntax(value.Text())
-	if t.Kind == rowcodec.KindTime && !isDateTime {
+	if t.acceptsDate && value.Kind().IsNumber() && dateStatus != temporal.Valid {
+		return value
+	} else if t.Kind == rowcodec.KindTime && !isDateTime {
 		if duration, status := t.ReadTime(value, location); status == temporal.Valid {
 			return duration
 		} else if !t.acceptsDate {
@@ -201,17 +231,38 @@ func KeepInstant(input, local rowcodec.Value, location *time.Location) rowcodec.
 	return local
 }
 
-// widenValue converts a value of a kind that t accepts to t, unless that needs a warning or the current date.
-// A date or datetime keeps its kind, because MySQL reads text or a number from that.
-func (t Type) widenValue(value rowcodec.Value, location *time.Location) rowcodec.Value {
+// widenValue converts a value of a kind that p accepts to the type of p, unless that needs a warning or the current
+// date. It also leaves a value from which MySQL reads other text than from the converted one.
+func (p Parameter) widenValue(value rowcodec.Value) rowcodec.Value {
 	switch kind := value.Kind(); {
-	case t.Kind == rowcodec.KindDecimal && kind.IsInteger():
+	case p.Kind == rowcodec.KindBytes && kind.IsString() && p.origin == originContext:
+		return rowcodec.NewBytes(value.Bytes())
+	case p.Kind == rowcodec.KindString && kind.IsString() && !p.keepsBytes && utf8.ValidString(value.Text()):
+		return rowcodec.NewString(value.Text())
+	case p.Kind == rowcodec.KindDecimal && kind.IsInteger():
 		return value.Rescale(0)
-	case t.Kind == rowcodec.KindDouble && kind.IsNumber():
-		return rowcodec.NewDouble(value.ToDouble())
-	case t.Kind == rowcodec.KindDateTime && kind == t.Kind && value.Scale() != temporal.MaxScale:
+	case p.Kind == rowcodec.KindDouble && kind.IsNumber():
+		if double := rowcodec.NewDouble(value.ToDouble()); hasEqualText(value, double) {
+			return double
+		}
+	case kind == p.Kind && kind != rowcodec.KindDate && (p.origin == originValue || value.Scale() > 0):
+		return addFullFraction(value)
+	}
+	return value
+}
+
+func hasEqualText(number, double rowcodec.Value) bool {
+	const minExponentNotation = 1e15
+	return math.Abs(double.Float()) < minExponentNotation && (number.Kind().IsInteger() || number.String() == double.String())
+}
+
+// addFullFraction gives a datetime or time six fractional digits.
+func addFullFraction(value rowcodec.Value) rowcodec.Value {
+	switch {
+	case value.Scale() == temporal.MaxScale:
+	case value.Kind() == rowcodec.KindDateTime:
 		return rowcodec.NewDateTime(value.Time(), temporal.MaxScale)
-	case t.Kind == rowcodec.KindTime && kind == t.Kind:
+	case value.Kind() == rowcodec.KindTime:
 		return rowcodec.NewTime(value.Duration(), temporal.MaxScale)
 	}
 	return value

@@ -42,6 +42,8 @@ type Pass struct {
 	Parameters Parameters
 	// ListTypes returns the type of each column of an operand or row whose own type is resolved.
 	ListTypes func(operand ast.Expr) []Type
+	// IsComputedTime reports whether a resolved operand is a TIME other than a stored column.
+	IsComputedTime func(operand ast.Expr) bool
 }
 
 // propagateType gives contextType to the placeholders that determine the type of node, if that is unresolved.
@@ -57,6 +59,9 @@ func (p Pass) setType(node ast.Expr, contextType Type, isBranch bool) {
 	if placeholder, ok := node.(*ast.Parameter); ok {
 		contextType.IsJSON = contextType.IsJSON && isBranch
 		p.Parameters[placeholder.Index].Type = contextType
+	}
+	if call, isCall := node.(*ast.Call); isCall && contextType == timeOfDayType && (call.Name == "greatest" || call.Name == "least") {
+		contextType = dateTimeType // The dates decide the order.
 	}
 	operation := getGenericOperation(node)
 	for _, operand := range operation.operands {
@@ -81,7 +86,7 @@ func (p Pass) propagateToAll(contextType Type, nodes ...ast.Expr) {
 // propagateTarget is propagateType for the operand of a conversion to target.
 func (p Pass) propagateTarget(node ast.Expr, target Type, conversion origin) {
 	if placeholder, ok := unwrapOperand(node).(*ast.Parameter); ok && !p.Parameters.isResolved(node) {
-		p.Parameters[placeholder.Index] = Parameter{target, conversion}
+		p.Parameters[placeholder.Index] = Parameter{Type: target, origin: conversion}
 	}
 	p.propagateType(node, target)
 }
@@ -262,6 +267,7 @@ func (p Pass) resolveComparison(node *ast.Comparison) {
 		p.propagateToAll(textType, node.Left, node.Right, node.Escape)
 	case hasSubquery && (node.Operator == "in" || node.Quantifier != ""):
 	case node.Operator == "in":
+		p.resolveTimeList(node.Left, candidates)
 		p.unifyRows(append([]ast.Expr{node.Left}, candidates...)...)
 	default:
 		if !p.Parameters.isResolved(node.Right) {
@@ -271,22 +277,35 @@ func (p Pass) resolveComparison(node *ast.Comparison) {
 	}
 }
 
+// resolveTimeList makes text of the placeholders in a list of several values after a computed TIME.
+// MySQL compares those as text, as it does literals.
+func (p Pass) resolveTimeList(subject ast.Expr, candidates ast.Tuple) {
+	if len(candidates) > 1 && len(listColumns(subject)) == 1 && p.Parameters.isResolved(subject) &&
+		!p.IsRowResolved(candidates) && p.IsComputedTime(subject) {
+		p.propagateToAll(textType, candidates...)
+	}
+}
+
 func (p Pass) resolveCall(node *ast.Call, genericOperands []ast.Expr) {
 	arguments := node.Arguments
 	switch name := node.Name; {
-	case name == "field" || name == "strcmp" || name == "timediff":
+	case name == "field" || name == "strcmp" || name == "timediff" || name == "greatest" || name == "least":
 		genericOperands = arguments
+	case name == "date" && len(arguments) == 1:
+		p.propagateTarget(arguments[0], dateType, originCast)
 	case name == "char":
 		p.propagateToAll(integerType, arguments...)
 	case name == "extract" && isClockUnit(normalizeUnit(node.Keyword)):
 		p.propagateToAll(timeOfDayType, arguments...)
 	case len(arguments) < 2:
-	case name == "greatest" || name == "least":
-		p.unifyOperands(node, textType, arguments[:2]...) // MySQL takes no type from a later argument.
 	case name == "date_add" || name == "date_sub" || name == "adddate" || name == "subdate":
 		p.resolveDateAdd(arguments[0], arguments[1])
 	case name == "timestampadd":
 		p.resolveDateAdd(arguments[1], &ast.Interval{Count: arguments[0], Unit: node.Keyword})
+	case slices.Contains(jsonEditFunctions, name):
+		for index := 2; index < len(arguments); index += 2 {
+			p.propagateType(arguments[index], Type{Kind: rowcodec.KindString, IsJSON: true, keepsBytes: true})
+		}
 	case name == "lag" || name == "lead":
 		p.ResolveRowCount(arguments[1])
 		genericOperands = slices.Concat(arguments[:1], arguments[2:])
@@ -298,11 +317,4 @@ func (p Pass) resolveCall(node *ast.Call, genericOperands []ast.Expr) {
 		}
 	}
 	p.propagateToAll(Type{Kind: rowcodec.KindString, keepsBytes: strings.HasPrefix(node.Name, "json_")}, arguments...)
-	if node.Name == "timediff" { // It tells a date from a datetime by the value.
-		for _, argument := range arguments {
-			if placeholder, ok := unwrapOperand(argument).(*ast.Parameter); ok {
-				p.Parameters[placeholder.Index].origin = originCast
-			}
-		}
-	}
 }

@@ -26,7 +26,6 @@ var argumentTypes = func() map[string][]Type {
 		"substring substr mid conv":           {textType, integerType, integerType},
 		"substring_index locate position":     {textType, textType, integerType},
 		"bit_count bit_and bit_or bit_xor":    {bytesType},
-		"date":                                {dateType},
 		"datediff timestampdiff extract":      {dateTimeType, dateTimeType},
 		"week yearweek":                       {dateTimeType, integerType},
 		"time hour minute second microsecond": {timeOfDayType},
@@ -38,6 +37,9 @@ var argumentTypes = func() map[string][]Type {
 	}
 	return signatures
 }()
+
+// jsonEditFunctions take a document, and then pairs of a path and a JSON value.
+var jsonEditFunctions = []string{"json_set", "json_insert", "json_replace", "json_array_append", "json_array_insert"}
 
 // castOperandTypes holds the operand type for each target of CAST that does not take text.
 var castOperandTypes = map[string]Type{
@@ -72,8 +74,10 @@ func getGenericOperation(node ast.Expr) genericOperation {
 		switch node.Name {
 		case "abs", "floor", "ceil", "ceiling", "mod":
 			return genericOperation{node.Arguments, true}
-		case "coalesce", "ifnull", "nullif", "any_value", "greatest", "least":
+		case "coalesce", "ifnull", "nullif", "any_value":
 			return genericOperation{operands: node.Arguments}
+		case "greatest", "least": // MySQL takes no type from a later argument.
+			return genericOperation{operands: node.Arguments[:min(2, len(node.Arguments))]}
 		case "if":
 			return genericOperation{operands: node.Arguments[min(1, len(node.Arguments)):]}
 		}

@@ -7,6 +7,8 @@
 package resolve
 
 import (
+	"unsafe"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/data/temporal"
@@ -73,7 +75,7 @@ const (
 	originContext origin = iota
 	// originValue is a value that was bound in an execution.
 	originValue
-	// originCast is CAST, LIMIT or TIMEDIFF, and originAssignment a column. Both convert a value of any type themselves.
+	// originCast is CAST or LIMIT, and originAssignment a column. Both convert a value of any type themselves.
 	originCast
 	originAssignment
 )
@@ -82,6 +84,16 @@ const (
 type Parameter struct {
 	Type
 	origin origin
+	// adoptedKind is the kind that an earlier execution has given to an assigned placeholder. It does not affect that value.
+	adoptedKind rowcodec.Kind
+}
+
+// getCheckedType returns the type that an assigned value must fit, or else the other placeholders' types change.
+func (p Parameter) getCheckedType() Type {
+	if p.adoptedKind != rowcodec.KindNull {
+		return Type{Kind: p.adoptedKind}
+	}
+	return p.Type
 }
 
 // HasStaticType reports whether the placeholder has p.Type whatever its value. Otherwise it acts as a literal.
@@ -89,6 +101,11 @@ func (p Parameter) HasStaticType() bool { return p.Kind != rowcodec.KindNull && 
 
 // Parameters describes the placeholders of a statement, by index.
 type Parameters []Parameter
+
+// GetRetainedBytes returns the memory of a Binder's derived and current types for parameterCount placeholders.
+func GetRetainedBytes(parameterCount int) int {
+	return 2 * parameterCount * int(unsafe.Sizeof(Parameter{}))
+}
 
 // ListKinds returns the kind of each placeholder.
 func (p Parameters) ListKinds() []rowcodec.Kind {

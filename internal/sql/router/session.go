@@ -9,6 +9,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/fastpath"
 	"github.com/hotsplit/hotsplit/internal/sql/mysqlserver"
+	"github.com/hotsplit/hotsplit/internal/sql/resolve"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
 )
 
@@ -146,6 +147,10 @@ func (s *session) Prepare(ctx context.Context, text string) (_ mysqlserver.State
 }
 
 func (s *statement) GetParameterKinds() []rowcodec.Kind { return s.parameterKinds }
+
+func (s *statement) GetTypeBytes() int {
+	return len(s.parameterKinds) + resolve.GetRetainedBytes(len(s.parameterKinds))
+}
 
 func (s *statement) GetColumns() []mysqlserver.Column { return s.columns }
 

@@ -61,7 +61,7 @@ func (x *execution) prepareNamed(node *syntax.Prepare) error {
 	if _, err := x.prepare(text, prepared.Binder); err != nil {
 		return err
 	}
-	if err := x.chargeNamedStatements(len(name) + len(text)); err != nil {
+	if err := x.chargeNamedStatements(getNamedStatementBytes(name, prepared)); err != nil {
 		return err
 	}
 	if x.namedStatements == nil {
@@ -104,9 +104,13 @@ func (x *execution) deallocateNamed(name string) error {
 // chargeNamedStatements charges the existing statements, and byteCount for a new one.
 func (s *Session) chargeNamedStatements(byteCount int) error {
 	for name, statement := range s.namedStatements {
-		byteCount += len(name) + len(statement.Text)
+		byteCount += getNamedStatementBytes(name, statement)
 	}
 	return s.memory.TrySet(&s.charges.namedStatements, byteCount)
+}
+
+func getNamedStatementBytes(name string, statement PreparedStatement) int {
+	return len(name) + len(statement.Text) + resolve.GetRetainedBytes(len(statement.Binder.GetTypes()))
 }
 
 func newUnknownStatementError(name string) error {

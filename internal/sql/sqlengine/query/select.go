@@ -106,7 +106,7 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	result.hasSortedWindow = slices.ContainsFunc(s.windows.functions, func(f *windowFunction) bool { return len(f.partition)+len(f.order) > 0 })
 	result.projectsAfterLimit = !usesTemporaryTable && slices.ContainsFunc(s.selectList, func(field scalar.Field) bool { return field.IsVolatile })
 	for index, projection := range result.projections {
-		if usesTemporaryTable && !slices.Contains(projection.Sources, s.grouping.results) {
+		if usesTemporaryTable && !projection.IsConstant() && !slices.Contains(projection.Sources, s.grouping.results) {
 			result.projections[index] = projection.Materialize()
 		}
 	}

@@ -114,9 +114,8 @@ func (n *setNode) buildRelation(types []scalar.Type) *scalar.Relation {
 	if node == nil {
 		casts := make([]converter, len(types))
 		for index := range types {
-			if casts[index] = types[index].Cast; types[index].Kind.IsNumber() {
-				n.relation.ReplaceField(index, (*scalar.Expression).GetUnrounded)
-			}
+			casts[index] = types[index].Cast
+			n.relation.ReplaceField(index, types[index].PrepareForResultColumn)
 		}
 		return &scalar.Relation{
 			Fields: newFields(n.relation.Fields, types), OuterSources: n.relation.OuterSources,

@@ -115,6 +115,7 @@ func (w *windowStage) compileArguments(function *windowFunction, node *ast.Call)
 			function.fallback = arguments[2]
 		}
 		function.resultType = scalar.MergeTypes(function.value.Type, function.fallback.Type)
+		function.value = function.value.Materialize()
 	default:
 		function.aggregate = s.getCompiler().NewAggregate(node)
 		function.resultType = function.aggregate.Type

@@ -263,7 +263,9 @@ func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.Call) {
 	}
 	if len(order) > 0 {
 		for index, operand := range a.operands {
-			a.operands[index] = operand.Materialize()
+			if !operand.IsConstant() {
+				a.operands[index] = operand.Materialize()
+			}
 		}
 	}
 	a.add = func(state *accumulator, values []Value) error {

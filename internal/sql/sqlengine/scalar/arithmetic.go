@@ -269,7 +269,7 @@ func (c Compiler) newNegation(operand *Expression) *Expression {
 	resultType := operand.getNumericType()
 	if operand.Kind.IsInteger() {
 		// MySQL makes room for the negation of a constant whose highest bit is set.
-		if resultType = integerType; !operand.isParameter && inspectConstant(c, operand, func(value Value) bool { return value.Int() < 0 }) {
+		if resultType = integerType; !operand.readsParameter && inspectConstant(c, operand, func(value Value) bool { return value.Int() < 0 }) {
 			resultType.Kind = rowcodec.KindDecimal
 		}
 	}

@@ -146,6 +146,28 @@ func (c Compiler) convertRowOperands(left, right []*Expression) (convertedLeft, 
 	return convertedLeft, convertedRight
 }
 
+// convertRowList converts the rows of an IN list in place. If there are several, MySQL compares a number
+// with a string of subject as text, and the strings of a constant list with a computed TIME as times.
+func (c Compiler) convertRowList(subject []*Expression, candidates [][]*Expression) {
+	if len(candidates) == 1 {
+		return
+	}
+	isConstant := !slices.ContainsFunc(candidates, func(row []*Expression) bool { return !areConstant(row) })
+	for _, row := range candidates {
+		for index, candidate := range row {
+			switch column := subject[index]; {
+			case column.IsJSON:
+			case (column.Kind == rowcodec.KindString || column.Kind == rowcodec.KindBytes) && candidate.getBoundValue().Kind.IsNumber():
+				text := newStringType(column.Collation, coercibilityNumber)
+				row[index] = newUnaryFunction(text, convertCharacterSet(candidate, text), text.Cast)
+			case column.Kind == rowcodec.KindTime && !column.isColumn() && candidate.Kind.IsString() && isConstant &&
+				(candidate.isParameter || c.readFoldedTime(candidate, temporal.MaxScale) != candidate):
+				row[index] = newUnaryFunction(fullTimeType, candidate, c.readTimeCandidate)
+			}
+		}
+	}
+}
+
 // requireJSONNumber makes operand fail if it is a JSON constant other than a number and other is a
 // BIGINT column. Inside a row, MySQL does not apply the rule of convertJSONForBigint.
 func requireJSONNumber(operand, other *Expression) *Expression {

@@ -229,7 +229,7 @@ func (c Compiler) compileIn(node *ast.Comparison) *Expression {
 		}
 	}
 	if len(left) > 1 {
-		c.convertTimeRowList(left, candidates)
+		c.convertRowList(left, candidates)
 	} else {
 		operands := slices.Concat(left, slices.Concat(candidates...))
 		c.roundTimeLiteralList(operands)

@@ -15,8 +15,8 @@ import (
 var controlFunctions = map[string]builtin{
 	"if":        {"aaa", newIf},
 	"ifnull":    {"aa", newCoalesce},
-	"coalesce":  {"a*", newCoalesce},
-	"any_value": {"a", newCoalesce},
+	"coalesce":  {"a*", newUnconvertedCoalesce},
+	"any_value": {"a", newUnconvertedCoalesce},
 	"nullif":    {"aa", newNullIf},
 	"isnull": {"a", func(c Compiler, arguments []*Expression) *Expression {
 		return c.newIs(arguments[0], "null")
@@ -44,6 +44,8 @@ func (c Compiler) newChoice(
 		}
 		if branch.uncast != nil {
 			uncast[index] = branch.uncast
+		} else if resultType.isFloating() {
+			uncast[index] = branch.getBoundValue()
 		}
 		if unrounded[index] = branch.GetUnrounded(); resultType.Kind.IsString() {
 			c.checkLiterals(branches[index:index+1], resultType)
@@ -73,11 +75,27 @@ func (c Compiler) newChoice(
 		resultType.Kind == rowcodec.KindDateTime || resultType.isFloating():
 		result.uncast = newOperation(resultType, operands, func() (Value, error) { return choose(uncast) })
 	}
+	if resultType.Kind == rowcodec.KindDateTime {
+		result.selected = newSelection(result, branches, choose)
+	} else if resultType.Kind == rowcodec.KindString && !resultType.IsJSON && !slices.ContainsFunc(branches, isNoDocument) {
+		result.textAsJSON = textAsDocument
+	} else if hasOnlyOneEnum(branches) {
+		result.textAsJSON = textAsString
+	}
 	if resultType.Kind == rowcodec.KindFloat {
 		// MySQL rounds to single precision only what it returns or stores.
 		result.unrounded = c.toDouble(result)
 	}
 	return result
+}
+
+// newSelection returns Expression.selected for choice.
+func newSelection(choice *Expression, branches []*Expression, choose func([]*Expression) (Value, error)) *Expression {
+	unconverted := make([]*Expression, len(branches))
+	for index, branch := range branches {
+		unconverted[index] = branch.getSelectedValue()
+	}
+	return newOperation(choice.Type, choice.Operands, func() (Value, error) { return choose(unconverted) })
 }
 
 // newBranch returns IF or CASE. findBranch returns an index of branches, or -1 for NULL.
@@ -189,19 +207,48 @@ func (c Compiler) newCaseEquality(subject, candidate *Expression) *Expression {
 	return c.NewComparison(expression.Equal, operands[0], operands[1])
 }
 
-func newCoalesce(c Compiler, arguments []*Expression) *Expression {
-	result := c.newChoice(nil, arguments, func(operands []*Expression) (value Value, err error) {
-		for _, operand := range operands {
-			if value, err = operand.Evaluate(); err != nil || !value.IsNull() {
-				break
-			}
+func chooseFirstValue(operands []*Expression) (value Value, err error) {
+	for _, operand := range operands {
+		if value, err = operand.Evaluate(); err != nil || !value.IsNull() {
+			break
 		}
-		return value, err
-	})
+	}
+	return value, err
+}
+
+func newCoalesce(c Compiler, arguments []*Expression) *Expression {
+	result := c.newChoice(nil, arguments, chooseFirstValue)
 	if result.Kind != rowcodec.KindDecimal {
 		result.uncast = nil
 	}
 	return deferPadding(result.withOperator(expression.Coalesce))
+}
+
+// newUnconvertedCoalesce builds COALESCE. Unlike MySQL's IFNULL, it keeps each value's character set.
+func newUnconvertedCoalesce(c Compiler, arguments []*Expression) *Expression {
+	result := newCoalesce(c, arguments)
+	if result.Kind.IsString() && !result.IsJSON && slices.ContainsFunc(arguments, func(argument *Expression) bool {
+		return argument.Kind.IsString() && argument.selected != nil || argument.Kind != rowcodec.KindNull && hasBinaryText(argument) != result.isBinary()
+	}) {
+		texts := slices.Clone(arguments)
+		for index, argument := range arguments {
+			if hasBinaryText(argument) && !argument.Kind.IsString() {
+				texts[index] = c.toBytes(argument)
+			} else if !argument.Kind.IsString() || argument.selected == nil {
+				texts[index] = c.toText(argument)
+			}
+		}
+		result.selected = newSelection(result, texts, chooseFirstValue)
+	}
+	return result
+}
+
+// hasBinaryText reports whether MySQL marks the text of operand as a binary string.
+func hasBinaryText(operand *Expression) bool {
+	if operand.getBoundValue().isParameter && !operand.Kind.IsString() {
+		return operand.Kind != rowcodec.KindDecimal
+	}
+	return operand.isBinary() || operand.Kind == rowcodec.KindDouble && operand.isKnown() && len(operand.Operands) == 0
 }
 
 func newNullIf(c Compiler, arguments []*Expression) *Expression {
@@ -220,7 +267,13 @@ func newNullIf(c Compiler, arguments []*Expression) *Expression {
 		}
 		return 0, nil
 	})
+	if result.textAsJSON == textAsString {
+		result.textAsJSON = textAsContextDecides
+	}
 	if result.isTemporal() {
+		if arguments[0].boundValue != nil || arguments[0].isParameter {
+			result = newUnaryFunction(result.Type, result, func(Value) (Value, error) { return arguments[0].getBoundValue().Evaluate() })
+		}
 		return c.newTextBranch(result)
 	} else if first := arguments[0]; first.isPadded() && !first.IsVolatile {
 		result.uncast = newUnaryFunction(result.Type, result.uncast, func(Value) (Value, error) { return first.uncast.Evaluate() })
@@ -265,8 +318,8 @@ func newExtreme(direction int) callBuilder {
 		result.isAssignedAsText = result.Kind == rowcodec.KindTime && result.readsParameter
 		if hasTime {
 			result.uncast = newRefusal(result, "converting LEAST or GREATEST of a time and a string")
-		} else if result.Kind == rowcodec.KindDateTime || result.isFloating() {
-			result.uncast = nil
+		} else if result.Kind != rowcodec.KindDecimal {
+			result.uncast, result.selected = nil, nil
 		}
 		return deferPadding(result)
 	}
@@ -282,7 +335,7 @@ func (c Compiler) requireDates(operands []*Expression, dateType Type) (dates []*
 	for _, operand := range operands {
 		dates = append(dates, newUnaryFunction(dateType, operand, func(value Value) (Value, error) {
 			date, err := c.readDateTime(value)
-			if date.IsNull() || value.Kind().IsNumber() {
+			if date.IsNull() || value.Kind().IsNumber() && !value.Kind().IsInteger() {
 				return date, sqlerror.New(sqlerror.IncorrectTemporalValue, "Incorrect datetime value: '%.60s'", value)
 			}
 			return dateType.truncateTemporal(date), err

@@ -85,6 +85,10 @@ type Expression struct {
 	uncast *Expression
 	// integer is set if MySQL reads an integer otherwise than by rounding that number.
 	integer *Expression
+	// selected is set for a conditional from which MySQL can read the chosen branch in that branch's own type.
+	selected *Expression
+	// textAsJSON says how a string becomes JSON.
+	textAsJSON textAsJSON
 	// isParameter marks a placeholder, and readsParameter an expression with one. Its value cannot decide a type.
 	isParameter, readsParameter bool
 	// boundValue is set for the cast of a bound value to the type of its placeholder.
@@ -248,10 +252,22 @@ func (e *Expression) GetUnrounded() *Expression {
 
 // Materialize returns e as MySQL stores it in a temporary table: a decimal from IF gets the scale of its type.
 func (e *Expression) Materialize() *Expression {
-	if e.Kind != rowcodec.KindDecimal || e.Source != nil || e.readsParameter && e.IsConstant() {
+	if e.Kind != rowcodec.KindDecimal || e.Source != nil {
 		return e
 	}
 	return newUnaryFunction(e.Type, e, e.Cast)
+}
+
+// PrepareForResultColumn returns e as MySQL reads it for a column of a set operation with type t.
+func (t Type) PrepareForResultColumn(e *Expression) *Expression {
+	if t.Kind.IsNumber() {
+		return e.GetUnrounded()
+	} else if t.Kind.IsString() && e.Kind == rowcodec.KindDecimal {
+		return e.getBoundValue().getBranchValue()
+	} else if t.Kind.IsString() {
+		return e.getBoundValue()
+	}
+	return e
 }
 
 // PrepareForColumn returns e as MySQL reads it for an assignment to column.

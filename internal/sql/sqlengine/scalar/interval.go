@@ -84,7 +84,7 @@ func (c Compiler) newDateAdd(operand, count *Expression, unitName string, isSubt
 	}
 	sum := newStrictFunction(
 		resultType,
-		[]*Expression{c.toDateTime(operand), count},
+		[]*Expression{c.toDateTime(operand.getSelectedValue()), count},
 		func(values []Value) (Value, error) {
 			sum, ok := step.addTo(values[0].Time(), values[1].Int())
 			switch {
@@ -103,7 +103,9 @@ func (c Compiler) newDateAdd(operand, count *Expression, unitName string, isSubt
 		text.uncast = sum
 		return text
 	}
-	return newUnaryFunction(resultType, sum, resultType.Cast)
+	result := newUnaryFunction(resultType, sum, resultType.Cast)
+	result.selected = sum
+	return result
 }
 
 // errYearZero refuses the year in which MySQL's calendar is inconsistent.
@@ -193,11 +195,11 @@ func newTimeDifference(c Compiler, arguments []*Expression) *Expression {
 	resultType := Type{Kind: rowcodec.KindTime, Scale: max(c.toTime(arguments[0]).Scale, c.toTime(arguments[1]).Scale)}
 	hasDate := arguments[0].Kind.HasDate() || arguments[1].Kind.HasDate()
 	for index, argument := range arguments {
-		read := c.readTimeOrDateTime
-		if hasDate && argument.Kind.IsNumber() || argument.IsJSON {
-			return c.Fail(syntax.NewUnsupportedError("TIMEDIFF of JSON, or of a date and a number"))
+		argument, read := argument.getBoundValue(), c.readTimeOrDateTime
+		if argument.IsJSON {
+			return c.Fail(syntax.NewUnsupportedError("TIMEDIFF of JSON"))
 		} else if hasDate && argument.Kind != rowcodec.KindTime {
-			argument, read = c.refuseIncompleteDate(argument), c.readDateTime
+			argument, read = c.refuseIncompleteDate(argument.getSelectedValue()), c.readDateTime
 		}
 		arguments[index] = newUnaryFunction(resultType, argument, read)
 	}

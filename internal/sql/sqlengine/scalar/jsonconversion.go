@@ -17,6 +17,28 @@ import (
 var errBinaryJSON = sqlerror.New(sqlerror.BinaryJSONArgument,
 	"Cannot create a JSON value from a string with CHARACTER SET 'binary'")
 
+// textAsJSON is the conversion of a string to JSON.
+type textAsJSON uint8
+
+const (
+	// textAsContextDecides is a document for CAST, and a JSON string elsewhere.
+	textAsContextDecides textAsJSON = iota
+	// textAsDocument is for the type JSON with a bound value that is invalid. MySQL fails only if it parses that.
+	textAsDocument
+	// textAsString is for the type ENUM.
+	textAsString
+)
+
+func isNoDocument(operand *Expression) bool {
+	return !operand.IsJSON && operand.Kind != rowcodec.KindNull && operand.textAsJSON != textAsDocument
+}
+
+// hasOnlyOneEnum reports whether branches are one ENUM and any number of NULLs, whose merged type MySQL leaves an ENUM.
+func hasOnlyOneEnum(branches []*Expression) bool {
+	typed := slices.DeleteFunc(slices.Clone(branches), func(branch *Expression) bool { return branch.Kind == rowcodec.KindNull })
+	return len(typed) == 1 && (typed[0].Kind == rowcodec.KindEnum || typed[0].textAsJSON == textAsString)
+}
+
 // toJSONDocument fails for a value other than JSON or text. Value.ParseJSON parses the result.
 func (c Compiler) toJSONDocument(operand *Expression) *Expression {
 	switch {
@@ -33,14 +55,13 @@ func (c Compiler) toJSONDocument(operand *Expression) *Expression {
 func (c Compiler) toJSONValue(operand *Expression) *Expression {
 	if operand.IsJSON {
 		return operand
+	} else if operand.textAsJSON == textAsDocument && operand.Kind == rowcodec.KindString {
+		return c.newJSONCast(operand)
 	}
-	if operand.Operator == expression.Coalesce && operand.Kind.IsString() &&
-		slices.ContainsFunc(operand.Operands, isBinaryInCoalesce) {
-		// MySQL's COALESCE returns that operand as a binary string.
-		return c.Fail(syntax.NewUnsupportedError(
-			"COALESCE or IFNULL of a DOUBLE literal or a binary string with text, as JSON; use CAST"))
+	source, isBinary := operand.GetUnrounded(), operand.Collation == rowcodec.BinaryCollation
+	if operand.Kind.IsString() && operand.selected != nil {
+		source, isBinary = operand.selected, c.Collation == rowcodec.BinaryCollation
 	}
-	source := operand.GetUnrounded()
 	if source.Kind == rowcodec.KindDecimal && source.uncast != nil {
 		source = source.uncast
 	}
@@ -59,7 +80,7 @@ func (c Compiler) toJSONValue(operand *Expression) *Expression {
 			value = fullDateTimeType.truncateTemporal(value)
 		case kind == rowcodec.KindTime:
 			value = fullTimeType.truncateTemporal(value)
-		case operand.Collation == rowcodec.BinaryCollation || !jsonType.Collation.CanRepresent(value.Text()):
+		case isBinary || getValueType(value).isBinary() || !jsonType.Collation.CanRepresent(value.Text()):
 			return Value{}, syntax.NewUnsupportedError("a binary string inside JSON; use HEX or TO_BASE64")
 		default:
 			return jsonType.newText(string(jsondoc.AppendQuoted(nil, value.Text())))
@@ -67,13 +88,6 @@ func (c Compiler) toJSONValue(operand *Expression) *Expression {
 		node := jsondoc.NewTypedScalar(operand.getJSONScalarType(), value.String())
 		return rowcodec.NewJSON(node.Encode()), nil
 	})
-}
-
-func isBinaryInCoalesce(operand *Expression) bool {
-	if len(operand.Operands) == 1 && operand.Operands[0].Kind == rowcodec.KindBytes && operand.Operands[0].isKnown() {
-		return true // newChoice has converted it to text.
-	}
-	return operand.Kind == rowcodec.KindDouble && operand.isKnown() && len(operand.Operands) == 0 && !operand.isParameter
 }
 
 var jsonScalarTypes = map[rowcodec.Kind]jsondoc.SQLType{
@@ -90,7 +104,7 @@ func (t Type) getJSONScalarType() jsondoc.SQLType {
 }
 
 func (c Compiler) newJSONCast(operand *Expression) *Expression {
-	if operand.IsJSON || operand.Kind != rowcodec.KindString {
+	if operand.IsJSON || operand.Kind != rowcodec.KindString || operand.textAsJSON == textAsString {
 		return c.toJSONValue(operand)
 	}
 	return c.newDocumentFunction(jsonType, []*Expression{operand}, func(document *jsondoc.Node, _ []Value) (Value, error) {

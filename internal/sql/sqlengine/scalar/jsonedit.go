@@ -61,6 +61,18 @@ func newJSONEdit(edit func(*jsondoc.Node, jsondoc.Path, jsondoc.Node)) callBuild
 // newFallibleJSONEdit builds a function of a document and pairs of a path and a value.
 func newFallibleJSONEdit(edit func(*jsondoc.Node, jsondoc.Path, jsondoc.Node) error) callBuilder {
 	return func(c Compiler, arguments []*Expression) *Expression {
+		for index := 1; index+1 < len(arguments); index += 2 {
+			// MySQL does not parse the value for a NULL path.
+			if path, value := arguments[index], arguments[index+1]; value.textAsJSON == textAsDocument && path.IsConstant() {
+				document := c.toJSONValue(value)
+				arguments[index+1] = newOperation(jsonType, []*Expression{path, document}, func() (Value, error) {
+					if text, err := path.Evaluate(); err != nil || text.IsNull() {
+						return Value{}, err
+					}
+					return document.Evaluate()
+				})
+			}
+		}
 		c.convertJSONPairs(arguments[1:])
 		cache := pathCache{}
 		return c.newDocumentFunction(jsonType, arguments, func(document *jsondoc.Node, values []Value) (Value, error) {

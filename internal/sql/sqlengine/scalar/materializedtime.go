@@ -65,22 +65,6 @@ func (c Compiler) convertMaterializedTimeList(operands []*Expression) {
 	}
 }
 
-// convertTimeRowList converts, in place, the folded strings that IN compares with a computed TIME of the row subject.
-// In a list of several constant rows MySQL does so for any TIME, and does not round.
-func (c Compiler) convertTimeRowList(subject []*Expression, candidates [][]*Expression) {
-	if len(candidates) == 1 || slices.ContainsFunc(candidates, func(row []*Expression) bool { return !areConstant(row) }) {
-		return
-	}
-	for _, row := range candidates {
-		for index, candidate := range row {
-			if subject[index].Kind == rowcodec.KindTime && !subject[index].isColumn() &&
-				candidate.Kind.IsString() && c.readFoldedTime(candidate, temporal.MaxScale) != candidate {
-				row[index] = newUnaryFunction(fullTimeType, candidate, c.readTimeCandidate)
-			}
-		}
-	}
-}
-
 func areConstant(operands []*Expression) bool {
 	return !slices.ContainsFunc(operands, func(operand *Expression) bool { return !operand.IsConstant() })
 }

@@ -21,7 +21,7 @@ func (c Compiler) GetTypePass() resolve.Pass {
 	if c.compiledOperands == nil {
 		return resolve.Pass{}
 	}
-	return resolve.Pass{Parameters: c.ParameterTypes, ListTypes: c.listOperandTypes}
+	return resolve.Pass{Parameters: c.ParameterTypes, ListTypes: c.listOperandTypes, IsComputedTime: c.isComputedTime}
 }
 
 // listOperandTypes compiles operand before its siblings, and keeps the result for takeCompiledOperand.
@@ -38,6 +38,10 @@ func (c Compiler) listOperandTypes(operand ast.Expr) []resolve.Type {
 		types = append(types, column.getParameterType())
 	}
 	return types
+}
+
+func (c Compiler) isComputedTime(operand ast.Expr) bool {
+	return c.listOperandTypes(operand)[0].Kind == rowcodec.KindTime && !c.compiledOperands[ast.StripParentheses(operand)][0].isColumn()
 }
 
 // takeCompiledOperand returns nil unless listOperandTypes has compiled node.
@@ -81,6 +85,9 @@ func (c Compiler) compileParameter(node *ast.Parameter) *Expression {
 		return input
 	case parameter.IsJSON && inspectConstant(c, newJSONValid(c, []*Expression{input}), isNotFalse):
 		return c.newJSONCast(input)
+	case parameter.IsJSON:
+		input.textAsJSON = textAsDocument
+		return input
 	case parameter.Kind.IsString() && input.Kind != rowcodec.KindNull:
 		return input
 	case parameter.Kind == rowcodec.KindString:
@@ -124,6 +131,9 @@ func (c Compiler) newParameterCast(input *Expression, target resolve.Type) *Expr
 
 // getBoundValue returns the expression from which MySQL reads e in another type than that of its placeholder.
 func (e *Expression) getBoundValue() *Expression { return cmp.Or(e.boundValue, e) }
+
+// getSelectedValue returns e before the conversions of its conditionals and placeholders.
+func (e *Expression) getSelectedValue() *Expression { return cmp.Or(e.selected, e.boundValue, e) }
 
 // isInvalidTemporal reports whether e is a placeholder for a date or time whose value is none.
 func (e *Expression) isInvalidTemporal() bool {

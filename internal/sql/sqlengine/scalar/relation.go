@@ -61,6 +61,8 @@ func (r *Relation) NewDerivedColumn(source *Source, index int) *Expression {
 	keepsDigits := r.IsMergeable && r.Fields[index].unrounded != nil
 	if keepsDigits {
 		r.ReplaceField(index, (*Expression).GetUnrounded)
+	} else if !r.IsMergeable && !r.WrapsMergeable && r.Projections != nil && r.Projections[index] == r.Fields[index].Expression {
+		r.ReplaceField(index, (*Expression).Materialize)
 	}
 	column := NewColumn(source, index, r.Fields[index].GetDerivedType())
 	column.isMaterializedColumn = !r.IsMergeable && !r.WrapsMergeable || r.Fields[index].isMaterializedColumn ||

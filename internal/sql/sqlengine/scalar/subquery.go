@@ -73,7 +73,8 @@ func (c Compiler) compileRowSubquery(node *ast.Subquery) []*Expression {
 			}
 			return row[index], err
 		})
-		if columns[index] = newRoundedIf(field.unrounded != nil, columns[index]); field.isPadded() {
+		isPadded := field.isPadded() || !isReplaced && field.Kind == rowcodec.KindDecimal && field.unrounded == nil
+		if columns[index] = newRoundedIf(field.unrounded != nil, columns[index]); isPadded {
 			columns[index] = newPadded(columns[index])
 		}
 		columns[index].mayBeEmpty = !isReplaced || block.Limit != nil

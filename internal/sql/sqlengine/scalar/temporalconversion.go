@@ -65,9 +65,6 @@ func (c Compiler) toTime(operand *Expression) *Expression {
 
 // inferScale returns the most fractional digits that read can find in operand.
 func (c Compiler) inferScale(operand *Expression, read func(Value, *time.Location) (Value, temporal.Status)) int {
-	if operand.isParameter && operand.isTemporal() {
-		return temporal.MaxScale
-	}
 	if operand.getNumericType().Kind.IsExact() || operand.Kind == rowcodec.KindNull {
 		return min(operand.Scale, temporal.MaxScale)
 	}

@@ -21,15 +21,15 @@ var stringFunctions = map[string]builtin{
 	"concat_ws":                    {"aa*", newConcatWithSeparator},
 	"length octet_length":          {"b", newLength(1)},
 	"bit_length":                   {"b", newLength(8)},
-	"char_length character_length": {"s", newLength(1)},
-	"substring substr mid":         {"si?i", newSubstring},
+	"char_length character_length": {"s", newCharacterFunction(newLength(1))},
+	"substring substr mid":         {"si?i", newCharacterFunction(newSubstring)},
 	"substring_index":              {"ssi", newSubstringIndex},
 	"left": {"si", func(c Compiler, arguments []*Expression) *Expression {
-		return newSubstring(c, slices.Insert(arguments, 1, NewConstant(rowcodec.NewInt(1))))
+		return newCharacterFunction(newSubstring)(c, slices.Insert(arguments, 1, NewConstant(rowcodec.NewInt(1))))
 	}},
-	"right":  {"si", newRight},
-	"lpad":   {"sis", newPadding(true)},
-	"rpad":   {"sis", newPadding(false)},
+	"right":  {"si", newCharacterFunction(newRight)},
+	"lpad":   {"sis", newCharacterFunction(newPadding(true))},
+	"rpad":   {"sis", newCharacterFunction(newPadding(false))},
 	"repeat": {"si", newRepeat},
 	"space": {"i", func(c Compiler, arguments []*Expression) *Expression {
 		return newRepeat(c, []*Expression{c.newLiteral(rowcodec.NewString(" ")), arguments[0]})
@@ -37,7 +37,7 @@ var stringFunctions = map[string]builtin{
 	"replace":         {"sss", newReplace},
 	"ltrim":           {"s", newSpaceTrim("leading")},
 	"rtrim":           {"s", newSpaceTrim("trailing")},
-	"reverse":         {"s", newReverse},
+	"reverse":         {"s", newCharacterFunction(newReverse)},
 	"upper ucase":     {"s", newCaseConversion(unicode.ToUpper)},
 	"lower lcase":     {"s", newCaseConversion(unicode.ToLower)},
 	"elt":             {"ia*", newElement},
@@ -59,6 +59,41 @@ func (c Compiler) adoptFirstCollation(operands []*Expression) Type {
 		operands[index] = convertCharacterSet(operand, resultType)
 	}
 	return resultType
+}
+
+// newCharacterFunction makes build count the characters of a COALESCE of text and binary strings as MySQL
+// does: in the character set of the selected value.
+func newCharacterFunction(build callBuilder) callBuilder {
+	return func(c Compiler, arguments []*Expression) *Expression {
+		selected, result := arguments[0].selected, build(c, slices.Clone(arguments))
+		if selected == nil {
+			return result
+		}
+		var current Value
+		c.AddReset(func() { current = Value{} })
+		buildVariant := func(operandType Type) *Expression {
+			operand := newOperation(operandType, []*Expression{newVolatileOperand()}, func() (Value, error) { return operandType.Cast(current) })
+			variant := build(c, append([]*Expression{operand}, arguments[1:]...))
+			if result.Kind.IsString() {
+				return convertCharacterSet(variant, result.Type)
+			}
+			return variant
+		}
+		ofText, ofBytes := buildVariant(textType), buildVariant(bytesType)
+		return newOperation(result.Type, arguments, func() (_ Value, err error) {
+			variant := ofText
+			if current, err = selected.Evaluate(); err != nil {
+				return Value{}, err
+			} else if getValueType(current).isBinary() {
+				variant = ofBytes
+			}
+			value, err := variant.Evaluate()
+			if err != nil {
+				return Value{}, err
+			}
+			return result.Cast(value)
+		})
+	}
 }
 
 // newText returns text as a value of the string type t.

@@ -103,6 +103,8 @@ func (t Type) getNumericType() Type {
 
 func (t Type) isTemporal() bool { return t.Kind.HasDate() || t.Kind == rowcodec.KindTime }
 
+func (t Type) isBinary() bool { return t.Kind == rowcodec.KindBytes || t.Kind == rowcodec.KindHex }
+
 // isFloating reports whether t is a number without a fixed count of fractional digits.
 func (t Type) isFloating() bool { return t.Kind.IsNumber() && !t.Kind.IsExact() && t.Scale == 0 }
 
