@@ -41,5 +41,5 @@ func (i *injector) throttleDisk(ctx context.Context) error {
 	if err := os.WriteFile(path, nil, 0o600); err != nil {
 		return err
 	}
-	return errors.Join(i.holdUntilHandedOver(ctx, store), os.Remove(path))
+	return errors.Join(i.holdUntilHandedOver(ctx, store, handOverLimit), os.Remove(path))
 }

@@ -23,7 +23,7 @@ func (i *injector) delayStore(ctx context.Context) error {
 	i.describef("delay all that %s sends by %s", store.Name, networkDelay)
 	i.network.startDelay(networkDelay, func(from, _ string) bool { return from == store.Name })
 	defer i.network.healCut()
-	return i.holdUntilHandedOver(ctx, store)
+	return i.holdUntilHandedOver(ctx, store, handOverLimit)
 }
 
 // starveStore lets a store run for a tenth of the time, as a CPU quota would.
@@ -41,7 +41,7 @@ func (i *injector) starveStore(ctx context.Context) error {
 			store.Resume()
 		}
 	})
-	return i.holdUntilHandedOver(ctx, store)
+	return i.holdUntilHandedOver(ctx, store, handOverLimit)
 }
 
 func (i *injector) isolateStoreFromRouters(ctx context.Context) error {
@@ -51,13 +51,13 @@ func (i *injector) isolateStoreFromRouters(ctx context.Context) error {
 		return from == store.Name && hasRole(to, cluster.RoleRouter) || to == store.Name && hasRole(from, cluster.RoleRouter)
 	})
 	defer i.network.healCut()
-	return i.holdUntilHandedOver(ctx, store)
+	return i.holdUntilHandedOver(ctx, store, handOverLimit)
 }
 
 // holdUntilHandedOver waits until store reports no leadership, and then for one gateWindow.
-func (i *injector) holdUntilHandedOver(ctx context.Context, store *cluster.Node) error {
+func (i *injector) holdUntilHandedOver(ctx context.Context, store *cluster.Node, limit time.Duration) error {
 	defer func() { i.measurePercentiles(ctx, i.session.getElapsed()) }()
-	return i.waitWithinLimit(ctx, "handed over", handOverLimit, func(ctx context.Context) error {
+	return i.waitWithinLimit(ctx, "handed over", limit, func(ctx context.Context) error {
 		status, err := i.readStatus(ctx)
 		if slices.ContainsFunc(status.GetStores(), func(s *protocol.StoreStatus) bool {
 			return s.Address == store.Address && s.State == protocol.StoreState_STORE_UP && s.Statistics.GetLeaderCount() > 0

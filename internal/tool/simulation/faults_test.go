@@ -42,6 +42,7 @@ var allFaults = []fault{
 	{"zone-outage", (*injector).stopZone},
 	{"zone-cut", (*injector).cutZones},
 	{"crash-loop", (*injector).crashRepeatedly},
+	{"reboot-beside-dead-store", (*injector).rebootBesideDeadStore},
 	{"packet-loss", (*injector).losePackets},
 }
 

@@ -196,3 +196,13 @@ func (j *injector) crashRepeatedly() {
 		}
 	})
 }
+
+// rebootBesideDeadStore reboots a store before, during or after the demotion of another.
+func (j *injector) rebootBesideDeadStore() {
+	j.withNode(j.stores, func(dead *node) {
+		restore := dead.cutPower()
+		time.Sleep(chooseOne(time.Second, 4*time.Second, 11*time.Second))
+		j.withNode(j.stores, func(rebooted *node) { rebooted.cutPower()() })
+		holdFault(restore)
+	})
+}

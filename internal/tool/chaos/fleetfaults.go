@@ -1,0 +1,149 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/kv/store"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+)
+
+const (
+	packetLossRate = 0.05
+	// retransmissionTimeout is the least that Linux uses.
+	retransmissionTimeout = 200 * time.Millisecond
+	lossyHandOverLimit    = 5 * time.Second
+)
+
+// cutPower kills nodes and deletes their restart markers, as a reboot does.
+func (i *injector) cutPower(nodes ...*cluster.Node) error {
+	cluster.KillNodes(nodes...)
+	for _, node := range nodes {
+		identity, err := store.LoadIdentity(vfs.Default, node.DataDirectory)
+		if err != nil {
+			return err
+		}
+		paths, err := filepath.Glob(filepath.Join(i.runtimeDirectory, fmt.Sprintf("%016x-%d-*", identity.GetClusterId(), identity.GetStoreId())))
+		for _, path := range paths {
+			err = errors.Join(err, os.Remove(path))
+		}
+		if err != nil || len(paths) == 0 {
+			return errors.Join(fmt.Errorf("cannot delete the restart marker of %s in %s", node.Name, i.runtimeDirectory), err)
+		}
+	}
+	return nil
+}
+
+// readStore returns the status of the store that now has the address of node.
+func (i *injector) readStore(ctx context.Context, node *cluster.Node) (*protocol.StoreStatus, error) {
+	status, err := i.readStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, candidate := range status.Stores {
+		if candidate.Address == node.Address && candidate.State != protocol.StoreState_STORE_LOST {
+			return candidate, nil
+		}
+	}
+	return nil, fmt.Errorf("the status has no store at %s", node.Address)
+}
+
+// loseZone outlasts the dead timeout. A zone of several stores must keep its replicas.
+func (i *injector) loseZone(ctx context.Context) error {
+	const duration = 3 * storeDeadTimeout
+	nodes := i.selectZone(ctx)
+	i.describef("power loss of %s for %s", formatNames(nodes), duration)
+	if err := i.cutPower(nodes...); err != nil {
+		return err
+	}
+	_ = wait.Sleep(ctx, duration)
+	err := retryUntilTimeout(ctx, func() error {
+		status, err := i.readStore(ctx, nodes[0])
+		if len(nodes) > 1 && status.GetState() == protocol.StoreState_STORE_DEAD {
+			i.session.addViolation(notRecovered, "%s is rebuilt although its zone is down", nodes[0].Name)
+		}
+		return err
+	})
+	return errors.Join(err, i.cluster.StartNodes(nodes...))
+}
+
+// rebootBesideDeadStore requires that the rebooted store serves without the dead one and without the operator.
+func (i *injector) rebootBesideDeadStore(ctx context.Context) error {
+	dead := i.selectStore(ctx)[0]
+	peers, _ := i.divideOtherStores(dead)
+	i.describef("SIGKILL %s until it votes nowhere, then reboot %s", dead.Name, peers[0].Name)
+	dead.Kill()
+	err := retryUntilTimeout(ctx, func() error { return i.checkNoVoter(ctx, dead) })
+	if err == nil {
+		err = errors.Join(i.cutPower(peers[0]), peers[0].Start())
+	}
+	if err == nil {
+		err = i.waitWithinLimit(ctx, "served", clusterRestartLimit, func(ctx context.Context) error {
+			return errors.Join(peers[0].WaitUntilReady(ctx), i.readAllPartitions(ctx))
+		})
+	}
+	return errors.Join(err, dead.Start())
+}
+
+func (i *injector) checkNoVoter(ctx context.Context, node *cluster.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+	defer cancel()
+	partitions, err := i.cluster.Control.ListPartitions(ctx, 0)
+	for _, status := range partitions {
+		if slices.ContainsFunc(status.Route.Partition.Replicas, func(replica *protocol.Replica) bool {
+			return replica.Address == node.Address && replica.Role != protocol.ReplicaRole_ROLE_LEARNER
+		}) {
+			return fmt.Errorf("%s votes in partition %d", node.Name, status.Route.Partition.PartitionId)
+		}
+	}
+	return err
+}
+
+// crashRepeatedly keeps each outage below the dead timeout, until the store's replicas are replaced.
+func (i *injector) crashRepeatedly(ctx context.Context) error {
+	const minCrashCount, outageDuration = 4, storeDeadTimeout * 2 / 5
+	node := i.selectStore(ctx)[0]
+	i.describef("SIGKILL %s after each start, and start it %s later", node.Name, outageDuration)
+	crashCount := 0
+	err := retryUntilTimeout(ctx, func() error {
+		node.Kill()
+		_ = wait.Sleep(ctx, outageDuration)
+		if err := node.Start(); err != nil {
+			return err
+		}
+		_ = wait.Sleep(ctx, minFaultDuration)
+		crashCount++
+		status, err := i.readStatus(ctx)
+		hasSpareStore := len(i.cluster.Stores) > int(status.GetSettings().GetReplicationFactor())
+		isReplaced := slices.ContainsFunc(status.GetStores(), func(s *protocol.StoreStatus) bool {
+			return s.Address == node.Address && s.Fault != "" && s.ReplicaCount == 0
+		})
+		if err == nil && (crashCount < minCrashCount || hasSpareStore && !isReplaced) {
+			err = fmt.Errorf("%s has not been replaced after %d crashes", node.Name, crashCount)
+		}
+		return err
+	})
+	i.describef("%d crashes", crashCount)
+	return err
+}
+
+// losePackets stalls a connection after each lost packet, as TCP does.
+func (i *injector) losePackets(ctx context.Context) error {
+	node := i.selectStore(ctx)[0]
+	i.describef("lose %.0f%% of the packets of %s", 100*packetLossRate, node.Name)
+	i.network.startDelay(retransmissionTimeout, func(from, to string) bool {
+		return (from == node.Name || to == node.Name) && rand.Float64() < packetLossRate
+	})
+	defer i.network.healCut()
+	return i.holdUntilHandedOver(ctx, node, lossyHandOverLimit)
+}
