@@ -38,10 +38,16 @@ type maintainer struct {
 	ballastWarnings rate.Sometimes
 }
 
-func (s *Store) runMaintenance() {
-	m := maintainer{Store: s, lastFlush: time.Now(), retention: retentionPolicy{config: &s.config}}
+// newMaintainer measures the free space. It precedes the first Raft message, which may ask a full store to copy a snapshot.
+func (s *Store) newMaintainer() *maintainer {
+	m := &maintainer{Store: s, lastFlush: time.Now(), retention: retentionPolicy{config: &s.config}}
 	m.ballastWarnings.Interval = time.Hour
 	m.checkDiskSpace()
+	return m
+}
+
+func (m *maintainer) runMaintenance() {
+	s := m.Store
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for {

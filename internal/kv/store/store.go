@@ -146,6 +146,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s.registerMetrics()
 	s.restoreAccountsFence()
+	maintainer := s.newMaintainer()
 	s.node.Start(config.Server)
 	s.registerHandlers(config.Server)
 	for _, gate := range s.gates.list() {
@@ -154,7 +155,7 @@ func Open(config Config) (*Store, error) {
 	s.spawn(s.runSaturationControl)
 	s.spawn(s.runFlusher)
 	s.spawn(s.destroyer.run)
-	s.spawn(s.runMaintenance)
+	s.spawn(maintainer.runMaintenance)
 	s.spawn(s.runResumer)
 	s.spawn(s.runReclaimer)
 	s.spawn(s.runHistoryCollector)
