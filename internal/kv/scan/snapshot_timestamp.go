@@ -33,8 +33,21 @@ type timestampSource struct {
 	stopRenewal func()
 	// wasCurrent reports whether no partition can have had a later version of table at timestamp. It may block.
 	wasCurrent func(ctx context.Context, table *protocol.Table) bool
-	// replacedTables has the encoded Table for each *rowcodec.Schema that was current, and that a store has refused since.
+	// replacedTables has the encoded Table for each tableVersion that was current, and that a store has refused since.
 	replacedTables sync.Map
+}
+
+type tableVersion struct {
+	id      uint32
+	version uint64
+}
+
+// getTableVersion returns the zero value for a nil schema.
+func getTableVersion(schema *rowcodec.Schema) tableVersion {
+	if schema == nil {
+		return tableVersion{}
+	}
+	return tableVersion{schema.Table.Id, schema.Table.Version}
 }
 
 // HasTimestamps reports whether snapshots read at a timestamp.
@@ -219,7 +232,7 @@ func (c *Reader) retainHistory(ctx context.Context, timestamp hlc.Timestamp, spa
 
 func (s *timestampSource) read(op kvclient.Operation, schema *rowcodec.Schema, request *protocol.ReadRequest, response *protocol.ReadResponse) error {
 	request.ReadTimestamp, request.TracksChanges = uint64(s.timestamp), false
-	if encoded, isReplaced := s.replacedTables.Load(schema); isReplaced {
+	if encoded, isReplaced := s.replacedTables.Load(getTableVersion(schema)); isReplaced {
 		request.ReadTable = encoded.([]byte)
 	}
 	err := s.client.SendRead(op, schema, request, response)
@@ -227,7 +240,7 @@ func (s *timestampSource) read(op kvclient.Operation, schema *rowcodec.Schema, r
 		if request.ReadTable, err = schema.Table.MarshalVT(); err != nil {
 			return err
 		}
-		s.replacedTables.Store(schema, request.ReadTable)
+		s.replacedTables.Store(getTableVersion(schema), request.ReadTable)
 		err = s.client.SendRead(op, schema, request, response)
 	}
 	if response.Failure.GetCode() == protocol.FailureCode_BELOW_HORIZON {

@@ -30,7 +30,7 @@ type queryPins struct {
 
 type querySnapshot struct {
 	pins    map[uint64]*queryPin // By partition id.
-	held    map[*replica]bool    // The replicas whose writes it may be holding.
+	held    map[uint64]*replica  // By partition id: the replicas whose writes it may be holding.
 	lastUse time.Time
 }
 
@@ -136,7 +136,7 @@ func (p *queryPins) useSnapshot(id uint64) *querySnapshot {
 		if p.snapshots == nil {
 			p.snapshots = map[uint64]*querySnapshot{}
 		}
-		snapshot = &querySnapshot{pins: map[uint64]*queryPin{}, held: map[*replica]bool{}}
+		snapshot = &querySnapshot{pins: map[uint64]*queryPin{}, held: map[uint64]*replica{}}
 		p.snapshots[id] = snapshot
 	}
 	snapshot.lastUse = time.Now()
@@ -148,7 +148,7 @@ func (p *queryPins) addHold(snapshotID uint64, r *replica) bool {
 	defer p.mu.Unlock()
 	snapshot := p.useSnapshot(snapshotID)
 	if snapshot != nil {
-		snapshot.held[r] = true
+		snapshot.held[r.id] = r
 	}
 	return snapshot != nil
 }
@@ -213,7 +213,7 @@ func (p *queryPins) planRead(request *protocol.ReadRequest) (planned plannedRead
 
 // updateSnapshot renews a snapshot, releases the writes that it holds, or closes it.
 func (p *queryPins) updateSnapshot(step *protocol.PinStep) {
-	var held map[*replica]bool
+	var held map[uint64]*replica
 	p.mu.Lock()
 	if step.Action == protocol.PinStep_CLOSE {
 		if p.closedIDs == nil || len(p.closedIDs) == maxClosedIDs {
@@ -223,14 +223,14 @@ func (p *queryPins) updateSnapshot(step *protocol.PinStep) {
 	}
 	if snapshot := p.snapshots[step.SnapshotId]; snapshot != nil {
 		if snapshot.lastUse = time.Now(); step.Action != protocol.PinStep_RENEW {
-			held, snapshot.held = snapshot.held, map[*replica]bool{}
+			held, snapshot.held = snapshot.held, map[uint64]*replica{}
 		}
 		if step.Action == protocol.PinStep_CLOSE {
 			p.closeSnapshot(step.SnapshotId)
 		}
 	}
 	p.mu.Unlock()
-	for r := range held {
+	for _, r := range held {
 		r.snapshotHold.leave(step.SnapshotId)
 	}
 }

@@ -36,6 +36,10 @@ var patches = []patch{
 	{"runtime/chan.go", "\tc.dataqsiz = uint(size)", "\tchannelCount++\n\tc.dataqsiz, c.serial = uint(size), channelCount"},
 	{"runtime/select.go", "return uintptr(unsafe.Pointer(c))", "return c.serial"},
 
+	// The order of a map with more than one group of pointer keys depends on their addresses.
+	{"internal/runtime/maps/table.go", "\tit.entryOffset = rand()", "\tif m.dirLen > 0 && typ.Key.Kind() == abi.Pointer {\n" +
+		"\t\tfatal(\"iteration over a map with more than 8 pointer keys is not deterministic\")\n\t}\n\tit.entryOffset = rand()"},
+
 	// Time advances while a goroutine waits for a mutex whose holder sleeps.
 	{"runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{", "var isIdleInSynctest = [len(waitReasonStrings)]bool{\n" +
 		"\twaitReasonSyncMutexLock: true,\n\twaitReasonSyncRWMutexLock: true,\n\twaitReasonSyncRWMutexRLock: true,"},
