@@ -28,6 +28,8 @@ const (
 )
 
 type clusterOptions struct {
+	repeatsHistoricalScans bool // Adds historyWorkload.
+
 	controllerCount, storeCount, routerCount, zoneCount int
 	partitionCount                                      uint32
 	settings                                            *protocol.ClusterSettings

@@ -46,6 +46,7 @@ func drawOptions() clusterOptions {
 // run and partitions split, merge and move.
 func runRandomFaults() {
 	options := drawOptions()
+	options.repeatsHistoricalScans = true
 	logf("%d controllers, %d stores, %v", options.controllerCount, options.storeCount, controller.FormatSettings(options.settings))
 	startOptions := options
 	if rand.IntN(4) == 0 {

@@ -38,10 +38,14 @@ type client struct {
 
 func newWorkloads(c *cluster) *workloads {
 	bank, orders, checkouts := new(bankWorkload), new(orderWorkload), new(checkoutWorkload)
-	return &workloads{
+	w := &workloads{
 		cluster: c, bank: bank, orders: orders, checkouts: checkouts,
 		all: []workload{new(registerWorkload), new(counterWorkload), orders, bank, new(skewWorkload), checkouts},
 	}
+	if c.options.repeatsHistoricalScans {
+		w.all = append(w.all, new(historyWorkload))
+	}
+	return w
 }
 
 func (w *workloads) loadRows(r *router) { w.bank.loadRows(r) }

@@ -43,6 +43,9 @@ type Cluster struct {
 	t testing.TB
 }
 
+// ChecksInvariants selects a binary with the build tag "invariants". Set it before the first test starts.
+var ChecksInvariants bool
+
 // buildBinary writes .cache/test/hotsplit in the module. The Go tool links only
 // if the sources changed, and replaces the file without touching running copies.
 var buildBinary = sync.OnceValues(func() (string, error) {
@@ -54,7 +57,10 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		return "", fmt.Errorf("go env GOMOD: %w", err)
 	}
 	root := filepath.Dir(strings.TrimSpace(string(modulePath)))
-	path := filepath.Join(root, ".cache", "test", "hotsplit")
+	path, tags := filepath.Join(root, ".cache", "test", "hotsplit"), ""
+	if ChecksInvariants {
+		path, tags = path+"-invariants", "invariants"
+	}
 	if err := declareSources(root); err != nil {
 		return "", err
 	}
@@ -63,7 +69,7 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	defer unlock()
-	command := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/hotsplit")
+	command := exec.Command("go", "build", "-buildvcs=false", "-tags="+tags, "-o", path, "./cmd/hotsplit")
 	command.Dir = root
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)

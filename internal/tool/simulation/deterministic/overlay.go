@@ -137,7 +137,7 @@ func buildTestBinary(directory string) (string, error) {
 		return "", err
 	}
 	binary := cmp.Or(*binaryPath, filepath.Join(directory, "simulation.test"))
-	build := exec.Command(filepath.Join(root, "bin", "go"), "test", "-c", "-vet=off", "-trimpath", "-overlay", overlayPath, "-o", binary, ".")
+	build := exec.Command(filepath.Join(root, "bin", "go"), "test", "-c", "-vet=off", "-tags=invariants", "-trimpath", "-overlay", overlayPath, "-o", binary, ".")
 	build.Env = append(os.Environ(), "GOROOT="+root, "GOTOOLCHAIN=local", "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build with the deterministic runtime: %w\n%s", err, output)
