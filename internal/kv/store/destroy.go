@@ -13,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 const (
@@ -146,9 +147,14 @@ func (d *destroyer) releaseSpans(destroyed []*replica) error {
 	}
 	for _, r := range destroyed {
 		d.store.logger.Debug("excising the rows of a destroyed replica", "partition", r.id)
-		excise := func() error { return d.store.db.Excise(d.store.ctx, getRowSpan(r.getPartition())) }
-		if err := d.store.excises.runExcise(excise); err != nil {
-			return err
+		spans := []storage.Span{getRowSpan(r.getPartition())}
+		if r.history.isRecording.Load() {
+			spans = append(spans, getUndoSpans(r.getPartition())...)
+		}
+		for _, span := range spans {
+			if err := d.store.excises.runExcise(func() error { return d.store.db.Excise(d.store.ctx, span) }); err != nil {
+				return err
+			}
 		}
 	}
 	defer wait.Notify(d.store.maintenanceWakeup)

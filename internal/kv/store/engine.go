@@ -19,6 +19,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kv/blocksummary"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 const (
@@ -97,7 +98,8 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 	// Reads are spread over all files, so compacting the files that they hit would only add writes.
 	options.Experimental.ReadSamplingMultiplier = -1
 	// Files end after the store's own records, which would otherwise keep the rows of an excised span on disk.
-	localStart, localEnd := hashvector.GetGroupSpan(hashvector.LocalGroupID)
+	localStart, _ := hashvector.GetGroupSpan(hashvector.LocalGroupID)
+	localEnd := storage.GetUndoSpan(0, storage.Span{}).Start // Undo records are excised like rows.
 	options.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(
 		bytes.Compare, pebble.KeyRange{Start: localStart, End: localEnd}, pebble.SpanPolicy{})
 	// The kernel's own readahead can be megabytes, which a scan of a few blocks must not set off.
