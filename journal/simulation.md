@@ -184,3 +184,15 @@ zone cut and a one-way cut. Its 390,170 operations had no violation, 302 writes 
 | d0728a7 | 10,702 | 2 | Two upgrades waited for each other's increment. Fixed |
 | 640e012 | 11,091 | 0 | |
 | 6da8b03 | 10,988 | 0 | |
+
+## Seeds that stopped replaying
+
+Two dependences on addresses arrived with snapshots. Printing the random state and the callers at every lock, and comparing two runs, gave the first differing lock.
+
+| Cause | Fix |
+|---|---|
+| A store released a snapshot's holds in the order of a map with pointer keys | The keys are partition ids. The patched runtime ends a run that locks inside such a loop. Refusing every such loop also hit harmless ones |
+| The build tag `invariants` is also Pebble's, where it disables seek optimizations by the iterator's address | Ours is `hotsplit_invariants` |
+
+The workloads with barriers and reads of the past run only under random faults. In the scripts they broke assumptions, not the system: reads from the operator's host
+made a store that no router reached count as reachable, clock ceilings made an old log as long as the current one, and a lease that was renewed for ever kept a dropped index's job open.

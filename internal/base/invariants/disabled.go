@@ -1,6 +1,6 @@
-//go:build !invariants
+//go:build !hotsplit_invariants
 
 package invariants
 
-// Enabled reports whether the binary was built with the tag "invariants".
+// Enabled reports whether the binary was built with the tag "hotsplit_invariants".
 const Enabled = false

@@ -1,8 +1,8 @@
 // Package invariants enables assertions that are too expensive for production.
 //
-// The build tag "invariants" sets Enabled. The simulation and the chaos tests build
-// with it. Guard each assertion with the constant, so that other builds do not evaluate
-// its arguments:
+// The build tag "hotsplit_invariants" sets Enabled. The simulation and the chaos tests build with it.
+// The tag "invariants" belongs to Pebble, whose seeks then depend on addresses, so a seed would not replay.
+// Guard each assertion with the constant, so that other builds do not evaluate its arguments:
 //
 //	if invariants.Enabled {
 //		invariants.Assert(isSorted(keys), "partition %d: keys are not sorted", partitionID)

@@ -43,7 +43,7 @@ type Cluster struct {
 	t testing.TB
 }
 
-// ChecksInvariants selects a binary with the build tag "invariants". Set it before the first test starts.
+// ChecksInvariants selects a binary with the build tag "hotsplit_invariants". Set it before the first test starts.
 var ChecksInvariants bool
 
 // buildBinary writes .cache/test/hotsplit in the module. The Go tool links only
@@ -59,7 +59,7 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	root := filepath.Dir(strings.TrimSpace(string(modulePath)))
 	path, tags := filepath.Join(root, ".cache", "test", "hotsplit"), ""
 	if ChecksInvariants {
-		path, tags = path+"-invariants", "invariants"
+		path, tags = path+"-invariants", "hotsplit_invariants"
 	}
 	if err := declareSources(root); err != nil {
 		return "", err

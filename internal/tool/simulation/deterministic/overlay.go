@@ -36,9 +36,11 @@ var patches = []patch{
 	{"runtime/chan.go", "\tc.dataqsiz = uint(size)", "\tchannelCount++\n\tc.dataqsiz, c.serial = uint(size), channelCount"},
 	{"runtime/select.go", "return uintptr(unsafe.Pointer(c))", "return c.serial"},
 
-	// The order of a map with more than one group of pointer keys depends on their addresses.
-	{"internal/runtime/maps/table.go", "\tit.entryOffset = rand()", "\tif m.dirLen > 0 && typ.Key.Kind() == abi.Pointer {\n" +
-		"\t\tfatal(\"iteration over a map with more than 8 pointer keys is not deterministic\")\n\t}\n\tit.entryOffset = rand()"},
+	// The order of a map with more than one group of pointer keys depends on their addresses. It reaches the rest of
+	// the run once the loop's body draws a random number, as every lock acquisition does.
+	{"internal/runtime/maps/table.go", "\tit.dirOffset = rand()", "\tit.dirOffset = rand()\n\tif typ.Key.Kind() == abi.Pointer {\n\t\tit.dirOffset = randomState\n\t}"},
+	{"internal/runtime/maps/table.go", "\tif it.m.writing != 0 {", "\tif it.dirIdx >= 0 && it.typ.Key.Kind() == abi.Pointer && it.dirOffset != randomState {\n" +
+		"\t\tfatal(\"a loop over a map with more than 8 pointer keys is not deterministic\")\n\t}\n\tif it.m.writing != 0 {"},
 
 	// Time advances while a goroutine waits for a mutex whose holder sleeps.
 	{"runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{", "var isIdleInSynctest = [len(waitReasonStrings)]bool{\n" +
@@ -64,6 +66,7 @@ var patches = []patch{
 // additions are appended to standard library files.
 var additions = map[string]string{
 	"runtime/rand.go": `
+//go:linkname SimulationRandomState
 var SimulationRandomState uint64
 
 var BeforeCrash = func(any) {}
@@ -80,6 +83,10 @@ func nextSimulationRandom() uint64 {
 }
 
 func GetSimulatedProcess() *any { return &getg().simulatedProcess }
+`,
+	"internal/runtime/maps/table.go": `
+//go:linkname randomState runtime.SimulationRandomState
+var randomState uint64
 `,
 	"context/context.go": `
 func sortChildren(children map[canceler]int) []canceler {
@@ -137,7 +144,7 @@ func buildTestBinary(directory string) (string, error) {
 		return "", err
 	}
 	binary := cmp.Or(*binaryPath, filepath.Join(directory, "simulation.test"))
-	build := exec.Command(filepath.Join(root, "bin", "go"), "test", "-c", "-vet=off", "-tags=invariants", "-trimpath", "-overlay", overlayPath, "-o", binary, ".")
+	build := exec.Command(filepath.Join(root, "bin", "go"), "test", "-c", "-vet=off", "-tags=hotsplit_invariants", "-trimpath", "-overlay", overlayPath, "-o", binary, ".")
 	build.Env = append(os.Environ(), "GOROOT="+root, "GOTOOLCHAIN=local", "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build with the deterministic runtime: %w\n%s", err, output)

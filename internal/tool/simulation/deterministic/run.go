@@ -4,8 +4,8 @@
 // Each run is a child process: the same test, rebuilt with a few patches to the
 // Go runtime, on one thread, inside a testing/synctest bubble. The body may use
 // math/rand and crypto/rand freely. It must not use real files or sockets, or a
-// sync.Map with pointer keys, whose locking depends on their addresses. Iterating
-// over a map that has had more than eight pointer keys is a fatal error.
+// sync.Map with pointer keys, whose locking depends on their addresses. Nor may it
+// depend on the iteration order of a map with more than eight pointer keys; locking in such a loop is a fatal error.
 package deterministic
 
 import (
