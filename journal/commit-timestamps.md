@@ -13,5 +13,19 @@ The alternatives below were rejected by reasoning, not by measurement.
 | A read at a timestamp | After its confirmation, it waits in `multiraft` for the commit of earlier entries | Waiting for an applied index never ends if a new leader overwrites those entries |
 | The versions of an increment batch | Computed backwards from the final row, from each member's negated amounts | Forwards, every member would have to keep its constants |
 
-A restart can advance all clocks by a second. After a forward jump of most wall clocks, or of a store without peers, timestamps are a counter until real time
+## Timestamps as wall times
+
+`AS OF TIMESTAMP` once showed a delete from 5 ms after its time. The simulation now requires that, with correct clocks, each write's timestamp lies between its start
+and its end. That failed in the first run without any fault. There were four causes; the last three were found by reading.
+
+| Cause | Fix |
+|---|---|
+| Wall times travelled only in heartbeats, and a store used none until the heartbeat after the first report: up to 400 ms after a start or a first table | Every batch carries one, and the first takes effect at once. A leader has received a vote, so it has a report |
+| A sole voter with a silent learner had peers but no report | It trusts its own clock, as it does without peers |
+| A delayed report lowered the median, and with it the store's cap | The highest report of the last 10 s counts. A delay above 250 ms from most peers for longer still causes a lag |
+| A restart raised all clocks to a ceiling up to 1 s ahead, so `AS OF` missed acknowledged writes | The ceiling is 250 ms ahead, and a start waits for it |
+
+A table from before cluster version 4 had no version timestamp, so `AS OF` any earlier time returned its current rows. The upgrade now stamps all tables.
+
+After a forward jump of most wall clocks, or of a store without peers, timestamps are a counter until real time
 catches up. Snapshots stay correct, but timestamps no longer approximate wall times. Nothing repairs that yet.

@@ -42,8 +42,8 @@ existed, and here the commit would fail whenever the two differ.
 One run each, on three local stores. At the peak of a sale of 5,000 requests/s, `mariadb-dump` and `mysqldump` with `--single-transaction` each wrote 51 MB in about 1 s.
 The worst window had a write p99 of 12 ms, and no request failed. All 15 two-query reports and 5 dumps beside a steady writer had equal sums.
 
-Once, `AS OF TIMESTAMP` showed a delete from 5 ms after its time, in the first half second of a cluster's first table. The probable cause is that a store
-ignores its wall clock until a peer has reported one.
+Once, `AS OF TIMESTAMP` showed a delete from 5 ms after its time, in the first half second of a cluster's first table. A store
+ignored its wall clock until a peer had reported one; see commit-timestamps.md.
 
 ## Not done
 

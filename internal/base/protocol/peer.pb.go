@@ -127,7 +127,7 @@ type RaftBatch struct {
 	Performance *PerformanceReport `protobuf:"bytes,16,opt,name=performance,proto3" json:"performance,omitempty"`
 	// The newest cluster version that the sender supports.
 	BinaryVersion uint32 `protobuf:"varint,13,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
-	// The sender's wall clock in Unix nanoseconds. Present once in each heartbeat interval.
+	// The sender's wall clock in Unix nanoseconds.
 	WallTime int64 `protobuf:"fixed64,40,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// Set while a reader of the whole cluster needs history: the hlc.Timestamp of its last renewal, and the remaining time.
 	HistoryLeaseVersion     uint64 `protobuf:"fixed64,50,opt,name=history_lease_version,json=historyLeaseVersion,proto3" json:"history_lease_version,omitempty"`

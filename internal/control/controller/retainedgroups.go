@@ -85,13 +85,15 @@ func (s *clusterState) listRetainingStores(groupIDs []uint32) map[uint64]transpo
 
 // stampTableVersions sets Catalog.VersionTimestamps, below which AS OF TIMESTAMP refuses a table.
 func (u *update) stampTableVersions() {
-	if u.state.catalog == nil || u.state.getClusterVersion() < clusterversion.V4 {
+	if u.state.catalog == nil || clusterversion.Decode(u.catalog.ClusterVersion) < clusterversion.V4 {
 		return
 	}
 	stamps := make(map[uint32]uint64, len(u.catalog.Tables))
 	for _, table := range u.catalog.Tables {
-		if previous := u.state.catalog.GetTableByID(table.Id); previous != nil && previous.Table.Version == table.Version {
-			stamps[table.Id] = u.catalog.VersionTimestamps[table.Id]
+		// A table of cluster version 3 has no stamp, and its rows have no timestamps.
+		previous, stamp := u.state.catalog.GetTableByID(table.Id), u.catalog.VersionTimestamps[table.Id]
+		if previous != nil && previous.Table.Version == table.Version && stamp != 0 {
+			stamps[table.Id] = stamp
 		} else {
 			stamps[table.Id] = uint64(u.state.getTimestamp())
 		}

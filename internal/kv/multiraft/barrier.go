@@ -100,7 +100,7 @@ func (n *Node) PauseProposals(request *protocol.BarrierRoundRequest) *protocol.B
 		b.watches = slices.Delete(b.watches, max(index, 0), max(index, 0)+1)
 	}
 	b.watches = append(b.watches, barrierWatch{request.WatchId, request.StoreIds})
-	return &protocol.BarrierRoundResponse{Clock: uint64(n.advanceClock(1)), IsIntact: index >= 0}
+	return &protocol.BarrierRoundResponse{Clock: uint64(n.advanceClock(1, n.getPhysicalTime())), IsIntact: index >= 0}
 }
 
 // ResumeProposals raises the clock to timestamp and ends a pause. It returns false if that had already ended.

@@ -12,8 +12,10 @@ import (
 const (
 	// maxClockOffset is how far a store's physical time may be from the median of its own and its peers'.
 	maxClockOffset = 250 * time.Millisecond
-	// ceilingMargin is how far above the clock a new ceiling is, and so how far a restart can advance the clock.
-	ceilingMargin = hlc.Timestamp(time.Second)
+	// originLifetime is how long a peer's wall time outweighs its later reports that imply a slower clock.
+	originLifetime = 10 * time.Second
+	// ceilingMargin is how far above the clock a new ceiling is, and so how long a restart can wait.
+	ceilingMargin = hlc.Timestamp(250 * time.Millisecond)
 )
 
 // storeClock is a store's hybrid logical clock. See journal/commit-timestamps.md.
@@ -35,28 +37,44 @@ type ceilingWaiter struct {
 	done      func(isDurable bool)
 }
 
+// restoreClock starts the clock at the saved ceiling. It waits for the wall time to reach that,
+// because all commits of the cluster would otherwise have timestamps in the future.
+func (n *Node) restoreClock() {
+	ceiling := n.config.Log.GetClockCeiling()
+	if lead := ceiling.ToTime().Sub(n.config.Now()); lead > 0 && lead <= time.Duration(ceilingMargin)+maxClockOffset {
+		time.Sleep(lead)
+	}
+	n.clock.Raise(ceiling)
+	n.clock.ceiling.Store(uint64(ceiling))
+}
+
 // advanceClock reserves count consecutive timestamps and returns the first, or zero before cluster version 4.
-func (n *Node) advanceClock(count int) hlc.Timestamp {
+func (n *Node) advanceClock(count int, physicalTime hlc.Timestamp) hlc.Timestamp {
 	if n.clock.Get() == 0 && n.config.GetClusterVersion != nil && n.config.GetClusterVersion() >= clusterversion.V4 {
 		n.clock.Raise(1)
 	}
-	return n.clock.Advance(n.getPhysicalTime(), count)
+	return n.clock.Advance(physicalTime, count)
 }
 
-// getPhysicalTime returns the wall time that the clock follows, or zero. One wrong clock
-// in the future would otherwise stop every clock of the cluster until that time.
+// getPhysicalTime returns the wall time that the clock follows, or zero while no peer has reported one. One wrong
+// clock in the future would otherwise stop every clock of the cluster until that time.
 func (n *Node) getPhysicalTime() hlc.Timestamp {
-	now := n.config.Now()
-	switch {
-	case n.config.IgnoresPhysicalTime:
+	if n.clock.medianOrigin == 0 && (len(n.peers) > 0 || len(n.groups) == 0) {
 		return 0
-	case n.clock.medianOrigin != 0:
-		median := time.Unix(0, n.clock.medianOrigin).Add(time.Since(n.ticks.startTime))
-		return hlc.FromTime(median.Add(max(-maxClockOffset, min(now.Sub(median), maxClockOffset))))
-	case len(n.peers) == 0 && len(n.groups) > 0: // It has only sole replicas.
+	}
+	return n.getProposalTime()
+}
+
+// getProposalTime is getPhysicalTime for a leader. Only a sole voter leads before a peer has reported a time, and it trusts its own.
+func (n *Node) getProposalTime() hlc.Timestamp {
+	now := n.config.Now()
+	if n.config.IgnoresPhysicalTime {
+		return 0
+	} else if n.clock.medianOrigin == 0 {
 		return hlc.FromTime(now)
 	}
-	return 0
+	median := time.Unix(0, n.clock.medianOrigin).Add(time.Since(n.ticks.startTime))
+	return hlc.FromTime(median.Add(max(-maxClockOffset, min(now.Sub(median), maxClockOffset))))
 }
 
 // getOrigin returns the wall time of the Node's start on a clock that now shows wallTime.
@@ -64,12 +82,22 @@ func (n *Node) getOrigin(wallTime int64) int64 {
 	return wallTime - int64(time.Since(n.ticks.startTime))
 }
 
-// exchangeWallTimes runs with each heartbeat. It also keeps the clock of an idle store near the wall time.
-func (n *Node) exchangeWallTimes(peers []*peer) {
-	wallTime := n.config.Now().UnixNano()
-	origins := []int64{n.getOrigin(wallTime)}
-	for _, p := range peers {
-		if p.output.WallTime = wallTime; p.clockOrigin != 0 {
+// recordWallTime takes the wall time of a batch from p. A delay only lowers the origin that it implies, so the highest recent one counts.
+func (n *Node) recordWallTime(p *peer, wallTime int64, now time.Time) {
+	origin := n.getOrigin(wallTime)
+	rise := time.Duration(origin - p.clockOrigin)
+	if wallTime == 0 || rise < 0 && now.Sub(p.clockOriginTime) < originLifetime {
+		return
+	}
+	if p.clockOrigin, p.clockOriginTime = origin, now; rise > maxClockOffset/2 {
+		n.updateMedianOrigin()
+	}
+}
+
+func (n *Node) updateMedianOrigin() {
+	origins := []int64{n.getOrigin(n.config.Now().UnixNano())}
+	for _, p := range n.peers {
+		if p.clockOrigin != 0 {
 			origins = append(origins, p.clockOrigin)
 		}
 	}
@@ -77,7 +105,6 @@ func (n *Node) exchangeWallTimes(peers []*peer) {
 		slices.Sort(origins)
 		n.clock.medianOrigin = origins[(len(origins)-1)/2]
 	}
-	n.advanceClock(1)
 }
 
 // awaitCeiling raises the clock to timestamp, and calls done once a restart can no longer

@@ -152,11 +152,10 @@ func NewNode(config Config) *Node {
 		forgotten:    map[uint64]bool{},
 		logQueue:     &logQueue{},
 		logReader:    logReader{wakeup: make(chan struct{}, 1)},
-		lastTick:     time.Now(),
 	}
 	n.clock.Clock = cluster.Clock
-	n.clock.Raise(config.Log.GetClockCeiling())
-	n.clock.ceiling.Store(uint64(config.Log.GetClockCeiling()))
+	n.restoreClock()
+	n.lastTick = time.Now()
 	n.appliers = newApplyScheduler(config.Workers)
 	n.reads = readConfirmer{identity: config.Identity, pacer: &n.pacer, ticks: &n.ticks, pool: transport.NewClusterPool(config.Network, cluster), requestsLeases: config.LeaseReads}
 	return n

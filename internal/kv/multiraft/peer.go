@@ -45,8 +45,9 @@ type peer struct {
 	// same from both sides.
 	live bool
 
-	// clockOrigin is Node.getOrigin of its last reported wall time, or zero.
-	clockOrigin int64
+	// clockOrigin is Node.getOrigin of the wall time that it reported at clockOriginTime, or zero.
+	clockOrigin     int64
+	clockOriginTime time.Time
 
 	lineage peerLineage
 	dirty   bool
@@ -147,7 +148,7 @@ func (n *Node) sendBatch(p *peer) {
 	batch.ClusterId, batch.FromStoreId, batch.FromAddress = identity.ClusterId, identity.StoreId, identity.Address
 	batch.FromBootId, batch.ToStoreId, batch.BinaryVersion = n.bootID, p.storeID, uint32(clusterversion.Latest)
 	batch.Healthy = n.lastTick.Sub(p.lastHeard) < peerTimeout && !n.stalled.Load()
-	batch.HeartbeatsRequired = p.groupCount > 0
+	batch.HeartbeatsRequired, batch.WallTime = p.groupCount > 0, n.config.Now().UnixNano()
 	n.lineage.completeBatch(&p.lineage, batch)
 	n.config.HistoryLease.completeBatch(batch)
 	n.stampBatch(p)
@@ -162,7 +163,7 @@ func (n *Node) sendBatch(p *peer) {
 		}
 		batch.Messages, rest = rest[:count], rest[count:]
 		p.unreachable = !n.pool.Send(p.getTarget(), protocol.MethodRaft, batch)
-		batch.Notices, batch.Performance, batch.WallTime = resetSlice(batch.Notices), nil, 0
+		batch.Notices, batch.Performance = resetSlice(batch.Notices), nil
 		if len(rest) == 0 {
 			break
 		}
@@ -187,7 +188,8 @@ func (n *Node) sendHeartbeats() {
 	}
 	peers := slices.SortedFunc(maps.Values(n.peers), func(a, b *peer) int { return cmp.Compare(a.storeID, b.storeID) })
 	n.endPerformancePeriod(peers)
-	n.exchangeWallTimes(peers)
+	n.updateMedianOrigin()
+	n.advanceClock(1, n.getPhysicalTime()) // The clock of an idle store stays near the wall time.
 	for _, p := range peers {
 		n.markPeerDirty(p)
 	}
@@ -205,9 +207,7 @@ func (n *Node) hearPeer(p *peer, batch *protocol.RaftBatch) {
 	p.lastHeard = now
 	n.measureBatch(p, batch, now)
 	n.config.HistoryLease.receiveBatch(batch)
-	if batch.WallTime != 0 {
-		p.clockOrigin = n.getOrigin(batch.WallTime)
-	}
+	n.recordWallTime(p, batch.WallTime, now)
 	n.logReader.wakeIfWaiting(&p.pages)
 	n.logReader.wakeIfWaiting(&p.pacedPages)
 	if batch.HeartbeatsRequired {

@@ -72,7 +72,7 @@ func (g *Group) proposePending() {
 			}
 		}
 		proposals := g.pending[:count:count]
-		timestamp := g.node.advanceClock(count)
+		timestamp := g.node.advanceClock(count, g.node.getProposalTime())
 		isCurrent, err := g.proposeEntry(proposals, timestamp)
 		if err != nil {
 			g.wake()

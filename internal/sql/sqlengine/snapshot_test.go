@@ -2,7 +2,6 @@ package sqlengine
 
 import (
 	"testing"
-	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -108,11 +107,7 @@ func TestPastQueries(t *testing.T) {
 	c := f.connectToNewDatabase(t, "past")
 	other := c.connectToOtherEngine(f)
 	getTime := func() rowcodec.Value {
-		time.Sleep(5 * time.Millisecond)
-		defer time.Sleep(5 * time.Millisecond)
-		now := rowcodec.NewString(c.mustRun("SELECT NOW(6)"))
-		_, _ = c.run("SELECT n FROM t AS OF TIMESTAMP ?", now) // The stores' clocks can lag. This puts later writes above now.
-		return now
+		return rowcodec.NewString(c.mustRun("SELECT NOW(6)"))
 	}
 	beforeTable := getTime()
 	c.createBalances()
