@@ -102,6 +102,11 @@ func getOpenedPartition(frame simnet.Frame) uint64 {
 	return decodePayload[protocol.SnapshotRequest](frame).PartitionId
 }
 
+// isSnapshotHeader reports whether frame grants a snapshot. A member that is behind refuses the request.
+func isSnapshotHeader(frame simnet.Frame) bool {
+	return isResponse(frame, protocol.MethodSnapshot) && decodePayload[protocol.SnapshotResponse](frame).SessionId != 0
+}
+
 func isSnapshotChunk(frame simnet.Frame) bool {
 	if !isResponse(frame, protocol.MethodSnapshot) {
 		return false

@@ -94,7 +94,7 @@ func TestLongCopyNeedsOneSnapshot(t *testing.T) {
 		s.insertOrders(300)
 		var snapshotCount, writtenBytes uint64
 		s.intercept = func(frame simnet.Frame) bool {
-			if writtenBytes += countEntryBytes(frame); getOpenedPartition(frame) != 0 {
+			if writtenBytes += countEntryBytes(frame); isSnapshotHeader(frame) {
 				snapshotCount++
 			}
 			return false
@@ -103,8 +103,8 @@ func TestLongCopyNeedsOneSnapshot(t *testing.T) {
 		s.move(s.parentID, 1, 2, 4)
 		stop()
 		retainedBytes := s.options.storeConfig.LogFlushBytes + s.options.storeConfig.LogRetentionBytes
-		if snapshotCount > 2 || writtenBytes < 10*retainedBytes {
-			failf("the move took %d snapshots and %d bytes of log, expected at most 2 and at least %d", snapshotCount, writtenBytes, 10*retainedBytes)
+		if snapshotCount != 1 || writtenBytes < 10*retainedBytes {
+			failf("the move took %d snapshots and %d bytes of log, expected 1 and at least %d", snapshotCount, writtenBytes, 10*retainedBytes)
 		}
 	})
 }
@@ -121,7 +121,7 @@ func runInterruptedCopy(t *testing.T, interruptedChunk int, interrupt func(*scen
 				if chunkCount++; chunkCount == interruptedChunk {
 					go interrupt(s)
 				}
-			} else if isResponse(frame, protocol.MethodSnapshot) && decodePayload[protocol.SnapshotResponse](frame).SessionId != 0 {
+			} else if isSnapshotHeader(frame) {
 				sessionCount++
 			}
 			return delayChunk(frame)
@@ -261,6 +261,7 @@ func TestCrawlingMoveIsDroppedWithinBoundedResources(t *testing.T) {
 		// A controller's caches, which are far larger than these stores', fill during the run.
 		options.controllerCount, options.storeCount = 1, 4
 		c := startCluster(options)
+		c.commits = nil
 		r := c.routers[1].current.router
 		stop := runInBackground(func() {
 			r.overwriteRows(20)
