@@ -32,6 +32,8 @@ type Applier struct {
 	Timestamp hlc.Timestamp
 	// RecordsHistory makes Apply call StartHistory. The store sets it to that of the request's entry.
 	RecordsHistory bool
+	// OnChanges, if set, sees each ChangeSet, also when the log is replayed. It must not block or retain its argument.
+	OnChanges func(*ChangeSet)
 
 	// runBytes is the size of the rows and the new fragments that the run holds.
 	runBytes          int

@@ -107,6 +107,9 @@ func (a *Applier) buildChangeSets() (sizeDelta int64) {
 func (a *Applier) publishChangeSets(state *State, leaderTime int64) error {
 	for index := range a.changeSets {
 		set := &a.changeSets[index]
+		if a.OnChanges != nil {
+			a.OnChanges(set)
+		}
 		state.logChanges(set, leaderTime)
 		state.watches.notifyWatches(set, leaderTime)
 		for _, changed := range set.Changes {

@@ -14,6 +14,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/restartmarker"
+	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 )
 
 // DefaultMemoryBytes is the default of Config.MemoryBytes.
@@ -86,6 +87,8 @@ type Config struct {
 	WritesBelowReserve bool
 	// IgnoresPhysicalTime is multiraft.Config.IgnoresPhysicalTime.
 	IgnoresPhysicalTime bool
+	// OnChanges is statemachine.Applier.OnChanges, for all replicas.
+	OnChanges func(*statemachine.ChangeSet)
 	// KeepsBallast allocates the space that the store needs to start and to delete data; see diskSpace.
 	KeepsBallast bool
 }

@@ -125,8 +125,9 @@ func Open(config Config) (*Store, error) {
 	s.database = storage.NewDatabase(s.db)
 	s.prefetcher = statemachine.NewPrefetcher(s.database, s.workers)
 	s.applier = statemachine.NewApplier(s.database)
+	s.applier.OnChanges = config.OnChanges
 	applyGate := statemachine.NewMemoryGate(config.MemoryBytes*applyMemoryPercent/100, s.workers)
-	s.writeRuns.New = func() any { return newWriteRun(s.database, applyGate) }
+	s.writeRuns.New = func() any { return newWriteRun(s.database, applyGate, config.OnChanges) }
 	s.pointReaders = s.workers.NewPool(pointReaderCount, math.MaxInt) // Admission bounds the queue.
 	s.recordPebbleMetrics(s.db.Metrics())
 	s.rowCache = statemachine.NewRowCache(config.MemoryBytes * rowCachePercent / 100)

@@ -20,9 +20,10 @@ type writeRun struct {
 	responses []*protocol.WriteResponse // For the writes that have proposals.
 }
 
-func newWriteRun(database *storage.Database, gate *statemachine.MemoryGate) *writeRun {
+func newWriteRun(database *storage.Database, gate *statemachine.MemoryGate, onChanges func(*statemachine.ChangeSet)) *writeRun {
 	applier := statemachine.NewApplier(database)
 	applier.UseMemoryGate(gate)
+	applier.OnChanges = onChanges
 	return &writeRun{applier: applier}
 }
 

@@ -28,7 +28,9 @@ const (
 )
 
 type clusterOptions struct {
-	repeatsHistoricalScans bool // Adds historyWorkload.
+	// checksTimestamps adds the workloads with barriers and reads of the past. They pause the stores and
+	// make them write their logs, which would disturb the scripts that measure latencies or count records.
+	checksTimestamps bool
 
 	controllerCount, storeCount, routerCount, zoneCount int
 	partitionCount                                      uint32
@@ -58,6 +60,7 @@ type cluster struct {
 	workloads                    *workloads
 	schema                       *rowcodec.Schema // The first version of the orders table.
 	elections                    *electionMonitor
+	commits                      *commitMonitor // Nil in a run that measures its heap.
 	// counts tallies what happened, so that tests can require that it did.
 	counts map[string]int
 	// intercept, if set, may take frames off the network.
@@ -74,7 +77,7 @@ func getAddress(nodeName string) string { return nodeName + ":7000" }
 // startCluster returns a healthy cluster with the workloads' tables and rows,
 // whose clients are not yet running.
 func startCluster(options clusterOptions) *cluster {
-	c := &cluster{options: options, network: simnet.New(), counts: map[string]int{}, elections: newElectionMonitor()}
+	c := &cluster{options: options, network: simnet.New(), counts: map[string]int{}, elections: newElectionMonitor(), commits: newCommitMonitor()}
 	c.workloads, logStateAtTimeout = newWorkloads(c), c.logState
 	c.network.SetInterceptor(c.observeFrame)
 	c.controllers = c.createNodes("controller", options.controllerCount, runController)
@@ -234,7 +237,10 @@ func (c *cluster) verifyAndReport() {
 	waitUntil("recover", recoveryTimeout, c.checkHealth)
 	c.workloads.requireProgress()
 	c.workloads.stop()
-	c.workloads.verify(chooseOne(c.routers...).current.router)
+	r := chooseOne(c.routers...).current.router
+	if c.workloads.verify(r); c.commits != nil {
+		c.commits.verifyReplay(r)
+	}
 	waitUntil("check the cluster", recoveryTimeout, c.checkReplicas)
 	c.countEvents()
 

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,6 +24,7 @@ var errBelowHorizon = errors.New("the timestamp is below the horizon")
 // historicalScan is a scan of one seller's rows at a timestamp, sent to the stores without the routing code.
 type historicalScan struct {
 	request *protocol.ReadRequest
+	schema  *rowcodec.Schema
 	rows    []byte // The result of the first scan that succeeded.
 	hasRows bool
 }
@@ -31,7 +34,7 @@ func newHistoricalScan(r *router, table string, seller int64, timestamp hlc.Time
 	keys := schema.NewRange(schema.Primary, []rowcodec.Value{rowcodec.NewInt(seller)}, rowcodec.Bound{}, rowcodec.Bound{})
 	encodedTable, err := schema.Table.MarshalVT()
 	requireSuccess("encode a table", err)
-	return &historicalScan{request: &protocol.ReadRequest{
+	return &historicalScan{schema: schema, request: &protocol.ReadRequest{
 		Key: keys.Prefix, ReadTimestamp: uint64(timestamp), ReadTable: encodedTable,
 		Scan: &protocol.ScanRequest{Selection: &protocol.Selection{
 			TableId: schema.Table.Id, TableVersion: schema.Table.Version, Start: keys.Prefix, End: hashvector.GetPrefixEnd(keys.Prefix),
@@ -79,12 +82,30 @@ func (h *historicalScan) repeat(c *cluster) error {
 	} else if h.hasRows {
 		c.counts["repeated-historical-scans"]++
 	}
-	h.rows, h.hasRows = rows, true
+	// A lease that repetitions renewed would keep dropped table groups for the whole run.
+	h.rows, h.hasRows, h.request.RetainsHistory = rows, true, false
 	return nil
 }
 
+// compareWithCommits fails the run unless the scan returned what the commits up to its timestamp leave.
+func (h *historicalScan) compareWithCommits(commits *commitMonitor) {
+	expected, actual := commits.replayCommits(h.schema, hlc.Timestamp(h.request.ReadTimestamp)), map[string][]byte{}
+	maps.DeleteFunc(expected, func(key string, _ []byte) bool { return !strings.HasPrefix(key, string(h.request.Key)) })
+	for rest := h.rows; len(rest) > 0; {
+		row, next, err := protocol.ReadPackedRow(rest)
+		requireSuccess("decode a scanned row", err)
+		actual[string(row.Key)], rest = row.Value, next
+	}
+	if !maps.EqualFunc(actual, expected, bytes.Equal) {
+		failf("the scan %v returned %x, but the commits up to its timestamp give %x", h.request, actual, expected)
+	}
+}
+
 // historyWorkload checks that a read at a timestamp returns the same rows at any later time, or an error.
-type historyWorkload struct{ scans []*historicalScan }
+type historyWorkload struct {
+	scans   []*historicalScan // Those that are not known to be below the horizon.
+	created []*historicalScan
+}
 
 func (w *historyWorkload) runStep(r *router) bool {
 	if clock := r.cluster.pool.GetClock().Get(); clock == 0 {
@@ -92,7 +113,7 @@ func (w *historyWorkload) runStep(r *router) bool {
 	} else if len(w.scans) == 0 || rand.IntN(4) == 0 {
 		added := newHistoricalScan(r, chooseOne(tableNames...), drawSeller(), clock)
 		added.request.RetainsHistory = rand.IntN(8) == 0
-		w.scans = append(w.scans, added)
+		w.scans, w.created = append(w.scans, added), append(w.created, added)
 	}
 	chosen := chooseOne(w.scans[len(w.scans)-1], chooseOne(w.scans...))
 	err := chosen.repeat(r.cluster)
@@ -113,6 +134,11 @@ func (w *historyWorkload) verify(r *router) {
 			}
 			return nil
 		})
+	}
+	for _, created := range w.created {
+		if created.hasRows {
+			created.compareWithCommits(r.cluster.commits)
+		}
 	}
 }
 

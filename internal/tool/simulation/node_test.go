@@ -18,6 +18,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/control/controller"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/restartmarker"
+	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 	"github.com/hotsplit/hotsplit/internal/kv/store"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/deterministic"
@@ -281,6 +282,11 @@ func runStore(i *instance) (err error) {
 	config.Identity, config.Controller, config.Zone, config.Machine = i.identity, client, i.zone, i.name
 	config.GetWitnesses, config.MarkerLocation = client.GetWitnesses, i.getMarkerLocation()
 	config.Now, config.GetCPUTime, config.Logger = i.getTime, i.getCPUTime, i.logger
+	config.OnChanges = func(set *statemachine.ChangeSet) {
+		if commits := i.cluster.commits; commits != nil {
+			commits.recordChanges(set)
+		}
+	}
 	if config.GetCPUUtilization == nil {
 		config.GetCPUUtilization = func() float64 { return min(float64(i.getCPUTime()), 1) }
 	}

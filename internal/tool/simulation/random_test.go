@@ -20,6 +20,7 @@ const faultPeriod = 15 * time.Second
 
 func drawOptions() clusterOptions {
 	options := newDefaultOptions()
+	options.checksTimestamps = rand.IntN(4) != 0
 	options.controllerCount, options.storeCount = chooseOne(1, 3, 3), chooseOne(3, 4, 4, 5, 6)
 	options.partitionCount, options.reportsLatencies = chooseOne[uint32](1, 4), true
 	options.syncDelay = chooseOne(100*time.Microsecond, time.Millisecond, 4*time.Millisecond)
@@ -46,7 +47,6 @@ func drawOptions() clusterOptions {
 // run and partitions split, merge and move.
 func runRandomFaults() {
 	options := drawOptions()
-	options.repeatsHistoricalScans = true
 	logf("%d controllers, %d stores, %v", options.controllerCount, options.storeCount, controller.FormatSettings(options.settings))
 	startOptions := options
 	if rand.IntN(4) == 0 {

@@ -35,7 +35,7 @@ const (
 )
 
 var tableNames = []string{
-	"registers", "counters", "orders", "items", "accounts", "ledger", "shifts", "seats", "products", "purchases",
+	"registers", "counters", "orders", "items", "accounts", "ledger", "shifts", "seats", "products", "purchases", "stamps",
 }
 
 type rowID struct {

@@ -42,8 +42,8 @@ func newWorkloads(c *cluster) *workloads {
 		cluster: c, bank: bank, orders: orders, checkouts: checkouts,
 		all: []workload{new(registerWorkload), new(counterWorkload), orders, bank, new(skewWorkload), checkouts},
 	}
-	if c.options.repeatsHistoricalScans {
-		w.all = append(w.all, new(historyWorkload))
+	if c.options.checksTimestamps {
+		w.all = append(w.all, new(historyWorkload), new(commitOrderWorkload))
 	}
 	return w
 }

@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/kv/barrier"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+)
+
+// commitOrderWorkload compares the timestamps of its writes with the times at which they ran.
+// Each barrier must divide the writes at one instant, and correct wall clocks must date them.
+type commitOrderWorkload struct {
+	writes, barriers []*timedOperation
+	clients          []*barrier.Client // One for each router process.
+	routers          []*router
+}
+
+type timedOperation struct {
+	start, end time.Time
+	timestamp  hlc.Timestamp
+	key, row   []byte // Of a write's first mutation.
+}
+
+func (w *commitOrderWorkload) runStep(r *router) bool {
+	if rand.IntN(8) == 0 {
+		return w.takeBarrier(r) == nil
+	}
+	value := rand.Int64()
+	var mutations []kvclient.Mutation
+	for _, seller := range rand.Perm(4)[:1+rand.IntN(2)] {
+		mutations = append(mutations, r.newMutation(kvclient.Replace, rowID{table: "stamps", seller: int64(seller), id: rand.Int64N(4)}, value))
+	}
+	write := &timedOperation{start: time.Now(), key: bytes.Clone(mutations[0].Key), row: bytes.Clone(mutations[0].Row)}
+	if _, err := r.client.Mutate(context.Background(), mutations...); r.classify(err) != acknowledged {
+		return false
+	}
+	write.end, w.writes = time.Now(), append(w.writes, write)
+	return true
+}
+
+func (w *commitOrderWorkload) getBarrierClient(r *router) *barrier.Client {
+	if index := slices.Index(w.routers, r); index >= 0 {
+		return w.clients[index]
+	}
+	client := barrier.NewClient(r.client.Config.Pool, func() []transport.Target {
+		if i := chooseOne(r.cluster.stores...).current; i != nil && i.identity != nil { // Several stores coordinate at once.
+			return []transport.Target{{NodeID: i.identity.StoreId, Address: i.address}}
+		}
+		return nil
+	})
+	w.routers, w.clients = append(w.routers, r), append(w.clients, client)
+	return client
+}
+
+func (w *commitOrderWorkload) takeBarrier(r *router) error {
+	ctx, cancel := newCallContext()
+	defer cancel()
+	start := time.Now()
+	timestamp, err := w.getBarrierClient(r).TakeTimestamp(ctx, []uint32{r.getSchema("stamps").Table.GroupId})
+	if err != nil {
+		r.cluster.counts["failed-barriers"]++
+		r.cluster.workloads.lastError = err
+		return err
+	}
+	r.cluster.counts["barriers"]++
+	w.barriers = append(w.barriers, &timedOperation{start: start, end: time.Now(), timestamp: timestamp})
+	return nil
+}
+
+func (w *commitOrderWorkload) verify(r *router) {
+	waitUntil("take a barrier", recoveryTimeout, func() error { return w.takeBarrier(r) })
+	r.scanAll("stamps") // It waits for the resolution of every acknowledged write.
+	for _, write := range w.writes {
+		versions := r.cluster.commits.versions[string(write.key)]
+		timestamps := slices.Sorted(maps.Keys(versions))
+		index := slices.IndexFunc(timestamps, func(timestamp hlc.Timestamp) bool { return bytes.Equal(versions[timestamp].NewValue, write.row) })
+		if index < 0 {
+			failf("no store has applied the write of key %x that was acknowledged at %s", write.key, formatTime(write.end))
+		}
+		write.timestamp = timestamps[index]
+		if wallTime := write.timestamp.ToTime(); r.cluster.counts["fault-clock-jump"] == 0 && (wallTime.Before(write.start) || wallTime.After(write.end)) {
+			failf("a write from %s to %s has the timestamp %s", formatTime(write.start), formatTime(write.end), formatTime(wallTime))
+		}
+	}
+	for _, taken := range w.barriers {
+		lastIncluded, firstExcluded := taken, taken
+		for _, write := range w.writes {
+			if write.timestamp <= taken.timestamp && write.start.After(lastIncluded.start) {
+				lastIncluded = write
+			} else if write.timestamp > taken.timestamp && write.end.Before(firstExcluded.end) {
+				firstExcluded = write
+			}
+		}
+		if lastIncluded.start.After(firstExcluded.end) {
+			failf("the barrier from %s to %s orders what began at %s before what ended at %s",
+				formatTime(taken.start), formatTime(taken.end), formatTime(lastIncluded.start), formatTime(firstExcluded.end))
+		}
+	}
+}
