@@ -38,4 +38,4 @@ Lists, their p50 in ms, and the inserts' p99 in ms:
 that the list omits. A joined list that is not the first query [has its own fix](later_joined_list_shows_half_an_update.md).
 
 **Tests.** `TestListWithLookupsShowsWholeUpdates`, `TestCoveringListShowsWholeUpdates`, `TestListJoinedInItsPiecesShowsWholeUpdates` and
-`TestConcurrentQueriesShareOnlyCurrentSnapshot` in `kvclient`; `TestLateRequestDoesNotReopenClosedSnapshot` in `store`.
+`TestConcurrentQueriesShareOnlyCurrentSnapshot` in `txn`; `TestLateRequestDoesNotReopenClosedSnapshot` in `store`.

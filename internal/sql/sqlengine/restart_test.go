@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -34,9 +35,13 @@ func (c *client) runAcrossDDL(statement string, other *client, ddl string) (line
 }
 
 func TestStatementRestart(t *testing.T) {
-	f := startFixtureAt(t, clusterversion.V3) // A snapshot at a timestamp needs no restart.
+	latest, previous := startFixture(t), startFixtureAt(t, clusterversion.V3)
 	runCase := func(name string, body func(t *testing.T, c, other *client)) {
 		t.Run(name, func(t *testing.T) {
+			f := latest
+			if strings.HasSuffix(name, "read_only_query") { // A snapshot at a timestamp needs no restart.
+				f = previous
+			}
 			c, other := f.connectToNewDatabase(t, name), f.connect(t, 0, "root")
 			other.mustRun("USE " + name)
 			for _, table := range []string{"a", "b"} {
