@@ -35,7 +35,7 @@ func runChaos(t *testing.T, arguments ...string) *chaos.Report {
 	if err := json.Unmarshal(output, report); err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range []string{"transfer", "audit", "query", "on-call", "booking", "index write", "index audit"} {
+	for _, name := range []string{"transfer", "audit", "query", "on-call", "booking", "index write", "index audit", "snapshot", "read only"} {
 		if report.Transactions[name][history.Acknowledged] == 0 {
 			t.Errorf("no %s transaction was acknowledged", name)
 		}

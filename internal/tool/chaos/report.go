@@ -127,7 +127,7 @@ func (r *Report) Print(output io.Writer) {
 	for _, group := range []map[string]OutcomeCounts{r.Transactions, r.Repartitions} {
 		for _, name := range slices.Sorted(maps.Keys(group)) {
 			counts := group[name]
-			fmt.Fprintf(output, "%-12s %d done, %d refused, %d unknown\n", name, counts[history.Acknowledged], counts[history.Refused], counts[history.Unknown])
+			fmt.Fprintf(output, "%-13s %d done, %d refused, %d unknown\n", name, counts[history.Acknowledged], counts[history.Refused], counts[history.Unknown])
 		}
 	}
 	for _, line := range r.Violations.FormatLines() {

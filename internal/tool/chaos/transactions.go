@@ -83,7 +83,7 @@ func (s *session) createWorkloads() (*transactionWorkloads, error) {
 // start runs closed-loop clients until ctx ends.
 func (w *transactionWorkloads) start(ctx context.Context, group *sync.WaitGroup) {
 	group.Go(func() { w.runCatalogClient(ctx) })
-	steps := []func(*mysqlclient.Connection, *rand.Rand){w.runBankStep, w.runOnCallStep, w.runBookingStep}
+	steps := []func(*mysqlclient.Connection, *rand.Rand){w.runBankStep, w.runOnCallStep, w.runBookingStep, w.runSnapshotStep}
 	if w.hasGlobalIndexes {
 		steps = append(steps, w.runSeatStep)
 		group.Go(func() { w.runIndexBuilder(ctx) })

@@ -45,7 +45,8 @@ func (c *client) queryTotals(source string, sellerID int64) (totals bench.Totals
 	return totals, err
 }
 
-func (c *client) RunSnapshot(isReadOnly bool, body func() error) error {
+// RunSnapshot is RunTransaction for a transaction that is READ ONLY or else WITH CONSISTENT SNAPSHOT.
+func (c *Connection) RunSnapshot(isReadOnly bool, body func() error) error {
 	if isReadOnly {
 		return c.runTransaction("START TRANSACTION READ ONLY", body)
 	}

@@ -1,0 +1,43 @@
+package chaos
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/tool/bench/mysqlclient"
+	"github.com/hotsplit/hotsplit/internal/tool/history"
+)
+
+const (
+	// maxSnapshotDuration lets a snapshot transaction outlast most faults.
+	maxSnapshotDuration = 5 * time.Second
+	snapshotQueryCount  = 4
+)
+
+// runSnapshotStep reads the accounts in several queries with pauses between them, and then all of them again.
+// The reads must be repeatable, and are checked like those of any transaction, so their total is constant.
+func (w *transactionWorkloads) runSnapshotStep(connection *mysqlclient.Connection, random *rand.Rand) {
+	name, duration := "snapshot", maxThinkTime
+	if draw := random.IntN(8); draw == 0 {
+		name, duration = "long snapshot", maxSnapshotDuration
+	} else if draw < 3 {
+		name = "read only"
+	}
+	t, repeated := w.newAttempt(&w.accounts, connection), w.newAttempt(&w.accounts, connection)
+	err := connection.RunSnapshot(name == "read only", func() error {
+		const rowCount = accountCount / snapshotQueryCount
+		for first := int64(0); first < accountCount; first += rowCount {
+			if err := t.readRows(rowCount, " WHERE id BETWEEN ? AND ? ORDER BY id", first, first+rowCount-1); err != nil {
+				return err
+			}
+			time.Sleep(time.Duration(random.Int64N(int64(duration / snapshotQueryCount))))
+			connection.SetDeadline(time.Now().Add(statementTimeout))
+		}
+		return repeated.readRows(accountCount, " ORDER BY id")
+	})
+	if err == nil && !slices.Equal(t.Reads, repeated.Reads) {
+		w.session.addViolation(history.WrongValue, "%s at %s read %v and then %v", name, w.session.getElapsed(), t.Reads, repeated.Reads)
+	}
+	w.recordAttempt(name, t, err)
+}
