@@ -173,6 +173,6 @@ func (w *bankWorkload) readSnapshot(r *router) (map[rowID]int64, error) {
 		}
 		rows[getAccountID(index)] = balance
 	}
-	r.cluster.counts["snapshot transactions"]++
+	r.cluster.counts["snapshot-transactions"]++
 	return rows, nil
 }
