@@ -39,7 +39,8 @@ func TestStatementRestart(t *testing.T) {
 	runCase := func(name string, body func(t *testing.T, c, other *client)) {
 		t.Run(name, func(t *testing.T) {
 			f := latest
-			if strings.HasSuffix(name, "read_only_query") { // A snapshot at a timestamp needs no restart.
+			// A snapshot at a timestamp needs no restart, and a schema change breaks a replicated table lock.
+			if strings.HasSuffix(name, "read_only_query") || name == "write_under_table_lock" {
 				f = previous
 			}
 			c, other := f.connectToNewDatabase(t, name), f.connect(t, 0, "root")

@@ -15,7 +15,7 @@ const (
 	snapshotQueryCount  = 4
 )
 
-// runSnapshotStep reads the accounts in several queries with pauses between them, and then all of them again.
+// runSnapshotStep reads all accounts, and then reads them again in several queries with pauses between them.
 // The reads must be repeatable, and are checked like those of any transaction, so their total is constant.
 func (w *transactionWorkloads) runSnapshotStep(connection *mysqlclient.Connection, random *rand.Rand) {
 	name, duration := "snapshot", maxThinkTime
@@ -27,14 +27,13 @@ func (w *transactionWorkloads) runSnapshotStep(connection *mysqlclient.Connectio
 	t, repeated := w.newAttempt(&w.accounts, connection), w.newAttempt(&w.accounts, connection)
 	err := connection.RunSnapshot(name == "read only", func() error {
 		const rowCount = accountCount / snapshotQueryCount
-		for first := int64(0); first < accountCount; first += rowCount {
-			if err := t.readRows(rowCount, " WHERE id BETWEEN ? AND ? ORDER BY id", first, first+rowCount-1); err != nil {
-				return err
-			}
+		err := t.readRows(accountCount, " ORDER BY id")
+		for first := int64(0); first < accountCount && err == nil; first += rowCount {
 			time.Sleep(time.Duration(random.Int64N(int64(duration / snapshotQueryCount))))
 			connection.SetDeadline(time.Now().Add(statementTimeout))
+			err = repeated.readRows(rowCount, " WHERE id BETWEEN ? AND ? ORDER BY id", first, first+rowCount-1)
 		}
-		return repeated.readRows(accountCount, " ORDER BY id")
+		return err
 	})
 	if err == nil && !slices.Equal(t.Reads, repeated.Reads) {
 		w.session.addViolation(history.WrongValue, "%s at %s read %v and then %v", name, w.session.getElapsed(), t.Reads, repeated.Reads)
