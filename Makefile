@@ -68,7 +68,7 @@ lint:
 
 # Messages off the data path get only one encoder and one decoder. The reflective ones of
 # package proto would refuse their strings, which may hold bytes that are not UTF-8.
-CONTROL_PROTOS := $(addsuffix .proto,accounts controller controllerstate kill monitoring namedlock survey witness)
+CONTROL_PROTOS := $(addsuffix .proto,accounts activity controller controllerstate kill monitoring namedlock survey witness)
 CONTROL_FEATURES := marshal+unmarshal+size
 DATA_FEATURES := marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool,pool=github.com/hotsplit/hotsplit/internal/base/protocol.WriteRequest
 

@@ -47,6 +47,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newPartitionsCommand(),
 		newHotCommand(),
+		newStatementsCommand(),
 		newEventsCommand(),
 		newHistoryCommand(),
 		newCheckCommand(),

@@ -1,9 +1,12 @@
 package protocol
 
-// Methods with which controllers relay KILL between routers. Each response is wrapped in a ControllerReply.
+// Methods with which controllers relay requests between routers. Each response is wrapped in a ControllerReply.
 const (
 	MethodKill      Method = 90 // KillRequest, KillResult.
 	MethodPollKills Method = 91 // PollKillsRequest, PollKillsResponse.
+
+	MethodCollectActivity Method = 93 // ActivityRequest, Activity.
+	MethodReportActivity  Method = 94 // Activity, ReportActivityResponse.
 )
 
 // A connection id is its router's prefix, from 1 to MaxConnectionPrefix, followed by a

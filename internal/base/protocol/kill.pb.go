@@ -250,11 +250,13 @@ func (x *PollKillsRequest) GetResult() *KillResult {
 }
 
 type PollKillsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        uint32                 `protobuf:"varint,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Request       *KillRequest           `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Prefix  uint32                 `protobuf:"varint,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Request *KillRequest           `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// The router answers it with MethodReportActivity.
+	ActivityRequest *ActivityRequest `protobuf:"bytes,3,opt,name=activity_request,json=activityRequest,proto3" json:"activity_request,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PollKillsResponse) Reset() {
@@ -301,12 +303,19 @@ func (x *PollKillsResponse) GetRequest() *KillRequest {
 	return nil
 }
 
+func (x *PollKillsResponse) GetActivityRequest() *ActivityRequest {
+	if x != nil {
+		return x.ActivityRequest
+	}
+	return nil
+}
+
 var File_kill_proto protoreflect.FileDescriptor
 
 const file_kill_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"kill.proto\x12\bhotsplit\"\xea\x01\n" +
+	"kill.proto\x12\bhotsplit\x1a\x0eactivity.proto\"\xea\x01\n" +
 	"\vKillRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12#\n" +
@@ -328,10 +337,11 @@ const file_kill_proto_rawDesc = "" +
 	"\frouter_nonce\x18\x01 \x01(\x06R\vrouterNonce\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\rR\x06prefix\x12'\n" +
 	"\x0fhas_connections\x18\x03 \x01(\bR\x0ehasConnections\x12,\n" +
-	"\x06result\x18\x04 \x01(\v2\x14.hotsplit.KillResultR\x06result\"\\\n" +
+	"\x06result\x18\x04 \x01(\v2\x14.hotsplit.KillResultR\x06result\"\xa2\x01\n" +
 	"\x11PollKillsResponse\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12/\n" +
-	"\arequest\x18\x02 \x01(\v2\x15.hotsplit.KillRequestR\arequestB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\arequest\x18\x02 \x01(\v2\x15.hotsplit.KillRequestR\arequest\x12D\n" +
+	"\x10activity_request\x18\x03 \x01(\v2\x19.hotsplit.ActivityRequestR\x0factivityRequestB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_kill_proto_rawDescOnce sync.Once
@@ -351,15 +361,17 @@ var file_kill_proto_goTypes = []any{
 	(*KillResult)(nil),        // 1: hotsplit.KillResult
 	(*PollKillsRequest)(nil),  // 2: hotsplit.PollKillsRequest
 	(*PollKillsResponse)(nil), // 3: hotsplit.PollKillsResponse
+	(*ActivityRequest)(nil),   // 4: hotsplit.ActivityRequest
 }
 var file_kill_proto_depIdxs = []int32{
 	1, // 0: hotsplit.PollKillsRequest.result:type_name -> hotsplit.KillResult
 	0, // 1: hotsplit.PollKillsResponse.request:type_name -> hotsplit.KillRequest
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 2: hotsplit.PollKillsResponse.activity_request:type_name -> hotsplit.ActivityRequest
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_kill_proto_init() }
@@ -367,6 +379,7 @@ func file_kill_proto_init() {
 	if File_kill_proto != nil {
 		return
 	}
+	file_activity_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -21,3 +21,16 @@ func (c *Client) Kill(ctx context.Context, request *protocol.KillRequest) error 
 func (c *Client) PollKills(ctx context.Context, poll *protocol.PollKillsRequest) (*protocol.PollKillsResponse, error) {
 	return callLeader[protocol.PollKillsResponse](ctx, c, protocol.MethodPollKills, longPollTimeout, poll)
 }
+
+// CollectActivity returns the statements or the connections of all routers that answer.
+func (c *Client) CollectActivity(ctx context.Context, request *protocol.ActivityRequest) (*protocol.Activity, error) {
+	return callLeader[protocol.Activity](ctx, c, protocol.MethodCollectActivity, requestTimeout, request)
+}
+
+// ReportActivity answers the ActivityRequest of a PollKillsResponse.
+func (c *Client) ReportActivity(ctx context.Context, activity *protocol.Activity) error {
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	_, err := callLeader[protocol.ReportActivityResponse](ctx, c, protocol.MethodReportActivity, heartbeatTimeout, activity)
+	return err
+}

@@ -44,6 +44,8 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, protocol.MethodChangeNamedLock, (*service).changeNamedLock)
 	handleOnLeader(c, protocol.MethodKill, (*service).relayKill)
 	handleOnLeader(c, protocol.MethodPollKills, bindPart(getKills, (*killRelay).waitForRequest))
+	handleOnLeader(c, protocol.MethodCollectActivity, bindPart(getKills, (*killRelay).collectActivity))
+	handleOnLeader(c, protocol.MethodReportActivity, bindPart(getKills, (*killRelay).receiveActivity))
 	handleOnLeader(c, protocol.MethodAllocateAutoIncrement, (*service).allocateAutoIncrement)
 	handleOnLeader(c, protocol.MethodChangeSchema, withCatalogCopy(bindPart(getJobs, (*jobRunner).changeSchema)))
 	handleOnLeader(c, protocol.MethodChangePartitions, bindPart(getJobs, (*jobRunner).changePartitions))

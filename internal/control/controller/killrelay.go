@@ -30,6 +30,8 @@ type killRelay struct {
 	claims map[uint32]*prefixClaim // Guarded by mu. By prefix.
 	// results maps the id of each request in progress to a chan *protocol.KillResult.
 	results sync.Map
+
+	activity activityCollector
 }
 
 type prefixClaim struct {
@@ -39,7 +41,7 @@ type prefixClaim struct {
 	// can after it started without a controller.
 	conflictTime time.Time
 	// requests is unbuffered, so that a request which timed out is never delivered.
-	requests chan *protocol.KillRequest
+	requests chan *protocol.PollKillsResponse
 }
 
 // getClaim returns an unowned claim if prefix has none. The caller holds mu.
@@ -48,13 +50,13 @@ func (r *killRelay) getClaim(prefix uint32) *prefixClaim {
 		r.claims = map[uint32]*prefixClaim{}
 	}
 	if r.claims[prefix] == nil {
-		r.claims[prefix] = &prefixClaim{requests: make(chan *protocol.KillRequest)}
+		r.claims[prefix] = &prefixClaim{requests: make(chan *protocol.PollKillsResponse)}
 	}
 	return r.claims[prefix]
 }
 
 // claimPrefix returns the router's prefix, and its requests unless another router owns the prefix.
-func (r *killRelay) claimPrefix(poll *protocol.PollKillsRequest) (_ uint32, _ chan *protocol.KillRequest, isNew bool) {
+func (r *killRelay) claimPrefix(poll *protocol.PollKillsRequest) (_ uint32, _ chan *protocol.PollKillsResponse, isNew bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for offset := range uint32(protocol.MaxConnectionPrefix) {
@@ -84,7 +86,8 @@ func (r *killRelay) waitForRequest(
 		return response, nil
 	}
 	select {
-	case response.Request = <-requests:
+	case response = <-requests:
+		response.Prefix = prefix
 	case <-time.After(minWatchTimeout + rand.N(watchTimeoutJitter)):
 	case <-ctx.Done():
 		return nil, errNotLeader
@@ -114,7 +117,7 @@ func (r *killRelay) deliverRequest(
 	ctx, cancel := context.WithTimeout(ctx, killDeliveryTimeout)
 	defer cancel()
 	select {
-	case claim.requests <- proto.CloneOf(request):
+	case claim.requests <- &protocol.PollKillsResponse{Request: proto.CloneOf(request)}:
 	case <-ctx.Done():
 		return nil, errUnknown
 	}

@@ -57,6 +57,7 @@ func testSale(ctx context.Context, t *testing.T) {
 	p.waitForText("#headline", markupText+" has 35% of the load. It is split into 16 partitions on 12 stores.")
 	p.waitForText("body", "300/300", "6,400", "write 7.5 ms", "move "+markupText, "25%", "split p7 for "+markupText)
 	p.waitForText("#events", "duplicate key \uFFFD")
+	p.waitForText("#statements", "SELECT * FROM `"+markupText, "shop@%, 4 calls, 1.5 ms each")
 	p.waitUntil(`document.getElementById("alert").hidden && ` + newColorCondition("heat-map", "hot", 0.9))
 	require.Zero(t, evaluateScript[int](p, "document.images.length"), "a string from the cluster became an element")
 }

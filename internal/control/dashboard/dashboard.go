@@ -36,6 +36,7 @@ const fetchTimeout = 2 * time.Second
 type Controller interface {
 	GetOverview(context.Context) (*protocol.Overview, error)
 	ListLoadSamples(context.Context, *protocol.ListLoadSamplesRequest) (*protocol.ListLoadSamplesResponse, error)
+	CollectActivity(context.Context, *protocol.ActivityRequest) (*protocol.Activity, error)
 	GetAddresses() []string
 	ProbeController(
 		ctx context.Context, address string, request *protocol.ProbeControllerRequest,
@@ -52,6 +53,7 @@ func Register(mux *http.ServeMux, controller Controller) {
 	mux.Handle("GET /dashboard/", addSecurityHeaders(http.StripPrefix("/dashboard/", http.FileServerFS(files))))
 	mux.Handle("GET /dashboard/overview", addSecurityHeaders(http.HandlerFunc(s.serveOverview)))
 	mux.Handle("GET /dashboard/history", addSecurityHeaders(http.HandlerFunc(s.serveHistory)))
+	mux.Handle("GET /dashboard/statements", addSecurityHeaders(http.HandlerFunc(s.serveStatements)))
 }
 
 func addSecurityHeaders(next http.Handler) http.Handler {
@@ -66,6 +68,17 @@ func addSecurityHeaders(next http.Handler) http.Handler {
 func (s server) serveOverview(writer http.ResponseWriter, request *http.Request) {
 	s.relayResponse(writer, request, func(ctx context.Context) (proto.Message, error) {
 		return s.controller.GetOverview(ctx)
+	})
+}
+
+func (s server) serveStatements(writer http.ResponseWriter, request *http.Request) {
+	const shownCount = 10
+	s.relayResponse(writer, request, func(ctx context.Context) (proto.Message, error) {
+		activity, err := s.controller.CollectActivity(ctx, &protocol.ActivityRequest{Kind: protocol.ActivityKind_ACTIVITY_RECENT_STATEMENTS})
+		if err == nil {
+			activity.Compact(shownCount)
+		}
+		return activity, err
 	})
 }
 

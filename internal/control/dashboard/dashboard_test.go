@@ -127,3 +127,9 @@ func TestHistoryRefusesInvalidParameters(t *testing.T) {
 		require.Equal(t, expectedCode, recorder.Code, query)
 	}
 }
+
+func (c *fakeController) CollectActivity(context.Context, *protocol.ActivityRequest) (*protocol.Activity, error) {
+	return &protocol.Activity{Statements: []*protocol.StatementSummary{{
+		Account: &protocol.AccountIdentity{User: "shop", Host: "%"}, Shape: "SELECT * FROM `" + markupText + "`", Count: 4, TotalMicroseconds: 6000,
+	}}}, nil
+}

@@ -80,6 +80,7 @@ func (c *Client) TryReads(
 			case received.err != nil || response.UnmarshalVTUnsafe(received.payload) != nil:
 			case response.Failure == nil:
 				c.recordRouterTime(response.RouterTime)
+				CountVisitedKeys(ctx, response)
 				if err := handle(received.index, response); err != nil {
 					return err
 				}

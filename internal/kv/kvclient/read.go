@@ -21,6 +21,7 @@ func (c *Client) SendRead(op Operation, schema *rowcodec.Schema, request *protoc
 		case response.RequiredReport != nil: // Only TakeSuccess has the report. The next attempt needs none.
 		case response.Failure == nil:
 			c.recordRouterTime(response.RouterTime)
+			CountVisitedKeys(op.Ctx, response)
 			return nil
 		case response.Failure.Code == protocol.FailureCode_SCHEMA_MISSING:
 			err = c.pushMissingSchema(&op, request.Key, response.Detail.GetTableId(), SchemaSet{schema})

@@ -41,6 +41,7 @@ func (c *Reader) Read(ctx context.Context, schema *rowcodec.Schema, request *pro
 // ReadInto is Read with the caller's operation and memory for the response.
 func (c *Reader) ReadInto(op kvclient.Operation, schema *rowcodec.Schema, request *protocol.ReadRequest, response *protocol.ReadResponse) (*protocol.ReadResponse, error) {
 	if op.Started != nil && op.Started.TakeSuccess(response) {
+		kvclient.CountVisitedKeys(op.Ctx, response)
 		return response, nil
 	}
 	if err := checkMayRead(op.Ctx); err != nil {

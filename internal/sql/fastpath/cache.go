@@ -88,7 +88,8 @@ func (c *Cache) getPlan(
 	ownedKey := string(key)
 	built := buildPlan(source, snapshot, memory)
 	built.text = ownedKey[len(appendKeyPrefix(nil, source)):]
-	if built.EstimatedBytes += planBytes + len(key); built.EstimatedBytes <= maxPlanBytes {
+	built.digestText = lexer.FormatDigestText(built.text, source.Mode.ANSIQuotes)
+	if built.EstimatedBytes += planBytes + len(key) + len(built.digestText); built.EstimatedBytes <= maxPlanBytes {
 		c.addPlan(ownedKey, built)
 	}
 	return built

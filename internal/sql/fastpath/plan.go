@@ -20,6 +20,8 @@ type plan struct {
 	catalogVersion uint64
 	// text is the statement with "?" for its parameters.
 	text string
+	// digestText is the result of lexer.FormatDigestText.
+	digestText string
 	// parsed is nil if nothing can be cached. It has only the parameters if the tree is too large to keep.
 	parsed *syntax.Statement
 	// operation is nil if the statement has no template.

@@ -30,6 +30,8 @@ type Session struct {
 	grantsVersion uint64
 
 	pending pendingStatement
+	// digestText belongs to the latest statement.
+	digestText string
 }
 
 type tableGrant struct {
@@ -44,6 +46,9 @@ func (s *Session) Initialize(cache *Cache, session *sqlengine.Session, client my
 	s.pending.call.Initialize(cache.kv, client.Wake)
 }
 
+// GetDigestText returns the latest statement as lexer.FormatDigestText formats it.
+func (s *Session) GetDigestText() string { return s.digestText }
+
 // Query runs a text statement. isTemplate is false if the engine ran it.
 func (s *Session) Query(
 	ctx context.Context, statement []byte, writer *mysqlserver.ResultWriter,
@@ -54,6 +59,7 @@ func (s *Session) Query(
 	var literals []rowcodec.Value
 	if s.session.AllowsPlanCache() && e.reserveValues(source.Text) && e.readShape(&source) {
 		plan := s.cache.getPlan(e.shape, &source, s.cache.watcher.Get(), s.memory)
+		s.digestText = plan.digestText
 		if plan.parsed != nil && plan.parsed.AcceptsParameters(e.values) {
 			if result, err = s.runTemplate(ctx, plan, e, writer); !errors.Is(err, ErrUnsupported) {
 				return result, true, err
@@ -62,6 +68,8 @@ func (s *Session) Query(
 				literals = e.values[:plan.parsed.ParameterCount]
 			}
 		}
+	} else {
+		s.digestText = lexer.FormatDigestText(source.Text, source.Mode.ANSIQuotes)
 	}
 	e.memory.Release(&e.charge)
 	source.Text = string(statement)
@@ -83,6 +91,8 @@ type Statement struct {
 	source  planSource
 	plan    *plan
 	binder  resolve.Binder
+	// digestText is empty until the first execution.
+	digestText string
 }
 
 // Prepare binds text to the current database. It does not validate text.
@@ -122,6 +132,10 @@ func (s *Statement) Describe(ctx context.Context) (parameterKinds []rowcodec.Kin
 func (s *Statement) Execute(
 	ctx context.Context, parameters []rowcodec.Value, writer *mysqlserver.ResultWriter,
 ) (result mysqlserver.Result, isTemplate bool, err error) {
+	if s.digestText == "" {
+		s.digestText = lexer.FormatDigestText(s.source.Text, s.source.Mode.ANSIQuotes)
+	}
+	s.session.digestText = s.digestText
 	e, bound := s.session.acquireExecution(), s.source.PreparedStatement
 	defer e.release()
 	if s.session.session.AllowsPlanCache() && e.reserveValues(bound.Text) {

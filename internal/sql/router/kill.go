@@ -19,7 +19,7 @@ import (
 const prefixClaimTimeout = time.Second
 
 // killListener gives connections ids that are unique in the cluster, and runs the
-// KILL statements that other routers receive for them.
+// KILL statements that other routers receive for them. It also answers requests for the router's activity.
 type killListener struct {
 	controller *controlclient.Client
 	engine     *sqlengine.Engine
@@ -68,6 +68,11 @@ func (l *killListener) pollOnce(ctx context.Context) error {
 		return err
 	}
 	l.prefix.Store(response.Prefix)
+	if request := response.ActivityRequest; request != nil {
+		activity := l.engine.ReadActivity(request)
+		activity.ConnectionPrefix = response.Prefix
+		_ = l.controller.ReportActivity(ctx, activity) // The controller counts a missing answer.
+	}
 	if l.result = nil; response.Request != nil {
 		l.result = &protocol.KillResult{RequestId: response.Request.RequestId}
 		if refusal := sqlerror.From(l.engine.Kill(response.Request)); refusal != nil {

@@ -116,7 +116,8 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	cpu := cpushare.NewScheduler(config.CPU)
 	cpu.RegisterMetrics(config.Metrics)
 	engine, err := sqlengine.New(ctx, sqlengine.Config{
-		KV: kv, Controller: controller, Watcher: watcher, Logger: logger, RootPassword: config.RootPassword,
+		Address: getReportedAddress(config.Listener),
+		KV:      kv, Controller: controller, Watcher: watcher, Logger: logger, RootPassword: config.RootPassword,
 		AllowsRemoteRoot: config.AllowsRemoteRoot, RequiresRootPassword: config.RequiresRootPassword, CPU: cpu,
 	})
 	if err != nil {

@@ -96,7 +96,7 @@ func (s *session) Query(ctx context.Context, text []byte, writer *mysqlserver.Re
 	}
 	ctx = s.startStatement(ctx, classifyStatement(text))
 	result, isTemplate, err := s.fastPath.Query(ctx, text, writer)
-	return result, s.finishStatement(isTemplate, err)
+	return result, s.finishStatement(isTemplate, &result, err)
 }
 
 func (s *session) SkipStatements(statements iter.Seq[[]byte], cause error) {
@@ -108,11 +108,11 @@ func (s *session) Resume(_ context.Context, writer *mysqlserver.ResultWriter) (m
 	if errors.Is(err, fastpath.ErrUnsupported) {
 		return result, mysqlserver.ErrRestart // The engine needs the text and the parameters.
 	}
-	return result, s.finishStatement(true, err)
+	return result, s.finishStatement(true, &result, err)
 }
 
 // finishStatement counts the running statement, unless it is pending, and returns its error.
-func (s *session) finishStatement(isTemplate bool, err error) error {
+func (s *session) finishStatement(isTemplate bool, result *mysqlserver.Result, err error) error {
 	if errors.Is(err, mysqlserver.ErrPending) {
 		return err
 	}
@@ -124,7 +124,9 @@ func (s *session) finishStatement(isTemplate bool, err error) error {
 	if isTemplate {
 		path = pathCached
 	}
-	s.metrics.recordStatement(s.kind, path, time.Since(s.startTime), err)
+	duration := time.Since(s.startTime)
+	s.metrics.recordStatement(s.kind, path, duration, err)
+	s.engine.RecordStatement(s.fastPath.GetDigestText(), duration, result.AffectedRowCount, err)
 	return err
 }
 
@@ -164,5 +166,5 @@ func (s *statement) Execute(ctx context.Context, parameters []rowcodec.Value, wr
 	}
 	ctx = s.session.startStatement(ctx, s.kind)
 	result, isTemplate, err := s.fastPath.Execute(ctx, parameters, writer)
-	return result, s.session.finishStatement(isTemplate, err)
+	return result, s.session.finishStatement(isTemplate, &result, err)
 }

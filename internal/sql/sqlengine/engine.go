@@ -18,10 +18,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
+	"github.com/hotsplit/hotsplit/internal/sql/digest"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
@@ -57,6 +60,8 @@ type Config struct {
 	KV         *txn.Client
 	Controller *controlclient.Client
 	Watcher    *controlclient.Watcher
+	// Address names the router in process lists.
+	Address string
 	// RootPassword applies only if the cluster has no accounts yet. Without one,
 	// root can connect only from a loopback address, unless AllowsRemoteRoot is set.
 	RootPassword     string
@@ -84,6 +89,10 @@ type Engine struct {
 	confirmedVersion     atomic.Uint64 // See EnforceAccounts.
 	requiresRootPassword bool
 	planReuseCount       atomic.Uint64
+	address              string
+	digests              digest.Table
+	slowLogLimiter       *rate.Limiter
+	omittedSlowCount     atomic.Uint64
 	// sessions maps connection ids to *Session.
 	sessions sync.Map
 	// sequences maps table ids to *counterState.
@@ -94,6 +103,7 @@ type Engine struct {
 func New(ctx context.Context, config Config) (*Engine, error) {
 	e := &Engine{kv: config.KV, controller: config.Controller, cpu: config.CPU, watcher: config.Watcher, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), startTime: time.Now()}
 	e.statementMemoryBytes = cmp.Or(config.StatementMemoryBytes, DefaultStatementMemoryBytes)
+	e.address, e.slowLogLimiter = config.Address, rate.NewLimiter(slowLogLinesPerSecond, slowLogBurst)
 	e.requiresRootPassword = config.RequiresRootPassword
 	if err := e.initializeAccounts(ctx, config); err != nil {
 		return nil, err

@@ -26,6 +26,8 @@ func (s *Session) resolveDatabase(snapshot *catalog.Snapshot, name string) (*pro
 	switch grants := s.getGrants(); {
 	case name == "":
 		return nil, errNoDatabase
+	case database == nil && strings.EqualFold(name, performanceSchemaName):
+		return &protocol.Database{Name: performanceSchemaName}, nil
 	case !strings.EqualFold(name, metadata.InformationSchemaName) && !grants.CanSee(name, ""):
 		return nil, grants.NewDatabaseError(name)
 	case isSystemDatabase(name):
@@ -93,6 +95,9 @@ func (x *execution) ResolveSystemTable(name ast.TableName) (*scalar.Relation, er
 	database, table := x.qualifyName(name)
 	switch strings.ToLower(database) {
 	case metadata.InformationSchemaName:
+		if strings.EqualFold(table, clusterProcessTableName) {
+			return x.readClusterProcessTable()
+		}
 		view, err := x.newMetadataView()
 		if err == nil {
 			err = x.checkLockedDefinitions()
@@ -107,6 +112,10 @@ func (x *execution) ResolveSystemTable(name ast.TableName) (*scalar.Relation, er
 			}
 		}
 		return view.GetTable(table)
+	case performanceSchemaName:
+		if strings.EqualFold(table, digestTableName) && x.snapshot.GetDatabase(database) == nil {
+			return x.readDigestTable()
+		}
 	case accounts.DatabaseName:
 		if err := x.confirmKnownAccess(); err != nil {
 			return nil, err

@@ -3,8 +3,6 @@ package sqlengine
 import (
 	"cmp"
 	"context"
-	"regexp"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -13,15 +11,10 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/metadata"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
-
-const maxShownStatementBytes = 1024
-
-// passwordPattern matches from the start of a password clause to the end.
-var passwordPattern = regexp.MustCompile(`(?is)\b(IDENTIFIED|PASSWORD)\b.*`)
 
 // activity is what other sessions may see of a session.
 type activity struct {
@@ -34,6 +27,8 @@ type activity struct {
 	statementCount uint64
 	// startTime is the argument of the latest StartStatement. Only the session itself reads it.
 	startTime time.Time
+	// scannedKeyCount, which is part of ctx, belongs to the latest statement.
+	scannedKeyCount atomic.Uint64
 	// hasWrites says that the latest statement left a transaction with writes open.
 	hasWrites atomic.Bool
 
@@ -63,8 +58,10 @@ func (s *Session) StartStatement(connection context.Context, startTime time.Time
 	a := &s.activity
 	a.startTime = startTime
 	a.statementCount++
+	a.scannedKeyCount.Store(0)
 	a.runningNumber.Store(a.statementCount)
 	if a.setStartTime(startTime); a.ctx == nil || a.ctx.Err() != nil {
+		connection = kvclient.WithKeyCounter(connection, &a.scannedKeyCount)
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.cost = s.engine.cpu.NewStatement()
@@ -92,37 +89,6 @@ func (e *Engine) HasSessions() bool {
 		return true
 	}
 	return false
-}
-
-// listProcesses returns the connections of this router that the account may see.
-func (s *Session) listProcesses() []metadata.Row {
-	seesAll := s.getGrants().Check("", "", accounts.PrivilegeProcess) == nil
-	var rows []metadata.Row
-	for _, entry := range s.engine.sessions.Range {
-		if other := entry.(*Session); seesAll || other.account == s.account {
-			rows = append(rows, other.describeProcess())
-		}
-	}
-	slices.SortFunc(rows, func(left, right metadata.Row) int { return cmp.Compare(left["ID"].(uint32), right["ID"].(uint32)) })
-	return rows
-}
-
-func (s *Session) describeProcess() metadata.Row {
-	a := &s.activity
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	row := metadata.Row{
-		"ID": s.options.ConnectionID, "USER": s.options.User, "HOST": s.options.Host,
-		"COMMAND": "Sleep", "TIME": int(time.Now().Unix() - a.startSecond.Load()), "STATE": "",
-	}
-	if a.database != "" {
-		row["DB"] = a.database
-	}
-	if text := a.text.Load(); text != nil {
-		row["COMMAND"], row["STATE"] = "Query", "executing"
-		row["INFO"] = passwordPattern.ReplaceAllString((*text)[:min(len(*text), maxShownStatementBytes)], "$1 ...")
-	}
-	return row
 }
 
 func (x *execution) kill(node *syntax.Kill) error {

@@ -48,6 +48,7 @@ type settings struct {
 	pipelinesLocks     bool          // See kvclient.TransactionOptions.PipelinesLocks.
 	lockWaitTimeout    time.Duration // Zero selects the default.
 	idleTimeout        time.Duration // Zero until the session sets wait_timeout.
+	slowQueryTime      time.Duration
 	allowsPlanCache    bool
 }
 
@@ -58,7 +59,7 @@ func (s *Session) GetIdleTimeout() time.Duration { return s.settings.idleTimeout
 func newSettings(collation *rowcodec.Collation) settings {
 	result := settings{
 		isAutocommit: true, characteristics: characteristics{isolation: "SERIALIZABLE"}, location: time.UTC,
-		allowsPlanCache: true, collation: collation, resultCharacterSet: collation.CharacterSet,
+		slowQueryTime: defaultSlowQueryTime, allowsPlanCache: true, collation: collation, resultCharacterSet: collation.CharacterSet,
 	}
 	result.setClientCharacterSet(collation.CharacterSet)
 	return result
@@ -120,6 +121,12 @@ func (s *settings) setVariable(name string, value rowcodec.Value) (_ rowcodec.Va
 		s.collation, err = rowcodec.LookupCollation(value.String())
 	case "character_set_client", "character_set_connection", "character_set_results":
 		err = s.setCharacterSet(name, value)
+	case "long_query_time":
+		if value.Kind() == rowcodec.KindString || value.IsNull() {
+			return value, sqlerror.New(sqlerror.WrongVariableValue, "Variable 'long_query_time' can't be set to the value of '%.64s'", value)
+		}
+		value = rowcodec.NewDouble(min(max(value.ToDouble(), 0), maxIdleSeconds))
+		s.slowQueryTime = time.Duration(value.ToDouble() * float64(time.Second))
 	case "max_execution_time":
 		s.queryTimeout = time.Duration(value.Uint()) * time.Millisecond
 	}

@@ -51,7 +51,7 @@ func (s *Session) describeTransaction() metadata.Row {
 	return metadata.Row{
 		"trx_id": uint64(s.options.ConnectionID)<<32 | uint64(uint32(summary.statementNumber)), "trx_state": "RUNNING",
 		"trx_started":         time.Unix(summary.startSecond, 0).UTC(),
-		"trx_mysql_thread_id": s.options.ConnectionID, "trx_query": s.describeProcess()["INFO"],
+		"trx_mysql_thread_id": s.options.ConnectionID, "trx_query": newProcessRow(s.describeProcess())["INFO"],
 		"trx_isolation_level": strings.ReplaceAll(summary.isolation, "-", " "), "trx_is_read_only": summary.isReadOnly,
 		"trx_autocommit_non_locking": 0,
 	}

@@ -6,11 +6,13 @@ import { fetchMessage, History, listPeakValues, mapGroupNames, selectBusiestGrou
 import { setContent } from "./dom.js";
 import { formatCompactNumber, formatDateTime, formatNumber } from "./format.js";
 import { drawHeatMap, rateGradient, shareGradient } from "./heatmap.js";
-import { showEvents, showGroups, showHotValues, showOperators, showStores, showZones } from "./panels.js";
+import { showEvents, showGroups, showHotValues, showOperators, showStatements, showStores, showZones } from "./panels.js";
 import { listAlerts, showAlerts, showSummary } from "./summary.js";
 import { changeView, readView } from "./view.js";
 
 const pollMilliseconds = 500;
+// Each request for the statements goes to all routers.
+const statementPollMilliseconds = 5000;
 // The controller takes a sample each second. Without a new one for this long, the present is unknown.
 const staleMilliseconds = 2500;
 
@@ -126,6 +128,11 @@ function pollNode() {
   updatePage().finally(() => setTimeout(pollNode, pollMilliseconds));
 }
 
+async function pollStatements() {
+  if (!document.hidden) showStatements(await fetchMessage("statements").catch(() => null));
+  setTimeout(pollStatements, statementPollMilliseconds);
+}
+
 // Shows the period that ends at endTime, or the live one if that is not in the past.
 function showPeriod(endTime, duration = view.duration) {
   changeView({ duration, endTime: endTime < getClusterTime() ? endTime : 0 });
@@ -156,3 +163,4 @@ addEventListener("resize", () => overview && renderPage());
 // A request that hangs must not leave old figures on the page.
 setInterval(() => isStale() && renderPage(), pollMilliseconds);
 pollNode();
+pollStatements();

@@ -3,7 +3,7 @@
 import { describeStore } from "./charts.js";
 import { getEventTime, isHighlighted } from "./data.js";
 import { createElement, setContent, setRows } from "./dom.js";
-import { formatCount, formatDateTime, formatNumber, formatShare } from "./format.js";
+import { formatCompactNumber, formatCount, formatDateTime, formatNumber, formatShare } from "./format.js";
 import { describeSpread } from "./summary.js";
 import { formatLocation } from "./view.js";
 
@@ -61,6 +61,23 @@ export function showHotValues(values, note) {
     const detail = value.isUnsplittable ? "cannot be split" : describeSpread(value);
     return createRow("", value.label, formatShare(value.share), detail, bar);
   }), values ? "No value has a noticeable share." : "Unknown.");
+}
+
+// activity is null if it is unknown.
+export function showStatements(activity) {
+  const summaries = activity?.statements ?? [];
+  const totalTime = summaries.reduce((sum, summary) => sum + Number(summary.totalMicroseconds), 0);
+  const missingCount = activity?.missingRouterCount;
+  setContent("statement-note", missingCount ? `without ${formatCount(missingCount, "router")}` : "share of the last minute's time");
+  setRows("statements", summaries.map(({ account, shape, count, totalMicroseconds, scannedKeyCount, errorCount }) => {
+    const share = totalMicroseconds / Math.max(1, totalTime);
+    const detail = [`${account.user}@${account.host}`, formatCount(Number(count), "call"),
+      `${formatCompactNumber(totalMicroseconds / count / 1000)} ms each`,
+      formatCount(Number(scannedKeyCount), "key"), formatCount(Number(errorCount), "error")];
+    const row = createRow("", shape || "(other shapes)", formatShare(share), detail.join(", "), createBar(share));
+    row.title = shape;
+    return row;
+  }), activity ? "None." : "Unknown.");
 }
 
 function createEventRow(event, title) {
