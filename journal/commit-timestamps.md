@@ -28,4 +28,5 @@ and its end. That failed in the first run without any fault. There were four cau
 A table from before cluster version 4 had no version timestamp, so `AS OF` any earlier time returned its current rows. The upgrade now stamps all tables.
 
 After a forward jump of most wall clocks, or of a store without peers, timestamps are a counter until real time
-catches up. Snapshots stay correct, but timestamps no longer approximate wall times. Nothing repairs that yet.
+catches up. Snapshots stay correct, but timestamps no longer approximate wall times. Nothing repairs that yet. `AS OF` is refused meanwhile, because it would miss every write since the jump.
+Once real time has caught up, a time within that interval still shows the state before the jump.

@@ -13,6 +13,7 @@ const (
 	// maxClockOffset is how far a store's physical time may be from the median of its own and its peers'.
 	maxClockOffset = 250 * time.Millisecond
 	// originLifetime is how long a peer's wall time outweighs its later reports that imply a slower clock.
+	// A report that is slower by more than that counts at once, because it shows a corrected clock.
 	originLifetime = 10 * time.Second
 	// ceilingMargin is how far above the clock a new ceiling is, and so how long a restart can wait.
 	ceilingMargin = hlc.Timestamp(250 * time.Millisecond)
@@ -86,7 +87,7 @@ func (n *Node) getOrigin(wallTime int64) int64 {
 func (n *Node) recordWallTime(p *peer, wallTime int64, now time.Time) {
 	origin := n.getOrigin(wallTime)
 	rise := time.Duration(origin - p.clockOrigin)
-	if wallTime == 0 || rise < 0 && now.Sub(p.clockOriginTime) < originLifetime {
+	if wallTime == 0 || rise < 0 && max(-rise, now.Sub(p.clockOriginTime)) < originLifetime {
 		return
 	}
 	if p.clockOrigin, p.clockOriginTime = origin, now; rise > maxClockOffset/2 {

@@ -11,11 +11,20 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 )
 
-// maxClockLag is how long a query of the recent past waits for the stores' clocks to reach its time.
-const maxClockLag = time.Second
+const (
+	// maxClockLag is how long a query of the recent past waits for the stores' clocks to reach its time.
+	maxClockLag = time.Second
+	// maxClockLead is how far timestamps may be ahead of the router's wall clock. Beyond it, they do not date the commits.
+	maxClockLead = time.Second
+)
 
 // RunPastQuery is RunQuery as of timestamp. The tables that body reads must have had their versions since then. It delays no write.
 func (c *Reader) RunPastQuery(ctx context.Context, timestamp hlc.Timestamp, body func(context.Context, *ReadSet) error) error {
+	if lead := time.Until(c.Config.Pool.GetClock().Get().ToTime()); lead > maxClockLead {
+		return sqlerror.New(sqlerror.WrongArguments,
+			"AS OF TIMESTAMP: commit timestamps are %v ahead of this router's clock; correct that clock, or wait that long if the stores' clocks were wrong",
+			lead.Round(time.Second))
+	}
 	op := kvclient.Operation{Ctx: ctx, Deadline: time.Now().Add(maxClockLag)}
 	for timestamp > c.Config.Pool.GetClock().Get() {
 		c.IsAnyStoreReachable() // Its answer raises the clock.

@@ -92,6 +92,14 @@ func (s *Session) newUnknownTableError(name ast.TableName) error {
 
 // ResolveSystemTable implements query.Tables.
 func (x *execution) ResolveSystemTable(name ast.TableName) (*scalar.Relation, error) {
+	relation, err := x.readSystemTable(name)
+	if relation != nil && x.isPastQuery() {
+		return nil, sqlerror.New(sqlerror.NotSupported, "AS OF TIMESTAMP cannot read a system table, which has no history")
+	}
+	return relation, err
+}
+
+func (x *execution) readSystemTable(name ast.TableName) (*scalar.Relation, error) {
 	database, table := x.qualifyName(name)
 	switch strings.ToLower(database) {
 	case metadata.InformationSchemaName:

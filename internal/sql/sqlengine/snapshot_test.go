@@ -2,7 +2,9 @@ package sqlengine
 
 import (
 	"testing"
+	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
@@ -129,4 +131,10 @@ func TestPastQueries(t *testing.T) {
 	c.expect(query+"FOR SHARE", "error 1235", past)
 	c.expect(query+"WHERE id IN (SELECT id FROM t)", "error 1235", past)
 	c.expect("INSERT INTO t SELECT * FROM t AS OF TIMESTAMP ?", "error 1235", past)
+	c.expect("SELECT * FROM information_schema.schemata AS OF TIMESTAMP ?", "error 1235", past)
+
+	// A forward jump of most wall clocks leaves the timestamps ahead, so the delete seems not to have happened yet.
+	c.engine.kv.Config.Pool.GetClock().Raise(hlc.FromTime(time.Now().Add(time.Hour)))
+	c.mustRun("DELETE FROM t")
+	c.expect(query, "error 1210", getTime())
 }
