@@ -29,6 +29,11 @@ The first version only failed the holder. mydumper 0.10 with `-B` sends nothing 
 
 A dead router's publication expires after a minute. A worker that starts later is unprotected, as in MySQL once the lock's connection is lost.
 
+## `WRITE` locks stay refused outside dumps
+
+For some minutes every `WRITE` lock was accepted. The script of an earlier bug then failed: an application takes that lock as a mutex, also for work outside the database,
+and learns of a break only at its next statement. Failing the other writers instead would let one forgotten session stop a sale. So the lock still gets 1235, except after a dump's header.
+
 ## Measured
 
 One run on four shared CPUs: three stores, 10 partitions, the peak of a sale of 3,000 requests/s. Six of six dumps by mydumper with four threads, three of them with

@@ -159,7 +159,7 @@ func TestWritesPassLockOfKilledRouter(t *testing.T) {
 	const writerCount, incrementCount = 8, 5
 	f := startShop(t, cluster.Options{RouterCount: 2})
 	f.Execute(f.db, "INSERT INTO order_items VALUES (7, 1, 1, 0)")
-	f.Execute(f.OpenDatabase(1, "shop"), "LOCK TABLES order_items WRITE")
+	f.Execute(f.OpenDatabase(1, "shop"), "SET unique_checks = 0", "LOCK TABLES order_items WRITE")
 	f.Routers[1].Kill()
 	var writers sync.WaitGroup
 	for range writerCount {
@@ -172,6 +172,6 @@ func TestWritesPassLockOfKilledRouter(t *testing.T) {
 		})
 	}
 	writers.Wait()
-	output := f.runTool("LOCK TABLES order_items WRITE; SELECT quantity FROM order_items; UNLOCK TABLES", "mariadb", "--skip-column-names", "shop")
+	output := f.runTool("SET unique_checks = 0; LOCK TABLES order_items WRITE; SELECT quantity FROM order_items; UNLOCK TABLES", "mariadb", "--skip-column-names", "shop")
 	require.Equal(t, fmt.Sprint(writerCount*incrementCount), strings.TrimSpace(output))
 }

@@ -19,7 +19,7 @@ var (
 	errSnapshotChanged = sqlerror.New(sqlerror.Retryable,
 		"rows that were read under LOCK TABLES or WITH CONSISTENT SNAPSHOT have changed, because neither blocks writers; pause the writes and retry, or use hotsplit backup")
 	errExclusiveTableLock = sqlerror.New(sqlerror.NotSupported,
-		"LOCK TABLES ... WRITE cannot block other sessions before cluster version 4; use a transaction or GET_LOCK, or SET foreign_key_checks = 0 to load a dump into tables that nobody else uses")
+		"LOCK TABLES ... WRITE cannot block other sessions for more than 1 s; use a transaction or GET_LOCK, or SET foreign_key_checks = 0 to load a dump into tables that nobody else uses")
 	errUnprotectedAccess = sqlerror.New(sqlerror.NotSupported,
 		"LOCK TABLES blocks no other session before cluster version 4, so reads and writes under it must share one transaction; not applied, use BEGIN and COMMIT, or SET autocommit = 0")
 )

@@ -29,7 +29,7 @@ func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
 		return x.unlockGlobally()
 	case kind == syntax.FlushWithReadLock && (!canLock || x.tableLock != nil):
 		return syntax.NewUnsupportedError("FLUSH TABLES WITH READ LOCK until the upgrade to cluster version 4 has ended")
-	case statement.HasWriteLock() && !canLock && !x.isLoadingDump():
+	case statement.HasWriteLock() && !x.isLoadingDump():
 		return errExclusiveTableLock
 	case kind == syntax.LockTables && x.lockedTables != nil:
 		if err := x.unlockTables(x.ctx, commit); err != nil {

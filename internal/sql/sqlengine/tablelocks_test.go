@@ -10,6 +10,9 @@ import (
 
 func testTableLocks(t *testing.T, f *fixture, c *client) {
 	other := createPair(t, f, c)
+	c.expect("LOCK TABLES a WRITE", "error 1235")
+	c.mustRun("SET unique_checks = 0")
+	other.mustRun("SET unique_checks = 0")
 	const read, update = "SELECT n FROM a", "UPDATE a SET n = n + 1"
 	locks := []string{"LOCK TABLES a READ", "LOCK TABLES b READ, a WRITE", "FLUSH TABLES a WITH READ LOCK", "FLUSH TABLES WITH READ LOCK"}
 	for index, lock := range locks {
