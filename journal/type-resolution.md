@@ -28,10 +28,29 @@ Result types and the conversions of comparands are still in `scalar`.
 ## Where we do not follow MySQL
 
 After `SET s = ?` has run with an integer, MySQL stores `'00123'` as `123`. It reads a bound `'10:00:00'` in `TIME(?)` as the date 2010-00-00. It misses
-`t IN (?, ?)` where `t = ?` matches. `test/parametersweep/cases_test.go` shows each. We now do follow its truncation of `n * (? / ?)`, because keeping the
+`t IN (?, ?)` where `t = ?` matches; we compare text only for a computed `TIME`, as for literals. We now do follow its truncation of `n * (? / ?)`, because keeping the
 fraction needed a double, which rounded a `BIGINT`.
 
 ## Generated statements
 
-The first run differed in 123 of 3,200 statements of depth 1, mostly by the first two of those behaviours. After one round of fixes, and with those two
-excluded, 53 of 4,000 of depth 2 differed. Most of the rest bind a number and text to one placeholder, or are collation errors of MySQL.
+The first run differed in 123 of 3,200 statements of depth 1. After two rounds of fixes, 147 of 16,000 of depth 2 differed. Removing executions from each
+until it passed showed these causes:
+
+| Cause | Fix |
+|---|---|
+| Wrong guess: `GREATEST(?, ?, 2)` is text. It is unresolved, and takes its context's type | It is a generic operation of its first two arguments |
+| Wrong guess: an assigned value never makes MySQL prepare again | It changes the other placeholders' types, and keeps its own value |
+| A string was converted between text and bytes before the types were checked | After |
+| MySQL keeps the bound value beside the type, and reads text or an integer from it | `Bind` widens only if the text is the same. Otherwise the compiler casts, and keeps the value |
+| `TIMEDIFF`, JSON and character counts see the branch that a conditional selects in its own type | `Expression.selected` |
+| A derived table, subquery or `LAG` pads a decimal, and a text column of a `UNION` does not | Each asks for the value that it stores |
+
+Text that an earlier execution's numeric type cannot hold resets the types. Following MySQL there needed every conversion to read the bound string.
+
+Tried and undone: rounding the numbers in `(a, b) IN ((1.5, 1), ...)` to the integer type of `a`, as MySQL does in all plans. `DELETE` then removes a row
+that `=` does not match, and MariaDB does not round. Not tried: leaving a string with `Z` unconverted as MySQL does, because `? + INTERVAL 1 DAY` would lose
+the time of day without an error.
+
+`documentedDifferences` in `test/parametersweep` has each remaining form with a statement on which MySQL contradicts itself. Beside those,
+no statement of seeds 1 to 8 differs. Five sets of 20,000 fresh statements, each run after the fixes for the one before, had 39, 17, 24, 13 and 17 differences.
+In most of the last, only MySQL fails, as for `-?` beside an unsigned number, or makes a binary string of a number in JSON.

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // listLastResults returns the rows of the last execution in MySQL, and in hotsplit with and without the plan cache.
@@ -45,4 +47,20 @@ func TestMySQLComparesEmptyRowSubqueryByPlan(t *testing.T) {
 	c := startServers(t)(t, "emptyrow")
 	const query = "SELECT (NULL, NULL) <=> (SELECT i, b FROM t WHERE i = 5), (NULL, NULL) <=> (SELECT i, b FROM t WHERE FALSE)"
 	assert.Equal(t, []string{"1|0", "1|1", "1|1"}, c.listLastResults(parseCase(t, query)))
+}
+
+func TestNestedMixedParametersDiffer(t *testing.T) {
+	c := startServers(t)(t, "digits")
+	for _, line := range []string{
+		"UPDATE t SET x = CAST(? AS CHAR) WHERE id = ? <- TIMESTAMP '2024-03-05 10:00:00'; 1e0",
+		"UPDATE t SET l = COALESCE(?, ?) WHERE id = ? <- 'é '; _binary'abc'; 1",
+		"UPDATE t SET s = i / ? <- '9007199254740993'",
+	} {
+		knownissue.Expect(t, "nested_mixed_parameters_differ", func() error {
+			if err := c.checkCase(parseCase(t, line)); err != nil {
+				return knownissue.NewViolation("%s: %v", line, err)
+			}
+			return nil
+		})
+	}
 }

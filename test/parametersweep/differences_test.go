@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-// documentedDifferences holds the forms of "Bound parameters" and "JSON" in docs/sql.md. In each, MySQL loses a value
+// documentedDifferences holds the forms of "Bound parameters" and "Values that MySQL alters" in docs/sql.md. In each, MySQL loses a value
 // and contradicts itself: it has the right result for control, the same statement after another execution or in another form.
 var documentedDifferences = []struct {
 	// pattern matches testCase.String.
@@ -47,9 +47,19 @@ var documentedDifferences = []struct {
 		"SELECT ADDDATE(CONCAT(NULLIF(d3, ?)), 1) FROM t WHERE id = 1 <- NULL",
 	},
 	{
-		regexp.MustCompile(`((GREATEST|LEAST|NULLIF)\(\?, \?|\(\?, id\)).*\+01:00'`),
+		regexp.MustCompile(`((GREATEST|LEAST|NULLIF)\(\?, \?|\(\?, id\)|\(\? +(NOT )?(BETWEEN|IN|[<=>]+) \(?\?).*\+01:00'`),
 		"SELECT GREATEST(?, ?, ts) FROM t WHERE id = 1 <- '2024-03-05 11:00:00+01:00'; DATE '2024-03-05'",
 		"SELECT GREATEST(ts, ?, ?) FROM t WHERE id = 1 <- '2024-03-05 11:00:00+01:00'; DATE '2024-03-05'",
+	},
+	{
+		regexp.MustCompile(`(IF\(.*, \?, \?\)|THEN \? +END|THEN \? ELSE \? END) LIKE|LIKE IF\(.*, \?, \?\)`),
+		"SELECT IF(id = 1, ?, ?) LIKE 'abc' FROM t WHERE id = 1 <- 'ABC'; 'b'",
+		"SELECT IF(id = 1, ?, ?) = 'abc' FROM t WHERE id = 1 <- 'ABC'; 'b'",
+	},
+	{
+		regexp.MustCompile(`[-+] YEAR\(|YEAR\([\w?]+\) [-+]|BETWEEN YEAR\(`),
+		"SELECT YEAR(dt) + ? FROM t WHERE id = 1 <- '1.5'",
+		"SELECT YEAR(dt) + ? FROM t WHERE id = 1 <- 1.50",
 	},
 	{
 		regexp.MustCompile(`'abc'.*\bl\b.*'é '`),

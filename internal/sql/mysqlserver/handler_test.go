@@ -209,7 +209,7 @@ type testStatement struct {
 	text    string
 }
 
-func (*testStatement) GetTypeBytes() int { return 0 }
+func (s *testStatement) GetTypeBytes() int { return strings.Count(s.text, "large types") << 20 }
 
 func (s *testStatement) GetParameterKinds() []rowcodec.Kind {
 	return make([]rowcodec.Kind, strings.Count(s.text, "?"))

@@ -34,6 +34,12 @@ func TestRefusedExecutionSetsTypesAndConsumesLongData(t *testing.T) {
 	}
 }
 
+func TestParameterTypesAreCharged(t *testing.T) {
+	client := startTestServer(t, Config{Memory: memorybudget.New(256 << 10)}).logInRaw(0)
+	client.sendCommand(commandPrepare, "large types")
+	client.requireError(sqlerror.CapacityExceeded)
+}
+
 func TestStalledPacketReleasesItsMemory(t *testing.T) {
 	budget := memorybudget.New(1 << 30)
 	server := startTestServer(t, Config{Memory: budget, ReadTimeout: 10 * time.Millisecond})

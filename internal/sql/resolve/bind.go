@@ -89,7 +89,7 @@ func (b *Binder) Bind(values []rowcodec.Value, location *time.Location) (actsAsL
 // losesText reports whether an earlier execution has made a number or time of a text placeholder whose value is none.
 func (b *Binder) losesText(values []rowcodec.Value, location *time.Location) bool {
 	for index, parameter := range b.current {
-		if parameter.origin == originValue && !parameter.Kind.IsString() && b.derived[index].Kind.IsString() &&
+		if !parameter.Kind.IsString() && b.derived[index].Kind.IsString() && parameter.HasStaticType() &&
 			parameter.parseValue(values[index], location).Kind().IsString() {
 			return true
 		}

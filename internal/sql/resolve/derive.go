@@ -42,7 +42,7 @@ type Pass struct {
 	Parameters Parameters
 	// ListTypes returns the type of each column of an operand or row whose own type is resolved.
 	ListTypes func(operand ast.Expr) []Type
-	// IsComputedTime reports whether a resolved operand is a TIME other than a stored column.
+	// IsComputedTime reports whether a resolved operand is a TIME other than a stored column or a placeholder.
 	IsComputedTime func(operand ast.Expr) bool
 }
 

@@ -245,6 +245,11 @@ func (a *Aggregate) defineVariance(isSample, takesRoot bool) {
 func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.Call) {
 	a.operands = c.CompileArguments(node, 1, anyCount)
 	arguments := slices.Clone(a.operands)
+	for index, argument := range arguments {
+		if len(node.OrderBy) > 0 && argument.isFloating() && argument.uncast != nil && !argument.IsConstant() {
+			a.operands[index] = newUnaryFunction(argument.Type, argument, argument.Cast) // MySQL sorts stored doubles.
+		}
+	}
 	a.argumentCount, a.isDistinct, a.Type = len(a.operands), node.IsDistinct, c.unifyStrings(a.operands)
 	for _, item := range node.OrderBy {
 		key := c.Compile(item.Expr)

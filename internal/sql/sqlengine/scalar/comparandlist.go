@@ -71,7 +71,11 @@ func (c Compiler) checkCollations(operands []*Expression) {
 
 // unifyListCollation gives the string operands[0], in place, the collation that all operands compare in.
 func (c Compiler) unifyListCollation(operands []*Expression) {
-	if collation := c.resolveCollation(operands); collation != operands[0].Collation {
+	collation := c.resolveCollation(operands)
+	if slices.ContainsFunc(operands, func(operand *Expression) bool {
+		pairType, _ := getStringType(operands[0].Type, operand.Type)
+		return pairType.Collation != collation
+	}) {
 		stringType := newStringType(collation, coercibilityExplicit)
 		operands[0] = newUnaryFunction(stringType, operands[0], stringType.Cast)
 	}

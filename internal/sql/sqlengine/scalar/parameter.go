@@ -41,7 +41,11 @@ func (c Compiler) listOperandTypes(operand ast.Expr) []resolve.Type {
 }
 
 func (c Compiler) isComputedTime(operand ast.Expr) bool {
-	return c.listOperandTypes(operand)[0].Kind == rowcodec.KindTime && !c.compiledOperands[ast.StripParentheses(operand)][0].isColumn()
+	if c.listOperandTypes(operand)[0].Kind != rowcodec.KindTime {
+		return false
+	}
+	compiled := c.compiledOperands[ast.StripParentheses(operand)][0]
+	return !compiled.isColumn() && !compiled.isParameter
 }
 
 // takeCompiledOperand returns nil unless listOperandTypes has compiled node.
@@ -96,7 +100,10 @@ func (c Compiler) compileParameter(node *ast.Parameter) *Expression {
 		staticType = bytesType
 	case input.Kind != parameter.Kind && input.Kind != rowcodec.KindNull:
 		cast := c.newParameterCast(input, parameter.Type)
-		cast.Type, cast.boundValue = staticType, input
+		if cast.Type, cast.boundValue = staticType, input; parameter.Kind == rowcodec.KindDouble && input.Kind.IsNumber() ||
+			input.Kind == rowcodec.KindDate {
+			cast.uncast = input
+		}
 		return cast
 	}
 	input.Type = staticType
