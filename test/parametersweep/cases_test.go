@@ -64,3 +64,13 @@ func TestNestedMixedParametersDiffer(t *testing.T) {
 		})
 	}
 }
+
+func TestMySQLGroupsNULCharactersByPlan(t *testing.T) {
+	c := startServers(t)(t, "nulgroups")
+	for _, server := range []*client{c.reference, c.cached, c.uncached} {
+		server.mustExecute("CREATE TABLE n (id INT PRIMARY KEY, v VARCHAR(9) COLLATE utf8mb4_unicode_ci)", `INSERT INTO n VALUES (1, 'a'), (2, 'a \0')`)
+	}
+	for hint, expectedInMySQL := range map[string]string{"": "1,1", "SQL_BIG_RESULT": "2"} {
+		assert.Equal(t, []string{expectedInMySQL, "2", "2"}, c.listLastResults(parseCase(t, "SELECT "+hint+" COUNT(*) FROM n GROUP BY v")))
+	}
+}
