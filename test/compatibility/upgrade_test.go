@@ -87,6 +87,9 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	require.NoError(t, err)
 	defer reader.Close()
 	require.Equal(t, fmt.Sprintln(rowCount), queryText(t, reader, "SELECT COUNT(*) FROM t"))
+	// The rows have no timestamps, so they would appear at any time.
+	_, err = reader.Exec("SELECT COUNT(*) FROM t AS OF TIMESTAMP NOW() - INTERVAL 1 DAY")
+	require.ErrorContains(t, err, "Error 1412")
 	runCommand(t, c, "check")
 	verifyOldBinaryIsRefused(t, c, oldBinary)
 }
