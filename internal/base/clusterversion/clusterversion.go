@@ -31,6 +31,7 @@ const (
 	// It keeps AUTO_INCREMENT counters in partitions, and accepts AUTO_ID_CACHE.
 	// It can list prepared transactions, and resolves old increments with TransactionStep.SkipsNoIncrement.
 	// It replicates table locks.
+	// It stores account limits and the values of SET GLOBAL.
 	V4 Version = 4
 
 	// Oldest is the lowest version beside whose nodes this binary runs.

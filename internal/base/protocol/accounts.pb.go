@@ -23,10 +23,12 @@ const (
 
 // AccountList is the content of Catalog.privileges, after a format header.
 type AccountList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Accounts      []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Accounts []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// The results of SET GLOBAL, sorted by name.
+	GlobalVariables []*GlobalVariable `protobuf:"bytes,2,rep,name=global_variables,json=globalVariables,proto3" json:"global_variables,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AccountList) Reset() {
@@ -66,6 +68,201 @@ func (x *AccountList) GetAccounts() []*Account {
 	return nil
 }
 
+func (x *AccountList) GetGlobalVariables() []*GlobalVariable {
+	if x != nil {
+		return x.GlobalVariables
+	}
+	return nil
+}
+
+// GlobalVariable is the value of a system variable in a new session.
+type GlobalVariable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GlobalVariable) Reset() {
+	*x = GlobalVariable{}
+	mi := &file_accounts_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GlobalVariable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GlobalVariable) ProtoMessage() {}
+
+func (x *GlobalVariable) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GlobalVariable.ProtoReflect.Descriptor instead.
+func (*GlobalVariable) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GlobalVariable) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GlobalVariable) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+// AccountLimits has zero for no limit.
+type AccountLimits struct {
+	state                    protoimpl.MessageState `protogen:"open.v1"`
+	MaxConnectionCount       uint32                 `protobuf:"varint,1,opt,name=max_connection_count,json=maxConnectionCount,proto3" json:"max_connection_count,omitempty"`
+	MaxStatementMicroseconds uint64                 `protobuf:"varint,2,opt,name=max_statement_microseconds,json=maxStatementMicroseconds,proto3" json:"max_statement_microseconds,omitempty"`
+	// Of each store's CPU time, for bulk reads.
+	MaxStorePercent uint32 `protobuf:"varint,3,opt,name=max_store_percent,json=maxStorePercent,proto3" json:"max_store_percent,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AccountLimits) Reset() {
+	*x = AccountLimits{}
+	mi := &file_accounts_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountLimits) ProtoMessage() {}
+
+func (x *AccountLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountLimits.ProtoReflect.Descriptor instead.
+func (*AccountLimits) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AccountLimits) GetMaxConnectionCount() uint32 {
+	if x != nil {
+		return x.MaxConnectionCount
+	}
+	return 0
+}
+
+func (x *AccountLimits) GetMaxStatementMicroseconds() uint64 {
+	if x != nil {
+		return x.MaxStatementMicroseconds
+	}
+	return 0
+}
+
+func (x *AccountLimits) GetMaxStorePercent() uint32 {
+	if x != nil {
+		return x.MaxStorePercent
+	}
+	return 0
+}
+
+// ConnectionCounts has one router's connections of the accounts with a max_connection_count.
+// The controller answers with the sums of all other routers, in the same order.
+type ConnectionCounts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random for each start of a router.
+	RouterNonce uint64 `protobuf:"fixed64,1,opt,name=router_nonce,json=routerNonce,proto3" json:"router_nonce,omitempty"`
+	// Orders the reports of a router.
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Identify the accounts.
+	AccountKeys   []string `protobuf:"bytes,3,rep,name=account_keys,json=accountKeys,proto3" json:"account_keys,omitempty"`
+	Counts        []uint32 `protobuf:"varint,4,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConnectionCounts) Reset() {
+	*x = ConnectionCounts{}
+	mi := &file_accounts_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConnectionCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConnectionCounts) ProtoMessage() {}
+
+func (x *ConnectionCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConnectionCounts.ProtoReflect.Descriptor instead.
+func (*ConnectionCounts) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ConnectionCounts) GetRouterNonce() uint64 {
+	if x != nil {
+		return x.RouterNonce
+	}
+	return 0
+}
+
+func (x *ConnectionCounts) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ConnectionCounts) GetAccountKeys() []string {
+	if x != nil {
+		return x.AccountKeys
+	}
+	return nil
+}
+
+func (x *ConnectionCounts) GetCounts() []uint32 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
 // Account is a user or a role. A role is an account that was created locked.
 type Account struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -79,14 +276,15 @@ type Account struct {
 	Grants       []*PrivilegeGrant `protobuf:"bytes,6,rep,name=grants,proto3" json:"grants,omitempty"`
 	Roles        []*RoleGrant      `protobuf:"bytes,7,rep,name=roles,proto3" json:"roles,omitempty"`
 	// The account is locked, and logins skip it. Its host is a subnet, which cluster version 1 never matched.
-	IsDormant     bool `protobuf:"varint,8,opt,name=is_dormant,json=isDormant,proto3" json:"is_dormant,omitempty"`
+	IsDormant     bool           `protobuf:"varint,8,opt,name=is_dormant,json=isDormant,proto3" json:"is_dormant,omitempty"`
+	Limits        *AccountLimits `protobuf:"bytes,9,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_accounts_proto_msgTypes[1]
+	mi := &file_accounts_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -98,7 +296,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[1]
+	mi := &file_accounts_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -111,7 +309,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{1}
+	return file_accounts_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Account) GetUser() string {
@@ -170,6 +368,13 @@ func (x *Account) GetIsDormant() bool {
 	return false
 }
 
+func (x *Account) GetLimits() *AccountLimits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
 // PrivilegeGrant covers a table, a database if table is empty, or everything if both are.
 type PrivilegeGrant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -184,7 +389,7 @@ type PrivilegeGrant struct {
 
 func (x *PrivilegeGrant) Reset() {
 	*x = PrivilegeGrant{}
-	mi := &file_accounts_proto_msgTypes[2]
+	mi := &file_accounts_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +401,7 @@ func (x *PrivilegeGrant) String() string {
 func (*PrivilegeGrant) ProtoMessage() {}
 
 func (x *PrivilegeGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[2]
+	mi := &file_accounts_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +414,7 @@ func (x *PrivilegeGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrivilegeGrant.ProtoReflect.Descriptor instead.
 func (*PrivilegeGrant) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{2}
+	return file_accounts_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PrivilegeGrant) GetDatabase() string {
@@ -244,7 +449,7 @@ type RoleGrant struct {
 
 func (x *RoleGrant) Reset() {
 	*x = RoleGrant{}
-	mi := &file_accounts_proto_msgTypes[3]
+	mi := &file_accounts_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +461,7 @@ func (x *RoleGrant) String() string {
 func (*RoleGrant) ProtoMessage() {}
 
 func (x *RoleGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[3]
+	mi := &file_accounts_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +474,7 @@ func (x *RoleGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoleGrant.ProtoReflect.Descriptor instead.
 func (*RoleGrant) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{3}
+	return file_accounts_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RoleGrant) GetUser() string {
@@ -297,9 +502,22 @@ var File_accounts_proto protoreflect.FileDescriptor
 
 const file_accounts_proto_rawDesc = "" +
 	"\n" +
-	"\x0eaccounts.proto\x12\bhotsplit\"<\n" +
+	"\x0eaccounts.proto\x12\bhotsplit\"\x81\x01\n" +
 	"\vAccountList\x12-\n" +
-	"\baccounts\x18\x01 \x03(\v2\x11.hotsplit.AccountR\baccounts\"\xfa\x01\n" +
+	"\baccounts\x18\x01 \x03(\v2\x11.hotsplit.AccountR\baccounts\x12C\n" +
+	"\x10global_variables\x18\x02 \x03(\v2\x18.hotsplit.GlobalVariableR\x0fglobalVariables\":\n" +
+	"\x0eGlobalVariable\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xab\x01\n" +
+	"\rAccountLimits\x120\n" +
+	"\x14max_connection_count\x18\x01 \x01(\rR\x12maxConnectionCount\x12<\n" +
+	"\x1amax_statement_microseconds\x18\x02 \x01(\x04R\x18maxStatementMicroseconds\x12*\n" +
+	"\x11max_store_percent\x18\x03 \x01(\rR\x0fmaxStorePercent\"\x8c\x01\n" +
+	"\x10ConnectionCounts\x12!\n" +
+	"\frouter_nonce\x18\x01 \x01(\x06R\vrouterNonce\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
+	"\faccount_keys\x18\x03 \x03(\tR\vaccountKeys\x12\x16\n" +
+	"\x06counts\x18\x04 \x03(\rR\x06counts\"\xab\x02\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x0e\n" +
@@ -309,7 +527,8 @@ const file_accounts_proto_rawDesc = "" +
 	"\x06grants\x18\x06 \x03(\v2\x18.hotsplit.PrivilegeGrantR\x06grants\x12)\n" +
 	"\x05roles\x18\a \x03(\v2\x13.hotsplit.RoleGrantR\x05roles\x12\x1d\n" +
 	"\n" +
-	"is_dormant\x18\b \x01(\bR\tisDormant\"b\n" +
+	"is_dormant\x18\b \x01(\bR\tisDormant\x12/\n" +
+	"\x06limits\x18\t \x01(\v2\x17.hotsplit.AccountLimitsR\x06limits\"b\n" +
 	"\x0ePrivilegeGrant\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -333,22 +552,27 @@ func file_accounts_proto_rawDescGZIP() []byte {
 	return file_accounts_proto_rawDescData
 }
 
-var file_accounts_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_accounts_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_accounts_proto_goTypes = []any{
-	(*AccountList)(nil),    // 0: hotsplit.AccountList
-	(*Account)(nil),        // 1: hotsplit.Account
-	(*PrivilegeGrant)(nil), // 2: hotsplit.PrivilegeGrant
-	(*RoleGrant)(nil),      // 3: hotsplit.RoleGrant
+	(*AccountList)(nil),      // 0: hotsplit.AccountList
+	(*GlobalVariable)(nil),   // 1: hotsplit.GlobalVariable
+	(*AccountLimits)(nil),    // 2: hotsplit.AccountLimits
+	(*ConnectionCounts)(nil), // 3: hotsplit.ConnectionCounts
+	(*Account)(nil),          // 4: hotsplit.Account
+	(*PrivilegeGrant)(nil),   // 5: hotsplit.PrivilegeGrant
+	(*RoleGrant)(nil),        // 6: hotsplit.RoleGrant
 }
 var file_accounts_proto_depIdxs = []int32{
-	1, // 0: hotsplit.AccountList.accounts:type_name -> hotsplit.Account
-	2, // 1: hotsplit.Account.grants:type_name -> hotsplit.PrivilegeGrant
-	3, // 2: hotsplit.Account.roles:type_name -> hotsplit.RoleGrant
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: hotsplit.AccountList.accounts:type_name -> hotsplit.Account
+	1, // 1: hotsplit.AccountList.global_variables:type_name -> hotsplit.GlobalVariable
+	5, // 2: hotsplit.Account.grants:type_name -> hotsplit.PrivilegeGrant
+	6, // 3: hotsplit.Account.roles:type_name -> hotsplit.RoleGrant
+	2, // 4: hotsplit.Account.limits:type_name -> hotsplit.AccountLimits
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_accounts_proto_init() }
@@ -362,7 +586,7 @@ func file_accounts_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_accounts_proto_rawDesc), len(file_accounts_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

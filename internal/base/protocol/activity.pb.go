@@ -29,6 +29,8 @@ const (
 	// Those that finished in the last 30 to 60 s.
 	ActivityKind_ACTIVITY_RECENT_STATEMENTS ActivityKind = 1
 	ActivityKind_ACTIVITY_PROCESSES         ActivityKind = 2
+	// No rows. A router answers once it has loaded ActivityRequest.privileges_version.
+	ActivityKind_ACTIVITY_ACCOUNTS_VERSION ActivityKind = 3
 )
 
 // Enum value maps for ActivityKind.
@@ -37,11 +39,13 @@ var (
 		0: "ACTIVITY_TOTAL_STATEMENTS",
 		1: "ACTIVITY_RECENT_STATEMENTS",
 		2: "ACTIVITY_PROCESSES",
+		3: "ACTIVITY_ACCOUNTS_VERSION",
 	}
 	ActivityKind_value = map[string]int32{
 		"ACTIVITY_TOTAL_STATEMENTS":  0,
 		"ACTIVITY_RECENT_STATEMENTS": 1,
 		"ACTIVITY_PROCESSES":         2,
+		"ACTIVITY_ACCOUNTS_VERSION":  3,
 	}
 )
 
@@ -79,10 +83,11 @@ type ActivityRequest struct {
 	// If set, only this account's rows.
 	Account *AccountIdentity `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
 	// The controller sets these two. A router sums the shapes beyond row_limit, and counts the processes beyond it.
-	RequestId     uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	RowLimit      uint32 `protobuf:"varint,4,opt,name=row_limit,json=rowLimit,proto3" json:"row_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId         uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RowLimit          uint32 `protobuf:"varint,4,opt,name=row_limit,json=rowLimit,proto3" json:"row_limit,omitempty"`
+	PrivilegesVersion uint64 `protobuf:"varint,5,opt,name=privileges_version,json=privilegesVersion,proto3" json:"privileges_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ActivityRequest) Reset() {
@@ -139,6 +144,13 @@ func (x *ActivityRequest) GetRequestId() uint64 {
 func (x *ActivityRequest) GetRowLimit() uint32 {
 	if x != nil {
 		return x.RowLimit
+	}
+	return 0
+}
+
+func (x *ActivityRequest) GetPrivilegesVersion() uint64 {
+	if x != nil {
+		return x.PrivilegesVersion
 	}
 	return 0
 }
@@ -579,13 +591,14 @@ var File_activity_proto protoreflect.FileDescriptor
 
 const file_activity_proto_rawDesc = "" +
 	"\n" +
-	"\x0eactivity.proto\x12\bhotsplit\"\xae\x01\n" +
+	"\x0eactivity.proto\x12\bhotsplit\"\xdd\x01\n" +
 	"\x0fActivityRequest\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hotsplit.ActivityKindR\x04kind\x123\n" +
 	"\aaccount\x18\x02 \x01(\v2\x19.hotsplit.AccountIdentityR\aaccount\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x1b\n" +
-	"\trow_limit\x18\x04 \x01(\rR\browLimit\"I\n" +
+	"\trow_limit\x18\x04 \x01(\rR\browLimit\x12-\n" +
+	"\x12privileges_version\x18\x05 \x01(\x04R\x11privilegesVersion\"I\n" +
 	"\x0fAccountIdentity\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x0e\n" +
@@ -627,11 +640,12 @@ const file_activity_proto_rawDesc = "" +
 	"\x04text\x18\a \x01(\tR\x04text\x12\x14\n" +
 	"\x05shape\x18\b \x01(\tR\x05shape\x12*\n" +
 	"\x11scanned_key_count\x18\t \x01(\x04R\x0fscannedKeyCount\"\x18\n" +
-	"\x16ReportActivityResponse*e\n" +
+	"\x16ReportActivityResponse*\x84\x01\n" +
 	"\fActivityKind\x12\x1d\n" +
 	"\x19ACTIVITY_TOTAL_STATEMENTS\x10\x00\x12\x1e\n" +
 	"\x1aACTIVITY_RECENT_STATEMENTS\x10\x01\x12\x16\n" +
-	"\x12ACTIVITY_PROCESSES\x10\x02B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\x12ACTIVITY_PROCESSES\x10\x02\x12\x1d\n" +
+	"\x19ACTIVITY_ACCOUNTS_VERSION\x10\x03B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_activity_proto_rawDescOnce sync.Once

@@ -49,6 +49,11 @@ func (m *ActivityRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PrivilegesVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrivilegesVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.RowLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RowLimit))
 		i--
@@ -451,6 +456,9 @@ func (m *ActivityRequest) SizeVT() (n int) {
 	if m.RowLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RowLimit))
 	}
+	if m.PrivilegesVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrivilegesVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -730,6 +738,25 @@ func (m *ActivityRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RowLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrivilegesVersion", wireType)
+			}
+			m.PrivilegesVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PrivilegesVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -87,6 +87,7 @@ const (
 	WrongUsage                Code = 1221
 	SelectColumnCount         Code = 1222
 	ConflictingReadLock       Code = 1223
+	AccountLimitReached       Code = 1226
 	PrivilegeRequired         Code = 1227
 	WrongVariableValue        Code = 1231
 	WrongOptionPlacement      Code = 1234
@@ -225,7 +226,7 @@ func (c Code) GetSQLState() string {
 		WrongArgumentCount, InvalidRegexp, TooManyRows, NoSuchGrant, LocalFileDisabled,
 		CollationMismatch, WrongFieldTerminators, NoMatchingAccount, IllegalGrant, NoSuchTableGrant,
 		GrantToUnknownAccount, WrongOptionPlacement, WrongLockName,
-		UngroupedColumn, ColumnBesideAggregate:
+		UngroupedColumn, ColumnBesideAggregate, AccountLimitReached:
 		return "42000"
 	case TableExists:
 		return "42S01"

@@ -34,3 +34,8 @@ func (c *Client) ReportActivity(ctx context.Context, activity *protocol.Activity
 	_, err := callLeader[protocol.ReportActivityResponse](ctx, c, protocol.MethodReportActivity, heartbeatTimeout, activity)
 	return err
 }
+
+// ExchangeConnectionCounts reports a router's counts, and returns the sums of the other routers.
+func (c *Client) ExchangeConnectionCounts(ctx context.Context, report *protocol.ConnectionCounts) (*protocol.ConnectionCounts, error) {
+	return callLeader[protocol.ConnectionCounts](ctx, c, protocol.MethodExchangeConnectionCounts, requestTimeout, report)
+}

@@ -46,6 +46,7 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, protocol.MethodPollKills, bindPart(getKills, (*killRelay).waitForRequest))
 	handleOnLeader(c, protocol.MethodCollectActivity, bindPart(getKills, (*killRelay).collectActivity))
 	handleOnLeader(c, protocol.MethodReportActivity, bindPart(getKills, (*killRelay).receiveActivity))
+	handleOnLeader(c, protocol.MethodExchangeConnectionCounts, bindPart(getKills, (*killRelay).exchangeConnectionCounts))
 	handleOnLeader(c, protocol.MethodAllocateAutoIncrement, (*service).allocateAutoIncrement)
 	handleOnLeader(c, protocol.MethodChangeSchema, withCatalogCopy(bindPart(getJobs, (*jobRunner).changeSchema)))
 	handleOnLeader(c, protocol.MethodChangePartitions, bindPart(getJobs, (*jobRunner).changePartitions))

@@ -31,7 +31,8 @@ type killRelay struct {
 	// results maps the id of each request in progress to a chan *protocol.KillResult.
 	results sync.Map
 
-	activity activityCollector
+	activity    activityCollector
+	connections connectionTotals
 }
 
 type prefixClaim struct {

@@ -205,6 +205,9 @@ func (s *Session) runTemplate(
 		defer cancel()
 		writer.ForbidPending() // Nothing would wake the statement at its deadline.
 	}
+	if s.session.HasStatementTimeLimit() {
+		writer.ForbidPending()
+	}
 	s.session.SetRunningText(&plan.text)
 	e.bind(s, plan, writer)
 	result, err := plan.operation.run(s.session.LimitLockWaits(ctx), e)

@@ -19,7 +19,8 @@ import (
 const prefixClaimTimeout = time.Second
 
 // killListener gives connections ids that are unique in the cluster, and runs the
-// KILL statements that other routers receive for them. It also answers requests for the router's activity.
+// KILL statements that other routers receive for them. It also answers requests for the router's activity,
+// and reports its connection counts.
 type killListener struct {
 	controller *controlclient.Client
 	engine     *sqlengine.Engine
@@ -48,6 +49,7 @@ func startKillListener(ctx context.Context, controller *controlclient.Client, en
 			}
 		}
 	})
+	l.running.Go(func() { engine.ReportConnections(ctx) })
 	return l
 }
 
@@ -69,9 +71,10 @@ func (l *killListener) pollOnce(ctx context.Context) error {
 	}
 	l.prefix.Store(response.Prefix)
 	if request := response.ActivityRequest; request != nil {
-		activity := l.engine.ReadActivity(request)
-		activity.ConnectionPrefix = response.Prefix
-		_ = l.controller.ReportActivity(ctx, activity) // The controller counts a missing answer.
+		if activity := l.engine.ReadActivity(request); activity != nil {
+			activity.ConnectionPrefix = response.Prefix
+			_ = l.controller.ReportActivity(ctx, activity) // The controller counts a missing answer.
+		}
 	}
 	if l.result = nil; response.Request != nil {
 		l.result = &protocol.KillResult{RequestId: response.Request.RequestId}

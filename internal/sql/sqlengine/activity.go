@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"context"
 	"regexp"
 	"time"
 
@@ -47,12 +48,19 @@ func (s *Session) RecordStatement(digestText string, duration time.Duration, aff
 	}
 }
 
-// ReadActivity returns this router's answer to request.
+// ReadActivity returns this router's answer to request, or nil if it has none.
 func (e *Engine) ReadActivity(request *protocol.ActivityRequest) *protocol.Activity {
 	activity := &protocol.Activity{RequestId: request.RequestId}
-	if request.Kind == protocol.ActivityKind_ACTIVITY_PROCESSES {
+	switch request.Kind {
+	case protocol.ActivityKind_ACTIVITY_ACCOUNTS_VERSION:
+		if e.getAccounts().version < request.PrivilegesVersion {
+			if _, isCurrent := e.tryRefresh(context.Background()); !isCurrent {
+				return nil
+			}
+		}
+	case protocol.ActivityKind_ACTIVITY_PROCESSES:
 		activity.Processes = e.describeProcesses(request.Account)
-	} else {
+	default:
 		activity.Statements = e.digests.ListSummaries(request, time.Now())
 	}
 	activity.Compact(int(request.RowLimit))

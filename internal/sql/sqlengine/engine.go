@@ -93,6 +93,7 @@ type Engine struct {
 	digests              digest.Table
 	slowLogLimiter       *rate.Limiter
 	omittedSlowCount     atomic.Uint64
+	connections          connectionCounter
 	// sessions maps connection ids to *Session.
 	sessions sync.Map
 	// sequences maps table ids to *counterState.
@@ -104,6 +105,7 @@ func New(ctx context.Context, config Config) (*Engine, error) {
 	e := &Engine{kv: config.KV, controller: config.Controller, cpu: config.CPU, watcher: config.Watcher, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), startTime: time.Now()}
 	e.statementMemoryBytes = cmp.Or(config.StatementMemoryBytes, DefaultStatementMemoryBytes)
 	e.address, e.slowLogLimiter = config.Address, rate.NewLimiter(slowLogLinesPerSecond, slowLogBurst)
+	e.connections.initialize()
 	e.requiresRootPassword = config.RequiresRootPassword
 	if err := e.initializeAccounts(ctx, config); err != nil {
 		return nil, err

@@ -63,15 +63,17 @@ func (s *Session) StartStatement(connection context.Context, startTime time.Time
 	if a.setStartTime(startTime); a.ctx == nil || a.ctx.Err() != nil {
 		connection = kvclient.WithKeyCounter(connection, &a.scannedKeyCount)
 		a.mu.Lock()
-		defer a.mu.Unlock()
 		a.cost = s.engine.cpu.NewStatement()
 		a.ctx, a.cancel = context.WithCancel(cpushare.WithStatement(connection, a.cost))
+		a.mu.Unlock()
 	}
+	s.applyLimits()
 	return a.ctx
 }
 
 // EndStatement follows a statement that sends no more requests.
 func (s *Session) EndStatement() {
+	s.stopStatementTimer()
 	s.activity.hasWrites.Store(s.hasWrites())
 	s.activity.runningNumber.Store(0)
 	s.activity.cost.End()

@@ -59,6 +59,7 @@ type Session struct {
 	backoff        conflictBackoff
 	memory         scalar.MemoryBudget
 	namedLocks     namedlock.Set
+	limits         sessionLimits
 	sessionState
 }
 
@@ -135,6 +136,10 @@ func (e *Engine) NewSession(options SessionOptions) (*Session, error) {
 	current := e.getAccounts()
 	s.account, s.login.passwordHash, _ = current.FindLogin(options.User, options.Host)
 	s.login.version = current.version
+	s.loadLimits(current)
+	if err := e.admitConnection(s.account, s.limits.GetMaxConnectionCount()); err != nil {
+		return nil, err
+	}
 	s.Reset(context.Background())
 	e.sessions.Store(options.ConnectionID, s)
 	return s, nil
@@ -147,6 +152,7 @@ func (s *Session) Reset(ctx context.Context) {
 	s.abandonTableLocks()
 	s.namedLocks.ReleaseAll(ctx)
 	s.sessionState = sessionState{settings: newSettings(s.loginCollation), rowCount: -1}
+	s.applyGlobalVariables()
 	s.reportCharacterSet()
 }
 
@@ -156,6 +162,7 @@ func (s *Session) Close() {
 	s.releaseSessionMemory()
 	// EnforceAccounts waits for this, and the release waits for a controller.
 	s.engine.sessions.CompareAndDelete(s.options.ConnectionID, s)
+	s.releaseConnection()
 	s.abandonTableLocks()
 	s.namedLocks.ReleaseAll(context.Background())
 }
@@ -229,7 +236,7 @@ func (s *Session) recordOutcome(rowCount, foundRows int64, lastInsertID uint64) 
 // FailStatement notes the failure of a statement and returns the error for the
 // client. As in MySQL, error 1213 rolls the whole transaction back.
 func (s *Session) FailStatement(err error) error {
-	sqlError := sqlerror.From(convertError(err))
+	sqlError := s.attributeInterruption(sqlerror.From(convertError(err)))
 	if sqlError.Code == sqlerror.Retryable {
 		s.abortTransaction()
 	}

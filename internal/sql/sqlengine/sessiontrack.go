@@ -18,9 +18,7 @@ func (s *Session) reportVariable(name string) {
 	if s.options.ReportVariable == nil {
 		return
 	}
-	if suffix, isAlias := strings.CutPrefix(name, "tx_"); isAlias {
-		name = "transaction_" + suffix
-	}
+	name = resolveVariableAlias(name)
 	list, _ := s.getSystemVariable("session_track_system_variables")
 	if !slices.ContainsFunc(strings.Split(formatVariable(list), ","), func(item string) bool {
 		item = strings.TrimSpace(item)

@@ -24,6 +24,9 @@ func (x *execution) setVariables(statement *syntax.Set) error {
 		}
 	}
 	assignments := statement.Assignments
+	if slices.ContainsFunc(assignments, isGlobalAssignment) {
+		return x.setGlobalVariables(assignments)
+	}
 	setsAutocommit := slices.ContainsFunc(assignments, isAutocommitAssignment)
 	values, types, err := x.evaluateAssignments(assignments)
 	for _, assignment := range assignments {
@@ -42,9 +45,6 @@ func (x *execution) setVariables(statement *syntax.Set) error {
 	for index, assignment := range assignments {
 		switch name, scope := assignment.Name, assignment.Scope; {
 		case scope == ast.ScopeUser:
-		case scope == ast.ScopeGlobal:
-			err = syntax.NewUnsupportedError(
-				"SET GLOBAL or PERSIST, which would affect only one router; set the session's variable")
 		case isNextTransactionAssignment(assignment):
 			scratch := changed
 			err = x.setSystemVariable(&scratch, maps.Clone(overrides), name, values[index])
@@ -131,12 +131,17 @@ func (x *execution) setSystemVariable(
 		x.lastInsertID = value.Uint()
 		return nil
 	}
+	return changed.assignVariable(overrides, name, value)
+}
+
+// assignVariable checks value, applies it to s, and keeps it in overrides unless it is the built-in default.
+func (s *settings) assignVariable(overrides map[string]rowcodec.Value, name string, value rowcodec.Value) error {
 	native, err := getDefaultVariable(name)
 	if err == nil {
 		value, err = convertVariable(name, value, native)
 	}
 	if err == nil {
-		value, err = changed.setVariable(name, value)
+		value, err = s.setVariable(name, value)
 	}
 	switch {
 	case err != nil:

@@ -65,7 +65,7 @@ func parseDefault(typeName, text string) any {
 	return text
 }
 
-// getDefaultVariable returns a variable's value in a new session.
+// getDefaultVariable returns a variable's built-in default, which SET GLOBAL can replace.
 func getDefaultVariable(name string) (native any, err error) {
 	if native, found := getDefaultSettings().getVariable(name); found {
 		return native, nil

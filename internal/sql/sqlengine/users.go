@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -16,6 +18,8 @@ const maxSwapAttempts = 100
 type accountsVersion struct {
 	*accounts.Accounts
 	version uint64
+	// globalVariables holds operands of scalar.NewValue by name.
+	globalVariables map[string]any
 }
 
 // initializeAccounts creates the root account in a new cluster, and checks the stored one.
@@ -56,7 +60,7 @@ func (e *Engine) getAccounts() *accountsVersion {
 		e.logger.Error("access is denied to all accounts", "version", current.PrivilegesVersion, "error", err)
 		decoded = &accounts.Accounts{}
 	}
-	loaded := &accountsVersion{decoded, current.PrivilegesVersion}
+	loaded := &accountsVersion{decoded, current.PrivilegesVersion, parseGlobalVariables(decoded)}
 	e.accounts.Store(loaded)
 	return loaded
 }
@@ -106,14 +110,37 @@ func (x *execution) changeAccounts(statement syntax.AccountStatement) error {
 		if name, found := changed.FindUnprotectedRoot(); found && !wasUnprotected && x.engine.requiresRootPassword {
 			return sqlerror.New(sqlerror.AccountOperationFailed, "%s needs a password on a router off loopback", name)
 		}
+		changesSettings := accounts.ChangesSessionSettings(statement)
+		if changesSettings && x.engine.kv.GetClusterVersion() < clusterversion.V4 {
+			return syntax.NewUnsupportedError("account limits and SET GLOBAL before cluster version %d", clusterversion.V4)
+		}
 		revokesAccess := current.MayRevokeAccess(statement)
 		if isSwapped, err := x.engine.swapAccounts(x.ctx, current.version, changed, revokesAccess); err != nil || isSwapped {
+			if err == nil && changesSettings {
+				x.waitForRouters()
+			}
 			return err
 		}
 		x.discardAttempt()
 	}
 	return sqlerror.New(sqlerror.Retryable,
 		"the accounts changed concurrently %d times; not applied, retry", maxSwapAttempts)
+}
+
+// waitForRouters returns once all routers have this router's accounts, or adds a warning.
+func (x *execution) waitForRouters() {
+	ctx, cancel := context.WithTimeout(x.ctx, controllerTimeout)
+	defer cancel()
+	activity, err := x.engine.controller.CollectActivity(ctx, &protocol.ActivityRequest{
+		Kind: protocol.ActivityKind_ACTIVITY_ACCOUNTS_VERSION, PrivilegesVersion: x.engine.getAccounts().version,
+	})
+	var reason string
+	if err != nil {
+		reason = err.Error()
+	} else if reason = activity.DescribeGaps(); reason == "" {
+		return
+	}
+	x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.Unknown, "the change is saved, but a router may apply it later: %s", reason))
 }
 
 func (x *execution) showGrants(statement *syntax.ShowGrants) error {

@@ -61,7 +61,7 @@ func (s *Session) getNumericVariable(name string) uint64 {
 func (s expressionSession) GetVariable(name string, scope ast.VariableScope) (rowcodec.Value, error) {
 	getVariable := s.getSystemVariable
 	if scope == ast.ScopeGlobal {
-		getVariable = getDefaultVariable
+		getVariable = s.engine.getGlobalVariable
 	} else if s.skippedVariables[systemVariablePrefix+name] {
 		s.hasReadSkippedVariable = true
 	}
@@ -74,7 +74,7 @@ func (s *Session) listVariables(isGlobal bool) [][]any {
 	for _, name := range slices.Sorted(maps.Keys(getVariableDefinitions())) {
 		native, _ := s.getSystemVariable(name)
 		if isGlobal {
-			native, _ = getDefaultVariable(name)
+			native, _ = s.engine.getGlobalVariable(name)
 		}
 		rows = append(rows, []any{name, formatVariable(native)})
 	}

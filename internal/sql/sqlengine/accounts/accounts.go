@@ -1,4 +1,4 @@
-// Package accounts holds users, roles and grants.
+// Package accounts holds users, roles, grants, limits and the values of SET GLOBAL.
 //
 // Their encoded form is one value in the catalog, which a router replaces by
 // compare-and-swap. An Accounts is one immutable version of it.
@@ -48,6 +48,8 @@ type Identity struct {
 type Accounts struct {
 	// Invariant: sorted by name without duplicates, and every granted role is in it.
 	sorted []*protocol.Account
+	// globalVariables is sorted by name.
+	globalVariables []*protocol.GlobalVariable
 }
 
 // NewRoot returns accounts that hold only root. Unless allowsRemote is set,
@@ -58,7 +60,7 @@ func NewRoot(password string, allowsRemote bool) *Accounts {
 		root.Host = "%"
 	}
 	setPrivileges(root, object{}, globalPrivileges|privilegeGrantOption)
-	return &Accounts{[]*protocol.Account{root}}
+	return &Accounts{sorted: []*protocol.Account{root}}
 }
 
 func (a *Accounts) search(name Name) (index int, found bool) {

@@ -38,7 +38,7 @@ func (a *Accounts) Apply(caller Caller, statement syntax.AccountStatement) (_ *A
 		return nil, sqlerror.New(sqlerror.PrivilegeRequired, "Access denied; the account %s was dropped", caller.Name)
 	}
 	copied := proto.CloneOf(&protocol.AccountList{Accounts: a.sorted})
-	c := &change{Accounts: &Accounts{copied.Accounts}, caller: caller, original: a, callerGrants: a.GetGrants(caller.Identity)}
+	c := &change{Accounts: &Accounts{copied.Accounts, slices.Clone(a.globalVariables)}, caller: caller, original: a, callerGrants: a.GetGrants(caller.Identity)}
 	switch statement := statement.(type) {
 	case *syntax.CreateAccounts:
 		err = c.createAccounts(statement)
@@ -54,6 +54,8 @@ func (a *Accounts) Apply(caller Caller, statement syntax.AccountStatement) (_ *A
 		err = c.revokeAll(statement.GrantTargets)
 	case *syntax.ChangeRoles:
 		err = c.changeRoles(statement)
+	case *syntax.SetGlobalVariables:
+		err = c.setGlobalVariables(statement)
 	default:
 		err = fmt.Errorf("unexpected account statement %T", statement)
 	}
@@ -121,6 +123,7 @@ func (c *change) createAccounts(statement *syntax.CreateAccounts) error {
 		}
 		name := c.caller.resolveName(definition.Name)
 		account := &protocol.Account{User: name.User, Host: name.Host, Id: rand.Uint64(), Locked: statement.IsLocked}
+		setLimits(account, statement.Limits)
 		if err = setPassword(account, definition); err == nil && !c.addAccount(account) {
 			err = c.tolerateError(newOperationError(operation, name, reasonExists), statement.IfNotExists)
 		}
@@ -140,7 +143,7 @@ func (c *change) alterAccounts(statement *syntax.AlterAccounts) error {
 func (c *change) alterAccount(statement *syntax.AlterAccounts, definition syntax.AccountDefinition) error {
 	name := c.caller.resolveName(definition.Name)
 	// Every account may change its own password.
-	if name != c.caller.Name || statement.IsLocked != nil || definition.Password == nil {
+	if name != c.caller.Name || statement.IsLocked != nil || definition.Password == nil || statement.Limits != (syntax.AccountLimits{}) {
 		if err := c.requireAccountPrivilege(0); err != nil {
 			return err
 		}
@@ -155,6 +158,7 @@ func (c *change) alterAccount(statement *syntax.AlterAccounts, definition syntax
 		account.Locked = *statement.IsLocked
 		account.IsDormant = account.IsDormant && account.Locked
 	}
+	setLimits(account, statement.Limits)
 	return cmp.Or(c.checkTarget(name), setPassword(account, definition))
 }
 

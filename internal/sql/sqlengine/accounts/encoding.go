@@ -16,7 +16,7 @@ const formatHeader = "hotsplit accounts 2\n"
 
 // Encode returns the accounts in the current format.
 func (a *Accounts) Encode() ([]byte, error) {
-	encoded, err := (&protocol.AccountList{Accounts: a.sorted}).MarshalVT()
+	encoded, err := (&protocol.AccountList{Accounts: a.sorted, GlobalVariables: a.globalVariables}).MarshalVT()
 	return append([]byte(formatHeader), encoded...), err
 }
 
@@ -38,7 +38,7 @@ func Decode(catalog *protocol.Catalog) (_ *Accounts, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode accounts: %w", err)
 	}
-	decoded := &Accounts{}
+	decoded := &Accounts{globalVariables: list.GlobalVariables}
 	for _, account := range list.Accounts {
 		decoded.addAccount(account)
 	}

@@ -115,6 +115,8 @@ func (a *Accounts) MayRevokeAccess(statement syntax.AccountStatement) bool {
 		return statement.IsRevoke
 	case *syntax.ChangeRoles:
 		return statement.IsRevoke
+	case *syntax.SetGlobalVariables:
+		return false
 	case *syntax.CreateAccounts:
 		// A more specific host takes over logins.
 		return slices.ContainsFunc(statement.Accounts, func(definition syntax.AccountDefinition) bool {

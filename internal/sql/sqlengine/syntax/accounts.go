@@ -28,6 +28,7 @@ type AccountDefinition struct {
 type CreateAccounts struct {
 	Accounts                      []AccountDefinition
 	IsRole, IfNotExists, IsLocked bool
+	Limits                        AccountLimits
 }
 
 // AlterAccounts is ALTER USER or SET PASSWORD.
@@ -36,6 +37,7 @@ type AlterAccounts struct {
 	IfExists, IsSetPassword bool
 	// IsLocked is nil without ACCOUNT LOCK or ACCOUNT UNLOCK.
 	IsLocked *bool
+	Limits   AccountLimits
 }
 
 // DropAccounts is DROP USER or DROP ROLE.
@@ -77,6 +79,12 @@ type RevokeAll struct {
 	GrantTargets
 }
 
+// SetGlobalVariables is a SET GLOBAL whose values the engine has evaluated and checked.
+type SetGlobalVariables struct {
+	// Values holds nil for DEFAULT, by name.
+	Values map[string]*string
+}
+
 // ShowGrants is SHOW GRANTS [FOR account [USING roles]].
 type ShowGrants struct {
 	Name  AccountName
@@ -90,11 +98,12 @@ type ActivateAllRoles struct {
 	Accounts []AccountName
 }
 
-func (*CreateAccounts) isAccountStatement() {}
-func (*AlterAccounts) isAccountStatement()  {}
-func (*DropAccounts) isAccountStatement()   {}
-func (*RenameAccounts) isAccountStatement() {}
-func (*GrantTargets) isAccountStatement()   {}
+func (*CreateAccounts) isAccountStatement()     {}
+func (*AlterAccounts) isAccountStatement()      {}
+func (*DropAccounts) isAccountStatement()       {}
+func (*RenameAccounts) isAccountStatement()     {}
+func (*SetGlobalVariables) isAccountStatement() {}
+func (*GrantTargets) isAccountStatement()       {}
 
 // The limits of MySQL, in characters.
 const (
@@ -157,7 +166,7 @@ func (p *parser) readCredential(definition *AccountDefinition) {
 }
 
 // readAccountOptions refuses the options that routers do not enforce.
-func (p *parser) readAccountOptions() (isLocked *bool) {
+func (p *parser) readAccountOptions(limits *AccountLimits) (isLocked *bool) {
 	for {
 		switch {
 		case p.accept("ACCOUNT LOCK"):
@@ -165,9 +174,11 @@ func (p *parser) readAccountOptions() (isLocked *bool) {
 		case p.accept("ACCOUNT UNLOCK"):
 			isLocked = new(false)
 		case p.acceptAny("REQUIRE NONE", "PASSWORD EXPIRE NEVER", "PASSWORD EXPIRE DEFAULT", "DEFAULT ROLE ALL"):
-		case p.acceptAny("REQUIRE", "WITH", "PASSWORD", "DEFAULT", "COMMENT", "ATTRIBUTE", "AND", "REPLACE",
+		case p.accept("WITH"):
+			p.readAccountLimits(limits)
+		case p.acceptAny("REQUIRE", "PASSWORD", "DEFAULT", "COMMENT", "ATTRIBUTE", "AND", "REPLACE",
 			"RETAIN", "DISCARD", "FAILED_LOGIN_ATTEMPTS", "PASSWORD_LOCK_TIME"):
-			p.fail(NewUnsupportedError("account options other than a password and ACCOUNT LOCK or UNLOCK"))
+			p.fail(NewUnsupportedError("account options other than a password, limits and ACCOUNT LOCK or UNLOCK"))
 		default:
 			return isLocked
 		}
@@ -177,7 +188,7 @@ func (p *parser) readAccountOptions() (isLocked *bool) {
 func parseCreateUser(p *parser) any {
 	statement := &CreateAccounts{IfNotExists: p.accept("IF NOT EXISTS")}
 	statement.Accounts = p.readAccountDefinitions(p.readNewAccountName)
-	statement.IsLocked = *cmp.Or(p.readAccountOptions(), new(false))
+	statement.IsLocked = *cmp.Or(p.readAccountOptions(&statement.Limits), new(false))
 	return statement
 }
 
@@ -192,7 +203,7 @@ func parseCreateRole(p *parser) any {
 func parseAlterUser(p *parser) any {
 	statement := &AlterAccounts{IfExists: p.accept("IF EXISTS")}
 	statement.Accounts = p.readAccountDefinitions(p.readAccountName)
-	statement.IsLocked = p.readAccountOptions()
+	statement.IsLocked = p.readAccountOptions(&statement.Limits)
 	return statement
 }
 

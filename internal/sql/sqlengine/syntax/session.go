@@ -90,13 +90,15 @@ func parseSet(p *parser) any {
 	if isSession := p.acceptAny("SESSION TRANSACTION", "LOCAL TRANSACTION"); isSession || p.accept("TRANSACTION") {
 		return parseSetTransaction(p, isSession)
 	}
-	p.refuse("SET GLOBAL TRANSACTION, which would affect only one router", "GLOBAL TRANSACTION")
-	statement := &Set{}
+	if p.accept("GLOBAL TRANSACTION") {
+		return parseSetGlobalTransaction(p)
+	}
+	statement, scope := &Set{}, ast.ScopeSession
 	for more := true; more; more = p.accept(",") {
 		if isNames := p.accept("NAMES"); isNames || p.acceptCharacterSet() {
 			p.readSetNames(statement, isNames)
 		} else {
-			statement.Assignments = append(statement.Assignments, p.readVariableAssignment())
+			statement.Assignments = append(statement.Assignments, p.readVariableAssignment(&scope))
 		}
 	}
 	return statement
@@ -122,13 +124,17 @@ func (p *parser) readSetNames(statement *Set, isNames bool) {
 	}
 }
 
-func (p *parser) readVariableAssignment() (assignment VariableAssignment) {
-	keyword := p.readChoice("SESSION", "LOCAL", "GLOBAL", "PERSIST", "PERSIST_ONLY")
-	scope := cmp.Or(variableScopes[keyword], ast.ScopeSession)
-	if p.Kind == lexer.Variable && scope == ast.ScopeSession {
+// readVariableAssignment updates scope, which is that of the statement's latest keyword, as in MySQL.
+func (p *parser) readVariableAssignment(scope *ast.VariableScope) (assignment VariableAssignment) {
+	if p.Is("PERSIST_ONLY") || strings.HasPrefix(strings.ToLower(p.GetToken()), "@@persist_only") {
+		p.fail(NewUnsupportedError("SET PERSIST_ONLY; SET GLOBAL is durable and applies at once"))
+	}
+	keyword := p.readChoice("SESSION", "LOCAL", "GLOBAL", "PERSIST")
+	*scope = cmp.Or(variableScopes[keyword], *scope)
+	if p.Kind == lexer.Variable && variableScopes[keyword] != ast.ScopeGlobal {
 		assignment.Variable = *p.readVariable()
 	} else {
-		assignment.Name, assignment.Scope = strings.ToLower(p.readIdentifier()), scope
+		assignment.Name, assignment.Scope = strings.ToLower(p.readIdentifier()), *scope
 	}
 	if p.expectAssignmentOperator(); assignment.Scope == ast.ScopeUser {
 		assignment.Value = p.readExpression()
@@ -143,7 +149,16 @@ func (p *parser) readVariableAssignment() (assignment VariableAssignment) {
 	return assignment
 }
 
-func parseSetTransaction(p *parser, isSession bool) any {
+func parseSetGlobalTransaction(p *parser) *Set {
+	statement := parseSetTransaction(p, false)
+	if statement.ReadOnly || statement.ReadWrite {
+		p.fail(NewUnsupportedError("an access mode in SET GLOBAL TRANSACTION"))
+	}
+	variable := ast.Variable{Name: "transaction_isolation", Scope: ast.ScopeGlobal}
+	return &Set{Assignments: []VariableAssignment{{variable, newStringLiteral(statement.Isolation)}}}
+}
+
+func parseSetTransaction(p *parser, isSession bool) *SetTransaction {
 	statement := &SetTransaction{IsSession: isSession}
 	for more := true; more; more = p.accept(",") {
 		switch {
