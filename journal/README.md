@@ -104,6 +104,14 @@ Each file gives a problem, the options that were tried, and the reason for the c
 
 ## Cluster version 4
 
+- [The barrier](barrier.md)
+- [Commit timestamps](commit-timestamps.md)
 - [Zones, reboots and crash loops](fleet-liveness.md)
+- [Lossy stores, and majorities beside missing stores](gray-failures.md)
+- [History on demand](history-on-demand.md)
+- [Ending rolling upgrades from cluster versions 1 and 2](old-cluster-versions.md)
+- [AUTO_INCREMENT values that ascend across routers](ordered-auto-increment.md)
 - [Snapshot transactions](snapshot-transactions.md)
+- [Statement summaries of all routers](statement-summaries.md)
 - [Table locks](table-locks.md)
+- [Types of placeholders](type-resolution.md)
