@@ -7,7 +7,7 @@ import (
 
 const (
 	// A yield above saturatedWait shows a saturated CPU. The next slice then lasts
-	// 1/sliceDivisor of the excess, so that tasks keep a share.
+	// 1/sliceDivisor of the excess, so that tasks keep a share. That of a Bulk task grows only in an overload.
 	minSlice      = 250 * time.Microsecond
 	maxSlice      = 2 * time.Millisecond
 	saturatedWait = 2 * time.Millisecond
@@ -27,8 +27,12 @@ type sliceSizer struct {
 	overloadedUntil, latestDuration atomic.Int64
 }
 
+func (z *sliceSizer) isOverloaded(now time.Duration) bool {
+	return int64(now) < z.overloadedUntil.Load()
+}
+
 func (z *sliceSizer) getFirstDuration(now time.Duration) time.Duration {
-	if int64(now) < z.overloadedUntil.Load() {
+	if z.isOverloaded(now) {
 		return time.Duration(z.latestDuration.Load())
 	}
 	return minSlice
@@ -39,7 +43,7 @@ func (z *sliceSizer) recordWait(now, waitDuration time.Duration) time.Duration {
 	duration := min(max((waitDuration-saturatedWait)/sliceDivisor, minSlice), maxOverloadedSlice)
 	if z.latestDuration.Store(int64(duration)); waitDuration >= overloadedWait {
 		z.overloadedUntil.Store(int64(now + overloadPeriod))
-	} else if int64(now) >= z.overloadedUntil.Load() {
+	} else if !z.isOverloaded(now) {
 		return min(duration, maxSlice)
 	}
 	return duration

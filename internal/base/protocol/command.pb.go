@@ -2330,7 +2330,7 @@ type ReadRequest struct {
 	// For the next 10 s, the partition stays readable at read_timestamp or, if that is zero, at any timestamp
 	// from the clock of the response on. A longer reader sends RetainHistoryRequest.
 	RetainsHistory bool `protobuf:"varint,72,opt,name=retains_history,json=retainsHistory,proto3" json:"retains_history,omitempty"`
-	// The statement has already cost much, so a scan or a read of many keys yields to other requests from its start.
+	// The statement has already cost much, so this scan or read of many keys yields to other requests from its start.
 	IsBulk        bool `protobuf:"varint,73,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

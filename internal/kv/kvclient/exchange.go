@@ -22,6 +22,9 @@ const (
 	// Such a store refuses its requests itself if it loses its quorum, and asking the
 	// followers would multiply the load that made it slow. See journal/overload.md.
 	busyStoreTimeout = 1200 * time.Millisecond
+	// bulkAttemptTimeout replaces AttemptTimeout for a bulk read, which may well be the router's only request to
+	// its store. It covers the transport's ping, whose answer shows that the store is responsive.
+	bulkAttemptTimeout = 1100 * time.Millisecond
 	// minOverloadRetryTime keeps a last retry from being unanswered at the deadline, which is error 1180.
 	minOverloadRetryTime = 3 * MaxBackoff
 	// refreshDelay is how long replicas may answer "not leader", as they do
@@ -129,7 +132,7 @@ func (e *exchange) sendUntilAnswered(op *Operation) error {
 		if err != nil {
 			return err
 		}
-		store, delay := busyStore, AttemptTimeout
+		store, delay := busyStore, e.getAttemptTimeout()
 		if store != nil {
 			busyStore = nil
 		} else if store = e.chooseStore(entry); store != nil {
@@ -143,7 +146,7 @@ func (e *exchange) sendUntilAnswered(op *Operation) error {
 			if e.pendingCount > 0 {
 				op.Backoff = MaxBackoff // Replacing a silent leader takes far longer than the first backoffs.
 			}
-			if !isLeaderLive {
+			if delay = AttemptTimeout; !isLeaderLive {
 				delay = op.IncreaseBackoff()
 			}
 		}
@@ -156,10 +159,18 @@ func (e *exchange) sendUntilAnswered(op *Operation) error {
 		case <-e.slot.timer.C:
 			if store != nil && e.handleTimeout(store, e.elapsed+delay) {
 				busyStore = store
+				op.deductQueueTime(delay)
 			}
 		case <-op.Ctx.Done():
 		}
 	}
+}
+
+func (e *exchange) getAttemptTimeout() time.Duration {
+	if read, _ := e.request.(*protocol.ReadRequest); read.GetIsBulk() {
+		return bulkAttemptTimeout
+	}
+	return AttemptTimeout
 }
 
 // chooseStore returns the next store of this round, or nil. News of the
@@ -263,6 +274,9 @@ func (e *exchange) handleReply(op *Operation, received reply) bool {
 		e.hasReplica = true
 		e.markAmbiguous(fmt.Sprintf("store %s: %s", store.Address, failure.Message))
 	case protocol.FailureCode_OVERLOADED, protocol.FailureCode_DISK_FULL:
+		if failure.Code == protocol.FailureCode_OVERLOADED && !failure.IsSustained {
+			op.deductQueueTime(admission.MaxDelay)
+		}
 		isFinal := failure.Code == protocol.FailureCode_DISK_FULL || failure.IsSustained && op.IsSheddable || time.Until(op.Deadline) < minOverloadRetryTime
 		if isFinal && !e.isAmbiguous && e.pendingCount == 0 {
 			return true

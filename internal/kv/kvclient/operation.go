@@ -31,6 +31,8 @@ type Operation struct {
 	// IsSheddable ends the operation with error 1213 when a store reports sustained
 	// overload. It is unset where a failure would discard much finished work.
 	IsSheddable bool
+	// QueueAllowance is how much time in the queue of a responsive store does not count towards Deadline.
+	QueueAllowance time.Duration
 	// Invariant: while started is set, nothing is sent and no error is returned before an
 	// exchange of the same request has adopted its attempt. Otherwise a write could
 	// apply twice, or be reported as not applied.
@@ -52,6 +54,12 @@ func (c *Client) NewSheddableOperation(ctx context.Context) Operation {
 func (o *Operation) ExtendDeadline(timeout time.Duration) {
 	added := min(max(timeout-time.Until(o.Deadline), 0), MaxExtension-o.extension)
 	o.Deadline, o.extension, o.IsSheddable = o.Deadline.Add(added), o.extension+added, false
+}
+
+// deductQueueTime extends the deadline by duration, as far as QueueAllowance lasts.
+func (o *Operation) deductQueueTime(duration time.Duration) {
+	added := min(duration, o.QueueAllowance)
+	o.Deadline, o.QueueAllowance = o.Deadline.Add(added), o.QueueAllowance-added
 }
 
 // IncreaseBackoff returns the next delay, with jitter.

@@ -12,6 +12,9 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 )
 
+// A read of fewer keys costs a store no more than its message, so it is never bulk.
+const minBulkKeyCount = 16
+
 // GetMany returns one encoded row or nil for each key. Each row is read linearizably, but not all at one instant.
 func (c *Reader) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]byte) ([][]byte, error) {
 	rows, meter := make([][]byte, len(keys)), c.NewRowMeter(ctx)
@@ -65,7 +68,9 @@ func (c *Reader) readGroup(
 			request.MoreKeys = append(request.MoreKeys, keys[index])
 		}
 		op := c.NewSheddableOperation(ctx)
-		c.markIfBulk(cpushare.FindStatement(ctx), &op, request)
+		if len(group) >= minBulkKeyCount {
+			c.markIfBulk(cpushare.FindStatement(ctx), &op, request)
+		}
 		response, err := c.ReadInto(op, schema, request, &protocol.ReadResponse{})
 		if err != nil {
 			return err

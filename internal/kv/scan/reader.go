@@ -61,10 +61,13 @@ func (c *Reader) ReadInto(op kvclient.Operation, schema *rowcodec.Schema, reques
 	return response, nil
 }
 
+// maxBulkQueueTime is how long one page may wait for its turn at a store that answers other requests.
+const maxBulkQueueTime = time.Minute
+
 // markIfBulk lets the store run request after those of other statements, and gives it the time for that.
 func (c *Reader) markIfBulk(statement *cpushare.Statement, op *kvclient.Operation, request *protocol.ReadRequest) {
 	if statement.IsBulk() && c.HasTimestamps() {
-		request.IsBulk, op.IsSheddable = true, false
+		request.IsBulk, op.IsSheddable, op.QueueAllowance = true, false, maxBulkQueueTime
 		op.Deadline = op.Deadline.Add(kvclient.MaxExtension)
 	}
 }

@@ -76,6 +76,7 @@ type scanContext struct {
 	ctx          context.Context
 	client       *Reader
 	statement    *cpushare.Statement // May be nil.
+	mayBeBulk    bool                // A store may find a page costly before the statement is known to be.
 	startTime    time.Time
 	transaction  Transaction // Nil in autocommit.
 	schema       *rowcodec.Schema
@@ -123,6 +124,7 @@ func (c *Reader) newScanContext(ctx context.Context, transaction Transaction, sc
 	return scanContext{
 			ctx: ctx, client: c, startTime: time.Now(), transaction: transaction, schema: scan.Schema, order: scan.Order, selection: selection,
 			hashKey: c.HashKey, statement: cpushare.FindStatement(ctx),
+			mayBeBulk: scan.Order == Unordered && len(scan.Range.Prefix) < int(selection.VectorLength),
 		},
 		bytes.Compare(scan.Range.Lower, scan.Range.Upper) < 0
 }
@@ -222,6 +224,9 @@ func (s *scanContext) readPage(rows []scannedRow, pages *pageReads, scan *protoc
 	request := s.newPageRequest(scan)
 	op := s.client.NewRetryOperation(s.ctx, spent)
 	op.IsSheddable = time.Since(s.startTime) < maxSheddableScanAge
+	if s.mayBeBulk {
+		op.QueueAllowance = maxBulkQueueTime
+	}
 	s.client.markIfBulk(s.statement, &op, request)
 	response, err := s.client.ReadInto(op, s.schema, request, &protocol.ReadResponse{})
 	if err == nil {

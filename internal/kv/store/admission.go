@@ -20,9 +20,9 @@ var (
 )
 
 // gates admit a store's requests. A read that scans the tables passes reads, and
-// then scans or bulkScans once its leadership is confirmed.
+// then scans once its leadership is confirmed. A bulk read passes only bulkReads, where it holds no iterator.
 type gates struct {
-	writes, reads, scans, bulkScans, locks *admission.Gate
+	writes, reads, scans, bulkReads, locks *admission.Gate
 	partitionScanLimit                     admission.Usage
 	// demotedCount counts the running scans that have left scans, because they became bulk work.
 	demotedCount    *atomic.Int64
@@ -31,7 +31,7 @@ type gates struct {
 
 // queues holds a replica's state in the gates.
 type queues struct {
-	writes, reads, scans, bulkScans, locks admission.Queue
+	writes, reads, scans, bulkReads, locks admission.Queue
 	holdTime                               time.Time // When the last hold began. Owned by the goroutine that set replica.isBusy.
 	largeReply                             replyEstimate
 }
@@ -49,14 +49,14 @@ func newGates(cpuCount int, memoryBytes int64) gates {
 	return gates{
 		writes: admission.NewGate(limits), reads: admission.NewGate(limits), partitionScanLimit: admission.Usage{Count: scanCount},
 		scans: admission.NewGate(admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: 16 * scanCount}),
-		// Routers read fewer pages ahead while they are slow, so a backlog of bulk scans is never shed.
-		bulkScans: admission.NewGate(admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: limits.Waiting.Count}),
+		// Routers read fewer pages ahead while they are slow, so a backlog of bulk reads is never shed.
+		bulkReads: admission.NewGate(admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: limits.Waiting.Count}),
 		locks:     newLockGate(limits.Waiting), demotedCount: new(atomic.Int64), maxDemotedCount: memoryBytes / (8 << 20),
 	}
 }
 
 func (g *gates) list() []*admission.Gate {
-	return []*admission.Gate{g.writes, g.reads, g.scans, g.bulkScans, g.locks}
+	return []*admission.Gate{g.writes, g.reads, g.scans, g.bulkReads, g.locks}
 }
 
 func (g *gates) countRequests() (runningCount, waitingCount uint64) {
@@ -109,7 +109,15 @@ func (w *write) release() {
 }
 
 func (q *read) submit() {
-	q.store.gates.reads.Submit(&q.replica.queues.reads, partitionLimit, admission.Request{Owner: q})
+	gate, queue, limit := q.getGate()
+	gate.Submit(queue, limit, admission.Request{Owner: q})
+}
+
+func (q *read) getGate() (_ *admission.Gate, _ *admission.Queue, partitionUsage admission.Usage) {
+	if g := &q.store.gates; q.request.IsBulk {
+		return g.bulkReads, &q.replica.queues.bulkReads, g.partitionScanLimit
+	}
+	return q.store.gates.reads, &q.replica.queues.reads, partitionLimit
 }
 
 // Admit implements admission.Owner.
@@ -141,6 +149,7 @@ func (q *read) Shed(isSustained bool) {
 func (q *read) release() {
 	if q.isAdmitted {
 		q.isAdmitted = false
-		q.store.gates.reads.Release(&q.replica.queues.reads, 0)
+		gate, queue, _ := q.getGate()
+		gate.Release(queue, 0)
 	}
 }

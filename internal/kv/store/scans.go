@@ -25,20 +25,21 @@ type plannedScan struct {
 	plan     statemachine.ReadPlan
 	iterator *storage.Iterator
 	task     cpushare.Task
-	// The gate that admits it, which is nil once it counts in gates.demotedCount instead.
-	gate  *admission.Gate
-	queue *admission.Queue
+	// isGated says that it counts in gates.scans, and isDemoted that it counts in gates.demotedCount.
+	isGated, isDemoted bool
 }
 
 // submitScan takes ownership of iterator. The caller must have entered the store.
 func (q *read) submitScan(plan statemachine.ReadPlan, iterator *storage.Iterator) {
-	s, queues := q.store, &q.replica.queues
-	p := &plannedScan{read: q, plan: plan, iterator: iterator, task: s.cpu.NewTask(cpushare.Interactive), gate: s.gates.scans, queue: &queues.scans}
-	if q.request.IsBulk {
-		q.release() // Its wait is no congestion of the reads.
-		p.task, p.gate, p.queue = s.cpu.NewTask(cpushare.Bulk), s.gates.bulkScans, &queues.bulkScans
+	s := q.store
+	p := &plannedScan{read: q, plan: plan, iterator: iterator}
+	if q.request.IsBulk { // gates.bulkReads has admitted it.
+		p.task = s.cpu.NewTask(cpushare.Bulk)
+		p.Admit()
+		return
 	}
-	p.gate.Submit(p.queue, s.gates.partitionScanLimit, admission.Request{Owner: p})
+	p.task, p.isGated = s.cpu.NewTask(cpushare.Interactive), true
+	s.gates.scans.Submit(&q.replica.queues.scans, s.gates.partitionScanLimit, admission.Request{Owner: p})
 }
 
 // Admit implements admission.Owner. Its caller is a task of the store, so the store is not closed.
@@ -47,9 +48,9 @@ func (p *plannedScan) Admit() {
 		p.plan.OnScannedKey = p.countKey
 		p.task.Checkpoint()
 		p.read.complete(p.plan, p.iterator, nil, nil)
-		if p.task.Pause(); p.gate != nil {
-			p.gate.Release(p.queue, 0)
-		} else {
+		if p.task.Pause(); p.isGated {
+			p.read.store.gates.scans.Release(&p.read.replica.queues.scans, 0)
+		} else if p.isDemoted {
 			p.read.store.gates.demotedCount.Add(-1)
 		}
 	})
@@ -81,8 +82,8 @@ func (p *plannedScan) demote() {
 		return
 	}
 	p.read.release()
-	p.gate.Release(p.queue, 0)
-	p.gate = nil
+	g.scans.Release(&p.read.replica.queues.scans, 0)
+	p.isGated, p.isDemoted = false, true
 }
 
 // getRequestCPUTime returns the CPU time of the process without that of the bulk work, which yields to the requests.
