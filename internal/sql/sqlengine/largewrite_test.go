@@ -1,10 +1,10 @@
 package sqlengine
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -14,6 +14,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
 )
 
@@ -101,33 +102,26 @@ func isMutation(_ *protocol.ReadRequest, write *protocol.WriteRequest) bool {
 }
 
 // newRoundHooks runs startAction before the search that follows the start of a watch, and then roundAction
-// once in each round of reads of the same keys, until a range is locked. It covers more rounds than a statement makes.
+// once in each round of reads, until a range is locked. It covers more rounds than a statement makes.
+//
+// The size of its last batch identifies a round, so each action must write another number of rows. The order of the
+// requests cannot: one that an action delays is also sent to the followers, and those copies can follow any later request.
 func newRoundHooks(startAction, roundAction func()) []requestHook {
 	const roundCount = 40
-	var firstKey []byte
-	hasWatch, isLocked := false, false
+	hasWatch, isLocked, isSeenSize := false, false, map[int]bool{}
 	isWatchedSearch := func(read *protocol.ReadRequest, _ *protocol.WriteRequest) bool {
 		hasWatch = hasWatch || read.GetWatch() != nil && !read.Watch.Closes
 		return hasWatch && read.GetScan() != nil && read.Watch == nil
 	}
-	isFirstBatch := func(read *protocol.ReadRequest, write *protocol.WriteRequest) bool {
-		if isLocked = isLocked || isWrite(read, write); isLocked || len(read.GetMoreKeys()) == 0 {
+	isNewRound := func(read *protocol.ReadRequest, write *protocol.WriteRequest) bool {
+		size := 1 + len(read.GetMoreKeys())
+		if isLocked = isLocked || isWrite(read, write); isLocked || size == 1 || size == kvclient.MaxKeysPerRead || isSeenSize[size] {
 			return false
 		}
-		if firstKey == nil {
-			firstKey = read.Key
-		}
-		return bytes.Equal(read.Key, firstKey)
+		isSeenSize[size] = true
+		return true
 	}
-	// A first batch that roundAction has delayed may be sent again.
-	isLaterBatch := func(read *protocol.ReadRequest, write *protocol.WriteRequest) bool {
-		return !isFirstBatch(read, write) && len(read.GetMoreKeys()) > 0
-	}
-	hooks := []requestHook{{isWatchedSearch, startAction}}
-	for range roundCount {
-		hooks = append(hooks, requestHook{isFirstBatch, roundAction}, requestHook{isLaterBatch, func() {}})
-	}
-	return hooks
+	return append([]requestHook{{isWatchedSearch, startAction}}, slices.Repeat([]requestHook{{isNewRound, roundAction}}, roundCount)...)
 }
 
 // The table is too large for a commit to validate a search of it. Each copy has
@@ -212,7 +206,7 @@ func TestLargeWriteIsSerializable(t *testing.T) {
 			newAction("UPDATE logs SET age = -1 WHERE seller_id = 2", "UPDATE logs SET age = 1 WHERE seller_id = 2"),
 			func() {
 				if roundCount++; roundCount <= maxUnlockedRoundCount+1 {
-					newAction("UPDATE logs SET age = IF(age = -1, -2, -1) WHERE seller_id = 2")()
+					newAction(fmt.Sprint("UPDATE logs SET age = IF(age = -1, -2, -1) WHERE seller_id = 2 AND id >= ", roundCount))()
 				}
 			})
 		network.replaceHooks(hooks...)
