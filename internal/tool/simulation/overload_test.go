@@ -43,7 +43,7 @@ func TestOverloadedSellerStarvesNoOther(t *testing.T) {
 			clients.Go(func() {
 				for time.Now().Before(end) {
 					if o := s.workloads.orders.insertOrder(s.router, hotSeller); o.insertion != acknowledged {
-						failf("the insertion of %v has outcome %v, expected an acknowledgement", o.id, o.insertion)
+						failf("the insertion of %v has outcome %v, expected an acknowledgement: %v", o.id, o.insertion, s.workloads.lastError)
 					}
 				}
 			})
