@@ -85,6 +85,33 @@ func TestLimitsAndDefaults(t *testing.T) {
 		require.Equal(t, "0", queryText(t, clerk, "SELECT n FROM t WHERE id = 1"))
 	})
 
+	t.Run("an interrupted write has an unknown outcome", func(t *testing.T) {
+		c.Execute(clerks[1], "INSERT INTO t VALUES (2, 1)")
+		c.Execute(root, "ALTER USER clerk WITH MAX_STATEMENT_TIME 1")
+		connection, err := clerks[1].Conn(t.Context())
+		require.NoError(t, err)
+		defer connection.Close()
+		for _, store := range c.Stores {
+			store.Pause()
+		}
+		_, err = connection.ExecContext(t.Context(), "INSERT INTO t VALUES (3, 1)")
+		for _, store := range c.Stores {
+			store.Resume()
+		}
+		require.ErrorContains(t, err, "Error 1180")
+		c.Execute(root, "ALTER USER clerk WITH MAX_STATEMENT_TIME 600")
+	})
+
+	t.Run("MAX_STORE_SHARE", func(t *testing.T) {
+		requireErrorCode(t, root, "1064", "ALTER USER clerk WITH MAX_STORE_SHARE 101")
+		c.Execute(root, "ALTER USER clerk WITH MAX_STORE_SHARE 5")
+		require.Equal(t, "600 5", queryText(t, root, "SELECT CONCAT(max_statement_time, ' ', max_store_share) FROM mysql.user WHERE user = 'clerk'"))
+		// More scans than a quota runs at once, so each must release it.
+		for index := range 20 {
+			require.Equal(t, "1", queryText(t, clerks[index%2], "SELECT COUNT(*) FROM t WHERE n = 0"))
+		}
+	})
+
 	t.Run("MAX_USER_CONNECTIONS", func(t *testing.T) {
 		c.Execute(root, "CREATE USER analyst WITH MAX_USER_CONNECTIONS 3", "GRANT SELECT ON shop.* TO analyst")
 		analysts := []*sql.DB{openAccount(t, c, 0, "analyst"), openAccount(t, c, 1, "analyst")}

@@ -1,6 +1,7 @@
 package cpushare
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -13,9 +14,10 @@ const BulkStepCount = 8192
 // Below BulkStepCount a statement runs unhindered, and from there as a Bulk task.
 // It is safe for concurrent use, and a nil Statement does nothing.
 type Statement struct {
-	stepCount atomic.Int64
-	mu        sync.Mutex // Is only tried, except by End, so a second goroutine of the statement does not wait.
-	task      Task       // Guarded by mu.
+	stepCount  atomic.Int64
+	storeShare atomic.Pointer[Share]
+	mu         sync.Mutex // Is only tried, except by End, so a second goroutine of the statement does not wait.
+	task       Task       // Guarded by mu.
 }
 
 type statementKey struct{}
@@ -41,6 +43,21 @@ func FindStatement(ctx context.Context) *Statement {
 
 // IsBulk reports whether the statement has taken BulkStepCount steps.
 func (s *Statement) IsBulk() bool { return s != nil && s.stepCount.Load() >= BulkStepCount }
+
+// SetStoreShare sets what the statements may use of each store. Nil is no limit.
+func (s *Statement) SetStoreShare(share *Share) {
+	if s != nil {
+		s.storeShare.Store(share)
+	}
+}
+
+// GetStoreShare returns the zero Share without a limit.
+func (s *Statement) GetStoreShare() Share {
+	if s == nil {
+		return Share{}
+	}
+	return *cmp.Or(s.storeShare.Load(), &Share{})
+}
 
 // CountSteps is Task.Checkpoint after count steps, which may have been taken by a store.
 func (s *Statement) CountSteps(count int) {

@@ -2331,9 +2331,12 @@ type ReadRequest struct {
 	// from the clock of the response on. A longer reader sends RetainHistoryRequest.
 	RetainsHistory bool `protobuf:"varint,72,opt,name=retains_history,json=retainsHistory,proto3" json:"retains_history,omitempty"`
 	// The statement has already cost much, so this scan or read of many keys yields to other requests from its start.
-	IsBulk        bool `protobuf:"varint,73,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsBulk bool `protobuf:"varint,73,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	// Set with is_bulk for an account with MAX_STORE_SHARE.
+	AccountKey      string `protobuf:"bytes,140,opt,name=account_key,json=accountKey,proto3" json:"account_key,omitempty"`
+	MaxStorePercent uint32 `protobuf:"varint,141,opt,name=max_store_percent,json=maxStorePercent,proto3" json:"max_store_percent,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -2518,6 +2521,20 @@ func (x *ReadRequest) GetIsBulk() bool {
 		return x.IsBulk
 	}
 	return false
+}
+
+func (x *ReadRequest) GetAccountKey() string {
+	if x != nil {
+		return x.AccountKey
+	}
+	return ""
+}
+
+func (x *ReadRequest) GetMaxStorePercent() uint32 {
+	if x != nil {
+		return x.MaxStorePercent
+	}
+	return 0
 }
 
 // PreparedQuery reads prepared_transactions or, with a transaction_id, that one's prepared_writes.
@@ -3577,7 +3594,7 @@ const file_command_proto_rawDesc = "" +
 	"\x10PartialAggregate\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x04R\n" +
 	"valueCount\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x94\a\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xe3\a\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -3602,7 +3619,10 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"read_table\x18G \x01(\fR\treadTable\x12'\n" +
 	"\x0fretains_history\x18H \x01(\bR\x0eretainsHistory\x12\x17\n" +
-	"\ais_bulk\x18I \x01(\bR\x06isBulk\"6\n" +
+	"\ais_bulk\x18I \x01(\bR\x06isBulk\x12 \n" +
+	"\vaccount_key\x18\x8c\x01 \x01(\tR\n" +
+	"accountKey\x12+\n" +
+	"\x11max_store_percent\x18\x8d\x01 \x01(\rR\x0fmaxStorePercent\"6\n" +
 	"\rPreparedQuery\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\"S\n" +
 	"\tWatchStep\x12.\n" +

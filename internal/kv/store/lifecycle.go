@@ -21,6 +21,7 @@ type lifecycle struct {
 	start   time.Time
 	workers *workerpool.Scheduler
 	cpu     *cpushare.Scheduler
+	quotas  cpushare.Quotas
 
 	ctx      context.Context // Ends when the store fails or closes.
 	cancel   context.CancelFunc

@@ -59,7 +59,7 @@ func (q *read) startPinStep() {
 			q.store.addLease(&r.history.leases, q.confirmation.Timestamp, readLeaseDuration)
 		}
 		q.replica, q.confirmation.Owner, q.holdDelay = r, q, r.snapshotHold.join(step)
-		q.submit()
+		q.submit() // It holds the partition's writes, so it waits for no quota.
 	case protocol.PinStep_READ, protocol.PinStep_COPY:
 		if q.replica = pins.findReplica(step); q.replica == nil {
 			q.replica = q.store.replicas.get(step.PartitionId)
@@ -70,7 +70,7 @@ func (q *read) startPinStep() {
 		case step.Action == protocol.PinStep_COPY:
 			q.Confirm(step.ChangeIndex)
 		default:
-			q.submit()
+			q.submitWithinShare()
 		}
 	default:
 		pins.updateSnapshot(step)

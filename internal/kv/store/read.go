@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
@@ -34,6 +35,7 @@ type read struct {
 	store          *Store
 	replica        *replica
 	isAdmitted     bool
+	quota          *cpushare.Quota // Set once that has started the read.
 	request        protocol.ReadRequest
 	confirmation   multiraft.Read
 	requiredReport *protocol.TermReport // Replaces confirmation if it is set.
@@ -96,7 +98,7 @@ func (q *read) start(payload []byte) {
 		q.store.addLease(&r.history.leases, q.confirmation.Timestamp, readLeaseDuration)
 	}
 	r.holds.update(&q.request)
-	q.submit()
+	q.submitWithinShare()
 }
 
 // Reject implements multiraft.ReadOwner.
@@ -222,6 +224,9 @@ func (q *read) reply(response *protocol.ReadResponse) {
 		byteCount := response.SizeVT()
 		r.recordRead(&q.request, q.scannedKeyCount, byteCount)
 		q.recordReplySize(byteCount)
+	}
+	if q.quota != nil {
+		q.quota.Release()
 	}
 	q.store.metrics.readCount.Add(1)
 	if q.lockCall != nil {

@@ -48,7 +48,9 @@ func (p *plannedScan) Admit() {
 		p.plan.OnScannedKey = p.countKey
 		p.task.Checkpoint()
 		p.read.complete(p.plan, p.iterator, nil, nil)
-		if p.task.Pause(); p.isGated {
+		p.task.Pause()
+		p.read.chargeQuota(p.task.GetCost())
+		if p.isGated {
 			p.read.store.gates.scans.Release(&p.read.replica.queues.scans, 0)
 		} else if p.isDemoted {
 			p.read.store.gates.demotedCount.Add(-1)

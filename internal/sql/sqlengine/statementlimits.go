@@ -3,6 +3,7 @@ package sqlengine
 import (
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
@@ -12,6 +13,8 @@ type sessionLimits struct {
 	*protocol.AccountLimits // Nil without any.
 	// version is that of the accounts.
 	version uint64
+	// storeShare is nil without MAX_STORE_SHARE.
+	storeShare *cpushare.Share
 	// timer is set during a statement with a time limit.
 	timer *time.Timer
 	// isReleased says that the session no longer counts as a connection.
@@ -23,7 +26,10 @@ func (s *Session) loadLimits(current *accountsVersion) {
 	if limits, exists := current.GetLimits(s.account); exists {
 		s.limits.AccountLimits = limits
 	}
-	s.limits.version = current.version
+	s.limits.version, s.limits.storeShare = current.version, nil
+	if percent := s.limits.GetMaxStorePercent(); percent > 0 {
+		s.limits.storeShare = &cpushare.Share{AccountKey: formatAccountKey(s.account), Percent: percent}
+	}
 }
 
 func (l *sessionLimits) getStatementTime() time.Duration {
@@ -35,6 +41,10 @@ func (s *Session) applyLimits() {
 	if s.limits.version != s.engine.watcher.Get().Catalog.PrivilegesVersion {
 		s.loadLimits(s.engine.getAccounts())
 	}
+	if s.limits.AccountLimits == nil {
+		return // An account never loses its AccountLimits, which can only become zero.
+	}
+	s.activity.cost.SetStoreShare(s.limits.storeShare)
 	if limit := s.limits.getStatementTime(); limit > 0 {
 		s.limits.timer = time.AfterFunc(limit, s.activity.cancel)
 	}

@@ -40,6 +40,7 @@ func setLimits(account *protocol.Account, limits syntax.AccountLimits) {
 	account.Limits = &protocol.AccountLimits{
 		MaxConnectionCount:       *cmp.Or(limits.MaxConnectionCount, &old.MaxConnectionCount),
 		MaxStatementMicroseconds: *cmp.Or(limits.MaxStatementMicroseconds, &old.MaxStatementMicroseconds),
+		MaxStorePercent:          *cmp.Or(limits.MaxStorePercent, &old.MaxStorePercent),
 	}
 }
 

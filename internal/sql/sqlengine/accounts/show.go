@@ -86,7 +86,7 @@ func (a *Accounts) ReadTable(name string) (columnNames []string, rows [][]any) {
 	switch strings.ToLower(name) {
 	case "user":
 		columnNames, describe = slices.Concat([]string{"Host", "User"}, listFlagColumns(globalPrivileges),
-			strings.Fields("ssl_type plugin authentication_string password_expired account_locked max_user_connections max_statement_time")), describeUser
+			strings.Fields("ssl_type plugin authentication_string password_expired account_locked max_user_connections max_statement_time max_store_share")), describeUser
 	case "db":
 		columnNames = append([]string{"Host", "Db", "User"}, listFlagColumns(databasePrivileges)...)
 		describe = describeDatabaseGrants
@@ -134,7 +134,7 @@ func describeUser(account *protocol.Account) [][]any {
 	row := appendFlags([]any{account.Host, account.User}, globalPrivileges, getPrivileges(account, object{}))
 	hash := formatPasswordHash(account.PasswordHash)
 	return [][]any{append(row, "", nativePasswordPlugin, hash, "N", formatFlag(account.Locked),
-		uint64(account.Limits.GetMaxConnectionCount()), float64(account.Limits.GetMaxStatementMicroseconds())/1e6)}
+		uint64(account.Limits.GetMaxConnectionCount()), float64(account.Limits.GetMaxStatementMicroseconds())/1e6, uint64(account.Limits.GetMaxStorePercent()))}
 }
 
 func describeDatabaseGrants(account *protocol.Account) (rows [][]any) {

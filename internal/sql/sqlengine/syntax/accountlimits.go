@@ -14,6 +14,7 @@ const maxStatementSeconds = 365 * 24 * 60 * 60
 type AccountLimits struct {
 	MaxConnectionCount       *uint32
 	MaxStatementMicroseconds *uint64
+	MaxStorePercent          *uint32
 }
 
 func (p *parser) readAccountLimits(limits *AccountLimits) {
@@ -21,6 +22,8 @@ func (p *parser) readAccountLimits(limits *AccountLimits) {
 		switch {
 		case p.accept("MAX_USER_CONNECTIONS"):
 			limits.MaxConnectionCount = new(p.readIntegerLimit("MAX_USER_CONNECTIONS", math.MaxUint32))
+		case p.accept("MAX_STORE_SHARE"):
+			limits.MaxStorePercent = new(p.readIntegerLimit("MAX_STORE_SHARE", 100))
 		case p.accept("MAX_STATEMENT_TIME"):
 			text := p.readText()
 			seconds, err := strconv.ParseFloat(text, 64)
@@ -30,7 +33,7 @@ func (p *parser) readAccountLimits(limits *AccountLimits) {
 			limits.MaxStatementMicroseconds = new(uint64(max(math.Round(seconds*1e6), min(math.Ceil(seconds), 1))))
 		case p.acceptAny("MAX_QUERIES_PER_HOUR", "MAX_UPDATES_PER_HOUR", "MAX_CONNECTIONS_PER_HOUR"):
 			if p.readIntegerLimit("a limit per hour", math.MaxUint32) != 0 {
-				p.fail(NewUnsupportedError("account limits per hour; use MAX_USER_CONNECTIONS or MAX_STATEMENT_TIME"))
+				p.fail(NewUnsupportedError("account limits per hour; use MAX_USER_CONNECTIONS, MAX_STATEMENT_TIME or MAX_STORE_SHARE"))
 			}
 		default:
 			if isFirst {
