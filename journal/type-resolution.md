@@ -54,3 +54,20 @@ the time of day without an error.
 `documentedDifferences` in `test/parametersweep` has each remaining form with a statement on which MySQL contradicts itself. Beside those,
 no statement of seeds 1 to 8 differs. Five sets of 20,000 fresh statements, each run after the fixes for the one before, had 39, 17, 24, 13 and 17 differences.
 In most of the last, only MySQL fails, as for `-?` beside an unsigned number, or makes a binary string of a number in JSON.
+
+## The last differences
+
+The 17 of the last set, and two that had been recorded earlier, had these causes:
+
+| Cause | Decision |
+|---|---|
+| Wrong guess: a cast placeholder never makes MySQL prepare again. After one such preparation it has its value's type, is checked, and shows six fractional digits | Fixed with `adoptedKind`. `IFNULL(?, CAST(? AS SIGNED))` had stayed a double, and rounded a `BIGINT` |
+| A quotient that underflows to zero has no scale | Fixed |
+| `COALESCE(?, ?)` of text and a `BLOB` for `latin1`: MySQL converts each branch by itself, and we stored UTF-8 bytes | 1235 |
+| `FIELD` compares a bound time as text, whose fraction depends on earlier executions | 1235 |
+| A bound number stays a binary string through `COALESCE` and five kinds of text function (of 20 forms probed), so JSON gets `base64:type15:` | 1235 |
+| `LEAD` wrote `e+15` for `e15` with some parameter types | 1235 for a double with text and a placeholder |
+| Only MySQL fails; it rounds in a row `IN`; `LIKE IF(c, ?, ?)` is binary; `MAX(?)` reads a datetime as 2024 after an integer | Documented. Our value is the one that the SQL asks for |
+
+One rule for all, refusing each value whose kind is not the derived one inside a conditional, was not built. It would refuse `COALESCE(?, name)`
+with an integer, which drivers send, and would not cover `FIELD`, the cast or the quotient.

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // listLastResults returns the rows of the last execution in MySQL, and in hotsplit with and without the plan cache.
@@ -49,19 +47,39 @@ func TestMySQLComparesEmptyRowSubqueryByPlan(t *testing.T) {
 	assert.Equal(t, []string{"1|0", "1|1", "1|1"}, c.listLastResults(parseCase(t, query)))
 }
 
-func TestNestedMixedParametersDiffer(t *testing.T) {
+func TestNestedMixedParametersMatchMySQL(t *testing.T) {
 	c := startServers(t)(t, "digits")
 	for _, line := range []string{
 		"UPDATE t SET x = CAST(? AS CHAR) WHERE id = ? <- TIMESTAMP '2024-03-05 10:00:00'; 1e0",
-		"UPDATE t SET l = COALESCE(?, ?) WHERE id = ? <- 'é '; _binary'abc'; 1",
 		"UPDATE t SET s = i / ? <- '9007199254740993'",
+		"UPDATE t SET s = IFNULL(?, CAST(? AS SIGNED)) WHERE id = ? <- 2e0; -3; 1e0 <- '-1'; CAST(10 AS UNSIGNED); '1' <- NULL; 9007199254740993; 1",
+		"UPDATE t SET l = COALESCE(?, l) WHERE id = ? <- 'é '; 1 <- NULL; 1 <- 7; 1 <- _binary'abc'; 1",
+		"UPDATE t SET l = COALESCE(?, CAST(? AS CHAR)) WHERE id = ? <- 'é '; _binary'abc'; 1",
+		"SELECT id FROM t WHERE ? IS NULL OR l = ? ORDER BY FIELD(id, ?, ?), id <- NULL; NULL; 2; 1 <- 'b'; 'b'; '1'; '2'",
+		"SELECT FIELD(tm, CAST(? AS TIME)), JSON_ARRAY(LEFT(CAST(? AS CHAR), 1)) FROM t ORDER BY id <- TIME '10:00:00.000000'; 17",
 	} {
-		knownissue.Expect(t, "nested_mixed_parameters_differ", func() error {
-			if err := c.checkCase(parseCase(t, line)); err != nil {
-				return knownissue.NewViolation("%s: %v", line, err)
+		current := parseCase(t, line)
+		expected := c.reference.runCase(current)
+		assert.Equal(t, expected, c.cached.runCase(current), line)
+		assert.Equal(t, expected, c.uncached.runCase(current), line)
+	}
+}
+
+func TestNestedMixedParametersAreRefused(t *testing.T) {
+	c := startServers(t)(t, "refused")
+	for _, line := range []string{
+		"UPDATE t SET l = COALESCE(?, ?) WHERE id = ? <- 'é '; _binary'abc'; 1",
+		"UPDATE t SET l = IF(id = 1, ?, IFNULL(?, ?)) <- 'é '; _binary'abc'; _binary'abc'",
+		"SELECT FIELD(tm, ?) FROM t <- '10:00:00'",
+		"SELECT CAST(COALESCE(?, ?) AS JSON) <- 7; '1.5'",
+		"SELECT JSON_ARRAY(UPPER(SUBSTRING(?, ?))) <- 1.5e0; 2",
+		"SELECT LEAD(g, 1, CONCAT(?)) OVER (ORDER BY id) FROM t <- 'b'",
+	} {
+		for _, server := range []*client{c.cached, c.uncached} {
+			if err := server.runCase(parseCase(t, line))[0].err; assert.NotNil(t, err, line) {
+				assert.Regexp(t, "^Error 1235 .*CAST the parameter", err.Error(), line)
 			}
-			return nil
-		})
+		}
 	}
 }
 

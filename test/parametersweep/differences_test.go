@@ -133,7 +133,7 @@ func trimFractionZeros(text string) string {
 }
 
 // refusalPattern matches the messages for the generated operands that docs/sql.md lists as refused.
-var refusalPattern = regexp.MustCompile(`a binary string inside JSON|this mix of numbers with dates or times`)
+var refusalPattern = regexp.MustCompile(`a binary string inside JSON|this mix of numbers with dates or times|; CAST the parameter$`)
 
 // textAsNumberPattern matches the error of a write that reads other text as a number. MySQL omits it for some operands.
 var textAsNumberPattern = regexp.MustCompile(`^Truncated incorrect (INTEGER|DOUBLE) value`)

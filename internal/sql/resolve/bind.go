@@ -75,6 +75,8 @@ func (b *Binder) Bind(values []rowcodec.Value, location *time.Location) (actsAsL
 		switch value := &values[index]; {
 		case parameter.origin == originAssignment:
 			parameter.convertAssignedValue(value)
+		case parameter.origin == originCast && parameter.adoptedKind == value.Kind():
+			*value = addFullFraction(*value)
 		case !parameter.HasStaticType():
 		case value.IsNull():
 			actsAsLiterals = actsAsLiterals && parameter.Type == b.derived[index].Type
@@ -97,13 +99,13 @@ func (b *Binder) losesText(values []rowcodec.Value, location *time.Location) boo
 	return false
 }
 
-// acceptsAssignedValues reports whether the values that are assigned to columns leave the other placeholders' types as they are.
+// acceptsAssignedValues reports whether the values that are assigned to columns, or cast, leave the other placeholders' types as they are.
 func (b *Binder) acceptsAssignedValues(values []rowcodec.Value, location *time.Location) bool {
 	if !b.hasStaticTypes {
 		return true
 	}
 	for index, parameter := range b.current {
-		if parameter.origin == originAssignment {
+		if parameter.origin == originAssignment || parameter.adoptedKind != rowcodec.KindNull {
 			// Of the types for which a string is parsed, DATETIME and DOUBLE accept each result.
 			checked := parameter.getCheckedType()
 			if checked.Kind != rowcodec.KindDateTime && checked.Kind != rowcodec.KindDouble &&
@@ -122,6 +124,8 @@ func (b *Binder) adoptValueTypes(values []rowcodec.Value, location *time.Locatio
 		switch parameter := &b.current[index]; {
 		case parameter.origin == originAssignment:
 			parameter.adoptedKind = parameter.getCheckedType().parseValue(value, location).Kind()
+		case parameter.origin == originCast:
+			parameter.adoptedKind = value.Kind()
 		case !parameter.HasStaticType():
 		case value.IsNull():
 			*parameter, b.hasUnresolvedTypes = Parameter{}, true

@@ -118,7 +118,7 @@ func (p Pass) ResolveInsertedQuery(query ast.Query, schema *rowcodec.Schema, col
 
 // ResolveRowCount resolves an operand of LIMIT, or the offset of LAG or LEAD.
 func (p Pass) ResolveRowCount(count ast.Expr) {
-	p.propagateTarget(count, Type{Kind: rowcodec.KindUint}, originCast)
+	p.propagateTarget(count, Type{Kind: rowcodec.KindUint}, originRowCount)
 }
 
 // ResolveCondition precedes ResolveNode for an expression of which only the truth matters.

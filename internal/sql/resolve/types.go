@@ -66,6 +66,9 @@ func (t Type) GetScale() int {
 	return 0
 }
 
+// KeepsBytes reports whether t is text for which a bound BLOB stays a binary string.
+func (t Type) KeepsBytes() bool { return t.keepsBytes }
+
 func (t Type) isTemporal() bool { return t.Kind.HasDate() || t.Kind == rowcodec.KindTime }
 
 // origin says what has determined the type of a placeholder.
@@ -75,8 +78,9 @@ const (
 	originContext origin = iota
 	// originValue is a value that was bound in an execution.
 	originValue
-	// originCast is CAST or LIMIT, and originAssignment a column. Both convert a value of any type themselves.
+	// originCast is CAST, originRowCount is LIMIT, and originAssignment a column. Each converts a value of any type itself.
 	originCast
+	originRowCount
 	originAssignment
 )
 
@@ -84,11 +88,11 @@ const (
 type Parameter struct {
 	Type
 	origin origin
-	// adoptedKind is the kind that an earlier execution has given to an assigned placeholder. It does not affect that value.
+	// adoptedKind is the kind that an earlier execution has given to an assigned or cast placeholder. It does not change that value's kind.
 	adoptedKind rowcodec.Kind
 }
 
-// getCheckedType returns the type that an assigned value must fit, or else the other placeholders' types change.
+// getCheckedType returns the type that an assigned or cast value must fit, or else the other placeholders' types change.
 func (p Parameter) getCheckedType() Type {
 	if p.adoptedKind != rowcodec.KindNull {
 		return Type{Kind: p.adoptedKind}

@@ -114,7 +114,7 @@ func (w *windowStage) compileArguments(function *windowFunction, node *ast.Call)
 		if len(arguments) > 2 {
 			function.fallback = arguments[2]
 		}
-		function.resultType = scalar.MergeTypes(function.value.Type, function.fallback.Type)
+		function.resultType = s.getCompiler().MergeOffsetTypes(function.value, function.fallback)
 		function.value = function.value.Materialize()
 	default:
 		function.aggregate = s.getCompiler().NewAggregate(node)

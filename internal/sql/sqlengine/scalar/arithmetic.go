@@ -128,9 +128,8 @@ func (c Compiler) newArithmeticOperation(operatorText string, left, right *Expre
 			return value, c.warn(sqlerror.DivisionByZero, "Division by 0")
 		case resultType.Kind == rowcodec.KindDouble:
 			return resultType.Cast(value)
-		case resultType.Kind == rowcodec.KindDecimal && !value.IsTrue() && operatorText != "/" &&
-			(operatorText != "+" || values[0].IsTrue()):
-			return value.Rescale(0), nil // In MySQL, a zero keeps its scale only as a quotient or a sum of zeros.
+		case resultType.Kind == rowcodec.KindDecimal && !value.IsTrue() && (operatorText != "+" || values[0].IsTrue()):
+			return value.Rescale(0), nil // In MySQL, a zero keeps its scale only as a sum of zeros.
 		default:
 			return value, checkDigitCount(value)
 		}

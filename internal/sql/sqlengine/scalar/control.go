@@ -65,6 +65,7 @@ func (c Compiler) newChoice(
 		return resultType.Cast(value)
 	})
 	result.countIntegerDigits = func() int { return c.getMaxIntegerDigits(branches...) }
+	result.isBlobForText = c.refuseBlobBesideText(resultType, branches)
 	switch isDecimal := resultType.Kind == rowcodec.KindDecimal; {
 	case isDecimal && !slices.Equal(unrounded, branches):
 		for index, branch := range branches {
@@ -346,6 +347,7 @@ func (c Compiler) requireDates(operands []*Expression, dateType Type) (dates []*
 
 // newFieldSearch builds FIELD, which compares dates as text.
 func newFieldSearch(c Compiler, arguments []*Expression) *Expression {
+	c.refuseTimeParameters(arguments)
 	var collation *rowcodec.Collation
 	convert := c.toDouble
 	if !slices.ContainsFunc(arguments, func(argument *Expression) bool { return argument.Kind.IsNumber() }) {

@@ -91,6 +91,10 @@ type Expression struct {
 	textAsJSON textAsJSON
 	// isParameter marks a placeholder, and readsParameter an expression with one. Its value cannot decide a type.
 	isParameter, readsParameter bool
+	// isBlobForText marks a BLOB that is bound where latin1 or JSON expects text, and a conditional that selects one.
+	isBlobForText bool
+	// keepsBinaryText marks text that MySQL treats as binary in JSON, because a function has computed it from such a number.
+	keepsBinaryText bool
 	// boundValue is set for the cast of a bound value to the type of its placeholder.
 	boundValue *Expression
 	// isFolded marks a constant that only literals determine. MySQL evaluates it when it resolves the statement.

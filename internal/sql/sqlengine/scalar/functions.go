@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
@@ -116,8 +117,16 @@ func (c Compiler) compileFunction(node *ast.Call) *Expression {
 		return c.Fail(sqlerror.New(sqlerror.DoesNotExist, "FUNCTION %.64s does not exist or is not supported", name))
 	}
 	minCount, maxCount := function.getArgumentCounts()
-	return c.newCall(function, c.CompileArguments(node, minCount, maxCount)...)
+	arguments := c.CompileArguments(node, minCount, maxCount)
+	keepsBinaryText := slices.Contains(binaryTextFunctions, name) &&
+		(arguments[0].keepsBinaryText || !arguments[0].Kind.IsString() && arguments[0].Kind != rowcodec.KindNull && hasBinaryText(arguments[0]))
+	result := c.newCall(function, arguments...)
+	result.keepsBinaryText = result.keepsBinaryText || keepsBinaryText
+	return result
 }
+
+// binaryTextFunctions return text that MySQL marks as binary if hasBinaryText holds for their first argument.
+var binaryTextFunctions = []string{"substring", "substr", "mid", "left", "right", "upper", "ucase", "lower", "lcase", "repeat"}
 
 // CompileArguments returns at least minCount expressions, even after an error.
 func (c Compiler) CompileArguments(node *ast.Call, minCount, maxCount int) []*Expression {

@@ -17,6 +17,9 @@ import (
 var errBinaryJSON = sqlerror.New(sqlerror.BinaryJSONArgument,
 	"Cannot create a JSON value from a string with CHARACTER SET 'binary'")
 
+var errBinaryInsideJSON = syntax.NewUnsupportedError(
+	"a binary string inside JSON; use HEX or TO_BASE64, or CAST the parameter or number to CHAR")
+
 // textAsJSON is the conversion of a string to JSON.
 type textAsJSON uint8
 
@@ -58,7 +61,7 @@ func (c Compiler) toJSONValue(operand *Expression) *Expression {
 	} else if operand.textAsJSON == textAsDocument && operand.Kind == rowcodec.KindString {
 		return c.newJSONCast(operand)
 	}
-	source, isBinary := operand.GetUnrounded(), operand.Collation == rowcodec.BinaryCollation
+	source, isBinary := operand.GetUnrounded(), operand.Collation == rowcodec.BinaryCollation || operand.keepsBinaryText
 	if operand.Kind.IsString() && operand.selected != nil {
 		source, isBinary = operand.selected, c.Collation == rowcodec.BinaryCollation
 	}
@@ -81,7 +84,7 @@ func (c Compiler) toJSONValue(operand *Expression) *Expression {
 		case kind == rowcodec.KindTime:
 			value = fullTimeType.truncateTemporal(value)
 		case isBinary || getValueType(value).isBinary() || !jsonType.Collation.CanRepresent(value.Text()):
-			return Value{}, syntax.NewUnsupportedError("a binary string inside JSON; use HEX or TO_BASE64")
+			return Value{}, errBinaryInsideJSON
 		default:
 			return jsonType.newText(string(jsondoc.AppendQuoted(nil, value.Text())))
 		}
@@ -104,8 +107,15 @@ func (t Type) getJSONScalarType() jsondoc.SQLType {
 }
 
 func (c Compiler) newJSONCast(operand *Expression) *Expression {
-	if operand.IsJSON || operand.Kind != rowcodec.KindString || operand.textAsJSON == textAsString {
+	if operand.IsJSON || operand.Kind != rowcodec.KindString || operand.textAsJSON == textAsString || operand.keepsBinaryText {
 		return c.toJSONValue(operand)
+	} else if branchType := operand.Type; operand.selected != nil {
+		operand = newUnaryFunction(branchType, operand.selected, func(value Value) (Value, error) {
+			if getValueType(value).isBinary() {
+				return Value{}, errBinaryInsideJSON
+			}
+			return branchType.Cast(value)
+		})
 	}
 	return c.newDocumentFunction(jsonType, []*Expression{operand}, func(document *jsondoc.Node, _ []Value) (Value, error) {
 		return newJSONResult(document)

@@ -2,12 +2,14 @@ package scalar
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/data/temporal"
 	"github.com/hotsplit/hotsplit/internal/sql/resolve"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // StartTypePass makes compilation derive the unresolved types in parameters. The result cannot run.
@@ -93,6 +95,7 @@ func (c Compiler) compileParameter(node *ast.Parameter) *Expression {
 		input.textAsJSON = textAsDocument
 		return input
 	case parameter.Kind.IsString() && input.Kind != rowcodec.KindNull:
+		input.isBlobForText = parameter.KeepsBytes() && input.isBinary()
 		return input
 	case parameter.Kind == rowcodec.KindString:
 		staticType = c.getTextType()
@@ -108,6 +111,34 @@ func (c Compiler) compileParameter(node *ast.Parameter) *Expression {
 	}
 	input.Type = staticType
 	return input
+}
+
+// refuseBlobBesideText refuses a binary conditional of a BLOB and text, for which MySQL converts each branch by itself.
+// It returns Expression.isBlobForText for the conditional.
+func (c Compiler) refuseBlobBesideText(resultType Type, branches []*Expression) bool {
+	hasBlob := resultType.isBinary() && slices.ContainsFunc(branches, func(branch *Expression) bool { return branch.isBlobForText })
+	if hasBlob && slices.ContainsFunc(branches, func(branch *Expression) bool { return branch.Kind == rowcodec.KindString }) {
+		c.Fail(syntax.NewUnsupportedError("a BLOB parameter beside text in this conditional; CAST the parameter"))
+	}
+	return hasBlob
+}
+
+// refuseTimeParameters refuses a bound time or datetime in FIELD, where earlier executions decide MySQL's text of its fraction.
+func (c Compiler) refuseTimeParameters(arguments []*Expression) {
+	if slices.ContainsFunc(arguments, func(argument *Expression) bool {
+		return argument.getBoundValue().isParameter && argument.isTemporal() && argument.Kind != rowcodec.KindDate
+	}) {
+		c.Fail(syntax.NewUnsupportedError("a time or datetime parameter in FIELD; CAST the parameter"))
+	}
+}
+
+// MergeOffsetTypes returns the type of LAG or LEAD. If a placeholder makes text of a double, MySQL varies its exponent's format.
+func (c Compiler) MergeOffsetTypes(value, fallback *Expression) Type {
+	result := MergeTypes(value.Type, fallback.Type)
+	if result.Kind.IsString() && (value.isFloating() || fallback.isFloating()) && (value.readsParameter || fallback.readsParameter) {
+		c.Fail(syntax.NewUnsupportedError("a parameter that mixes a double with text in LAG or LEAD; CAST the parameter"))
+	}
+	return result
 }
 
 func isNotFalse(value Value) bool { return value.IsNull() || value.IsTrue() }
