@@ -18,12 +18,17 @@ func (s *storeState) isSaturated() bool {
 func (s *clusterState) recordStoreLatencies(latencies []*protocol.StoreLatency) *protocol.RouterReportResponse {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := time.Now()
+	now, hasNewSuspect := time.Now(), false
 	for _, latency := range latencies {
-		if state := s.stores.byID[latency.StoreId]; state != nil {
+		if state := s.stores.byID[latency.StoreId]; state != nil && state.isRunning() && !state.isSaturated() {
+			wasSuspect := state.routerView.NeedsProbes(now)
 			state.routerView.Record(now, slowness.Responses{Count: uint64(latency.RequestCount), LateCount: uint64(latency.LateCount)},
 				slowness.Responses{Count: uint64(latency.ProbeCount), LateCount: uint64(latency.LateProbeCount)}, s.stores.lateBaseline)
+			hasNewSuspect = hasNewSuspect || !wasSuspect && state.routerView.NeedsProbes(now)
 		}
+	}
+	if hasNewSuspect { // This router would otherwise begin its probes a report later.
+		s.judgeStoreLatencies()
 	}
 	return s.stores.probeRequest
 }

@@ -58,6 +58,7 @@ var allFaults = []fault{
 	{name: "cut-store-routers", inject: (*injector).isolateStoreFromRouters, needsProxy: true},
 	{name: "delay-store", inject: (*injector).delayStore, needsProxy: true},
 	{name: "packet-loss", inject: (*injector).losePackets, needsProxy: true},
+	{name: "queue-requests", inject: (*injector).queueRouterRequests, needsProxy: true},
 	{name: "cut-controllers", inject: (*injector).isolateControllers, needsProxy: true},
 	{name: "cut-one-way", inject: (*injector).cutOneWay, needsProxy: true},
 	{name: "cut-random", inject: (*injector).cutRandomly, needsProxy: true, isDelayAllowed: true},

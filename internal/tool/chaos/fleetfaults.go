@@ -22,6 +22,7 @@ const (
 	packetLossRate = 0.05
 	// retransmissionTimeout is the least that Linux uses.
 	retransmissionTimeout = 200 * time.Millisecond
+	requestQueueDelay     = 80 * time.Millisecond
 	lossyHandOverLimit    = 5 * time.Second
 )
 
@@ -144,6 +145,15 @@ func (i *injector) losePackets(ctx context.Context) error {
 	i.network.startDelay(retransmissionTimeout, func(from, to string) bool {
 		return (from == node.Name || to == node.Name) && rand.Float64() < packetLossRate
 	})
+	defer i.network.healCut()
+	return i.holdUntilHandedOver(ctx, node, lossyHandOverLimit)
+}
+
+// queueRouterRequests adds a delay that neither the store nor its peers can measure.
+func (i *injector) queueRouterRequests(ctx context.Context) error {
+	node := i.selectStore(ctx)[0]
+	i.describef("delay the routers' requests to %s by %s", node.Name, requestQueueDelay)
+	i.network.startDelay(requestQueueDelay, func(from, to string) bool { return to == node.Name && hasRole(from, cluster.RoleRouter) })
 	defer i.network.healCut()
 	return i.holdUntilHandedOver(ctx, node, lossyHandOverLimit)
 }

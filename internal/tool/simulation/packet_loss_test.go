@@ -44,7 +44,8 @@ func TestStoresThatAreLossyForRoutersHandOver(t *testing.T) {
 	runSeeds(t, 2, func() {
 		options := newDefaultOptions()
 		useThreeZones(&options)
-		options.reportsLatencies = true
+		// The planner restores a store's leader count only from a share of 10.
+		options.reportsLatencies, options.partitionCount = true, 72
 		c, partitionIDs := startLoadedCluster(options)
 		c.workloads.stop()
 		stopWrites := c.probeWrites(4*time.Millisecond, drawProbeID)
