@@ -32,6 +32,7 @@ Twelve stores on four CPUs with little data, one run each. No request failed in 
 | Fault | Result | Longest request |
 |---|---|---|
 | A zone stops for 60 s, then the next; 2,413 partitions, 1,000 requests/s | No repair copy, and no partition with two voters in a zone | 0.10 s in the second outage |
+| A zone is killed for 75 s; 9 stores, 610 partitions, 3,000 requests/s | No copy; replicated 3.7 s after its reboot; 65 to 71 leaderships a store later. Read p99 4.5 ms before, 64 ms in the first 10 s, then 2.8 ms, and 10.6 ms in the 30 s after the return | 0.57 s |
 | A peer reboots 45 s after a store died; 109 partitions, 300 requests/s | None unavailable | 0.03 s, from 5 s after the reboot |
 | A store runs for 1.5 s of every 20 s; 1,000 requests/s | Empty within 126 s, after 673 operators | 0.41 s |
 

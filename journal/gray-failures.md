@@ -24,3 +24,19 @@ partitions are removed, because they could otherwise differ. If a disk was old a
 
 One run with that loss, on six CPUs and with probe periods of 500 ms: the store gave up its 202 leaderships, and the read p99 was 12 ms, against 5.8 ms
 before the fault. One simulated handover then took 5.09 s, so the period is now 400 ms.
+
+The simulated handover still took over 5 s in about 1 seed of 20. Each step was measured by itself:
+
+| Step | Handover |
+|---|---|
+| The response to the report that raises a suspicion already asks for probes | 2.1 to 5.0 s in 30 seeds, and 5.7 s in one of another 40 |
+| Wrong guess: one of two lossy stores got no requests. The test now writes to 1,000 sellers | 2.2 to 5.4 s in 100 seeds, a fifth of them over 4.2 s |
+| A healthy store with one timed-out write had a late share of 100%, because timely writes are not counted, so a lossy store became the median. The baseline now divides by at least 250 | 1.7 to 3.4 s in 120 seeds |
+
+On processes (`chaos --sale-only --rate 1000`, six stores on four shared CPUs), four stores with 5% loss handed over after 1.6 to 2.1 s, and four behind a
+queue of 80 ms after 1.7 to 2.3 s.
+
+**1% loss misses the target of 5 s.** With two routers and 1,000 requests/s, one run handed over after 14 s and one not within 40 s. The next request on a
+connection makes TCP repeat a lost packet within 50 ms, so only 0 to 0.8% of the probes were late; once the store led nothing, 1 to 3% were. The cluster's
+read p99 was 4.0 and 4.3 ms in those runs. The connections of 1,200 routers are much sparser, which is not measured. Probes on connections of their own would see
+the full loss, but one router that reaches a store only through a tunnel would then mark it slow.

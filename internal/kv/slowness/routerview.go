@@ -20,6 +20,8 @@ const (
 	// A share of late responses is an outlier above minLateShare plus lateShareFactor times the baseline.
 	minLateShare    = 0.004
 	lateShareFactor = 3
+	// minBaselineCount keeps a few timeouts of writes, whose timely responses are not counted, from raising the baseline.
+	minBaselineCount = 1 / minLateShare
 	// suspicionDuration is how long routers probe a store after its last outlier.
 	suspicionDuration = 5 * time.Second
 )
@@ -118,6 +120,7 @@ func GetBaseline(now time.Time, views []*RouterView) float64 {
 	for index, view := range views {
 		requests, _ := view.requests.sum(now)
 		probes, _ := view.probes.sum(now)
+		requests.Count = max(requests.Count, minBaselineCount)
 		if shares[index] = requests.getLateShare(); probes.Count > 0 {
 			shares[index] = probes.getLateShare()
 		}

@@ -45,36 +45,35 @@ func (i *injector) cutPower(nodes ...*cluster.Node) error {
 	return nil
 }
 
-// readStore returns the status of the store that now has the address of node.
-func (i *injector) readStore(ctx context.Context, node *cluster.Node) (*protocol.StoreStatus, error) {
-	status, err := i.readStatus(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, candidate := range status.Stores {
-		if candidate.Address == node.Address && candidate.State != protocol.StoreState_STORE_LOST {
-			return candidate, nil
-		}
-	}
-	return nil, fmt.Errorf("the status has no store at %s", node.Address)
+// listSoundStores returns those of nodes that have replicas, and are neither dead nor being replaced.
+func (i *injector) listSoundStores(ctx context.Context, nodes []*cluster.Node) (sound []*cluster.Node, err error) {
+	var status *protocol.ClusterStatus
+	err = retryUntilTimeout(ctx, func() (err error) {
+		status, err = i.readStatus(ctx)
+		return err
+	})
+	return slices.DeleteFunc(slices.Clone(nodes), func(node *cluster.Node) bool {
+		return !slices.ContainsFunc(status.GetStores(), func(s *protocol.StoreStatus) bool {
+			isGone := s.State == protocol.StoreState_STORE_DEAD || s.State == protocol.StoreState_STORE_LOST
+			return s.Address == node.Address && !isGone && s.Fault == "" && s.ReplicaCount > 0
+		})
+	}), err
 }
 
-// loseZone outlasts the dead timeout. A zone of several stores must keep its replicas.
+// loseZone outlasts the dead timeout. A zone that has replicas on several stores must keep them.
 func (i *injector) loseZone(ctx context.Context) error {
 	const duration = 3 * storeDeadTimeout
 	nodes := i.selectZone(ctx)
 	i.describef("power loss of %s for %s", formatNames(nodes), duration)
-	if err := i.cutPower(nodes...); err != nil {
+	expected, err := i.listSoundStores(ctx, nodes)
+	if err = errors.Join(err, i.cutPower(nodes...)); err != nil {
 		return err
 	}
 	_ = wait.Sleep(ctx, duration)
-	err := retryUntilTimeout(ctx, func() error {
-		status, err := i.readStore(ctx, nodes[0])
-		if len(nodes) > 1 && status.GetState() == protocol.StoreState_STORE_DEAD {
-			i.session.addViolation(notRecovered, "%s is rebuilt although its zone is down", nodes[0].Name)
-		}
-		return err
-	})
+	kept, err := i.listSoundStores(ctx, expected)
+	if err == nil && len(expected) > 1 && len(kept) < len(expected) {
+		i.session.addViolation(notRecovered, "of %s, only [%s] kept their replicas while their zone was down", formatNames(expected), formatNames(kept))
+	}
 	return errors.Join(err, i.cluster.StartNodes(nodes...))
 }
 

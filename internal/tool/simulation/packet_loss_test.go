@@ -48,7 +48,12 @@ func TestStoresThatAreLossyForRoutersHandOver(t *testing.T) {
 		options.reportsLatencies, options.partitionCount = true, 72
 		c, partitionIDs := startLoadedCluster(options)
 		c.workloads.stop()
-		stopWrites := c.probeWrites(4*time.Millisecond, drawProbeID)
+		// Routers notice only a store that gets requests, and the workloads' few sellers may miss one.
+		stopWrites := c.probeWrites(4*time.Millisecond, func() rowID {
+			id := drawProbeID()
+			id.seller = 1000 + rand.Int64N(1000)
+			return id
+		})
 		lossy := chooseOne(c.stores[:1], listZone(c.stores, "zone1"))
 		restore := c.dropPackets(lossy, 0.05)
 		isLost := c.isLost

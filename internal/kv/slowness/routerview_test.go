@@ -1,0 +1,59 @@
+package slowness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// judgeViews gives each of six stores the responses that getResponses returns in each of periodCount periods.
+func judgeViews(periodCount int, getResponses func(storeIndex, period int) (requests, probes Responses)) (slowIndexes []int) {
+	views, now, baseline := make([]*RouterView, 6), time.Unix(1000, 0), 0.0
+	for index := range views {
+		views[index] = &RouterView{}
+	}
+	for period := range periodCount {
+		now = now.Add(ProbePeriod)
+		for index, view := range views {
+			requests, probes := getResponses(index, period)
+			view.Record(now, requests, probes, baseline)
+		}
+		baseline = GetBaseline(now, views)
+	}
+	for index, view := range views {
+		if view.Judge(now, baseline) != "" {
+			slowIndexes = append(slowIndexes, index)
+		}
+	}
+	return slowIndexes
+}
+
+func TestLateProbesOfAMinorityAreSlowDespiteTimeoutsElsewhere(t *testing.T) {
+	require.Equal(t, []int{0, 1}, judgeViews(minLatePeriods, func(storeIndex, period int) (requests, probes Responses) {
+		if storeIndex < 2 {
+			probes = Responses{Count: ProbesPerPeriod, LateCount: 5}
+		} else if period == 0 {
+			requests = Responses{Count: 1, LateCount: 1}
+		}
+		return requests, probes
+	}))
+}
+
+func TestNoStoreIsSlowIfAllProbesAreEquallyLate(t *testing.T) {
+	require.Empty(t, judgeViews(windowPeriods, func(int, int) (requests, probes Responses) {
+		return Responses{}, Responses{Count: ProbesPerPeriod, LateCount: 10}
+	}))
+}
+
+func TestNeitherOnePauseNorLateRequestsMakeAStoreSlow(t *testing.T) {
+	require.Empty(t, judgeViews(windowPeriods, func(storeIndex, period int) (requests, probes Responses) {
+		probes.Count = ProbesPerPeriod
+		if storeIndex == 0 && period >= windowPeriods-2 {
+			probes.LateCount = ProbesPerPeriod
+		} else if storeIndex == 1 {
+			requests = Responses{Count: 1000, LateCount: 500}
+		}
+		return requests, probes
+	}))
+}
