@@ -91,3 +91,11 @@ func TestQuotientOfPlaceholdersBesideBigint(t *testing.T) {
 		assert.NoError(t, c.checkRows(t, query, "9", "4"))
 	}
 }
+
+func TestRefusedExplicitValueKeepsCounter(t *testing.T) {
+	c := startFixture(t).startComparison(t, "refusedvalue", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, code INT, UNIQUE KEY (code)); INSERT INTO t (code) VALUES (1)`)
+	c.requireEqual(c.run("INSERT INTO t VALUES (2147483647, 1)", false))
+	c.run("INSERT INTO t (code) VALUES (2)", false)
+	knownissue.Expect(t, "refused_explicit_value_raises_counter", func() error { return c.checkRows(t, "SELECT code FROM t ORDER BY code") })
+}
