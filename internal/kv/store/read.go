@@ -222,7 +222,9 @@ func (q *read) reply(response *protocol.ReadResponse) {
 	if r := q.replica; r != nil {
 		q.release()
 		byteCount := response.SizeVT()
-		r.recordRead(&q.request, q.scannedKeyCount, byteCount)
+		if q.request.Pin == nil && q.request.TableLock == nil { // Their key is the partition's start, which must not become a hot value.
+			r.recordRead(&q.request, q.scannedKeyCount, byteCount)
+		}
 		q.recordReplySize(byteCount)
 	}
 	if q.quota != nil {

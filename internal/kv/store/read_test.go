@@ -56,6 +56,23 @@ func TestScanCountsAsLoadOnThePrefixThatItCovers(t *testing.T) {
 	}
 }
 
+// Their key is the start of a partition. As a hot value it would be split off, and the next start after it, without end.
+func TestPinsAndTableLockChecksAreNoLoad(t *testing.T) {
+	c, key := startTestCluster(t, 1, 1, nil), makeKey(0)
+	c.put(key, "first")
+	s, partition := c.findLeader(key)
+	r := s.replicas.get(partition.PartitionId)
+	for name, request := range map[string]*protocol.ReadRequest{
+		"pin":        {Key: partition.Start, Pin: &protocol.PinStep{Action: protocol.PinStep_COPY, SnapshotId: 1}},
+		"table lock": {Key: partition.Start, TableLock: &protocol.TableLockCheck{Owner: "dump"}},
+		"row":        {Key: key},
+	} {
+		r.tracker.Store(nil)
+		s.Read(t.Context(), request)
+		require.Equal(t, name == "row", r.tracker.Load() != nil, name)
+	}
+}
+
 func TestRoutesOfASpanIncludeMovedPieces(t *testing.T) {
 	c := startTestCluster(t, 4, 3, nil)
 	c.put(makeKey(0), "value")
