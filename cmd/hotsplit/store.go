@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
@@ -108,7 +107,7 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 		sampleUtilization: newUtilizationSampler(), samples: rate.Sometimes{Interval: time.Second},
 	}
 
-	fileSystem := vfs.Default
+	fileSystem := osutil.NewReleasingFS()
 	if f.allowsDiskFaults {
 		fileSystem = chaos.NewSlowableDisk(f.dataDirectory)
 	}

@@ -1,7 +1,6 @@
 package osutil
 
 import (
-	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -14,26 +13,11 @@ func ReadFromPageCache(descriptor uintptr, buffer []byte, offset int64) bool {
 	return err == nil && byteCount == len(buffer)
 }
 
-// ReadFromDisk is like ReadFromPageCache, but waits. It releases its Go processor at once, which an
-// ordinary read keeps from the other goroutines until the runtime's monitor notices.
-//
-//go:nosplit
-//go:norace
+// ReadFromDisk is like ReadFromPageCache, but waits, without its Go processor.
 func ReadFromDisk(descriptor uintptr, buffer []byte, offset int64) bool {
 	if unsafe.Sizeof(descriptor) < unsafe.Sizeof(offset) {
 		return false
 	}
-	enterBlockingCall()
-	byteCount, _, errno := syscall.RawSyscall6(syscall.SYS_PREAD64, descriptor,
-		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), uintptr(offset), 0, 0)
-	exitBlockingCall()
+	byteCount, errno := callBlocking(unix.SYS_PREAD64, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), uintptr(offset))
 	return errno == 0 && int(byteCount) == len(buffer)
 }
-
-// The runtime keeps these two available to other packages; see go.dev/issue/67401.
-
-//go:linkname enterBlockingCall runtime.entersyscallblock
-func enterBlockingCall()
-
-//go:linkname exitBlockingCall runtime.exitsyscall
-func exitBlockingCall()

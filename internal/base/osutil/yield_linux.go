@@ -39,5 +39,8 @@ func NewYield() func() {
 			isSignaled = true
 			return err != nil
 		})
+		// The poller resumes its last event first. The second round is for the writers of the replies.
+		runtime.Gosched()
+		runtime.Gosched()
 	}
 }
