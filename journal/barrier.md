@@ -28,3 +28,6 @@ Drawing the fault rates for each seed finds the eight that the test keeps. Only 
 Neither found unwatched membership changes or a confirmation by other stores than participants, so those two rules rest on reasoning.
 
 The effect on write latency, and a barrier at 60,000 partitions, are not measured.
+
+In the simulation of the real stores, 12 random runs missed a pause that stopped nothing, because Raft messages keep the clocks of a small cluster together.
+`TestBarrierOrdersWritesThatExchangeNoClock` finds that omission: it separates two partitions' stores and skews their clocks.

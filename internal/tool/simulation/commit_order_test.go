@@ -6,12 +6,15 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/barrier"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
 // commitOrderWorkload compares the timestamps of its writes with the times at which they ran.
@@ -32,9 +35,14 @@ func (w *commitOrderWorkload) runStep(r *router) bool {
 	if rand.IntN(8) == 0 {
 		return w.takeBarrier(r) == nil
 	}
+	return w.writeStamps(r, rand.Perm(4)[:1+rand.IntN(2)]...)
+}
+
+// writeStamps replaces one row of each seller, and reports whether that was acknowledged.
+func (w *commitOrderWorkload) writeStamps(r *router, sellers ...int) bool {
 	value := rand.Int64()
 	var mutations []kvclient.Mutation
-	for _, seller := range rand.Perm(4)[:1+rand.IntN(2)] {
+	for _, seller := range sellers {
 		mutations = append(mutations, r.newMutation(kvclient.Replace, rowID{table: "stamps", seller: int64(seller), id: rand.Int64N(4)}, value))
 	}
 	write := &timedOperation{start: time.Now(), key: bytes.Clone(mutations[0].Key), row: bytes.Clone(mutations[0].Row)}
@@ -103,4 +111,52 @@ func (w *commitOrderWorkload) verify(r *router) {
 				formatTime(taken.start), formatTime(taken.end), formatTime(lastIncluded.start), formatTime(firstExcluded.end))
 		}
 	}
+}
+
+// Two partitions share no store, and the clocks of one are ahead. A client writes them in turn through
+// different routers, so only the pause keeps a barrier from having a write without its predecessor.
+func TestBarrierOrdersWritesThatExchangeNoClock(t *testing.T) {
+	runScenario(t, 2, func(o *clusterOptions) { o.storeCount = 6 }, func(s *scenario) {
+		s.workloads.stop()
+		childID := s.splitEvenly(2)[0]
+		s.move(childID, 4, 5, 6)
+		var sellers [2]int // One of the parent and one of the child.
+		for seller := range sellerCount {
+			if s.waitForLeader(childID).Partition.ContainsKey(s.router.encodeKey(rowID{table: "stamps", seller: int64(seller)})) {
+				sellers[1] = seller
+			} else {
+				sellers[0] = seller
+			}
+		}
+		time.Sleep(10 * time.Second) // The two sets of stores stop exchanging heartbeats.
+		for _, n := range s.stores[:3] {
+			n.clockOffset = 200 * time.Millisecond
+		}
+		s.counts["fault-clock-jump"]++
+		s.intercept = func(frame simnet.Frame) bool {
+			isDelayed := frame.Method == protocol.MethodBarrierRound && frame.To == "store4"
+			if isDelayed {
+				frame.DeliverAfter(10 * time.Millisecond)
+			}
+			return isDelayed
+		}
+		w := new(commitOrderWorkload)
+		stop := runInBackground(func() {
+			for index, seller := range sellers {
+				w.writeStamps(s.routers[index].current.router, seller)
+			}
+		})
+		r := s.routers[2].current.router
+		w.routers, w.clients = []*router{r}, []*barrier.Client{barrier.NewClient(r.client.Config.Pool, func() (targets []transport.Target) {
+			for _, n := range s.stores {
+				targets = append(targets, transport.Target{NodeID: n.current.identity.StoreId, Address: n.address})
+			}
+			return targets
+		})}
+		for range 10 {
+			requireSuccess("take a barrier", w.takeBarrier(r))
+		}
+		stop()
+		w.verify(r)
+	})
 }
