@@ -48,6 +48,8 @@ type clientConnection struct {
 	// Guarded by mu.
 	calls           map[uint64]pendingCall
 	lastCallID      uint64
+	answeredCount   uint64
+	dialDuration    time.Duration
 	accountsVersion uint64 // The latest that was reported.
 	isConnected     bool
 	hasSent         bool   // A message was queued since the last probe.
@@ -70,7 +72,9 @@ func (c *clientConnection) dialAndRun(network Network, relayAddress string) {
 	}
 	timer := c.startConnectTimer()
 	defer timer.Stop()
+	start := time.Now()
 	socket, err := network.Dial(c.ctx, address)
+	dialDuration := time.Since(start)
 	if err != nil {
 		c.cancel(err)
 	} else {
@@ -81,7 +85,7 @@ func (c *clientConnection) dialAndRun(network Network, relayAddress string) {
 			timer.Stop()
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			c.isConnected = true
+			c.isConnected, c.dialDuration = true, dialDuration
 			return nil
 		}
 		c.run(socket, &frameReader{handle: c.handleFrame}, connect, c.countRead)
@@ -193,6 +197,7 @@ func (c *clientConnection) handleFrame(header Header, payload []byte) {
 	c.mu.Lock()
 	call, isPending := c.calls[header.CallID]
 	delete(c.calls, header.CallID)
+	c.answeredCount++
 	c.mu.Unlock()
 	if isPending {
 		call.done(payload, err)

@@ -144,6 +144,27 @@ func (p *Pool) Send(target Target, method protocol.Method, message Message) bool
 	return err == nil
 }
 
+// CallCounts describes the calls of one connection.
+type CallCounts struct {
+	UnansweredCount int
+	AnsweredCount   uint64
+	// DialDuration is an upper bound on a round trip that waits in no queue of the peer.
+	DialDuration time.Duration
+}
+
+// GetCallCounts returns the zero value if there is no connection to target.
+func (p *Pool) GetCallCounts(target Target) CallCounts {
+	p.mu.RLock()
+	c := p.connections[target]
+	p.mu.RUnlock()
+	if c == nil {
+		return CallCounts{}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return CallCounts{UnansweredCount: len(c.calls), AnsweredCount: c.answeredCount, DialDuration: c.dialDuration}
+}
+
 // Reset closes the connection to target and fails its calls. The next request
 // dials at once.
 func (p *Pool) Reset(target Target) {

@@ -7,6 +7,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/kv/admission"
+	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
 )
 
 // ExchangeLockRequest returns the successful response of the first key's leader.
@@ -45,7 +46,7 @@ func (c *Client) ExchangeLockRequest(op Operation, request *protocol.LockRequest
 // or refused. An overloaded store would otherwise lock and release a row for each commit that it sheds.
 // The wait for a lock is not load, so the request counts only in a window that is shedding, which is then returned.
 func (c *Client) WaitForWriteWindow(ctx context.Context, key []byte) (entered *admission.Window, err error) {
-	if entry := c.Routes.Find(key); entry != nil && !HasRoom(&entry.Windows.Writes) {
+	if entry := c.Routes.Find(key); entry != nil && !c.AdmitsTransaction(entry) {
 		e := exchange{client: c, key: key, request: (*protocol.WriteRequest)(nil)}
 		if err = e.enterWindow(new(c.NewSheddableOperation(ctx))); err == nil && e.window.IsShedding() {
 			entered = e.window
@@ -56,8 +57,10 @@ func (c *Client) WaitForWriteWindow(ctx context.Context, key []byte) (entered *a
 	return entered, err
 }
 
-func HasRoom(window *admission.Window) bool {
-	isEntered := !window.IsShedding() && window.TryEnter()
+// AdmitsTransaction reports whether WaitForWriteWindow would neither hold nor refuse a first lock in entry.
+func (c *Client) AdmitsTransaction(entry *partitionmap.Entry) bool {
+	window := &entry.Windows.Writes
+	isEntered := !window.IsShedding() && c.admitsNewWork(entry, window) && window.TryEnter()
 	if isEntered {
 		window.Leave(admission.Unanswered)
 	}

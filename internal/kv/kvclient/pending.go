@@ -53,7 +53,7 @@ func (p *PendingCall) Initialize(client *Client, notify func()) {
 
 // StartRead sends a point read, or returns false without any effect. FinishRead must follow the read's operation.
 func (p *PendingCall) StartRead(request *protocol.ReadRequest) bool {
-	if p.FindLeader(request.Key) == nil || !p.TryWindow(&p.entry.Windows.Reads) {
+	if p.FindLeader(request.Key) == nil || !p.TryWindow(&p.entry.Windows.Reads, true) {
 		return false
 	}
 	request.FollowerStoreId = p.startReportCall()
@@ -94,10 +94,10 @@ func (p *PendingCall) FindLeader(key []byte) *partitionmap.Entry {
 	return p.entry
 }
 
-// TryWindow counts the next attempt in window, and reports whether that had room.
-func (p *PendingCall) TryWindow(window *admission.Window) bool {
+// TryWindow counts the next attempt in window, and reports whether that had room. New work must also be admitted by the leader's limiter.
+func (p *PendingCall) TryWindow(window *admission.Window, isNewWork bool) bool {
 	p.window = window
-	return window.TryEnter()
+	return (!isNewWork || p.client.admitsNewWork(p.entry, window)) && window.TryEnter()
 }
 
 func (p *PendingCall) sendAttempt(method protocol.Method, request transport.Message) {

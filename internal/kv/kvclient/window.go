@@ -37,15 +37,24 @@ func (e *exchange) enterWindow(op *Operation) error {
 	if err != nil {
 		return err
 	}
-	if e.window = chooseWindow(entry.Windows, e.request); e.window == nil || e.window.TryEnter() {
+	if e.window = chooseWindow(entry.Windows, e.request); e.window == nil {
+		return nil
+	}
+	// A transaction with locks was admitted with its first one.
+	write, _ := e.request.(*protocol.WriteRequest)
+	hasLocks := write.GetLockOwner() != 0
+	if !hasLocks && !e.client.admitsNewWork(entry, e.window) {
+		e.client.shedRequests.Inc()
+		return errStoreOverloaded
+	}
+	if e.window.TryEnter() {
 		return nil
 	}
 	if entry.ClaimRefresh() {
 		e.client.refreshFromLeader(entry, e.key)
 	}
 	if err = e.window.Enter(op.Ctx, op.Deadline); errors.Is(err, admission.ErrShed) {
-		// A transaction with locks has passed the window with its first one.
-		if write, _ := e.request.(*protocol.WriteRequest); write.GetLockOwner() != 0 {
+		if hasLocks {
 			e.window.ForceEnter()
 			return nil
 		}

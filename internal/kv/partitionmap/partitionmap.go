@@ -25,6 +25,7 @@ type Store struct {
 	Address string
 	// HasTunnel is set while the router tries or uses a tunnel to the store.
 	HasTunnel atomic.Bool
+	Limiter   *admission.Limiter
 
 	isSilent                     atomic.Bool
 	isProbed                     atomic.Bool
@@ -343,7 +344,7 @@ func (m *Map) internStore(replica *protocol.Replica) *Store {
 			m.stores = map[storeKey]*Store{}
 		}
 		// The address may alias a network buffer.
-		store = &Store{ID: replica.StoreId, Address: strings.Clone(replica.Address)}
+		store = &Store{Limiter: admission.NewLimiter(), ID: replica.StoreId, Address: strings.Clone(replica.Address)}
 		m.stores[storeKey{store.ID, store.Address}] = store
 	}
 	return store

@@ -87,22 +87,3 @@ func (p *plannedScan) demote() {
 	g.scans.Release(&p.read.replica.queues.scans, 0)
 	p.isGated, p.isDemoted = false, true
 }
-
-// getRequestCPUTime returns the CPU time of the process without that of the bulk work, which yields to the requests.
-func (l *lifecycle) getRequestCPUTime() time.Duration {
-	return l.config.GetCPUTime() - l.cpu.GetUsedTime(cpushare.Bulk)
-}
-
-// newUtilizationReader returns Config.GetCPUUtilization without the bulk work.
-func (l *lifecycle) newUtilizationReader() func() float64 {
-	if l.config.GetCPUUtilization == nil {
-		return nil
-	}
-	lastTime, lastBulkTime := time.Now(), time.Duration(0)
-	return func() float64 {
-		now, bulkTime := time.Now(), l.cpu.GetUsedTime(cpushare.Bulk)
-		bulkCPUs := float64(bulkTime-lastBulkTime) / float64(max(now.Sub(lastTime), 1))
-		lastTime, lastBulkTime = now, bulkTime
-		return max(l.config.GetCPUUtilization()-bulkCPUs/l.config.CPULimit, 0)
-	}
-}

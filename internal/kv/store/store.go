@@ -89,6 +89,7 @@ type Store struct {
 	isOpen            atomic.Bool // Set once Pebble has written what a start needs.
 	stopping          atomic.Bool
 	requestCount      atomic.Uint64 // Requests of any kind that named a key.
+	latestLoad        atomic.Pointer[protocol.CpuLoad]
 }
 
 // Open starts the store in config.Directory.
@@ -187,6 +188,7 @@ func (s *Store) registerHandlers(server *transport.Server) {
 	server.Handle(protocol.MethodRead, s.handleRead)
 	s.serveBarriers(server)
 	server.Handle(protocol.MethodLock, s.handleLock)
+	server.Handle(protocol.MethodGetLoad, s.handleGetLoad)
 	server.Handle(protocol.MethodAdvanceSequence, s.handleSequence)
 	handleTask(s, server, protocol.MethodTakeLocks, s.exportLocks)
 	transport.HandleUnary(server, protocol.MethodAdmin, func(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {

@@ -84,7 +84,8 @@ func (p *PendingCall) StartCommit(transaction *Transaction) bool {
 }
 
 func (p *PendingCall) startCommit(buffers *commitBuffers) bool {
-	if entry := p.call.FindLeader(buffers.work.getFirstKey()); entry == nil || !buffers.work.isInside(entry) || !p.call.TryWindow(&entry.Windows.Writes) {
+	if entry := p.call.FindLeader(buffers.work.getFirstKey()); entry == nil || !buffers.work.isInside(entry) ||
+		!p.call.TryWindow(&entry.Windows.Writes, buffers.locks == nil) {
 		return false
 	}
 	request := buffers.locks.markRequest(buffers.work.fillRequest(&buffers.request, nil))

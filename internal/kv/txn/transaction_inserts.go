@@ -81,7 +81,7 @@ func (p *PendingCall) StartInsert(transaction *Transaction, m *kvclient.Mutation
 		t.locks.findLock(m.Key).isHeld || t.locks.countLocks() >= MaxLockCount {
 		return false
 	}
-	if entry := p.call.FindLeader(m.Key); entry == nil || t.locks == nil && !kvclient.HasRoom(&entry.Windows.Writes) {
+	if entry := p.call.FindLeader(m.Key); entry == nil || t.locks == nil && !t.client.AdmitsTransaction(entry) {
 		return false
 	}
 	locks, request := t.getLocks(t.client), t.newInsertLockRequest(m.Schema, bytes.Clone(m.Key), true)

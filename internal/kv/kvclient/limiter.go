@@ -1,0 +1,42 @@
+package kvclient
+
+import (
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/kv/admission"
+	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
+)
+
+var errStoreOverloaded error = sqlerror.New(sqlerror.Retryable, "the store is overloaded; not applied, retry after a delay")
+
+// limitedStore implements admission.LimitedStore.
+type limitedStore struct {
+	client *Client
+	store  *partitionmap.Store
+}
+
+// admitsNewWork reports whether the leader of entry has the capacity for a request through window that starts
+// a statement or a transaction. The requests of a silent leader wait for its successor instead.
+func (c *Client) admitsNewWork(entry *partitionmap.Entry, window *admission.Window) bool {
+	leader, _ := entry.GetLeader()
+	if limiter := leader.Limiter; !limiter.IsShedding() && !limiter.IsSampleDue() || leader.IsSilent() {
+		return true
+	}
+	return c.GetClusterVersion() < clusterversion.V4 || leader.Limiter.Admits(limitedStore{c, leader}, window)
+}
+
+func (s limitedStore) GetCallCounts() transport.CallCounts {
+	return s.client.Config.Pool.GetCallCounts(s.store.GetTarget())
+}
+
+func (s limitedStore) RequestLoad() {
+	s.client.Config.Pool.CallAsync(s.store.GetTarget(), protocol.MethodGetLoad, transport.Bytes(nil), func(payload []byte, err error) {
+		load := &protocol.CpuLoad{}
+		if err != nil || load.UnmarshalVT(payload) != nil {
+			load = nil
+		}
+		s.store.Limiter.RecordLoad(load)
+	})
+}
