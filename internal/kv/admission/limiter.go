@@ -17,7 +17,8 @@ const (
 	maxLimiterDelay = 8 * limiterDelay
 	samplePeriod    = 25 * time.Millisecond
 	averagingPeriod = 200 * time.Millisecond
-	// A store is asked for its load once the limit has been exceeded for inquiryPeriod, and then at that interval.
+	// A store is asked for its load once the limit has been exceeded for inquiryDelay, and then after each inquiryPeriod.
+	inquiryDelay  = 50 * time.Millisecond
 	inquiryPeriod = 250 * time.Millisecond
 	// Its answer is valid for loadLifetime, or until the next one, which waits in the same queue as the requests.
 	loadLifetime = 2 * time.Second
@@ -101,7 +102,7 @@ func (l *Limiter) RecordLoad(load *protocol.CpuLoad) {
 }
 
 func (l *Limiter) needsLoad(now time.Duration) bool {
-	isSlow := l.isShedding.Load() || l.standingSince != 0 && now-l.standingSince >= inquiryPeriod
+	isSlow := l.isShedding.Load() || l.standingSince != 0 && now-l.standingSince >= inquiryDelay
 	return isSlow && !l.isInquiring && now-l.loadTime >= inquiryPeriod
 }
 
