@@ -3,7 +3,7 @@
 // The Go scheduler has no priorities, and preempts a goroutine only after 10 ms. So long work runs as
 // a Task, which computes in short slices and lets all other goroutines run after each. Tasks of the
 // classes Bulk and Background also take turns: one runs on each CPU, and together they get only the
-// CPU time that the requests leave, but over time at least minShare. See journal/scheduling-classes.md.
+// CPU time that the requests leave, but never less than minShare. See journal/scheduling-classes.md.
 //
 // No result may depend on it. A Task that blocks or is abandoned delays the others by turnTimeout.
 package cpushare
@@ -40,12 +40,7 @@ const (
 	// While requests arrive, turns fill the CPUs up to targetUtilization, and get at least minShare of them.
 	targetUtilization = 0.8
 	minShare          = 1.0 / 8
-	// While the requests use over surgeUtilization, that minimum is surgeShare, for maxSurgePeriod in a row.
-	// A step in the load, a move or a compaction ends within that time.
-	surgeUtilization = 0.85
-	surgeShare       = 1.0 / 64
-	maxSurgePeriod   = 2 * time.Second
-	sharePeriod      = 50 * time.Millisecond
+	sharePeriod       = 50 * time.Millisecond
 	// The process is idle after idlePeriod without a request.
 	idlePeriod = 250 * time.Millisecond
 	// maxCreditPeriod limits the unused share that is kept. Timers are up to 1 ms late.
@@ -89,7 +84,6 @@ type Scheduler struct {
 	maxTurnCount       int
 	sample             usageSample
 	requestTime        time.Duration
-	calmTime           time.Duration // The last sample outside a surge.
 	timer              *time.Timer
 	timerDeadline      time.Duration // Zero unless the timer is set.
 }
@@ -234,13 +228,7 @@ func (s *Scheduler) updateShare(now time.Duration) {
 	}
 	s.isBusy.Store(now-s.requestTime < idlePeriod)
 	otherCPUs := float64(s.sample.cpuTime-last.cpuTime-(s.sample.turnTime-last.turnTime)) / float64(now-last.time)
-	otherShare, lowestShare := otherCPUs/s.config.CPULimit, minShare
-	if otherShare <= surgeUtilization {
-		s.calmTime = now
-	} else if now-s.calmTime < maxSurgePeriod {
-		lowestShare = surgeShare
-	}
-	s.share = max(targetUtilization-otherShare, lowestShare) * s.config.CPULimit
+	s.share = max(targetUtilization*s.config.CPULimit-otherCPUs, minShare*s.config.CPULimit)
 	s.maxTurnCount = min(int(math.Ceil(s.config.CPULimit)), runtime.GOMAXPROCS(0))
 }
 

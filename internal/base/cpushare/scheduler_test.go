@@ -11,10 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const (
-	stepDuration = 50 * time.Microsecond
-	runDuration  = 4 * time.Second
-)
+const stepDuration = 50 * time.Microsecond
 
 // simulatedProcess has one CPU on synctest's clock, where a computation is a sleep.
 type simulatedProcess struct {
@@ -25,7 +22,7 @@ type simulatedProcess struct {
 	ctx                           context.Context
 }
 
-// runProcess runs the tasks that start adds for runDuration, beside requests that take requestShare of the CPU.
+// runProcess runs the tasks that start adds for 2 s, beside requests that take requestShare of the CPU.
 func runProcess(t *testing.T, requestShare float64, start func(*simulatedProcess)) *simulatedProcess {
 	p := &simulatedProcess{}
 	synctest.Test(t, func(t *testing.T) {
@@ -34,7 +31,7 @@ func runProcess(t *testing.T, requestShare float64, start func(*simulatedProcess
 			CountDiskReads: func() int { return int(p.diskReadCount.Load()) },
 		})
 		var cancel context.CancelFunc
-		p.ctx, cancel = context.WithTimeout(t.Context(), runDuration)
+		p.ctx, cancel = context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
 		start(p)
 		for ; requestShare > 0 && p.ctx.Err() == nil; time.Sleep(time.Millisecond) {
@@ -73,13 +70,13 @@ func (p *simulatedProcess) startTasks(class Class, count int, step func()) []int
 
 func getShare(stepCounts ...int) (share float64) {
 	for _, count := range stepCounts {
-		share += float64(count) * stepDuration.Seconds() / runDuration.Seconds()
+		share += float64(count) * stepDuration.Seconds() / 2
 	}
 	return share
 }
 
 func TestShareFollowsTheRequests(t *testing.T) {
-	for requestShare, expected := range map[float64]float64{0: 1, 0.01: 0.79, 0.5: 0.3, 0.8: minShare} {
+	for requestShare, expected := range map[float64]float64{0: 1, 0.01: 0.79, 0.5: 0.3, 0.95: minShare} {
 		var stepCounts []int
 		p := runProcess(t, requestShare, func(p *simulatedProcess) { stepCounts = p.startTasks(Bulk, 16, p.compute) })
 		require.InDelta(t, expected, getShare(stepCounts...), 0.04, "request share %v", requestShare)
@@ -88,13 +85,6 @@ func TestShareFollowsTheRequests(t *testing.T) {
 			require.InEpsilon(t, stepCounts[0], count, 0.1)
 		}
 	}
-}
-
-func TestSurgeSuspendsTheMinimumShareBriefly(t *testing.T) {
-	var stepCounts []int
-	runProcess(t, 0.95, func(p *simulatedProcess) { stepCounts = p.startTasks(Bulk, 4, p.compute) })
-	surgeFraction := maxSurgePeriod.Seconds() / runDuration.Seconds()
-	require.InDelta(t, surgeFraction*surgeShare+(1-surgeFraction)*minShare, getShare(stepCounts...), 0.02)
 }
 
 func TestClassesShareEqually(t *testing.T) {
