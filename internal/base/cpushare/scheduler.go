@@ -41,8 +41,13 @@ const (
 	targetUtilization = 0.8
 	minShare          = 1.0 / 8
 	sharePeriod       = 50 * time.Millisecond
-	// The process is idle after idlePeriod without a request.
-	idlePeriod = 250 * time.Millisecond
+	// The process is idle after idlePeriod with fewer than minBusyCount requests in each sharePeriod.
+	idlePeriod   = 250 * time.Millisecond
+	minBusyCount = 8
+	// maxRequestCount keeps a busy process from writing to shared memory for each request.
+	maxRequestCount = 64
+	// A task keeps its turn for slices of turnDuration in total, which saves wake-ups and cache misses.
+	turnDuration = 3 * time.Millisecond
 	// maxCreditPeriod limits the unused share that is kept. Timers are up to 1 ms late.
 	maxCreditPeriod = 2 * time.Millisecond
 	// turnTimeout is the time from the end of its slice until a task counts as blocked, and loses its turn.
@@ -68,8 +73,8 @@ type Scheduler struct {
 	config       Config
 	start        time.Time
 	slices       sliceSizer
-	hasRequest   atomic.Bool // Since the last updateShare.
-	isBusy       atomic.Bool // Was not idle at the last updateShare.
+	requestCount atomic.Int32 // Since the last updateShare, up to about maxRequestCount.
+	isBusy       atomic.Bool  // Was not idle at the last updateShare.
 	waitingCount atomic.Int32
 	usedTimes    [classCount]atomic.Int64
 
@@ -93,6 +98,7 @@ type usageSample struct{ time, cpuTime, turnTime time.Duration }
 // turn is a Task's entry in Scheduler.waiting or Scheduler.running.
 type turn struct {
 	granted chan struct{}
+	cost    time.Duration // Since it was last at the end of the queue. Guarded by Scheduler.mu.
 	// deadline is when the turn is lost. It is noDeadline while its task is runnable but not in a slice.
 	deadline atomic.Int64
 }
@@ -114,10 +120,10 @@ func NewScheduler(config Config) *Scheduler {
 	return &Scheduler{config: config, start: time.Now(), sample: usageSample{time: -sharePeriod}, requestTime: -idlePeriod}
 }
 
-// RecordRequest notes a request whose latency matters. Without any, turns may use all CPU time.
+// RecordRequest notes a request whose latency matters. With few of them, turns may use all CPU time.
 func (s *Scheduler) RecordRequest() {
-	if !s.hasRequest.Load() {
-		s.hasRequest.Store(true)
+	if s.requestCount.Load() < maxRequestCount {
+		s.requestCount.Add(1)
 	}
 }
 
@@ -155,13 +161,17 @@ func (s *Scheduler) exchangeTurn(t *turn, class Class, cost time.Duration, isReq
 	defer s.mu.Unlock()
 	s.running = slices.DeleteFunc(s.running, func(other *turn) bool { return other == t })
 	s.usedTimes[class].Add(int64(cost))
-	s.credit -= cost
+	s.credit, t.cost = s.credit-cost, t.cost+cost
 	if class == Background {
 		cost = -cost
 	}
 	s.balance = min(max(s.balance+cost, -maxOverloadedSlice), maxOverloadedSlice)
 	if isRequeued {
-		s.waiting[class] = append(s.waiting[class], t)
+		position := 0
+		if cost == 0 || t.cost >= turnDuration {
+			position, t.cost = len(s.waiting[class]), 0
+		}
+		s.waiting[class] = slices.Insert(s.waiting[class], position, t)
 		s.waitingCount.Add(1)
 	}
 	s.grantTurns()
@@ -222,8 +232,8 @@ func (s *Scheduler) updateShare(now time.Duration) {
 		return
 	}
 	s.sample = usageSample{time: now, cpuTime: s.config.GetCPUTime(), turnTime: s.GetUsedTime(Bulk) + s.GetUsedTime(Background)}
-	// After a period without turns, the request may be as old as that period.
-	if s.hasRequest.Swap(false) {
+	// After a period without turns, the requests may be as old as that period.
+	if count := time.Duration(s.requestCount.Swap(0)); count >= maxRequestCount || count*sharePeriod >= minBusyCount*(now-last.time) {
 		s.requestTime = max(last.time, now-idlePeriod+sharePeriod)
 	}
 	s.isBusy.Store(now-s.requestTime < idlePeriod)

@@ -141,12 +141,12 @@ func TestStatementBecomesBulkByItsSteps(t *testing.T) {
 	require.True(t, statement.IsBulk())
 	statement.End()
 	require.False(t, statement.IsBulk())
-	require.False(t, s.hasRequest.Load())
+	require.Zero(t, s.requestCount.Load())
 	require.Positive(t, s.GetUsedTime(Bulk))
 	require.Empty(t, s.running)
 
 	statement.End()
-	require.True(t, s.hasRequest.Load())
+	require.EqualValues(t, 1, s.requestCount.Load())
 
 	absent := FindStatement(t.Context())
 	absent.CountSteps(BulkStepCount)

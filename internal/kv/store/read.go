@@ -81,7 +81,8 @@ func (q *read) start(payload []byte) {
 		q.refuse(newInvalidFailure(fmt.Errorf("read_timestamp %v is above the clock of the sender", q.confirmation.Timestamp)))
 		return
 	}
-	if !q.request.IsBulk {
+	// The first pages of a large scan are not marked as bulk.
+	if scan := q.request.Scan; !q.request.IsBulk && (scan == nil || scan.Order != protocol.ScanOrder_ORDER_STORAGE) {
 		q.store.cpu.RecordRequest()
 	}
 	if q.request.Pin != nil {
