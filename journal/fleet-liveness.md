@@ -36,4 +36,8 @@ Twelve stores on four CPUs with little data, one run each. No request failed in 
 | A peer reboots 45 s after a store died; 109 partitions, 300 requests/s | None unavailable | 0.03 s, from 5 s after the reboot |
 | A store runs for 1.5 s of every 20 s; 1,000 requests/s | Empty within 126 s, after 673 operators | 0.41 s |
 
-Gigabytes on each store, and a zone's loss at the held rate, are not measured. A reboot within 10 s of a peer's failure still needs the operator.
+One run had 1.1 GiB on each of six stores, at 1,000 requests/s. No request failed. A zone that was killed for 60 s copied nothing and was replicated 2.6 s after
+its reboot; the longest request took 0.43 s. A store then died, and a peer rebooted during the repair, 33 s later; the longest request took 1.5 s.
+
+A zone's loss at the held rate is not measured. A reboot within 10 s of a peer's failure, and a power loss after which a store stays away, still need the operator:
+with three voters, they cannot be told from a rolled-back disk. `status` prints the command.

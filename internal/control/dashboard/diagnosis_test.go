@@ -61,6 +61,7 @@ func testZoneOutage(ctx context.Context, t *testing.T) {
 		"3 partitions of orders, carts without", "20 partitions would not survive the loss of one more store",
 		"21 partitions would not survive the loss of one more zone", "store 1 at db1:7100 keeps failing")
 	p.waitForText("#zones", "zone b", "2/2 up, needed by 21 partitions")
+	require.Greater(t, evaluateScript[int](p, `document.getElementById("major-events").parentNode.clientHeight`), 100, "the alerts and zones leave the events no space")
 	require.Regexp(t, `^until 2027-01-1\d \d\d:\d\d:\d\d \S+$`, p.getText("#period-end"))
 	require.Zero(t, evaluateScript[int](p, "document.images.length"), "a string from the cluster became an element")
 }
