@@ -1,6 +1,6 @@
 # The promise check
 
-The [latest check](#the-changes-since-0ed710c) is at the end.
+The [latest check](#cluster-version-4) is at the end.
 
 A model that wrote none of the system read the changes since `a6a5007`, recorded what clients sent and received under faults, and checked
 those records. It then wrote the two fixes below, so it is not independent of those. The final round ran on `0dad6f0`, and two shorter runs
@@ -423,3 +423,45 @@ Reading found nothing in skipped range checks, copied key runs, read queues, rep
 Reading `8fc7735` found that [an old disk could pass as current](restart-marker.md#a-start-that-fails-between-the-log-and-the-marker) after failed starts, and a unit test confirmed it.
 `ce22698` fixes that with the checking model's own patch. Recorded runs with restarts and old disks had no violation: 17 faults and 134,465 operations on `8fc7735`, 12 and 109,837
 on its forced build, and 12 and 96,017 on the code of `ce22698`. None of them injects a start that fails between the log and the marker.
+
+## Cluster version 4
+
+A model that wrote none of these mechanisms recorded the clients of 11 or 12 real processes on 4 shared CPUs, from `e30f32a7` to `aa6d6fcd`. Manual splits, merges and moves
+ran throughout, and the four new workloads also add and drop columns and indexes. It found no lost write and no wrong answer. It wrote the fix and the test change below, so it is not independent of those.
+
+| Promise | Check on the record | Largest run |
+|---|---|---|
+| Promises 1 to 3 and 6, the error contract, serializability | List-append cycles; a search for a serial order of an SQL model; scans; restored backups; `hotsplit check` | 31,512 transactions |
+| One failed store only delays a request | The longest statement under single faults was 1.07 s | 31,988 statements |
+| Snapshot and `READ ONLY` transactions, `AS OF` | Each writer's rows have one version, which never changes within a view. Every write that ended before the view, or before a visible write began, is in it | 5,987 views of 37,315 writes |
+| Table locks and parallel dumps | The same for a lock's reads and its workers' snapshots. No write is acknowledged under an intact lock, and conflicting locks do not overlap | 133 intact and 72 broken locks |
+| Ascending `AUTO_INCREMENT` | Each value is above all values and `AUTO_INCREMENT = n` acknowledged before, also beside switches of `AUTO_ID_CACHE` | 27,560 values |
+| `ON UPDATE` order | Seven forms of increments; the time never falls as the count rises | 29,245 reads |
+
+The faults were kills, pauses, cuts, and old and empty disks of each role. New ones were an old disk from before or after another store's demotion while a third is isolated,
+`store forget --partial` with the later return of both missing stores, reboots and cuts of a zone, and the rolling upgrade from `eff73624` with stores killed in between.
+Single scripts covered `store forget --force` of a counter's partition, a restore of the counters, a router that misses `TRUNCATE`, `DROP` and `RENAME`, and 60 endless statements beside
+scans, a bulk update and an index build. Those took up to 6.6 times as long, and none starved.
+
+Not covered: power loss, clock skew, full disks, the scheduling classes under faults, and `forget --force` under load. Most `READ ONLY` transactions of six random queries ended in 1213, so their views are short.
+
+| Finding | Outcome |
+|---|---|
+| [Frequent snapshots split partitions without end](bugs/snapshots_split_partitions_without_end.md). No history showed it; a printed topology did | Fixed |
+| An explicit value whose insert gets 1062 still raises the counter, which nothing can lower. The counter must rise before the write, so the fix needs an `ALTER TABLE` that lowers it | Known issue `refused_explicit_value_raises_counter` |
+| A `READ ONLY` transaction whose first query names no seller covers no other table group | The docs promised more, and are corrected |
+| Consistent snapshots got 1213, "a table definition changed", 7 times in 5 runs that cut a router from the controllers for 33 s beside schema changes. A scripted `ALTER TABLE` after the snapshot did not cause it; the probable cause is a catalog older than the snapshot | Documented; not reproduced by a script |
+
+Two sets of violations were the checker's. It assumed cluster version 4 at 8 s after the last router's restart, where the rise takes 15 s; and it went on reading after 1213 had ended a snapshot.
+
+`TestLargeWriteIsSerializable/BulkUpdateInEveryRound` once counted 7 rounds instead of 4. A trace showed that each read which its hook delays is also sent to a follower, and that only scheduling puts that copy before
+the next batch. Twelve repeats under load did not fail. The test now identifies a round by its number of rows, and still fails if a fifth round is allowed.
+
+| Changed test | Verdict |
+|---|---|
+| The parameter sweep generates `CONVERT(... USING utf8mb3)` instead of `utf8mb4` | Weaker: with the earlier grammar, one statement of seed 1 differs from MySQL. Its comparison of `'ABC'` with `'[1, 2]'` fits the documented default collation |
+| The sweep's list of differing statements became patterns | Weaker: a pattern excuses any difference in a statement that matches it, at most 1.3% of the executions. Each has an example in which MySQL contradicts itself. Fewer refusals are excused |
+| `TestUpgradeWithoutAFreeByteKeepsTheOldFormat`, the conditional drop of an old promoted key | As strict, but they now expect a refusal where they were known issues |
+| Tests that mixed cluster version 1 or 2 with later nodes are deleted | Such nodes are now refused. No test checks `store forget` or `REVOKE` while nodes of version 3 still run |
+| `TestStoresThatAreLossyForRoutersHandOver` has more partitions and sellers; `TestStoreThatMissedATableIsReadyOnlyAfterItsPromotion` waits 2 s before the restart | The same limits, on an easier workload or timing, which sets up their preconditions |
+| The tests of `AUTO_INCREMENT` blocks set `AUTO_ID_CACHE`; the others | As strict, or stricter |
