@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/osutil"
@@ -15,43 +16,90 @@ const (
 	loadSamplePeriod = 100 * time.Millisecond
 	// A process that used less than minActiveCPUs samples less often, to save wake-ups.
 	idleSamplePeriod = 500 * time.Millisecond
-	minActiveCPUs    = 0.05
-	// targetProcessorUtilization is low because a thread that waits for a shared CPU
-	// holds its processor without using CPU time.
-	targetProcessorUtilization = 0.45
+	minActiveCPUs    = 0.02
+	// One processor serves up to maxSingleProcessorCPUs, because its batches grow with its load. Two serve
+	// up to maxTwoProcessorCPUs. Each further one adds only cpusPerProcessor, because a thread that waits
+	// for a shared CPU holds its processor without using CPU time.
+	maxSingleProcessorCPUs = 0.9
+	maxTwoProcessorCPUs    = 1.45
+	cpusPerProcessor       = 0.45
+	// processorReleaseDelay is how long the load must be lower before a processor goes.
+	processorReleaseDelay = time.Second
+	// minLongWorkYields in one sample period are about 4 ms of a scan, a flush or a copy.
+	minLongWorkYields = 16
 )
 
 // isProcessorCountFixed is read at start, because getCPUQuota removes the variable.
 var isProcessorCountFixed = os.Getenv("GOMAXPROCS") != ""
 
-// sampleCPUUsage calls visit with the CPUs that this process used in each period, until ctx ends.
-func sampleCPUUsage(ctx context.Context, visit func(usedCPUs float64)) {
-	lastSample, lastCPUTime := time.Now(), osutil.GetProcessCPUTime()
-	for period := loadSamplePeriod; wait.Sleep(ctx, period) == nil; {
-		now, cpuTime := time.Now(), osutil.GetProcessCPUTime()
-		usedCPUs := float64(cpuTime-lastCPUTime) / float64(now.Sub(lastSample))
-		visit(usedCPUs)
-		if period = loadSamplePeriod; usedCPUs < minActiveCPUs {
-			period = idleSamplePeriod
+// processorSizer keeps GOMAXPROCS as low as the CPU time in use allows, unless the environment
+// sets it. The scheduler wakes an idle thread for almost every request if it has an idle
+// processor, which costs more than the request. See journal/single-processor.md.
+type processorSizer struct {
+	maxCount int
+	// longWorkCount is the minimum while long work runs, so that it does not delay the requests.
+	longWorkCount int
+	lastNeeded    time.Time
+	yieldCount    atomic.Int64 // Since the last sample.
+	hasLongWork   chan struct{}
+}
+
+func newProcessorSizer(longWorkCount int) *processorSizer {
+	return &processorSizer{maxCount: runtime.GOMAXPROCS(0), longWorkCount: longWorkCount, hasLongWork: make(chan struct{}, 1)}
+}
+
+// newYield returns an osutil.NewYield that also reports the long work of its callers.
+func (s *processorSizer) newYield() func() {
+	yield := osutil.NewYield()
+	return func() {
+		if s.yieldCount.Add(1) == minLongWorkYields {
+			wait.Notify(s.hasLongWork)
 		}
-		lastSample, lastCPUTime = now, cpuTime
+		yield()
 	}
 }
 
-// processorSizer keeps GOMAXPROCS in proportion to the CPU time in use, unless the
-// environment sets it. The scheduler wakes an idle thread for almost every request if it
-// has one, which costs more than the request. See journal/store-cpu.md and journal/router-cpu.md.
-type processorSizer struct {
-	minCount, maxCount int
-	// releaseDelay is how long the load must be lower before a processor goes.
-	releaseDelay time.Duration
-	lastNeeded   time.Time
+// run adapts GOMAXPROCS until ctx ends. It calls visit with the CPUs that this process used in each period.
+func (s *processorSizer) run(ctx context.Context, visit func(usedCPUs float64)) {
+	lastSample, lastCPUTime, timer := time.Now(), osutil.GetProcessCPUTime(), time.NewTimer(loadSamplePeriod)
+	defer timer.Stop()
+	for usedCPUs := 0.0; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.hasLongWork:
+			s.resize(s.countProcessors(usedCPUs, true))
+			timer.Reset(max(loadSamplePeriod-time.Since(lastSample), 0))
+		case <-timer.C:
+			now, cpuTime := time.Now(), osutil.GetProcessCPUTime()
+			usedCPUs = float64(cpuTime-lastCPUTime) / float64(now.Sub(lastSample))
+			s.resize(s.countProcessors(usedCPUs, s.yieldCount.Swap(0) >= minLongWorkYields))
+			visit(usedCPUs)
+			period := loadSamplePeriod
+			if usedCPUs < minActiveCPUs {
+				period = idleSamplePeriod
+			}
+			timer.Reset(period)
+			lastSample, lastCPUTime = now, cpuTime
+		}
+	}
 }
 
-func (s *processorSizer) resize(usedCPUs float64) {
-	needed := min(max(int(math.Ceil(usedCPUs/targetProcessorUtilization)), s.minCount), s.maxCount)
-	if !isProcessorCountFixed && (needed >= runtime.GOMAXPROCS(0) || time.Since(s.lastNeeded) > s.releaseDelay) {
+// countProcessors returns how many processors a process needs that uses usedCPUs.
+func (s *processorSizer) countProcessors(usedCPUs float64, hasLongWork bool) int {
+	count := 1
+	if usedCPUs > maxSingleProcessorCPUs {
+		count = 2 + int(math.Ceil(max(usedCPUs-maxTwoProcessorCPUs, 0)/cpusPerProcessor))
+	}
+	if hasLongWork {
+		count = max(count, s.longWorkCount)
+	}
+	return min(count, s.maxCount)
+}
+
+func (s *processorSizer) resize(neededCount int) {
+	if !isProcessorCountFixed && (neededCount >= runtime.GOMAXPROCS(0) || time.Since(s.lastNeeded) > processorReleaseDelay) {
 		s.lastNeeded = time.Now()
-		runtime.GOMAXPROCS(needed)
+		runtime.GOMAXPROCS(neededCount)
 	}
 }

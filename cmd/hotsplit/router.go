@@ -10,7 +10,6 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/adminhttp"
 	"github.com/hotsplit/hotsplit/internal/base/cpushare"
-	"github.com/hotsplit/hotsplit/internal/base/osutil"
 	"github.com/hotsplit/hotsplit/internal/control/dashboard"
 	"github.com/hotsplit/hotsplit/internal/sql/router"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
@@ -59,8 +58,9 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 		return fmt.Errorf("invalid --listen: %w", err)
 	}
 	ctx := command.Context()
-	cpu := cpushare.Config{CPULimit: min(float64(runtime.GOMAXPROCS(0)), float64(runtime.NumCPU()), getCPUQuota()), Yield: osutil.NewYield()}
-	go adaptRouterRuntime(ctx)
+	sizer := newProcessorSizer(routerLongWorkProcessorCount)
+	cpu := cpushare.Config{CPULimit: min(float64(runtime.GOMAXPROCS(0)), float64(runtime.NumCPU()), getCPUQuota()), Yield: sizer.newYield()}
+	go adaptRouterRuntime(ctx, sizer)
 	n.logger.Info("loading the catalog and the partition map", "controllers", f.joinAddresses)
 	if err := (releaseCheck{n.network, n.logger, f.joinAddresses}).checkSeeds(ctx); err != nil {
 		return err

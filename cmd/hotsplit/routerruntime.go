@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -14,8 +13,9 @@ const (
 	defaultRouterMemory = 2 << 30
 	minRouterMemory     = 256 << 20
 
-	minRouterProcessorCount = 2
-	// routerReleaseDelay is how long the load must be lower before a processor or memory goes.
+	// A router with a long statement has a processor for it, and one for the others.
+	routerLongWorkProcessorCount = 2
+	// routerReleaseDelay is how long the load must be lower before memory goes.
 	routerReleaseDelay = time.Second
 
 	// While a router uses minBusyCPUs, its heap may grow by busyHeapGrowthBytes between
@@ -26,11 +26,9 @@ const (
 
 // adaptRouterRuntime fits the Go runtime to the CPU time in use until ctx ends, except
 // for what GOMAXPROCS and GOGC set. See journal/router-cpu.md.
-func adaptRouterRuntime(ctx context.Context) {
-	sizer := processorSizer{minCount: minRouterProcessorCount, maxCount: runtime.GOMAXPROCS(0), releaseDelay: routerReleaseDelay}
+func adaptRouterRuntime(ctx context.Context, sizer *processorSizer) {
 	var lastBusy time.Time
-	sampleCPUUsage(ctx, func(usedCPUs float64) {
-		sizer.resize(usedCPUs)
+	sizer.run(ctx, func(usedCPUs float64) {
 		if usedCPUs >= minBusyCPUs {
 			lastBusy = time.Now()
 		}

@@ -83,7 +83,8 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 		return err
 	}
 	heapBudget := getHeapBudget(int64(f.memoryBytes))
-	cpuCount := tuneStoreRuntime(signalContext, heapBudget)
+	sizer := newProcessorSizer(storeLongWorkProcessorCount)
+	cpuCount := tuneStoreRuntime(signalContext, heapBudget, sizer)
 	if err := (releaseCheck{n.network, n.logger, f.joinAddresses}).checkDirectory(signalContext, f.dataDirectory, f.listenAddress); err != nil {
 		return ignoreCancellation(signalContext, err)
 	}
@@ -123,7 +124,7 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 		Directory: f.dataDirectory, Network: n.network, Server: server, Identity: identity, Controller: link,
 		GetWitnesses: link.client.GetWitnesses, MarkerLocation: markerLocation, FS: fileSystem, KeepsBallast: true,
 		Zone: f.zone, Machine: f.machine, MemoryBytes: heapBudget, CPUCount: cpuCount, CPULimit: getCPUQuota(), Logger: n.logger, Metrics: n.metrics,
-		SnapshotBytesPerSecond: int(f.copyRate), GetCPUUtilization: newUtilizationSampler(), Yield: osutil.NewYield(), LeaseReads: f.leaseReads,
+		SnapshotBytesPerSecond: int(f.copyRate), GetCPUUtilization: newUtilizationSampler(), Yield: sizer.newYield(), LeaseReads: f.leaseReads,
 	})
 	if err != nil {
 		return err

@@ -7,7 +7,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"time"
 )
 
 const (
@@ -26,12 +25,10 @@ const (
 	minHeapBudget   = 128 << 20
 	// The runtime's limit is soft, and bursts of allocation exceed it.
 	storeRuntimeMemoryPercent = 92
-	// With one P, a goroutine that blocks in fsync stops all others until the
-	// runtime's monitor notices.
-	minStoreProcessorCount = 2
-	// A store with more CPUs keeps a processor each for requests, the log and background work.
-	idleStoreProcessorCount = 3
-	storeReleaseDelay       = 3 * time.Second
+	// minQuotaCPUCount is the runtime's smallest default under a quota.
+	minQuotaCPUCount = 2
+	// A store with long work has a processor each for it, the requests and the log.
+	storeLongWorkProcessorCount = 3
 )
 
 // getHeapBudget returns the part of a process's memory budget that it may allocate.
@@ -42,7 +39,7 @@ func getHeapBudget(memoryBytes int64) int64 {
 // tuneStoreRuntime configures the Go runtime for a store with the given memory
 // budget, except for what GOGC, GOMEMLIMIT and GOMAXPROCS set, and adapts it until ctx
 // ends. It returns the number of CPUs that the store may use.
-func tuneStoreRuntime(ctx context.Context, memoryBytes int64) int {
+func tuneStoreRuntime(ctx context.Context, memoryBytes int64, sizer *processorSizer) int {
 	memoryBytes = cmp.Or(memoryBytes, defaultStoreMemory)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(max(storeGarbageCollectionPercent, int(100*minStoreHeapGrowthBytes/(memoryBytes/2))))
@@ -50,14 +47,10 @@ func tuneStoreRuntime(ctx context.Context, memoryBytes int64) int {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryBytes / 100 * storeRuntimeMemoryPercent)
 	}
-	maxCount := runtime.GOMAXPROCS(0)
-	if maxCount > idleStoreProcessorCount {
-		sizer := &processorSizer{minCount: idleStoreProcessorCount, maxCount: maxCount, releaseDelay: storeReleaseDelay}
-		go sampleCPUUsage(ctx, sizer.resize)
-	} else if !isProcessorCountFixed && maxCount < minStoreProcessorCount {
-		runtime.GOMAXPROCS(minStoreProcessorCount)
+	if sizer.maxCount > 1 {
+		go sizer.run(ctx, func(float64) {})
 	}
 	// The runtime derives its default from the quota in the same way.
-	quotaCount := max(math.Ceil(getCPUQuota()), minStoreProcessorCount)
-	return int(min(float64(runtime.NumCPU()), float64(maxCount), quotaCount))
+	quotaCount := max(math.Ceil(getCPUQuota()), minQuotaCPUCount)
+	return int(min(float64(runtime.NumCPU()), float64(sizer.maxCount), quotaCount))
 }

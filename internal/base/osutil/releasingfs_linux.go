@@ -50,14 +50,15 @@ func (f releasingFS) Remove(name string) error {
 // releasingFile must not be closed during another of its calls.
 type releasingFile struct {
 	vfs.File
-	name string
+	name   string
+	thread *syncThread // Nil until the first WriteAtAndSync.
 }
 
 func newReleasingFile(name string, file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &releasingFile{file, name}, nil
+	return &releasingFile{File: file, name: name}, nil
 }
 
 // checkResult also keeps the descriptor open until the call that returned errno has ended.

@@ -4,6 +4,8 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
 )
 
 const (
@@ -49,10 +51,7 @@ func (a *appender) reserve(byteCount int64) {
 func (a *appender) writeAndSync() error {
 	blocks := a.buffer[:roundUpToBlock(int64(len(a.buffer)))]
 	clear(blocks[len(a.buffer):])
-	if _, err := a.file.WriteAt(blocks, a.offset); err != nil {
-		return err
-	}
-	if err := a.file.SyncData(); err != nil {
+	if err := osutil.WriteAtAndSync(a.file, blocks, a.offset); err != nil {
 		return err
 	}
 	completeBytes := len(a.buffer) &^ (blockBytes - 1)

@@ -28,5 +28,5 @@ func PrepareLocation(directory string) (Location, error) {
 		return Location{}, fmt.Errorf("%s has owner %d and mode %#o, expected a directory that only user %d can write",
 			directory, status.Uid, status.Mode&0o777, os.Geteuid())
 	}
-	return Location{FS: vfs.Default, Directory: directory, BootID: string(bootID)}, nil
+	return Location{FS: memoryFS{vfs.Default}, Directory: directory, BootID: string(bootID)}, nil
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/time/rate"
+
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
 )
 
 const (
@@ -24,7 +26,7 @@ const (
 // the slow-disk fault is active in dataDirectory.
 func NewSlowableDisk(dataDirectory string) vfs.FS {
 	limiter := rate.NewLimiter(slowDiskIOPS, operationsPerSync)
-	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	return errorfs.Wrap(osutil.NewReleasingFS(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
 			if _, err := os.Stat(filepath.Join(dataDirectory, slowDiskFileName)); err == nil {
 				return limiter.WaitN(context.Background(), operationsPerSync)
