@@ -32,6 +32,7 @@ const (
 	// It can list prepared transactions, and resolves old increments with TransactionStep.SkipsNoIncrement.
 	// It replicates table locks.
 	// It stores account limits and the values of SET GLOBAL.
+	// Partitions can record changes for the feed (RecordingStep).
 	V4 Version = 4
 
 	// Oldest is the lowest version beside whose nodes this binary runs.

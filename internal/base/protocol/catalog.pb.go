@@ -682,8 +682,11 @@ type Table struct {
 	// Set by the controller: the first partition of the group has the AUTO_INCREMENT
 	// counter, and routers have no blocks. Requires cluster version 4.
 	HasOrderedValues bool `protobuf:"varint,31,opt,name=has_ordered_values,json=hasOrderedValues,proto3" json:"has_ordered_values,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set by the controller in a table that is created while the change feed runs. A partition that installs
+	// the table starts to record changes, as after a RecordingStep of this epoch. Requires cluster version 4.
+	RecordingEpoch uint64 `protobuf:"varint,120,opt,name=recording_epoch,json=recordingEpoch,proto3" json:"recording_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -863,6 +866,13 @@ func (x *Table) GetHasOrderedValues() bool {
 	return false
 }
 
+func (x *Table) GetRecordingEpoch() uint64 {
+	if x != nil {
+		return x.RecordingEpoch
+	}
+	return 0
+}
+
 type TableGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1020,8 +1030,10 @@ type Catalog struct {
 	SkippedVersion_2 bool `protobuf:"varint,7,opt,name=skipped_version_2,json=skippedVersion2,proto3" json:"skipped_version_2,omitempty"`
 	// By table id: the hlc.Timestamp since which the table has had its version, if that followed cluster version 4.
 	VersionTimestamps map[uint32]uint64 `protobuf:"bytes,50,rep,name=version_timestamps,json=versionTimestamps,proto3" json:"version_timestamps,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// FeedRecord.epoch, or zero while the change feed is off.
+	FeedEpoch     uint64 `protobuf:"varint,120,opt,name=feed_epoch,json=feedEpoch,proto3" json:"feed_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Catalog) Reset() {
@@ -1124,6 +1136,13 @@ func (x *Catalog) GetVersionTimestamps() map[uint32]uint64 {
 	return nil
 }
 
+func (x *Catalog) GetFeedEpoch() uint64 {
+	if x != nil {
+		return x.FeedEpoch
+	}
+	return 0
+}
+
 var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
@@ -1177,7 +1196,7 @@ const file_catalog_proto_rawDesc = "" +
 	"isRetiring\"X\n" +
 	"\vGlobalIndex\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12.\n" +
-	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xa8\x06\n" +
+	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xd1\x06\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1200,7 +1219,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0fis_widening_key\x18\x12 \x01(\bR\risWideningKey\x12/\n" +
 	"\x14has_unknown_key_name\x18  \x01(\bR\x11hasUnknownKeyName\x12\"\n" +
 	"\rauto_id_cache\x18\x1e \x01(\rR\vautoIdCache\x12,\n" +
-	"\x12has_ordered_values\x18\x1f \x01(\bR\x10hasOrderedValues\"\xfe\x01\n" +
+	"\x12has_ordered_values\x18\x1f \x01(\bR\x10hasOrderedValues\x12'\n" +
+	"\x0frecording_epoch\x18x \x01(\x04R\x0erecordingEpoch\"\xfe\x01\n" +
 	"\n" +
 	"TableGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -1211,7 +1231,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x18requested_last_hash_bits\x18\x06 \x01(\rR\x15requestedLastHashBits\"<\n" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
-	"\tcollation\x18\x02 \x01(\tR\tcollation\"\xa9\x04\n" +
+	"\tcollation\x18\x02 \x01(\tR\tcollation\"\xc8\x04\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x120\n" +
@@ -1224,7 +1244,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\x12privileges_version\x18\x06 \x01(\x04R\x11privilegesVersion\x128\n" +
 	"\x19table_ids_with_old_blocks\x18\x1e \x03(\rR\x15tableIdsWithOldBlocks\x12*\n" +
 	"\x11skipped_version_2\x18\a \x01(\bR\x0fskippedVersion2\x12W\n" +
-	"\x12version_timestamps\x182 \x03(\v2(.hotsplit.Catalog.VersionTimestampsEntryR\x11versionTimestamps\x1aD\n" +
+	"\x12version_timestamps\x182 \x03(\v2(.hotsplit.Catalog.VersionTimestampsEntryR\x11versionTimestamps\x12\x1d\n" +
+	"\n" +
+	"feed_epoch\x18x \x01(\x04R\tfeedEpoch\x1aD\n" +
 	"\x16VersionTimestampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01*\xf2\x02\n" +

@@ -178,6 +178,7 @@ func (m *Table) CloneVT() *Table {
 	r.HasUnknownKeyName = m.HasUnknownKeyName
 	r.AutoIdCache = m.AutoIdCache
 	r.HasOrderedValues = m.HasOrderedValues
+	r.RecordingEpoch = m.RecordingEpoch
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([]*Column, len(rhs))
 		for k, v := range rhs {
@@ -268,6 +269,7 @@ func (m *Catalog) CloneVT() *Catalog {
 	r.ClusterVersion = m.ClusterVersion
 	r.PrivilegesVersion = m.PrivilegesVersion
 	r.SkippedVersion_2 = m.SkippedVersion_2
+	r.FeedEpoch = m.FeedEpoch
 	if rhs := m.Databases; rhs != nil {
 		tmpContainer := make([]*Database, len(rhs))
 		for k, v := range rhs {
@@ -637,6 +639,9 @@ func (this *Table) EqualVT(that *Table) bool {
 	if this.HasUnknownKeyName != that.HasUnknownKeyName {
 		return false
 	}
+	if this.RecordingEpoch != that.RecordingEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -809,6 +814,9 @@ func (this *Catalog) EqualVT(that *Catalog) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.FeedEpoch != that.FeedEpoch {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1309,6 +1317,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordingEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordingEpoch))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.HasUnknownKeyName {
 		i--
 		if m.HasUnknownKeyName {
@@ -1671,6 +1686,13 @@ func (m *Catalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FeedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedEpoch))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.VersionTimestamps) > 0 {
 		for k := range m.VersionTimestamps {
@@ -2045,6 +2067,9 @@ func (m *Table) SizeVT() (n int) {
 	if m.HasUnknownKeyName {
 		n += 3
 	}
+	if m.RecordingEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecordingEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2154,6 +2179,9 @@ func (m *Catalog) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + 8
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.FeedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3994,6 +4022,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnknownKeyName = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordingEpoch", wireType)
+			}
+			m.RecordingEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordingEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4750,6 +4797,25 @@ func (m *Catalog) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VersionTimestamps[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedEpoch", wireType)
+			}
+			m.FeedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6656,6 +6722,25 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasUnknownKeyName = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordingEpoch", wireType)
+			}
+			m.RecordingEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordingEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7421,6 +7506,25 @@ func (m *Catalog) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.VersionTimestamps[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedEpoch", wireType)
+			}
+			m.FeedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

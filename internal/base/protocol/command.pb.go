@@ -1157,6 +1157,7 @@ type WriteRequest struct {
 	//	*WriteRequest_Backfill
 	//	*WriteRequest_Purge
 	//	*WriteRequest_History
+	//	*WriteRequest_Recording
 	//	*WriteRequest_Barrier
 	//	*WriteRequest_RaiseCeiling
 	//	*WriteRequest_TableLock
@@ -1341,6 +1342,15 @@ func (x *WriteRequest) GetHistory() *HistoryStep {
 	return nil
 }
 
+func (x *WriteRequest) GetRecording() *RecordingStep {
+	if x != nil {
+		if x, ok := x.Command.(*WriteRequest_Recording); ok {
+			return x.Recording
+		}
+	}
+	return nil
+}
+
 func (x *WriteRequest) GetBarrier() *BarrierStep {
 	if x != nil {
 		if x, ok := x.Command.(*WriteRequest_Barrier); ok {
@@ -1461,6 +1471,10 @@ type WriteRequest_History struct {
 	History *HistoryStep `protobuf:"bytes,40,opt,name=history,proto3,oneof"`
 }
 
+type WriteRequest_Recording struct {
+	Recording *RecordingStep `protobuf:"bytes,120,opt,name=recording,proto3,oneof"`
+}
+
 type WriteRequest_Barrier struct {
 	Barrier *BarrierStep `protobuf:"bytes,15,opt,name=barrier,proto3,oneof"`
 }
@@ -1485,6 +1499,8 @@ func (*WriteRequest_Backfill) isWriteRequest_Command() {}
 func (*WriteRequest_Purge) isWriteRequest_Command() {}
 
 func (*WriteRequest_History) isWriteRequest_Command() {}
+
+func (*WriteRequest_Recording) isWriteRequest_Command() {}
 
 func (*WriteRequest_Barrier) isWriteRequest_Command() {}
 
@@ -2322,6 +2338,8 @@ type ReadRequest struct {
 	TableLock *TableLockCheck `protobuf:"bytes,90,opt,name=table_lock,json=tableLock,proto3" json:"table_lock,omitempty"`
 	// Replaces the scan. Requires cluster version 4.
 	Prepared *PreparedQuery `protobuf:"bytes,110,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	// Replaces the read of key. Requires read_timestamp.
+	ChangeQuery *ChangeQuery `protobuf:"bytes,120,opt,name=change_query,json=changeQuery,proto3" json:"change_query,omitempty"`
 	// If nonzero, the keys or the scan are read as of this hlc.Timestamp, or refused with BELOW_HORIZON. Only writes
 	// that were prepared at or below it cause LOCKED. This and the following fields require cluster version 4.
 	ReadTimestamp uint64 `protobuf:"fixed64,70,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
@@ -2491,6 +2509,13 @@ func (x *ReadRequest) GetTableLock() *TableLockCheck {
 func (x *ReadRequest) GetPrepared() *PreparedQuery {
 	if x != nil {
 		return x.Prepared
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetChangeQuery() *ChangeQuery {
+	if x != nil {
+		return x.ChangeQuery
 	}
 	return nil
 }
@@ -2786,8 +2811,9 @@ type ReadResponse struct {
 	// No key starts with ReadRequest.probed_prefix.
 	IsPrefixEmpty bool `protobuf:"varint,25,opt,name=is_prefix_empty,json=isPrefixEmpty,proto3" json:"is_prefix_empty,omitempty"`
 	// For ScanRequest.aggregation, in the order of their first rows.
-	Groups []*RowGroup `protobuf:"bytes,31,rep,name=groups,proto3" json:"groups,omitempty"`
-	Pin    *PinResult  `protobuf:"bytes,50,opt,name=pin,proto3" json:"pin,omitempty"`
+	Groups     []*RowGroup `protobuf:"bytes,31,rep,name=groups,proto3" json:"groups,omitempty"`
+	Pin        *PinResult  `protobuf:"bytes,50,opt,name=pin,proto3" json:"pin,omitempty"`
+	ChangePage *ChangePage `protobuf:"bytes,120,opt,name=change_page,json=changePage,proto3" json:"change_page,omitempty"`
 	// The latest clock of a router that may have written the rows, in UnixNano. Zero unless it is ahead of the store's.
 	RouterTime int64 `protobuf:"fixed64,51,opt,name=router_time,json=routerTime,proto3" json:"router_time,omitempty"`
 	// For PreparedQuery. Each write is text that names an operation, a table and a primary key.
@@ -2951,6 +2977,13 @@ func (x *ReadResponse) GetGroups() []*RowGroup {
 func (x *ReadResponse) GetPin() *PinResult {
 	if x != nil {
 		return x.Pin
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetChangePage() *ChangePage {
+	if x != nil {
+		return x.ChangePage
 	}
 	return nil
 }
@@ -3250,7 +3283,9 @@ type CommittedIncrement struct {
 	// Empty for a one-phase commit.
 	TransactionId []byte `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// The negated amounts.
-	Inverse       []*ColumnIncrement `protobuf:"bytes,3,rep,name=inverse,proto3" json:"inverse,omitempty"`
+	Inverse []*ColumnIncrement `protobuf:"bytes,3,rep,name=inverse,proto3" json:"inverse,omitempty"`
+	// The partition that applied a one-phase commit.
+	PartitionId   uint64 `protobuf:"varint,4,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3304,6 +3339,13 @@ func (x *CommittedIncrement) GetInverse() []*ColumnIncrement {
 		return x.Inverse
 	}
 	return nil
+}
+
+func (x *CommittedIncrement) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
 }
 
 // PreparedFragment is what a partition holds for a prepared transaction.
@@ -3406,7 +3448,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\bhotsplit\x1a\x13autoincrement.proto\x1a\fbackup.proto\x1a\rcatalog.proto\x1a\n" +
+	"\rcommand.proto\x12\bhotsplit\x1a\x13autoincrement.proto\x1a\fbackup.proto\x1a\rcatalog.proto\x1a\x12changerecord.proto\x1a\n" +
 	"list.proto\x1a\x0fpartition.proto\x1a\x0equerypin.proto\x1a\rrowlock.proto\x1a\x0ftablelock.proto\"\xd3\x02\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hotsplit.MutationKindR\x04kind\x12\x19\n" +
@@ -3489,7 +3531,7 @@ const file_command_proto_rawDesc = "" +
 	"\vindex_bytes\x18\x02 \x01(\x04R\n" +
 	"indexBytes\x12\x1d\n" +
 	"\n" +
-	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\xff\b\n" +
+	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\xb8\t\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\rrequired_term\x18\x02 \x01(\x04R\frequiredTerm\x12\x18\n" +
@@ -3508,7 +3550,8 @@ const file_command_proto_rawDesc = "" +
 	"\rdrop_table_id\x18\f \x01(\rH\x00R\vdropTableId\x121\n" +
 	"\bbackfill\x18\r \x01(\v2\x13.hotsplit.IndexStepH\x00R\bbackfill\x12+\n" +
 	"\x05purge\x18\x0e \x01(\v2\x13.hotsplit.IndexStepH\x00R\x05purge\x121\n" +
-	"\ahistory\x18( \x01(\v2\x15.hotsplit.HistoryStepH\x00R\ahistory\x121\n" +
+	"\ahistory\x18( \x01(\v2\x15.hotsplit.HistoryStepH\x00R\ahistory\x127\n" +
+	"\trecording\x18x \x01(\v2\x17.hotsplit.RecordingStepH\x00R\trecording\x121\n" +
 	"\abarrier\x18\x0f \x01(\v2\x15.hotsplit.BarrierStepH\x00R\abarrier\x12<\n" +
 	"\rraise_ceiling\x18F \x01(\v2\x15.hotsplit.CeilingStepH\x00R\fraiseCeiling\x128\n" +
 	"\n" +
@@ -3594,7 +3637,7 @@ const file_command_proto_rawDesc = "" +
 	"\x10PartialAggregate\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x04R\n" +
 	"valueCount\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xe3\a\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x9d\b\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -3614,7 +3657,8 @@ const file_command_proto_rawDesc = "" +
 	"\x05watch\x18< \x01(\v2\x13.hotsplit.WatchStepR\x05watch\x127\n" +
 	"\n" +
 	"table_lock\x18Z \x01(\v2\x18.hotsplit.TableLockCheckR\ttableLock\x123\n" +
-	"\bprepared\x18n \x01(\v2\x17.hotsplit.PreparedQueryR\bprepared\x12%\n" +
+	"\bprepared\x18n \x01(\v2\x17.hotsplit.PreparedQueryR\bprepared\x128\n" +
+	"\fchange_query\x18x \x01(\v2\x15.hotsplit.ChangeQueryR\vchangeQuery\x12%\n" +
 	"\x0eread_timestamp\x18F \x01(\x06R\rreadTimestamp\x12\x1d\n" +
 	"\n" +
 	"read_table\x18G \x01(\fR\treadTable\x12'\n" +
@@ -3636,7 +3680,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x123\n" +
 	"\n" +
 	"selections\x18\x02 \x03(\v2\x13.hotsplit.SelectionR\n" +
-	"selectionsJ\x04\b\x03\x10\x04\"\xc2\a\n" +
+	"selectionsJ\x04\b\x03\x10\x04\"\xf9\a\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
@@ -3658,7 +3702,9 @@ const file_command_proto_rawDesc = "" +
 	"\x04list\x18\x15 \x01(\v2\x14.hotsplit.ListResultR\x04list\x12&\n" +
 	"\x0fis_prefix_empty\x18\x19 \x01(\bR\risPrefixEmpty\x12*\n" +
 	"\x06groups\x18\x1f \x03(\v2\x12.hotsplit.RowGroupR\x06groups\x12%\n" +
-	"\x03pin\x182 \x01(\v2\x13.hotsplit.PinResultR\x03pin\x12\x1f\n" +
+	"\x03pin\x182 \x01(\v2\x13.hotsplit.PinResultR\x03pin\x125\n" +
+	"\vchange_page\x18x \x01(\v2\x14.hotsplit.ChangePageR\n" +
+	"changePage\x12\x1f\n" +
 	"\vrouter_time\x183 \x01(\x10R\n" +
 	"routerTime\x12M\n" +
 	"\x15prepared_transactions\x18n \x03(\v2\x18.hotsplit.TransactionRefR\x14preparedTransactions\x12'\n" +
@@ -3687,11 +3733,12 @@ const file_command_proto_rawDesc = "" +
 	"\rcommitted_row\x18\x03 \x01(\fR\fcommittedRow\x12-\n" +
 	"\x13is_applied_in_place\x18\x04 \x01(\bR\x10isAppliedInPlace\x12'\n" +
 	"\x0fbatch_timestamp\x18\x05 \x01(\x06R\x0ebatchTimestamp\x126\n" +
-	"\acommits\x18\x06 \x03(\v2\x1c.hotsplit.CommittedIncrementR\acommits\"\x8e\x01\n" +
+	"\acommits\x18\x06 \x03(\v2\x1c.hotsplit.CommittedIncrementR\acommits\"\xb1\x01\n" +
 	"\x12CommittedIncrement\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x123\n" +
-	"\ainverse\x18\x03 \x03(\v2\x19.hotsplit.ColumnIncrementR\ainverse\"\xcb\x02\n" +
+	"\ainverse\x18\x03 \x03(\v2\x19.hotsplit.ColumnIncrementR\ainverse\x12!\n" +
+	"\fpartition_id\x18\x04 \x01(\x04R\vpartitionId\"\xcb\x02\n" +
 	"\x10PreparedFragment\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x1f\n" +
 	"\vprepared_at\x18\x02 \x01(\x10R\n" +
@@ -3777,17 +3824,20 @@ var file_command_proto_goTypes = []any{
 	nil,                         // 37: hotsplit.PinResult.TableVersionsEntry
 	(*ColumnIncrement)(nil),     // 38: hotsplit.ColumnIncrement
 	(*Table)(nil),               // 39: hotsplit.Table
-	(*BarrierStep)(nil),         // 40: hotsplit.BarrierStep
-	(*CeilingStep)(nil),         // 41: hotsplit.CeilingStep
-	(*TableLockStep)(nil),       // 42: hotsplit.TableLockStep
-	(*Failure)(nil),             // 43: hotsplit.Failure
-	(*BarrierResult)(nil),       // 44: hotsplit.BarrierResult
-	(*ListStep)(nil),            // 45: hotsplit.ListStep
-	(*PinStep)(nil),             // 46: hotsplit.PinStep
-	(*TableLockCheck)(nil),      // 47: hotsplit.TableLockCheck
-	(*TermReport)(nil),          // 48: hotsplit.TermReport
-	(*ListResult)(nil),          // 49: hotsplit.ListResult
-	(*Descriptor)(nil),          // 50: hotsplit.Descriptor
+	(*RecordingStep)(nil),       // 40: hotsplit.RecordingStep
+	(*BarrierStep)(nil),         // 41: hotsplit.BarrierStep
+	(*CeilingStep)(nil),         // 42: hotsplit.CeilingStep
+	(*TableLockStep)(nil),       // 43: hotsplit.TableLockStep
+	(*Failure)(nil),             // 44: hotsplit.Failure
+	(*BarrierResult)(nil),       // 45: hotsplit.BarrierResult
+	(*ListStep)(nil),            // 46: hotsplit.ListStep
+	(*PinStep)(nil),             // 47: hotsplit.PinStep
+	(*TableLockCheck)(nil),      // 48: hotsplit.TableLockCheck
+	(*ChangeQuery)(nil),         // 49: hotsplit.ChangeQuery
+	(*TermReport)(nil),          // 50: hotsplit.TermReport
+	(*ListResult)(nil),          // 51: hotsplit.ListResult
+	(*ChangePage)(nil),          // 52: hotsplit.ChangePage
+	(*Descriptor)(nil),          // 53: hotsplit.Descriptor
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
@@ -3806,65 +3856,68 @@ var file_command_proto_depIdxs = []int32{
 	12, // 13: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
 	12, // 14: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
 	13, // 15: hotsplit.WriteRequest.history:type_name -> hotsplit.HistoryStep
-	40, // 16: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
-	41, // 17: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
-	42, // 18: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
-	14, // 19: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
-	10, // 20: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
-	16, // 21: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
-	17, // 22: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
-	10, // 23: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
-	5,  // 24: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	43, // 25: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
-	18, // 26: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
-	7,  // 27: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
-	19, // 28: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
-	16, // 29: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
-	44, // 30: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
-	14, // 31: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
-	6,  // 32: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
-	1,  // 33: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
-	22, // 34: hotsplit.ScanRequest.aggregation:type_name -> hotsplit.Aggregation
-	23, // 35: hotsplit.Aggregation.aggregates:type_name -> hotsplit.Aggregate
-	2,  // 36: hotsplit.Aggregate.function:type_name -> hotsplit.AggregateFunction
-	25, // 37: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
-	21, // 38: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
-	17, // 39: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
-	29, // 40: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
-	30, // 41: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	45, // 42: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
-	46, // 43: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
-	28, // 44: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
-	47, // 45: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
-	27, // 46: hotsplit.ReadRequest.prepared:type_name -> hotsplit.PreparedQuery
-	29, // 47: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
-	29, // 48: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
-	6,  // 49: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	43, // 50: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	18, // 51: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	7,  // 52: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	29, // 53: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	48, // 54: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	49, // 55: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
-	24, // 56: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
-	32, // 57: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
-	10, // 58: hotsplit.ReadResponse.prepared_transactions:type_name -> hotsplit.TransactionRef
-	47, // 59: hotsplit.ReadResponse.table_lock_checks:type_name -> hotsplit.TableLockCheck
-	50, // 60: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
-	16, // 61: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
-	37, // 62: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
-	34, // 63: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
-	4,  // 64: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	35, // 65: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
-	38, // 66: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
-	10, // 67: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	33, // 68: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	6,  // 69: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	40, // 16: hotsplit.WriteRequest.recording:type_name -> hotsplit.RecordingStep
+	41, // 17: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
+	42, // 18: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
+	43, // 19: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
+	14, // 20: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
+	10, // 21: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
+	16, // 22: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
+	17, // 23: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
+	10, // 24: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
+	5,  // 25: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
+	44, // 26: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	18, // 27: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
+	7,  // 28: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
+	19, // 29: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
+	16, // 30: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
+	45, // 31: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
+	14, // 32: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
+	6,  // 33: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
+	1,  // 34: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
+	22, // 35: hotsplit.ScanRequest.aggregation:type_name -> hotsplit.Aggregation
+	23, // 36: hotsplit.Aggregation.aggregates:type_name -> hotsplit.Aggregate
+	2,  // 37: hotsplit.Aggregate.function:type_name -> hotsplit.AggregateFunction
+	25, // 38: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
+	21, // 39: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
+	17, // 40: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
+	29, // 41: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
+	30, // 42: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
+	46, // 43: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	47, // 44: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
+	28, // 45: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
+	48, // 46: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
+	27, // 47: hotsplit.ReadRequest.prepared:type_name -> hotsplit.PreparedQuery
+	49, // 48: hotsplit.ReadRequest.change_query:type_name -> hotsplit.ChangeQuery
+	29, // 49: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
+	29, // 50: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
+	6,  // 51: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
+	44, // 52: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	18, // 53: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	7,  // 54: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	29, // 55: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
+	50, // 56: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	51, // 57: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	24, // 58: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
+	32, // 59: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
+	52, // 60: hotsplit.ReadResponse.change_page:type_name -> hotsplit.ChangePage
+	10, // 61: hotsplit.ReadResponse.prepared_transactions:type_name -> hotsplit.TransactionRef
+	48, // 62: hotsplit.ReadResponse.table_lock_checks:type_name -> hotsplit.TableLockCheck
+	53, // 63: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
+	16, // 64: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
+	37, // 65: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
+	34, // 66: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	4,  // 67: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	35, // 68: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
+	38, // 69: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
+	10, // 70: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	33, // 71: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	6,  // 72: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3875,6 +3928,7 @@ func file_command_proto_init() {
 	file_autoincrement_proto_init()
 	file_backup_proto_init()
 	file_catalog_proto_init()
+	file_changerecord_proto_init()
 	file_list_proto_init()
 	file_partition_proto_init()
 	file_querypin_proto_init()
@@ -3887,6 +3941,7 @@ func file_command_proto_init() {
 		(*WriteRequest_Backfill)(nil),
 		(*WriteRequest_Purge)(nil),
 		(*WriteRequest_History)(nil),
+		(*WriteRequest_Recording)(nil),
 		(*WriteRequest_Barrier)(nil),
 		(*WriteRequest_RaiseCeiling)(nil),
 		(*WriteRequest_TableLock)(nil),

@@ -292,6 +292,11 @@ type ClusterSettings struct {
 	// How long the past stays readable with AS OF TIMESTAMP. It is zero by default, because every write then
 	// adds undo records. Set it if reading the past is worth that CPU time; see journal/history-on-demand.md.
 	HistoryRetentionNanoseconds int64 `protobuf:"varint,30,opt,name=history_retention_nanoseconds,json=historyRetentionNanoseconds,proto3" json:"history_retention_nanoseconds,omitempty"`
+	// A directory or an s3:// URL, which turns the change feed on. It is empty by default, because only the operator
+	// knows a place outside the cluster, and every write then also saves its rows; see journal/change-feed.md.
+	ArchiveLocation string `protobuf:"bytes,120,opt,name=archive_location,json=archiveLocation,proto3" json:"archive_location,omitempty"`
+	// Zero means the default.
+	ArchiveRetentionNanoseconds int64 `protobuf:"varint,121,opt,name=archive_retention_nanoseconds,json=archiveRetentionNanoseconds,proto3" json:"archive_retention_nanoseconds,omitempty"`
 	unknownFields               protoimpl.UnknownFields
 	sizeCache                   protoimpl.SizeCache
 }
@@ -371,6 +376,20 @@ func (x *ClusterSettings) GetZoneDeadTimeoutNanoseconds() int64 {
 func (x *ClusterSettings) GetHistoryRetentionNanoseconds() int64 {
 	if x != nil {
 		return x.HistoryRetentionNanoseconds
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetArchiveLocation() string {
+	if x != nil {
+		return x.ArchiveLocation
+	}
+	return ""
+}
+
+func (x *ClusterSettings) GetArchiveRetentionNanoseconds() int64 {
+	if x != nil {
+		return x.ArchiveRetentionNanoseconds
 	}
 	return 0
 }
@@ -2948,7 +2967,9 @@ type ClusterStatus struct {
 	ZoneRiskCount uint32        `protobuf:"varint,51,opt,name=zone_risk_count,json=zoneRiskCount,proto3" json:"zone_risk_count,omitempty"`
 	Zones         []*ZoneStatus `protobuf:"bytes,52,rep,name=zones,proto3" json:"zones,omitempty"`
 	// Present if the request names stores to stop.
-	StopCheck     *StopCheck `protobuf:"bytes,53,opt,name=stop_check,json=stopCheck,proto3" json:"stop_check,omitempty"`
+	StopCheck *StopCheck `protobuf:"bytes,53,opt,name=stop_check,json=stopCheck,proto3" json:"stop_check,omitempty"`
+	// Absent while the change feed is off.
+	Feed          *FeedStatus `protobuf:"bytes,120,opt,name=feed,proto3" json:"feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3119,6 +3140,13 @@ func (x *ClusterStatus) GetZones() []*ZoneStatus {
 func (x *ClusterStatus) GetStopCheck() *StopCheck {
 	if x != nil {
 		return x.StopCheck
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetFeed() *FeedStatus {
+	if x != nil {
+		return x.Feed
 	}
 	return nil
 }
@@ -3667,7 +3695,7 @@ type ClusterEvent struct {
 	EventId uint64 `protobuf:"varint,1,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
 	// When the operation ended.
 	UnixNanoseconds int64 `protobuf:"varint,2,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	// "split", "merge", "move", "leader", "schema", "store", "in-doubt", "zone", "availability", "controller", "router" or "settings".
+	// "split", "merge", "move", "leader", "schema", "store", "in-doubt", "zone", "availability", "controller", "router", "feed" or "settings".
 	Kind                string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	GroupId             uint32 `protobuf:"varint,4,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	PartitionId         uint64 `protobuf:"varint,5,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -4162,7 +4190,8 @@ var File_controller_proto protoreflect.FileDescriptor
 
 const file_controller_proto_rawDesc = "" +
 	"\n" +
-	"\x10controller.proto\x12\bhotsplit\x1a\vadmin.proto\x1a\rcatalog.proto\x1a\x0fheartbeat.proto\x1a\x0fpartition.proto\x1a\fsurvey.proto\"\xec\x01\n" +
+	"\x10controller.proto\x12\bhotsplit\x1a\vadmin.proto\x1a\rcatalog.proto\x1a\n" +
+	"feed.proto\x1a\x0fheartbeat.proto\x1a\x0fpartition.proto\x1a\fsurvey.proto\"\xec\x01\n" +
 	"\x0fControllerReply\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12!\n" +
 	"\fretry_reason\x18\x02 \x01(\tR\vretryReason\x12%\n" +
@@ -4171,7 +4200,7 @@ const file_controller_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x05 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x06 \x01(\tR\ferrorMessage\"\x0f\n" +
-	"\rControllerAck\"\xb6\x03\n" +
+	"\rControllerAck\"\xa5\x04\n" +
 	"\x0fClusterSettings\x12-\n" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\x12.\n" +
 	"\x13max_partition_bytes\x18\x02 \x01(\x04R\x11maxPartitionBytes\x12.\n" +
@@ -4180,7 +4209,9 @@ const file_controller_proto_rawDesc = "" +
 	"\x12spread_value_bytes\x18\n" +
 	" \x01(\x04H\x00R\x10spreadValueBytes\x88\x01\x01\x12A\n" +
 	"\x1dzone_dead_timeout_nanoseconds\x18\x14 \x01(\x03R\x1azoneDeadTimeoutNanoseconds\x12B\n" +
-	"\x1dhistory_retention_nanoseconds\x18\x1e \x01(\x03R\x1bhistoryRetentionNanosecondsB\x15\n" +
+	"\x1dhistory_retention_nanoseconds\x18\x1e \x01(\x03R\x1bhistoryRetentionNanoseconds\x12)\n" +
+	"\x10archive_location\x18x \x01(\tR\x0farchiveLocation\x12B\n" +
+	"\x1darchive_retention_nanoseconds\x18y \x01(\x03R\x1barchiveRetentionNanosecondsB\x15\n" +
 	"\x13_spread_value_bytes\"k\n" +
 	"\x11ListRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -4381,7 +4412,7 @@ const file_controller_proto_rawDesc = "" +
 	"\x10GetStatusRequest\x12\x19\n" +
 	"\bis_fresh\x18\x01 \x01(\bR\aisFresh\x12%\n" +
 	"\x0estopped_stores\x18\x02 \x03(\tR\rstoppedStores\x12#\n" +
-	"\rstopped_zones\x18\x03 \x03(\tR\fstoppedZones\"\xbe\a\n" +
+	"\rstopped_zones\x18\x03 \x03(\tR\fstoppedZones\"\xe8\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x125\n" +
@@ -4406,7 +4437,8 @@ const file_controller_proto_rawDesc = "" +
 	"\x0fzone_risk_count\x183 \x01(\rR\rzoneRiskCount\x12*\n" +
 	"\x05zones\x184 \x03(\v2\x14.hotsplit.ZoneStatusR\x05zones\x122\n" +
 	"\n" +
-	"stop_check\x185 \x01(\v2\x13.hotsplit.StopCheckR\tstopCheck\"\x84\x01\n" +
+	"stop_check\x185 \x01(\v2\x13.hotsplit.StopCheckR\tstopCheck\x12(\n" +
+	"\x04feed\x18x \x01(\v2\x14.hotsplit.FeedStatusR\x04feed\"\x84\x01\n" +
 	"\fNodeLiveness\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -4583,9 +4615,10 @@ var file_controller_proto_goTypes = []any{
 	(*Index)(nil),                         // 60: hotsplit.Index
 	(*StoreStatistics)(nil),               // 61: hotsplit.StoreStatistics
 	(*CopyProgress)(nil),                  // 62: hotsplit.CopyProgress
-	(*PartitionLoad)(nil),                 // 63: hotsplit.PartitionLoad
-	(*NodeAddress)(nil),                   // 64: hotsplit.NodeAddress
-	(*StoreIdentity)(nil),                 // 65: hotsplit.StoreIdentity
+	(*FeedStatus)(nil),                    // 63: hotsplit.FeedStatus
+	(*PartitionLoad)(nil),                 // 64: hotsplit.PartitionLoad
+	(*NodeAddress)(nil),                   // 65: hotsplit.NodeAddress
+	(*StoreIdentity)(nil),                 // 66: hotsplit.StoreIdentity
 }
 var file_controller_proto_depIdxs = []int32{
 	53, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
@@ -4628,20 +4661,21 @@ var file_controller_proto_depIdxs = []int32{
 	38, // 37: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
 	31, // 38: hotsplit.ClusterStatus.zones:type_name -> hotsplit.ZoneStatus
 	32, // 39: hotsplit.ClusterStatus.stop_check:type_name -> hotsplit.StopCheck
-	53, // 40: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
-	63, // 41: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
-	41, // 42: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
-	44, // 43: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
-	46, // 44: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
-	64, // 45: hotsplit.ProbeControllerRequest.surveyed_stores:type_name -> hotsplit.NodeAddress
-	65, // 46: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
-	53, // 47: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
-	65, // 48: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	63, // 40: hotsplit.ClusterStatus.feed:type_name -> hotsplit.FeedStatus
+	53, // 41: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
+	64, // 42: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
+	41, // 43: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
+	44, // 44: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
+	46, // 45: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
+	65, // 46: hotsplit.ProbeControllerRequest.surveyed_stores:type_name -> hotsplit.NodeAddress
+	66, // 47: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
+	53, // 48: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
+	66, // 49: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_controller_proto_init() }
@@ -4651,6 +4685,7 @@ func file_controller_proto_init() {
 	}
 	file_admin_proto_init()
 	file_catalog_proto_init()
+	file_feed_proto_init()
 	file_heartbeat_proto_init()
 	file_partition_proto_init()
 	file_survey_proto_init()

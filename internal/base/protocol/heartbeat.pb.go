@@ -601,8 +601,10 @@ type StoreStatistics struct {
 	// Of the stores that share a partition with this one, those that are not live, and the number that are.
 	UnreachableStoreIds []uint64 `protobuf:"varint,22,rep,packed,name=unreachable_store_ids,json=unreachableStoreIds,proto3" json:"unreachable_store_ids,omitempty"`
 	LivePeerCount       uint32   `protobuf:"varint,23,opt,name=live_peer_count,json=livePeerCount,proto3" json:"live_peer_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The disk space of the change records. Zero if there are none.
+	ChangeRecordBytes uint64 `protobuf:"varint,120,opt,name=change_record_bytes,json=changeRecordBytes,proto3" json:"change_record_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StoreStatistics) Reset() {
@@ -754,6 +756,13 @@ func (x *StoreStatistics) GetLivePeerCount() uint32 {
 	return 0
 }
 
+func (x *StoreStatistics) GetChangeRecordBytes() uint64 {
+	if x != nil {
+		return x.ChangeRecordBytes
+	}
+	return 0
+}
+
 // StoreHeartbeatRequest is sent every 250 ms while any partition has load, and
 // every second otherwise.
 type StoreHeartbeatRequest struct {
@@ -888,8 +897,10 @@ type StoreHeartbeatResponse struct {
 	// The size from which leaders report a first-column value. Zero asks for none.
 	LargeValueBytes uint64 `protobuf:"varint,10,opt,name=large_value_bytes,json=largeValueBytes,proto3" json:"large_value_bytes,omitempty"`
 	// See ClusterSettings.
-	HistoryRetentionNanoseconds int64  `protobuf:"varint,45,opt,name=history_retention_nanoseconds,json=historyRetentionNanoseconds,proto3" json:"history_retention_nanoseconds,omitempty"`
-	ClusterVersion              uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	HistoryRetentionNanoseconds int64 `protobuf:"varint,45,opt,name=history_retention_nanoseconds,json=historyRetentionNanoseconds,proto3" json:"history_retention_nanoseconds,omitempty"`
+	// Absent unless the cluster has had a change feed.
+	Recording      *RecordingOrder `protobuf:"bytes,120,opt,name=recording,proto3" json:"recording,omitempty"`
+	ClusterVersion uint32          `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Nonempty while routers find this store much slower than the others.
 	SlowReason    string `protobuf:"bytes,31,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -975,6 +986,13 @@ func (x *StoreHeartbeatResponse) GetHistoryRetentionNanoseconds() int64 {
 	return 0
 }
 
+func (x *StoreHeartbeatResponse) GetRecording() *RecordingOrder {
+	if x != nil {
+		return x.Recording
+	}
+	return nil
+}
+
 func (x *StoreHeartbeatResponse) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
@@ -993,7 +1011,7 @@ var File_heartbeat_proto protoreflect.FileDescriptor
 
 const file_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x0fheartbeat.proto\x12\bhotsplit\x1a\x0fpartition.proto\"\xcf\x01\n" +
+	"\x0fheartbeat.proto\x12\bhotsplit\x1a\x12changerecord.proto\x1a\x0fpartition.proto\"\xcf\x01\n" +
 	"\rStoreIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1042,7 +1060,7 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x04load\x18\x03 \x01(\v2\x17.hotsplit.PartitionLoadR\x04load\x127\n" +
 	"\flarge_values\x18\n" +
 	" \x03(\v2\x14.hotsplit.LargeValueR\vlargeValues\x12*\n" +
-	"\x11lagging_store_ids\x18\x0f \x03(\x04R\x0flaggingStoreIds\"\x91\x05\n" +
+	"\x11lagging_store_ids\x18\x0f \x03(\x04R\x0flaggingStoreIds\"\xc1\x05\n" +
 	"\x0fStoreStatistics\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x01 \x01(\x04R\x11diskCapacityBytes\x120\n" +
 	"\x14disk_available_bytes\x18\x02 \x01(\x04R\x12diskAvailableBytes\x12&\n" +
@@ -1062,7 +1080,8 @@ const file_heartbeat_proto_rawDesc = "" +
 	"slowReason\x12$\n" +
 	"\x0eis_catching_up\x18\x15 \x01(\bR\fisCatchingUp\x122\n" +
 	"\x15unreachable_store_ids\x18\x16 \x03(\x04R\x13unreachableStoreIds\x12&\n" +
-	"\x0flive_peer_count\x18\x17 \x01(\rR\rlivePeerCount\"\x8b\x03\n" +
+	"\x0flive_peer_count\x18\x17 \x01(\rR\rlivePeerCount\x12.\n" +
+	"\x13change_record_bytes\x18x \x01(\x04R\x11changeRecordBytes\"\x8b\x03\n" +
 	"\x15StoreHeartbeatRequest\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.hotsplit.StoreIdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x12\n" +
@@ -1076,7 +1095,7 @@ const file_heartbeat_proto_rawDesc = "" +
 	"partitions\x12\x12\n" +
 	"\x04full\x18\a \x01(\bR\x04full\x122\n" +
 	"\tfollowers\x18\b \x03(\v2\x14.hotsplit.DescriptorR\tfollowers\x128\n" +
-	"\x18recovering_partition_ids\x18\t \x03(\x04R\x16recoveringPartitionIds\"\xd6\x03\n" +
+	"\x18recovering_partition_ids\x18\t \x03(\x04R\x16recoveringPartitionIds\"\x8e\x04\n" +
 	"\x16StoreHeartbeatResponse\x120\n" +
 	"\x14full_report_required\x18\x01 \x01(\bR\x12fullReportRequired\x12A\n" +
 	"\x11newer_descriptors\x18\x02 \x03(\v2\x14.hotsplit.DescriptorR\x10newerDescriptors\x12*\n" +
@@ -1085,7 +1104,8 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x14controller_addresses\x18\x05 \x03(\tR\x13controllerAddresses\x12*\n" +
 	"\x11large_value_bytes\x18\n" +
 	" \x01(\x04R\x0flargeValueBytes\x12B\n" +
-	"\x1dhistory_retention_nanoseconds\x18- \x01(\x03R\x1bhistoryRetentionNanoseconds\x12'\n" +
+	"\x1dhistory_retention_nanoseconds\x18- \x01(\x03R\x1bhistoryRetentionNanoseconds\x126\n" +
+	"\trecording\x18x \x01(\v2\x18.hotsplit.RecordingOrderR\trecording\x12'\n" +
 	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12\x1f\n" +
 	"\vslow_reason\x18\x1f \x01(\tR\n" +
 	"slowReasonB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
@@ -1116,6 +1136,7 @@ var file_heartbeat_proto_goTypes = []any{
 	(*StoreHeartbeatResponse)(nil), // 9: hotsplit.StoreHeartbeatResponse
 	(*Route)(nil),                  // 10: hotsplit.Route
 	(*Descriptor)(nil),             // 11: hotsplit.Descriptor
+	(*RecordingOrder)(nil),         // 12: hotsplit.RecordingOrder
 }
 var file_heartbeat_proto_depIdxs = []int32{
 	3,  // 0: hotsplit.PartitionLoad.hot_prefixes:type_name -> hotsplit.HotPrefix
@@ -1127,11 +1148,12 @@ var file_heartbeat_proto_depIdxs = []int32{
 	6,  // 6: hotsplit.StoreHeartbeatRequest.partitions:type_name -> hotsplit.PartitionReport
 	11, // 7: hotsplit.StoreHeartbeatRequest.followers:type_name -> hotsplit.Descriptor
 	11, // 8: hotsplit.StoreHeartbeatResponse.newer_descriptors:type_name -> hotsplit.Descriptor
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 9: hotsplit.StoreHeartbeatResponse.recording:type_name -> hotsplit.RecordingOrder
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_heartbeat_proto_init() }
@@ -1139,6 +1161,7 @@ func file_heartbeat_proto_init() {
 	if File_heartbeat_proto != nil {
 		return
 	}
+	file_changerecord_proto_init()
 	file_partition_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

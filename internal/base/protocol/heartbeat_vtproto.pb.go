@@ -217,6 +217,7 @@ func (m *StoreStatistics) CloneVT() *StoreStatistics {
 	r.SlowReason = m.SlowReason
 	r.IsCatchingUp = m.IsCatchingUp
 	r.LivePeerCount = m.LivePeerCount
+	r.ChangeRecordBytes = m.ChangeRecordBytes
 	if rhs := m.UnreachableStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -282,6 +283,7 @@ func (m *StoreHeartbeatResponse) CloneVT() *StoreHeartbeatResponse {
 	r.FullReportRequired = m.FullReportRequired
 	r.LargeValueBytes = m.LargeValueBytes
 	r.HistoryRetentionNanoseconds = m.HistoryRetentionNanoseconds
+	r.Recording = m.Recording.CloneVT()
 	r.ClusterVersion = m.ClusterVersion
 	r.SlowReason = m.SlowReason
 	if rhs := m.NewerDescriptors; rhs != nil {
@@ -628,6 +630,9 @@ func (this *StoreStatistics) EqualVT(that *StoreStatistics) bool {
 	if this.Congested != that.Congested {
 		return false
 	}
+	if this.ChangeRecordBytes != that.ChangeRecordBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -778,6 +783,9 @@ func (this *StoreHeartbeatResponse) EqualVT(that *StoreHeartbeatResponse) bool {
 		return false
 	}
 	if this.HistoryRetentionNanoseconds != that.HistoryRetentionNanoseconds {
+		return false
+	}
+	if !this.Recording.EqualVT(that.Recording) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1289,6 +1297,13 @@ func (m *StoreStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangeRecordBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeRecordBytes))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Congested {
 		i--
 		if m.Congested {
@@ -1582,6 +1597,18 @@ func (m *StoreHeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Recording != nil {
+		size, err := m.Recording.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.HistoryRetentionNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryRetentionNanoseconds))
@@ -1934,6 +1961,9 @@ func (m *StoreStatistics) SizeVT() (n int) {
 	if m.Congested {
 		n += 3
 	}
+	if m.ChangeRecordBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangeRecordBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2036,6 +2066,10 @@ func (m *StoreHeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.HistoryRetentionNanoseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryRetentionNanoseconds))
+	}
+	if m.Recording != nil {
+		l = m.Recording.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3531,6 +3565,25 @@ func (m *StoreStatistics) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Congested = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeRecordBytes", wireType)
+			}
+			m.ChangeRecordBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeRecordBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4270,6 +4323,42 @@ func (m *StoreHeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recording", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Recording == nil {
+				m.Recording = &RecordingOrder{}
+			}
+			if err := m.Recording.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5785,6 +5874,25 @@ func (m *StoreStatistics) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Congested = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeRecordBytes", wireType)
+			}
+			m.ChangeRecordBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeRecordBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6540,6 +6648,42 @@ func (m *StoreHeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recording", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Recording == nil {
+				m.Recording = &RecordingOrder{}
+			}
+			if err := m.Recording.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -83,6 +83,7 @@ func (h *storeHandler) handleHeartbeat(ctx context.Context, request *protocol.St
 	hasStaleReplicas := int(request.Statistics.GetReplicaCount()) != h.state.directory.replicaCounts[state.record.StoreId]
 	response.FullReportRequired = state.fullReportTime.IsZero() || hasStaleReplicas && now.Sub(state.fullReportTime) > staleReplicaCheckInterval
 	response.HistoryRetentionNanoseconds = h.state.cluster.Settings.GetHistoryRetentionNanoseconds()
+	response.Recording = h.state.feed.getOrder()
 	response.LargeValueBytes = GetSpreadValueBytes(h.state.cluster.Settings)
 	response.ForgottenStoreIds, response.ClusterVersion = h.state.stores.forgottenIDs, uint32(h.state.getClusterVersion())
 	return response, nil

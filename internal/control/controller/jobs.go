@@ -222,7 +222,7 @@ func (r *jobRunner) finishJob(current *job, jobErr error) error {
 		}
 		u.addJobEvent(record)
 		for _, groupID := range record.DroppedGroupIds {
-			if hasReaders {
+			if hasReaders || u.state.feed.isStarted() {
 				record.RetainedGroupIds = append(record.RetainedGroupIds, groupID)
 			} else {
 				u.deleteGroupRecords(groupID)

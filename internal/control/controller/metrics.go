@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,6 +19,7 @@ type metrics struct {
 
 	leader, stores, partitions, routers, operators *prometheus.Desc
 	faultyStores, zoneStores, zonePartitions       *prometheus.Desc
+	feedLag, feedBacklog, feedEpoch                *prometheus.Desc
 }
 
 func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
@@ -37,6 +39,9 @@ func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
 		operators:    prometheus.NewDesc(prefix+"operators", "Splits, merges and moves in progress.", nil, nil),
 		faultyStores: prometheus.NewDesc(prefix+"faulty_stores", "Stores that are slow, keep failing or cannot reach their peers.", nil, nil),
 		zoneStores:   prometheus.NewDesc(prefix+"zone_stores", "Stores of a zone: all or running.", []string{"zone", "state"}, nil),
+		feedLag:      prometheus.NewDesc(prefix+"feed_lag_seconds", "Age of the end of the change feed's archive.", nil, nil),
+		feedBacklog:  prometheus.NewDesc(prefix+"feed_backlog_bytes", "Disk space of the changes that the stores keep for the archive.", nil, nil),
+		feedEpoch:    prometheus.NewDesc(prefix+"feed_epoch", "Rises when the change feed starts again after a gap.", nil, nil),
 		zonePartitions: prometheus.NewDesc(prefix+"zone_critical_partitions",
 			"Partitions that would become unavailable without a zone.", []string{"zone"}, nil),
 	}
@@ -48,7 +53,9 @@ func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
 
 // Describe implements prometheus.Collector.
 func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{m.leader, m.stores, m.partitions, m.routers, m.operators, m.faultyStores, m.zoneStores, m.zonePartitions} {
+	for _, description := range []*prometheus.Desc{
+		m.leader, m.stores, m.partitions, m.routers, m.operators, m.faultyStores, m.zoneStores, m.zonePartitions, m.feedLag, m.feedBacklog, m.feedEpoch,
+	} {
 		descriptions <- description
 	}
 }
@@ -65,6 +72,11 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	}
 	status, _ := s.monitor.getStatus(context.Background(), nil)
 	sendGauge(m.leader, 1)
+	if feed := status.Feed; feed != nil {
+		samples <- prometheus.MustNewConstMetric(m.feedLag, prometheus.GaugeValue, time.Duration(feed.LagNanoseconds).Seconds())
+		samples <- prometheus.MustNewConstMetric(m.feedBacklog, prometheus.GaugeValue, float64(feed.BacklogBytes))
+		samples <- prometheus.MustNewConstMetric(m.feedEpoch, prometheus.GaugeValue, float64(feed.Record.Epoch))
+	}
 	if status.IsCollectingReports { // The counts would raise false alerts.
 		return
 	}

@@ -21,9 +21,11 @@ const (
 	autoIncrementTag = 'a' // Table id: AutoIncrementRecord.
 	barrierTag       = 'b' // Written before each load.
 	clusterTag       = 'c' // ClusterRecord.
+	feedTag          = 'd' // FeedRecord.
 	eventTag         = 'e' // Event id: ClusterEvent.
 	accessFenceTag   = 'f' // CatalogCopy with only catalogCopier.minPrivilegesVersion.
 	groupTag         = 'g' // Group id: GroupRecord.
+	catalogChangeTag = 'h' // Catalog version: CatalogChange.
 	jobTag           = 'j' // Job id: JobRecord.
 	catalogTag       = 'k' // Catalog.
 	namedLockTag     = 'n' // Name: NamedLock.
@@ -133,6 +135,10 @@ func (s *service) loadRecord(tag byte, value []byte) error {
 		return decodeRecord(value, func(record *protocol.AutoIncrementRecord) { s.state.autoIncrements[record.TableId] = record })
 	case clusterTag:
 		return decodeRecord(value, func(record *protocol.ClusterRecord) { s.state.cluster = record })
+	case feedTag:
+		return decodeRecord(value, func(record *protocol.FeedRecord) { s.state.feed.record = record })
+	case catalogChangeTag:
+		return decodeRecord(value, func(change *protocol.CatalogChange) { s.state.feed.changes = append(s.state.feed.changes, change) })
 	case eventTag:
 		return decodeRecord(value, func(event *protocol.ClusterEvent) { s.state.events.saved = append(s.state.events.saved, event) })
 	case accessFenceTag:

@@ -19,11 +19,11 @@ const (
 	readerPollTimeout  = 500 * time.Millisecond
 )
 
-// deleteRetainedGroups deletes the job's dropped groups once no snapshot that precedes the drop is left.
-// A mistake only fails such a snapshot's reads. Purges need no wait, because they record history.
+// deleteRetainedGroups deletes the job's dropped groups once the feed has their changes, and no snapshot that
+// precedes the drop is left. A mistake only fails such a snapshot's reads. Purges need no wait, because they record history.
 func (j *schemaJob) deleteRetainedGroups() {
 	groupIDs := j.state.getJobRecord(j.job).RetainedGroupIds
-	if len(groupIDs) == 0 {
+	if len(groupIDs) == 0 || j.state.waitForFeed() != nil {
 		return
 	}
 	for dropTimestamp := j.state.getTimestamp(); j.state.mayHaveReaders(groupIDs, dropTimestamp); {

@@ -87,6 +87,7 @@ func (s *service) startServing() {
 	s.state.startGoroutine(s.upgrader.runUpgrade)
 	s.state.startGoroutine(s.jobs.superviseAutoIncrementModes)
 	s.state.startGoroutine(s.state.runInDoubtResolver)
+	s.state.startGoroutine(s.state.superviseFeed)
 	s.state.startGoroutine(s.namedLocks.expireLocks)
 	s.monitor.start()
 	if !s.copier.isMinPrivilegesVersionSaved { // The accounts have not changed under cluster version 3.

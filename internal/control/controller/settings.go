@@ -9,9 +9,11 @@ import (
 	"github.com/dustin/go-humanize"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/control/placement"
+	"github.com/hotsplit/hotsplit/internal/kv/archive"
 )
 
 // Defaults of protocol.ClusterSettings.
@@ -20,6 +22,7 @@ const (
 	DefaultSpreadValueBytes  = 64 << 20
 	DefaultStoreDeadTimeout  = 30 * time.Second
 	DefaultZoneDeadTimeout   = 6 * time.Hour
+	DefaultArchiveRetention  = 7 * 24 * time.Hour
 )
 
 const minPartitionBytes = 16 << 10
@@ -36,6 +39,11 @@ func completeSettings(settings *protocol.ClusterSettings) (*protocol.ClusterSett
 		StoreDeadTimeoutNanoseconds: cmp.Or(settings.GetStoreDeadTimeoutNanoseconds(), int64(DefaultStoreDeadTimeout)),
 		ZoneDeadTimeoutNanoseconds:  int64(GetZoneDeadTimeout(settings)),
 		HistoryRetentionNanoseconds: settings.GetHistoryRetentionNanoseconds(),
+		ArchiveLocation:             settings.GetArchiveLocation(),
+		ArchiveRetentionNanoseconds: settings.GetArchiveRetentionNanoseconds(),
+	}
+	if err := archive.CheckLocation(settings.ArchiveLocation); err != nil && settings.ArchiveLocation != "" {
+		return nil, sqlerror.New(sqlerror.WrongArguments, "%v", err)
 	}
 	switch factor := settings.ReplicationFactor; {
 	case factor != 1 && factor != 3 && factor != 5:
@@ -49,6 +57,8 @@ func completeSettings(settings *protocol.ClusterSettings) (*protocol.ClusterSett
 		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid store dead timeout %v: expected at least %v", time.Duration(settings.StoreDeadTimeoutNanoseconds), storeDownTimeout)
 	case settings.HistoryRetentionNanoseconds < 0:
 		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid history retention %v: expected 0 or more", time.Duration(settings.HistoryRetentionNanoseconds))
+	case GetArchiveRetention(settings) < time.Second:
+		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid archive retention %v: expected at least 1s", GetArchiveRetention(settings))
 	case GetZoneDeadTimeout(settings) < storeDownTimeout:
 		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid zone dead timeout %v: expected at least %v", GetZoneDeadTimeout(settings), storeDownTimeout)
 	}
@@ -93,6 +103,9 @@ func (s *clusterState) setSettings(ctx context.Context, request *protocol.Cluste
 	return &protocol.ControllerAck{}, s.commitUpdate(ctx, func(u *update) error {
 		if proto.Equal(settings, s.cluster.Settings) {
 			return nil
+		}
+		if settings.ArchiveLocation != "" && s.getClusterVersion() < clusterversion.V4 {
+			return sqlerror.New(sqlerror.WrongArguments, "an archive requires cluster version 4; finish the upgrade first")
 		}
 		storeCount := s.stores.countUsableStores(nil)
 		if factor := int(settings.ReplicationFactor); factor > int(s.cluster.Settings.ReplicationFactor) && factor > storeCount {

@@ -43,6 +43,7 @@ type clusterState struct {
 	manualMoves    []uint64             // Partition ids to tell the planner about.
 	jobs           jobTable
 	events         eventLog
+	feed           feedState
 	substitutions  map[uint64]*protocol.WitnessQuery // Granted, by partition id.
 }
 

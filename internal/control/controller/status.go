@@ -72,6 +72,7 @@ func (m *monitor) newStatus(route *protocol.Route) *protocol.ClusterStatus {
 		})
 	}
 	status.Settings, status.CatalogVersion = m.state.cluster.Settings, m.state.catalog.GetVersion()
+	status.Feed = m.state.getFeedStatus()
 	status.ClusterVersion, status.UpgradeBlockers = uint32(m.state.getClusterVersion()), m.upgrader.listBlockers()
 	status.IsCollectingReports, status.DownNodes = m.state.stores.isCollectingReports(m.startTime), m.getOverview().GetDownNodes()
 	for _, running := range m.state.listOperators() {

@@ -110,6 +110,7 @@ func (u *update) editGroupOf(table *protocol.Table, groupName string) (*protocol
 func (u *update) addTable(record *protocol.JobRecord, table *protocol.Table) error {
 	table.Id, table.Version, table.AutoIncrementFloor = u.allocateTableID(), 1, 0
 	table.HasOrderedValues = u.state.needsOrderedValues(table)
+	table.RecordingEpoch = u.state.feed.getRecordingEpoch()
 	for _, index := range table.Indexes {
 		index.Id, index.Public = u.allocateTableID(), true
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/kv/store"
@@ -70,10 +71,16 @@ func (t *leaderTerm) checkQuorum() {
 // confirmLeadership succeeds only if no other controller had begun to lead when
 // it was called, so what the caller then reads from memory is current.
 func (t *leaderTerm) confirmLeadership(ctx context.Context) error {
+	return t.confirmLeadershipAt(ctx, 0)
+}
+
+// confirmLeadershipAt is confirmLeadership that also raises the clocks of this and all later leaders to timestamp.
+func (t *leaderTerm) confirmLeadershipAt(ctx context.Context, timestamp hlc.Timestamp) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	request := &protocol.ReadRequest{Key: newKey(barrierTag)}
-	if failure := retryWhileOverloaded(ctx, func() *protocol.Failure { return t.store.Read(ctx, request).Failure }); failure != nil {
+	request := &protocol.ReadRequest{Key: newKey(barrierTag), ReadTimestamp: uint64(timestamp)}
+	if failure := retryWhileOverloaded(ctx, func() *protocol.Failure { return t.store.Read(ctx, request).Failure }); failure != nil &&
+		failure.Code != protocol.FailureCode_BELOW_HORIZON { // That refusal follows the confirmation.
 		return fmt.Errorf("%w: %s: %s", errNotLeader, failure.Code, failure.Message)
 	}
 	if !t.isLeader() || t.ctx.Err() != nil {

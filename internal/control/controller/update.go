@@ -25,6 +25,7 @@ type update struct {
 	state   *clusterState
 	cluster *protocol.ClusterRecord // Nil if unchanged.
 	catalog *protocol.Catalog       // Nil if unchanged.
+	feed    *protocol.FeedRecord    // Nil if unchanged.
 	events  []*protocol.ClusterEvent
 	writes  []recordWrite
 	effects []func()
@@ -90,6 +91,7 @@ func (s *clusterState) commitUpdate(ctx context.Context, build func(u *update) e
 // addSingletonWrites adds the cluster record and the catalog if they changed,
 // and compiles the catalog: one that routers cannot load must not be saved.
 func (u *update) addSingletonWrites() (*catalog.Snapshot, error) {
+	u.addFeedWrites()
 	if u.cluster != nil {
 		u.putRecord(newKey(clusterTag), u.cluster)
 	}

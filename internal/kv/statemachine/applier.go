@@ -45,6 +45,7 @@ type Applier struct {
 	changes    []Change    // Backs changeSets.
 
 	undoWriter  storage.UndoWriter
+	records     recordWriter
 	metadata    metadataWriter
 	writeSet    writeSet
 	evaluator   mutation.Evaluator
@@ -71,12 +72,13 @@ type evaluation struct {
 
 	sharedKeys [][]byte // The readKeys that a successful prepare does not write.
 
-	transactionID    []byte // Its own locks do not block the request.
-	isPreparing      bool
-	skipsNoIncrement bool                      // See protocol.TransactionStep.
-	isInserting      bool                      // Set while an insert is evaluated.
-	readKeys         [][]byte                  // Collected only if isPreparing.
-	increments       []*protocol.PreparedWrite // Those that the request prepares, or commits into a batch.
+	transactionID     []byte // Its own locks do not block the request.
+	isPreparing       bool
+	commitPartitionID uint64                    // See ChangeSet.PartitionID.
+	skipsNoIncrement  bool                      // See protocol.TransactionStep.
+	isInserting       bool                      // Set while an insert is evaluated.
+	readKeys          [][]byte                  // Collected only if isPreparing.
+	increments        []*protocol.PreparedWrite // Those that the request prepares, or commits into a batch.
 }
 
 // NewApplier returns an Applier for database.
@@ -106,7 +108,7 @@ func (a *Applier) Commit() error {
 	a.current, a.runBytes = evaluation{}, 0
 	a.resetChangeSets()
 	batch := a.metadata.batch
-	if err := errors.Join(a.saveFragments(), a.writeSet.flush(batch)); err != nil || batch.Empty() {
+	if err := errors.Join(a.saveFragments(), a.records.flush(batch), a.writeSet.flush(batch)); err != nil || batch.Empty() {
 		return err
 	}
 	err := a.writeSet.reader.Database.CommitBatch(batch)
@@ -130,7 +132,7 @@ func (a *Applier) IsRunFull() bool {
 func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp int64, request *protocol.WriteRequest) (response *protocol.WriteResponse, sizeDelta int64, err error) {
 	a.current = evaluation{
 		state: state, partition: partition, timestamp: timestamp, applier: a, firstWrite: len(a.writeSet.Writes),
-		memory: &a.memory, budget: request.Budget,
+		memory: &a.memory, budget: request.Budget, commitPartitionID: partition.PartitionId,
 	}
 	a.writeSet.values, a.memory.usedBytes = a.writeSet.values[:0], 0
 	state.changes.requestStart = state.changes.end.Load()
@@ -162,7 +164,11 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 		a.assertOldValues()
 	}
 	sizeDelta = a.buildChangeSets()
-	if err := a.publishChangeSets(state, timestamp); err != nil {
+	err = a.publishChangeSets(state, timestamp)
+	if err == nil && state.recording.GetIsRecording() && request.GetBackfill() == nil && request.GetPurge() == nil {
+		err = a.recordChanges(state)
+	}
+	if err != nil {
 		a.memory.release()
 		return nil, 0, err
 	}
@@ -229,6 +235,8 @@ func (a *Applier) evaluate(request *protocol.WriteRequest) (response *protocol.W
 		response.ResumeKey, err = a.purgePage(request.Key, command.Purge)
 	case *protocol.WriteRequest_History:
 		err = a.evaluateHistoryStep(command.History)
+	case *protocol.WriteRequest_Recording:
+		a.applyRecordingStep(a.current.state, command.Recording.Epoch, command.Recording.IsRecording)
 	default:
 		err = fmt.Errorf("%w: %T", protocol.ErrUnknownCommand, command)
 	}

@@ -17,6 +17,8 @@ import (
 type ChangeSet struct {
 	Timestamp     hlc.Timestamp
 	TransactionID []byte // Empty for a one-phase commit.
+	// PartitionID is the partition that applied a one-phase commit. Other partitions can use the same Timestamp.
+	PartitionID uint64
 	// Changes has rows and index entries in the order of their writes. A key can occur more than once.
 	Changes []Change
 }
@@ -25,7 +27,7 @@ type ChangeSet struct {
 type Change struct {
 	Key, OldValue, NewValue []byte
 	// LacksOldValue is set for a resolved write of an existing key, unless the partition records
-	// history. A fragment does not hold the old value, and reading it could wait for the disk.
+	// history or changes. A fragment does not hold the old value, and reading it could wait for the disk.
 	LacksOldValue bool
 }
 
@@ -36,6 +38,7 @@ type writeOrigin struct {
 	lacksOldValue bool
 	timestamp     hlc.Timestamp
 	transactionID []byte
+	partitionID   uint64
 }
 
 // GetChangeSets returns what the last call of Apply has written. It is valid until the next call of Apply or Commit.
@@ -45,7 +48,7 @@ func (a *Applier) GetChangeSets() []ChangeSet { return a.changeSets }
 func (a *Applier) addWrite(key, oldValue, value []byte) {
 	a.writeSet.Add(key, value, writeOrigin{
 		sizeDelta: getStoredSize(key, value) - getStoredSize(key, oldValue), oldValue: oldValue,
-		timestamp: a.Timestamp, transactionID: a.current.transactionID,
+		timestamp: a.Timestamp, transactionID: a.current.transactionID, partitionID: a.current.commitPartitionID,
 	})
 }
 
@@ -60,7 +63,7 @@ func (a *Applier) addResolvedWrite(prepared *protocol.PreparedWrite) (err error)
 	origin := writeOrigin{sizeDelta: prepared.SizeDelta, timestamp: a.Timestamp, transactionID: a.current.transactionID}
 	switch state := a.current.state; {
 	case prepared.SizeDelta == getStoredSize(prepared.Key, value): // The key was absent.
-	case state.history == nil:
+	case state.history == nil && !state.recording.GetIsRecording():
 		origin.lacksOldValue = true
 	default:
 		origin.oldValue, err = a.writeSet.get(state, prepared.Key)
@@ -93,7 +96,7 @@ func (a *Applier) buildChangeSets() (sizeDelta int64) {
 	for index := range writes {
 		write, origin := &writes[index], &writes[index].Annotation
 		if set == nil || set.Timestamp != origin.timestamp || !bytes.Equal(set.TransactionID, origin.transactionID) {
-			a.changeSets = append(a.changeSets, ChangeSet{origin.timestamp, origin.transactionID, a.changes[index:index]})
+			a.changeSets = append(a.changeSets, ChangeSet{origin.timestamp, origin.transactionID, origin.partitionID, a.changes[index:index]})
 			set = &a.changeSets[len(a.changeSets)-1]
 		}
 		a.changes = append(a.changes, Change{write.Key, origin.oldValue, write.Value, origin.lacksOldValue})

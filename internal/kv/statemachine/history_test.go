@@ -349,7 +349,7 @@ func TestResolutionReportsItsCommitInChangeSet(t *testing.T) {
 		if recordsHistory {
 			expected = Change{Key: row.Key, OldValue: row.Row}
 		}
-		require.Equal(t, []ChangeSet{{7, step.Transaction.Id, []Change{expected}}}, f.applier.GetChangeSets())
+		require.Equal(t, []ChangeSet{{7, step.Transaction.Id, 0, []Change{expected}}}, f.applier.GetChangeSets())
 		require.NoError(t, f.applier.Commit())
 	}
 }

@@ -22,6 +22,9 @@ func (a *Applier) appendCommit(
 		commits = append(commits, &protocol.CommittedIncrement{}) // Stands for all of those, and sorts first.
 	}
 	commit := &protocol.CommittedIncrement{Timestamp: uint64(a.Timestamp), TransactionId: bytes.Clone(a.current.transactionID)}
+	if len(commit.TransactionId) == 0 && a.Timestamp != 0 {
+		commit.PartitionId = a.current.partition.PartitionId
+	}
 	for _, increment := range update.Increments {
 		if len(increment.Constant) == 0 && a.Timestamp != 0 {
 			commit.Inverse = append(commit.Inverse, &protocol.ColumnIncrement{
@@ -51,9 +54,10 @@ func (a *Applier) writeBatchVersions(write *protocol.PreparedWrite, finalRow []b
 	timestamp, transactionID, previousRow := a.Timestamp, a.current.transactionID, write.Value
 	for index, row := range rows {
 		a.Timestamp, a.current.transactionID = hlc.Timestamp(commits[index].Timestamp), commits[index].TransactionId
+		a.current.commitPartitionID = commits[index].PartitionId
 		a.addWrite(write.Key, previousRow, row)
 		previousRow = row
 	}
-	a.Timestamp, a.current.transactionID = timestamp, transactionID
+	a.Timestamp, a.current.transactionID, a.current.commitPartitionID = timestamp, transactionID, a.current.partition.PartitionId
 	return nil
 }

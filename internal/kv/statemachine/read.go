@@ -34,6 +34,7 @@ type ReadPlan struct {
 	cursor      *protocol.ChangeCursor // Nil unless the request tracks changes.
 	changes     *changePlan            // Nil unless the request is a ChangeCheck.
 	prepared    *preparedPlan          // Nil unless the request is a PreparedQuery.
+	records     *recordPlan            // Nil unless the request is a ChangeQuery.
 	cacheMiss   CacheMiss              // Receives the row of a point read of one key.
 	ceilingMiss CacheMiss              // Receives the ceiling that probePrefix finds.
 	generations []storage.Generation   // Those whose undo records the read needs.
@@ -41,7 +42,7 @@ type ReadPlan struct {
 
 // IsPointRead reports whether request is cheap enough to run in line with others.
 func IsPointRead(request *protocol.ReadRequest) bool {
-	return request.Scan == nil && len(request.MoreKeys) < maxPointReadKeys
+	return request.Scan == nil && request.ChangeQuery == nil && len(request.MoreKeys) < maxPointReadKeys
 }
 
 // PlanRead checks request, whose key the partition must own, against the
@@ -51,6 +52,9 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 	if request.TableLock != nil {
 		response, _ := toReadResponse(s.answerLockCheck(partition, request))
 		return ReadPlan{}, response
+	}
+	if request.ChangeQuery != nil {
+		return s.planChangeQuery(partition, request)
 	}
 	if request.ReadTimestamp != 0 {
 		return s.planHistoricalRead(partition, request)
@@ -166,7 +170,7 @@ func (s *State) planScan(plan *ReadPlan) (_ *protocol.ReadResponse, err error) {
 func (s *State) MayReadLastRun(request *protocol.ReadRequest) bool {
 	word, bit := s.getRunKeyBit(request.Key)
 	return *word&bit != 0 || request.Scan != nil || request.ChangeCheck != nil || len(request.MoreKeys) > 0 ||
-		request.ProbedPrefix != nil
+		request.ProbedPrefix != nil || request.ChangeQuery != nil
 }
 
 func (s *State) getRunKeyBit(key []byte) (word *uint64, bit uint64) {
@@ -195,7 +199,7 @@ func (s *State) getSchemaForSelection(selection *protocol.Selection) (*rowcodec.
 // NewIterator returns the iterator with which the plan executes on the current state of database.
 func (p *ReadPlan) NewIterator(database *storage.Database) (*storage.Iterator, error) {
 	request := p.request
-	if request.Scan != nil || request.ChangeCheck != nil || len(request.MoreKeys) > 0 {
+	if request.Scan != nil || request.ChangeCheck != nil || len(request.MoreKeys) > 0 || p.records != nil {
 		return storage.NewIterator(database)
 	}
 	return database.NewPointIterator(&blocksummary.Filter{Key: request.Key, Start: request.ProbedPrefix, SharedLength: len(p.getProbeScope())})
@@ -208,6 +212,8 @@ func (p ReadPlan) Execute(iterator *storage.Iterator) (response *protocol.ReadRe
 		iterator.SetTimestamp(hlc.Timestamp(p.request.ReadTimestamp), p.generations)
 	}
 	switch scan := p.request.Scan; {
+	case p.records != nil:
+		return p.records.readPage(iterator)
 	case p.prepared != nil:
 		return p.prepared.describeWrites(iterator)
 	case p.changes != nil:

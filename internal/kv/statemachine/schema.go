@@ -85,6 +85,7 @@ func (a *Applier) setSchema(state *State, definition *protocol.Table) error {
 		return newInvalidRequest("compile schema of table %d: %v", definition.Id, err)
 	}
 	a.breakRenamedLocks(state, definition)
+	a.applyRecordingStep(state, definition.RecordingEpoch, true)
 	a.putTable(state, compiled)
 	return nil
 }

@@ -43,6 +43,7 @@ func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, 
 			a.putSessionLock(child, lock)
 		}
 		a.splitHistory(child, state, piece)
+		a.putRecording(child, state.recording)
 		if err := a.addClippedFragments(child, fragments, piece); err != nil {
 			return nil, err
 		}
@@ -54,6 +55,7 @@ func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, 
 		}
 	}
 	a.splitHistory(state, state, pieces[0])
+	a.putRecording(state, state.recording)
 	for _, record := range state.records {
 		if !belongsTo(record, pieces[0]) {
 			a.deleteRecord(state, record.Transaction.Id)
@@ -66,7 +68,7 @@ func (a *Applier) Split(state *State, pieces []*protocol.Descriptor) ([]*State, 
 }
 
 // Merge makes left the State of merged, which keeps its partition id, and returns it.
-// It deletes the metadata of right, which must not be used afterwards.
+// It deletes the metadata of right, which must not be used afterwards. Timestamp must be that of the merge.
 func (a *Applier) Merge(left, right *State, merged *protocol.Descriptor) (*State, error) {
 	fragments, err := a.listCompleteFragments(right)
 	if err != nil {
@@ -89,6 +91,7 @@ func (a *Applier) Merge(left, right *State, merged *protocol.Descriptor) (*State
 	left.rows.startEpoch()
 	a.copyMetadata(left, right, merged)
 	a.breakSessionLocks(left, func(lock *protocol.TableLock) bool { return right.requireSessionLock(lock.Id) != nil })
+	a.mergeRecording(left, right)
 	a.mergeHistory(left, right)
 	if err := a.addClippedFragments(left, fragments, merged); err != nil {
 		return nil, err

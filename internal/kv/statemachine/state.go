@@ -23,6 +23,7 @@ import (
 const (
 	kindCeiling       = 'a' // Table id.
 	kindBarrier       = 'b' // No identifier.
+	kindRecording     = 'c' // No identifier.
 	kindDeduplication = 'd' // Session and slot.
 	kindExpiryFloor   = 'e' // No identifier.
 	kindHistory       = 'h' // No identifier.
@@ -62,6 +63,9 @@ type State struct {
 
 	history         *protocol.HistoryState // Nil unless the partition records history.
 	newestTimestamp hlc.Timestamp
+
+	recording *protocol.RecordingState // Nil unless the partition has had a RecordingStep.
+	cursorID  uint64                   // Random. It identifies this replica's records and span in a ChangePage.Cursor.
 
 	barrier     *protocol.BarrierState // Of the newest backup, or nil.
 	keys        *cachedKeys            // Replaced whenever the partition's span changes.
@@ -141,6 +145,8 @@ func (s *State) loadEntry(key, value []byte) error {
 	case kind == kindHistory:
 		s.history = &protocol.HistoryState{}
 		return s.history.UnmarshalVT(value)
+	case kind == kindRecording:
+		return s.loadRecording(value)
 	case kind == kindRecord:
 		record := &protocol.TransactionRecord{}
 		s.records[string(identifier)] = record

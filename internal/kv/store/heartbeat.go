@@ -156,6 +156,7 @@ func (h *heartbeater) send(request *protocol.StoreHeartbeatRequest) {
 	}
 	h.RaiseClusterVersion(clusterversion.Decode(response.ClusterVersion))
 	h.setHistoryRetention(time.Duration(response.HistoryRetentionNanoseconds))
+	h.setRecordingOrder(response.Recording)
 	if response.SlowReason != "" {
 		h.node.MarkSlow(response.SlowReason)
 	}
@@ -182,6 +183,7 @@ func (h *heartbeater) measureResources(statistics *protocol.StoreStatistics) {
 	statistics.SlowReason, statistics.IsCatchingUp = h.node.GetSlowReason(), h.node.IsCatchingUp()
 	unreachableIDs, liveCount := h.node.ListUnreachableStores()
 	statistics.UnreachableStoreIds, statistics.LivePeerCount = unreachableIDs, uint32(liveCount)
+	statistics.ChangeRecordBytes = h.changeRecords.sizeBytes.Load()
 	statistics.DiskFull, statistics.Stopping = h.diskFull.Load(), h.stopping.Load()
 }
 

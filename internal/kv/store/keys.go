@@ -39,9 +39,10 @@ func getRecordKey(partitionID uint64, kind byte) []byte {
 }
 
 // getReplicatedSpans returns the spans that a copy of partition consists of,
-// in key order: its metadata, its undo records and its rows.
+// in key order: its metadata, its undo records, its change records and its rows.
 func getReplicatedSpans(partition *protocol.Descriptor) []pebble.KeyRange {
-	return slices.Concat([]storage.Span{getMetadataSpan(partition)}, getUndoSpans(partition), []storage.Span{getRowSpan(partition)})
+	rows := getRowSpan(partition)
+	return slices.Concat([]storage.Span{getMetadataSpan(partition)}, getUndoSpans(partition), []storage.Span{storage.GetChangeSpan(rows), rows})
 }
 
 func getMetadataSpan(partition *protocol.Descriptor) storage.Span {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -302,6 +303,7 @@ func (r *replica) applyMerge(entry *multiraft.Entry) error {
 	right.isDestroyed = true
 	r.locks.mergeCount.Add(1)
 	err := r.commitState(entry, &protocol.ReplicaState{Partition: merged}, func() (err error) {
+		s.applier.Timestamp = hlc.Timestamp(entry.CommitTimestamp)
 		if _, err = s.applier.Merge(r.machine, right.machine, merged); err != nil {
 			return err
 		}

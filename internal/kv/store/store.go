@@ -82,6 +82,7 @@ type Store struct {
 	routerTime   hlc.Clock // See recordRouterTime.
 
 	historyLeases historyLeases
+	changeRecords changeRecords
 
 	maintenanceWakeup chan struct{}
 	isPebbleBehind    atomic.Bool

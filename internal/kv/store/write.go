@@ -91,7 +91,7 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 	if failure != nil {
 		return failure
 	}
-	if w.request.GetSetSchema() == nil && w.request.GetHistory() == nil && w.request.GetTableLock() == nil { // These reach each partition once; the planner must not follow them.
+	if w.request.GetSetSchema() == nil && w.request.GetHistory() == nil && w.request.GetTableLock() == nil && w.request.GetRecording() == nil { // These reach each partition once; the planner must not follow them.
 		r.recordWrite(&w.request, len(payload))
 	}
 	s.recordRouterTime(w.request.IssuedAt) // A lock can pass its row on before the write is applied.
@@ -122,7 +122,7 @@ func (w *write) dispatchSchemaChange() {
 func isAllowedOnFullDisk(request *protocol.WriteRequest) bool {
 	return statemachine.IsValidation(request) || statemachine.IsCleanup(request) ||
 		request.GetSetSchema() != nil || request.GetDropTableId() != 0 || request.GetPurge() != nil || request.GetHistory() != nil ||
-		request.GetRaiseCeiling() != nil || request.GetTableLock() != nil
+		request.GetRaiseCeiling() != nil || request.GetTableLock() != nil || request.GetRecording() != nil
 }
 
 func (w *write) propose() {

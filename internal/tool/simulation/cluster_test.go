@@ -64,8 +64,9 @@ type cluster struct {
 	// counts tallies what happened, so that tests can require that it did.
 	counts map[string]int
 	// intercept, if set, may take frames off the network.
-	intercept simnet.Interceptor
-	isLost    func(simnet.Frame) bool // See dropPackets.
+	intercept  simnet.Interceptor
+	isLost     func(simnet.Frame) bool // See dropPackets.
+	verifyMore func()                  // If set, it runs once the clients have stopped.
 
 	// The operator's host is never faulty.
 	pool    *transport.Pool
@@ -240,6 +241,9 @@ func (c *cluster) verifyAndReport() {
 	r := chooseOne(c.routers...).current.router
 	if c.workloads.verify(r); c.commits != nil {
 		c.commits.verifyReplay(r)
+	}
+	if c.verifyMore != nil {
+		c.verifyMore()
 	}
 	waitUntil("check the cluster", recoveryTimeout, c.checkReplicas)
 	c.countEvents()

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
@@ -15,17 +16,24 @@ import (
 // commitMonitor collects the commits that any store applies. All replicas must agree on them, a
 // transaction has one timestamp, and a replay in timestamp order must give the rows that reads return.
 type commitMonitor struct {
-	versions     map[string]map[hlc.Timestamp]statemachine.Change // By key.
-	transactions map[string]hlc.Timestamp                         // By transaction id.
+	versions     map[string]map[hlc.Timestamp]appliedChange // By key.
+	transactions map[string]hlc.Timestamp                   // By transaction id.
+}
+
+type appliedChange struct {
+	statemachine.Change
+	commitID string // As in changefeed.Commit.
 }
 
 func newCommitMonitor() *commitMonitor {
-	return &commitMonitor{versions: map[string]map[hlc.Timestamp]statemachine.Change{}, transactions: map[string]hlc.Timestamp{}}
+	return &commitMonitor{versions: map[string]map[hlc.Timestamp]appliedChange{}, transactions: map[string]hlc.Timestamp{}}
 }
 
 // recordChanges implements store.Config.OnChanges.
 func (m *commitMonitor) recordChanges(set *statemachine.ChangeSet) {
+	commitID := string(binary.BigEndian.AppendUint64(nil, set.PartitionID))
 	if len(set.TransactionID) > 0 {
+		commitID = string(set.TransactionID)
 		recordOnce(m.transactions, string(set.TransactionID), set.Timestamp, "a transaction has the timestamps")
 	}
 	netChanges := map[string]statemachine.Change{}
@@ -39,12 +47,12 @@ func (m *commitMonitor) recordChanges(set *statemachine.ChangeSet) {
 	}
 	for key, net := range netChanges {
 		if m.versions[key] == nil {
-			m.versions[key] = map[hlc.Timestamp]statemachine.Change{}
+			m.versions[key] = map[hlc.Timestamp]appliedChange{}
 		}
 		if earlier, isKnown := m.versions[key][set.Timestamp]; isKnown && !bytes.Equal(earlier.NewValue, net.NewValue) {
 			failf("key %x has both %x and %x at timestamp %v", key, earlier.NewValue, net.NewValue, set.Timestamp)
 		}
-		m.versions[key][set.Timestamp] = net
+		m.versions[key][set.Timestamp] = appliedChange{net, commitID}
 	}
 }
 

@@ -269,19 +269,25 @@ func delayCommitSteps(frame simnet.Frame) bool {
 	return true
 }
 
+// startFenceCluster returns a random cluster whose clients will run the fence workloads.
+func startFenceCluster() *cluster {
+	tableNames = append(tableNames, receiptsTableName) // Each seed runs in a process of its own.
+	c, w := startCluster(drawOptions()), newFenceWorkload()
+	waitUntil("create the staging table", recoveryTimeout, c.ensureStaging)
+	c.workloads.all = []workload{w, receiptObserver{w}, sharedWorkload{w}, sharedWorkload{w}}
+	for _, n := range c.routers { // A router starts its clients when it starts.
+		n.kill()
+		n.start()
+	}
+	c.intercept = delayCommitSteps
+	return c
+}
+
 func TestSchemaChangesUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	summaries := runSeeds(t, 4, func() {
-		tableNames = append(tableNames, receiptsTableName) // Each seed runs in a process of its own.
-		c, w := startCluster(drawOptions()), newFenceWorkload()
-		waitUntil("create the staging table", recoveryTimeout, c.ensureStaging)
-		c.workloads.all = []workload{w, receiptObserver{w}, sharedWorkload{w}, sharedWorkload{w}}
-		for _, n := range c.routers { // A router starts its clients when it starts.
-			n.kill()
-			n.start()
-		}
+		c := startFenceCluster()
 		c.workloads.start(30 * time.Millisecond)
-		c.intercept = delayCommitSteps
 		j := &injector{cluster: c, isBusy: map[string]bool{}, dataLosses: map[string]*node{}}
 		repeatFor(faultPeriod, map[time.Duration]func(){
 			500 * time.Millisecond: c.reshapeRandomly,

@@ -1,0 +1,262 @@
+// Package collector copies a cluster's commits and catalog changes to its archive, in their serial order.
+//
+// A Collector has no state of its own, and any number may run. The controller's lease only saves work: a segment is
+// published by creating it if it is absent, after the controller has confirmed that the stores still had its records.
+// See journal/change-feed.md.
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/kv/archive"
+	"github.com/hotsplit/hotsplit/internal/kv/changefeed"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+)
+
+const (
+	// segmentInterval is how often a busy feed publishes. A commit waits for one to two of them.
+	segmentInterval = 200 * time.Millisecond
+	retryInterval   = 200 * time.Millisecond
+	syncTimeout     = 10 * time.Second
+	// DefaultSegmentBytes is the default of Config.MaxSegmentBytes.
+	DefaultSegmentBytes = 32 << 20
+)
+
+// errSuperseded reports that another collector or a new epoch has taken over.
+var errSuperseded = errors.New("the feed has moved on")
+
+// Config configures a Collector. All fields are required.
+type Config struct {
+	Name       string // For the status.
+	Controller *controlclient.Client
+	Stores     *kvclient.Client
+	OpenBucket func(location string) (archive.Bucket, error)
+	// FormatChange returns the statements that turn one catalog into the next.
+	FormatChange func(previous, next *protocol.Catalog) ([]*protocol.SchemaStatement, error)
+	// MaxSegmentBytes limits a segment before compression, unless its commits have one timestamp.
+	// The Collector needs about four times as much memory.
+	MaxSegmentBytes int
+	Logger          *slog.Logger
+}
+
+// Collector archives the changes of one cluster.
+type Collector struct {
+	config    Config
+	id        uint64
+	lastError string
+	// CommitCount and ByteCount count the published commits and their compressed bytes.
+	CommitCount, ByteCount atomic.Uint64
+}
+
+// New returns a Collector.
+func New(config Config) *Collector { return &Collector{config: config, id: rand.Uint64() | 1} }
+
+// Run archives, or stands by, until ctx ends. It logs errors, reports them to the controller, and retries.
+func (c *Collector) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		if err := c.runSession(ctx); err != nil && !errors.Is(err, errSuperseded) && ctx.Err() == nil && err.Error() != c.lastError {
+			c.lastError = err.Error()
+			c.config.Logger.Warn("the change feed is delayed", "error", err)
+		}
+		_ = wait.Sleep(ctx, retryInterval)
+	}
+}
+
+func (c *Collector) syncFeed(ctx context.Context, request *protocol.SyncFeedRequest) (*protocol.SyncFeedResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	request.CollectorId, request.Collector, request.Error = c.id, c.config.Name, c.lastError
+	response, err := c.config.Controller.SyncFeed(ctx, request)
+	if err == nil && (response.Status == nil || request.Epoch != 0 && response.Status.Record.Epoch != request.Epoch) {
+		return nil, errSuperseded
+	}
+	return response, err
+}
+
+// session is a Collector's work on one epoch, from one position on.
+type session struct {
+	*Collector
+	feed     archive.Feed
+	position *protocol.FeedPosition
+	catalog  *protocol.Catalog // Of position.
+	// maxLength limits an interval while the feed catches up.
+	maxLength hlc.Timestamp
+	// status is the controller's latest. The goroutine of the retention reads it.
+	status atomic.Pointer[protocol.FeedStatus]
+}
+
+func (c *Collector) runSession(ctx context.Context) error {
+	response, err := c.syncFeed(ctx, &protocol.SyncFeedRequest{})
+	if err != nil || !response.HasLease {
+		return err
+	}
+	s := &session{Collector: c, maxLength: hlc.Timestamp(time.Second)}
+	if err := s.open(ctx, response.Status); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var retention sync.WaitGroup
+	defer retention.Wait()
+	defer cancel()
+	retention.Go(func() { s.runRetention(ctx) })
+	for {
+		startTime := time.Now()
+		isCurrent, err := s.archiveInterval(ctx)
+		if err == nil && isCurrent {
+			err = wait.Sleep(ctx, segmentInterval-time.Since(startTime))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// open starts the epoch of status if necessary, and finds the end of its segments.
+func (s *session) open(ctx context.Context, status *protocol.FeedStatus) error {
+	bucket, err := s.config.OpenBucket(status.Record.Location)
+	if err != nil {
+		return err
+	}
+	s.feed = archive.Feed{Bucket: bucket, ClusterID: s.config.Stores.Config.Pool.GetClusterID(), Epoch: status.Record.Epoch}
+	if err := s.feed.CheckWritable(ctx); err != nil {
+		return err
+	}
+	if status.Record.StartTimestamp == 0 {
+		if status, err = s.startEpoch(ctx); err != nil {
+			return err
+		}
+	}
+	s.status.Store(status)
+	if sequence := status.Record.Position.Sequence; sequence > 0 {
+		if _, err := s.feed.ReadHeader(ctx, sequence); err != nil {
+			return fmt.Errorf("the archive lacks its last segment; restore that, or turn the archive off and on: %w", err)
+		}
+	}
+	if s.position, err = s.feed.FindEnd(ctx, status.Record.Position); err == nil {
+		s.catalog, err = s.feed.ReadCatalog(ctx, s.position.CatalogVersion)
+	}
+	return err
+}
+
+// startEpoch waits until the partitions of all tables record. Later tables make their partitions do so.
+func (s *session) startEpoch(ctx context.Context) (*protocol.FeedStatus, error) {
+	catalogCtx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	definition, err := s.config.Controller.GetCatalog(catalogCtx)
+	if err != nil {
+		return nil, err
+	}
+	now := s.getClock()
+	read := &intervalRead{stores: s.config.Stores, after: now, until: now, epoch: s.feed.Epoch, maxBytes: s.config.MaxSegmentBytes}
+	if err := read.readTables(ctx, definition.Tables); err != nil {
+		return nil, err
+	} else if read.hasOtherEpoch {
+		return nil, errSuperseded
+	}
+	response, err := s.syncFeed(ctx, &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Starts: true})
+	return response.GetStatus(), err
+}
+
+func (s *session) getClock() hlc.Timestamp { return s.config.Stores.Config.Pool.GetClock().Get() }
+
+// archiveInterval advances the position, and reports whether it has reached the present.
+func (s *session) archiveInterval(ctx context.Context) (isCurrent bool, err error) {
+	now, after := s.getClock(), hlc.Timestamp(s.position.Timestamp)
+	if now < after { // Only another collector has seen that timestamp so far.
+		s.config.Stores.Config.Pool.GetClock().Raise(after)
+		now = after
+	}
+	read := &intervalRead{stores: s.config.Stores, after: after, until: after + min(now-after, s.maxLength), maxBytes: s.config.MaxSegmentBytes}
+	switch err := read.readTables(ctx, s.catalog.Tables); {
+	case errors.Is(err, errTooLarge):
+		s.maxLength = max((read.until-after)/4, 1)
+		return false, nil
+	case err != nil:
+		return false, err
+	case read.byteCount < read.maxBytes/3 && read.until < now:
+		s.maxLength *= 2
+	}
+	response, err := s.syncFeed(ctx, &protocol.SyncFeedRequest{
+		Epoch: s.feed.Epoch, UntilTimestamp: uint64(read.until), CatalogVersion: s.position.CatalogVersion,
+	})
+	if err != nil {
+		return false, err
+	}
+	// Invariant: a read is published only if the controller has released none of its interval by now. Otherwise a store may have deleted a part of it.
+	if released := response.Status.Record.Position; !response.HasLease || released.Timestamp > s.position.Timestamp || released.Sequence > s.position.Sequence {
+		return false, errSuperseded
+	}
+	if err := s.publish(ctx, read, response.Change); err != nil {
+		return false, err
+	}
+	s.lastError = ""
+	isCurrent = read.until == now && response.Change == nil
+	if response, err = s.syncFeed(ctx, &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Position: s.position}); err != nil {
+		return false, err
+	}
+	s.status.Store(response.Status)
+	return isCurrent, nil
+}
+
+// publish advances the position to change or, if that is nil, to the end of read. An empty interval needs no segment.
+func (s *session) publish(ctx context.Context, read *intervalRead, change *protocol.CatalogChange) (err error) {
+	header, definition := &protocol.SegmentHeader{Start: s.position, End: s.position.CloneVT()}, s.catalog
+	end := header.End
+	if end.Timestamp = uint64(read.until); change != nil {
+		definition = catalog.ApplyChange(s.catalog, change)
+		if end.Timestamp, end.CatalogVersion = change.Timestamp, definition.Version; s.position.CatalogVersion != 0 {
+			header.Statements, err = s.config.FormatChange(s.catalog, definition)
+		} else { // With this empty transaction, every consumer's GTID set names its epoch.
+			header.Statements = []*protocol.SchemaStatement{{}}
+		}
+		if err == nil {
+			err = s.feed.CreateCatalog(ctx, definition)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	commits, err := changefeed.JoinParts(read.pages, hlc.Timestamp(end.Timestamp))
+	if err != nil {
+		return err
+	}
+	if len(commits) > 0 || change != nil {
+		end.Sequence, end.TransactionCount = end.Sequence+1, end.TransactionCount+uint64(len(commits)+len(header.Statements))
+		if err := s.feed.CreateSegment(ctx, header, commits); errors.Is(err, fs.ErrExist) {
+			return errSuperseded
+		} else if err != nil {
+			return err
+		}
+		s.CommitCount.Add(uint64(len(commits)))
+		s.ByteCount.Add(header.BodyBytes)
+	}
+	s.position, s.catalog = end, definition
+	return nil
+}
+
+// runRetention starts at once, because a full archive ends each session soon.
+func (s *session) runRetention(ctx context.Context) {
+	const maxInterval = 10 * time.Minute
+	for deletionTime := (time.Time{}); ctx.Err() == nil; _ = wait.Sleep(ctx, time.Second) {
+		status := s.status.Load()
+		if retention := time.Duration(status.RetentionNanoseconds); time.Since(deletionTime) >= min(retention/10, maxInterval) {
+			deletionTime = time.Now()
+			if err := s.feed.DeleteExpired(ctx, deletionTime.Add(-retention), status.Record.Position.Sequence); err != nil && ctx.Err() == nil {
+				s.config.Logger.Warn("expired segments were not deleted", "error", err)
+			}
+		}
+	}
+}

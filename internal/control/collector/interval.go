@@ -1,0 +1,100 @@
+package collector
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+)
+
+const maxConcurrentReads = 128
+
+var errTooLarge = errors.New("the interval has too many changes for one segment")
+
+// intervalRead collects the change records of the commits in (after, until].
+type intervalRead struct {
+	stores       *kvclient.Client
+	after, until hlc.Timestamp
+	epoch        uint64 // For hasOtherEpoch.
+	maxBytes     int
+
+	mu            sync.Mutex // Guards the rest.
+	pages         [][]byte
+	byteCount     int
+	hasOtherEpoch bool
+	// mergedGroupIDs are the table groups in which a merge is above until.
+	mergedGroupIDs map[uint32]bool
+}
+
+// readTables reads the table groups of tables.
+//
+// A merge can give a prepared commit to a left neighbour that has answered already, and which then records it under
+// its own anchor. The answer for the commit's key names that merge. All commits up to until are recorded once every
+// key has an answer, so a second pass finds them.
+func (r *intervalRead) readTables(ctx context.Context, tables []*protocol.Table) error {
+	groupIDs := map[uint32]bool{}
+	for _, table := range tables {
+		groupIDs[table.GroupId] = true
+	}
+	for range 2 {
+		r.mergedGroupIDs = map[uint32]bool{}
+		if err := r.readGroups(ctx, slices.Sorted(maps.Keys(groupIDs))); err != nil {
+			return fmt.Errorf("read the changes of the stores: %w", err)
+		}
+		groupIDs = r.mergedGroupIDs
+	}
+	return nil
+}
+
+func (r *intervalRead) readGroups(ctx context.Context, groupIDs []uint32) error {
+	var spans []*protocol.KeySpan
+	for _, groupID := range groupIDs {
+		start, end := hashvector.GetGroupSpan(groupID)
+		pieces, err := r.stores.DivideSpan(ctx, start, end)
+		if err != nil {
+			return err
+		}
+		spans = append(spans, pieces...)
+	}
+	return kvclient.RunOnWorkers(len(spans), maxConcurrentReads, func(index int) error { return r.readSpan(ctx, spans[index]) })
+}
+
+func (r *intervalRead) readSpan(ctx context.Context, span *protocol.KeySpan) (err error) {
+	query := &protocol.ChangeQuery{AfterTimestamp: uint64(r.after), End: span.End}
+	request := &protocol.ReadRequest{Key: span.Start, ReadTimestamp: uint64(r.until), ChangeQuery: query}
+	for err == nil && bytes.Compare(request.Key, span.End) < 0 {
+		response := &protocol.ReadResponse{}
+		if err = r.stores.SendRead(r.stores.NewOperation(ctx), nil, request, response); err == nil {
+			err = r.addPage(hashvector.GetGroupID(span.Start), response.ChangePage)
+		}
+		if query.Cursor = response.ChangePage.GetCursor(); err == nil && len(query.Cursor) == 0 {
+			request.Key, err = kvclient.GetResumeKey(request.Key, response.ResumeKey)
+		}
+	}
+	return err
+}
+
+func (r *intervalRead) addPage(groupID uint32, page *protocol.ChangePage) error {
+	if page == nil {
+		return errors.New("a store has answered without a page")
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byteCount += len(page.Commits); r.byteCount > r.maxBytes && r.until > r.after+1 {
+		return errTooLarge
+	}
+	r.pages = append(r.pages, page.Commits)
+	r.hasOtherEpoch = r.hasOtherEpoch || page.Recording.GetEpoch() != r.epoch
+	if hlc.Timestamp(page.Recording.GetMergeTimestamp()) > r.until {
+		r.mergedGroupIDs[groupID] = true
+	}
+	return nil
+}

@@ -1,0 +1,18 @@
+package controlclient
+
+import (
+	"context"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// SyncFeed is a collector's call; see protocol.SyncFeedRequest.
+func (c *Client) SyncFeed(ctx context.Context, request *protocol.SyncFeedRequest) (*protocol.SyncFeedResponse, error) {
+	return callLeader[protocol.SyncFeedResponse](ctx, c, protocol.MethodSyncFeed, requestTimeout, request)
+}
+
+// GetFeedStatus is a linearizable read. It returns nil while the feed is off.
+func (c *Client) GetFeedStatus(ctx context.Context) (*protocol.FeedStatus, error) {
+	response, err := c.SyncFeed(ctx, &protocol.SyncFeedRequest{})
+	return response.GetStatus(), err
+}

@@ -1,0 +1,231 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+)
+
+const (
+	collectorLeaseDuration = 2 * time.Second
+	feedCheckInterval      = time.Second
+	// An epoch ends once the feed has been maxFeedLag behind for that long, while the
+	// change records of a store take 1/recordQuotaDivisor of its disk, or that disk is full.
+	maxFeedLag         = 30 * time.Second
+	recordQuotaDivisor = 10
+)
+
+// feedState is the controller's part of the change feed. See journal/change-feed.md.
+//
+// Invariant: stores delete change records, and the controller deletes catalog changes and dropped table groups,
+// only up to record.Position. That rises within an epoch only when a collector has archived them.
+type feedState struct {
+	record  *protocol.FeedRecord      // Nil in a cluster that has never had a feed.
+	changes []*protocol.CatalogChange // Those after record.Position, in order.
+
+	// The lease is not persisted.
+	holder    *protocol.SyncFeedRequest
+	renewTime time.Time
+}
+
+func (f *feedState) isStarted() bool { return f.record.GetStartTimestamp() != 0 }
+
+// needsChanges reports whether the feed has yet to archive the commits up to timestamp.
+func (f *feedState) needsChanges(timestamp hlc.Timestamp) bool {
+	return f.isStarted() && hlc.Timestamp(f.record.Position.Timestamp) < timestamp
+}
+
+// getRecordingEpoch returns zero while the feed is off.
+func (f *feedState) getRecordingEpoch() uint64 {
+	if f.record.GetLocation() == "" {
+		return 0
+	}
+	return f.record.Epoch
+}
+
+func (f *feedState) getOrder() *protocol.RecordingOrder {
+	if f.record == nil {
+		return nil
+	}
+	step := &protocol.RecordingStep{Epoch: f.record.Epoch, IsRecording: f.record.Location != ""}
+	return &protocol.RecordingOrder{Step: step, ReleasedTimestamp: f.record.Position.Timestamp}
+}
+
+func (f *feedState) hasHolder() bool {
+	return f.holder != nil && time.Since(f.renewTime) < collectorLeaseDuration
+}
+
+// advanceClock returns a timestamp below that of every write that follows from a later message of this controller.
+func (s *clusterState) advanceClock() uint64 { return uint64(s.store.GetClock().Advance(0, 1)) }
+
+// putFeed also deletes the catalog changes that record no longer needs.
+func (u *update) putFeed(record *protocol.FeedRecord) {
+	feed, releasedCount := &u.state.feed, 0
+	for _, change := range feed.changes {
+		if record.Epoch != feed.record.Epoch || change.Changed.Version <= record.Position.CatalogVersion {
+			u.deleteRecord(newIDKey(catalogChangeTag, change.Changed.Version))
+			releasedCount++
+		}
+	}
+	u.feed = record
+	u.putRecord(newKey(feedTag), record)
+	u.afterCommit(func() { feed.record, feed.changes = record, slices.Delete(feed.changes, 0, releasedCount) })
+}
+
+func (u *update) putCatalogChange(change *protocol.CatalogChange, timestamp uint64) {
+	change.Timestamp = timestamp
+	u.putRecord(newIDKey(catalogChangeTag, change.Changed.Version), change)
+	u.afterCommit(func() { u.state.feed.changes = append(u.state.feed.changes, change) })
+}
+
+// beginEpoch gives up what the current epoch has not archived. An empty location turns the feed off.
+func (u *update) beginEpoch(location string) {
+	definition := u.editCatalog()
+	if definition.FeedEpoch = 0; location != "" {
+		definition.FeedEpoch = definition.Version
+	}
+	u.putFeed(&protocol.FeedRecord{Epoch: definition.Version, Location: location, Position: &protocol.FeedPosition{Timestamp: u.state.advanceClock()}})
+}
+
+// addFeedWrites adds what the update's settings and catalog imply for the feed.
+func (u *update) addFeedWrites() {
+	feed := &u.state.feed
+	if location := u.cluster.GetSettings().GetArchiveLocation(); u.cluster != nil && location != feed.record.GetLocation() {
+		u.beginEpoch(location)
+	}
+	if u.catalog != nil && u.feed == nil && feed.isStarted() {
+		if change := catalog.GetChange(u.state.catalog.Catalog, u.catalog); change != nil {
+			u.putCatalogChange(change, u.state.advanceClock())
+		}
+	}
+}
+
+func (s *clusterState) syncFeed(ctx context.Context, request *protocol.SyncFeedRequest) (*protocol.SyncFeedResponse, error) {
+	response, feed := &protocol.SyncFeedResponse{}, &s.feed
+	// This also raises the clocks of all later leaders above UntilTimestamp.
+	if err := s.confirmLeadershipAt(ctx, hlc.Timestamp(request.UntilTimestamp)); err != nil {
+		return nil, err
+	}
+	// The update waits for one in progress, whose catalog change may have a lower timestamp.
+	err := s.commitUpdate(ctx, func(u *update) error {
+		if request.CollectorId != 0 && (!feed.hasHolder() || feed.holder.CollectorId == request.CollectorId) {
+			feed.holder, feed.renewTime, response.HasLease = request, time.Now(), true
+		}
+		if request.Epoch == 0 || request.Epoch != feed.getRecordingEpoch() {
+			return nil
+		}
+		record := feed.record.CloneVT()
+		switch position := request.Position; {
+		case request.Starts && !feed.isStarted():
+			record.StartTimestamp = s.advanceClock()
+			record.Position.Timestamp = record.StartTimestamp
+			u.putFeed(record)
+			u.putCatalogChange(catalog.GetChange(nil, s.catalog.Catalog), record.StartTimestamp)
+		case position != nil && feed.isStarted() && position.Timestamp >= record.Position.Timestamp &&
+			position.Sequence >= record.Position.Sequence && !position.EqualVT(record.Position):
+			record.Position = position
+			u.putFeed(record)
+		}
+		return nil
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	response.Status = s.getFeedStatus()
+	index := slices.IndexFunc(feed.changes, func(change *protocol.CatalogChange) bool { return change.Changed.Version > request.CatalogVersion })
+	if index >= 0 && feed.changes[index].Timestamp <= request.UntilTimestamp {
+		response.Change = feed.changes[index]
+	}
+	return response, err
+}
+
+// getFeedStatus returns nil while the feed is off. The caller holds mu.
+func (s *clusterState) getFeedStatus() *protocol.FeedStatus {
+	feed := &s.feed
+	if feed.getRecordingEpoch() == 0 {
+		return nil
+	}
+	status := &protocol.FeedStatus{
+		Record: feed.record, RetentionNanoseconds: int64(GetArchiveRetention(s.cluster.Settings)),
+		LagNanoseconds: int64(s.getTimestamp()) - int64(feed.record.Position.Timestamp),
+	}
+	if feed.holder != nil && time.Since(feed.renewTime) < maxFeedLag {
+		status.Collector, status.CollectorError = feed.holder.Collector, feed.holder.Error
+	}
+	for _, state := range s.stores.byID {
+		if state.isRunning() {
+			status.BacklogBytes += state.statistics.GetChangeRecordBytes()
+		}
+	}
+	return status
+}
+
+// superviseFeed keeps the change records from filling the stores' disks.
+func (s *clusterState) superviseFeed() {
+	for compliantTime := time.Now(); wait.Sleep(s.ctx, feedCheckInterval) == nil; {
+		// After a failure, the next term repeats this.
+		_ = s.commitUpdate(s.ctx, func(u *update) error {
+			hasRecords, overQuota := s.checkRecordQuotas()
+			if overQuota == nil || !s.feed.needsChanges(s.store.GetClock().Get()-hlc.Timestamp(maxFeedLag)) {
+				compliantTime = time.Now()
+			}
+			if time.Since(compliantTime) > maxFeedLag {
+				u.beginEpoch(s.feed.record.Location)
+				u.addEvent(&protocol.ClusterEvent{
+					Kind: "feed", Description: "the change feed has a gap, and starts again with a new UUID",
+					Reason: fmt.Sprintf("store %d has no space for more than %s of changes that are not archived",
+						overQuota.record.StoreId, humanize.IBytes(overQuota.statistics.ChangeRecordBytes)),
+				})
+			} else if hasRecords && s.feed.record != nil && !s.feed.isStarted() {
+				record := s.feed.record.CloneVT()
+				record.Position.Timestamp = s.advanceClock()
+				u.putFeed(record)
+			}
+			return nil
+		})
+	}
+}
+
+// checkRecordQuotas returns the running store with the lowest id that has no space for more change records, if any. The caller holds mu.
+func (s *clusterState) checkRecordQuotas() (hasRecords bool, overQuota *storeState) {
+	for _, state := range s.stores.byID {
+		statistics := state.statistics
+		if !state.isRunning() || statistics.GetChangeRecordBytes() == 0 {
+			continue
+		}
+		hasRecords = true
+		if capacityBytes := statistics.DiskCapacityBytes; statistics.DiskFull || capacityBytes > 0 && statistics.ChangeRecordBytes > capacityBytes/recordQuotaDivisor {
+			if overQuota == nil || state.record.StoreId < overQuota.record.StoreId {
+				overQuota = state
+			}
+		}
+	}
+	return hasRecords, overQuota
+}
+
+// waitForFeed returns once the feed needs none of the commits so far.
+func (s *clusterState) waitForFeed() error {
+	for timestamp := s.store.GetClock().Get(); ; {
+		s.mu.Lock()
+		isNeeded := s.feed.needsChanges(timestamp)
+		s.mu.Unlock()
+		if !isNeeded {
+			return nil
+		} else if err := wait.Sleep(s.ctx, retryInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// GetArchiveRetention returns the setting, or its default if settings has none.
+func GetArchiveRetention(settings *protocol.ClusterSettings) time.Duration {
+	return cmp.Or(time.Duration(settings.GetArchiveRetentionNanoseconds()), DefaultArchiveRetention)
+}

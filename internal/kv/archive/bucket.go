@@ -1,0 +1,58 @@
+// Package archive keeps a cluster's changes outside the cluster, in a directory or an S3 bucket:
+//
+//	changes/<cluster id>/<epoch>/segments/<sequence>
+//	changes/<cluster id>/<epoch>/catalogs/<version>
+//
+// Objects are immutable, and each is created only if it is absent. So two collectors
+// cannot publish different segments under one name. See journal/change-feed.md.
+package archive
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// Bucket stores objects under names with slashes. It is safe for concurrent use.
+type Bucket interface {
+	// Create stores an object atomically and durably. It returns fs.ErrExist if the name is taken.
+	Create(ctx context.Context, name string, data []byte) error
+	// Open returns a durable object, or fs.ErrNotExist.
+	Open(ctx context.Context, name string) (io.ReadCloser, error)
+	// List returns the objects and the directories in directory, in the order of their names.
+	List(ctx context.Context, directory string) iter.Seq2[Entry, error]
+	// Delete also succeeds if the object is absent.
+	Delete(ctx context.Context, name string) error
+}
+
+// Entry is an object or a directory.
+type Entry struct {
+	Name         string // Without its directory.
+	CreationTime time.Time
+}
+
+// CheckLocation returns an error unless location is an absolute path or an s3:// URL. It does no I/O.
+func CheckLocation(location string) error {
+	if strings.HasPrefix(location, s3Scheme) {
+		_, err := parseS3Location(location)
+		return err
+	} else if !filepath.IsAbs(location) {
+		// The text is omitted, because a URL can hold credentials.
+		return fmt.Errorf("invalid archive location: expected an absolute directory or %s", s3Syntax)
+	}
+	return nil
+}
+
+// OpenBucket returns the Bucket at location. It does no I/O.
+func OpenBucket(location string) (Bucket, error) {
+	if err := CheckLocation(location); err != nil {
+		return nil, err
+	} else if strings.HasPrefix(location, s3Scheme) {
+		return openS3Bucket(location)
+	}
+	return directoryBucket{location}, nil
+}

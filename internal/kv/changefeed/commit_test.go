@@ -1,0 +1,72 @@
+package changefeed
+
+import (
+	"bytes"
+	"io"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+)
+
+func newCommit(timestamp hlc.Timestamp, id string, changes ...Change) Commit {
+	commit := Commit{Timestamp: timestamp, ID: []byte(id)}
+	for _, change := range changes {
+		commit.Changes = AppendChange(commit.Changes, change)
+	}
+	return commit
+}
+
+func encodeCommits(commits ...Commit) (encoded []byte) {
+	for _, commit := range commits {
+		encoded = AppendCommit(encoded, commit)
+	}
+	return encoded
+}
+
+var (
+	insertion = Change{Key: []byte("a"), NewRow: []byte{}}
+	update    = Change{Key: []byte("b"), OldRow: []byte("1"), NewRow: []byte("2")}
+	deletion  = Change{Key: []byte("c"), OldRow: []byte("3")}
+)
+
+func TestJoinPartsOrdersJoinsAndDeduplicates(t *testing.T) {
+	commits, err := JoinParts([][]byte{
+		encodeCommits(newCommit(5, "aa", deletion), newCommit(9, "x", update), newCommit(5, "z", deletion, update)),
+		encodeCommits(newCommit(5, "aa", update, deletion), newCommit(4, "x", insertion), newCommit(5, "aa", insertion)),
+	}, 8)
+	require.NoError(t, err)
+	require.Equal(t, []Commit{newCommit(4, "x", insertion), newCommit(5, "z", update, deletion), newCommit(5, "aa", insertion, update, deletion)}, commits)
+	changes, err := commits[2].AppendDecodedChanges(nil)
+	require.NoError(t, err)
+	require.Equal(t, []Change{insertion, update, deletion}, changes)
+}
+
+func TestJoinPartsRefusesDifferingRecords(t *testing.T) {
+	_, err := JoinParts([][]byte{encodeCommits(newCommit(5, "x", update), newCommit(5, "x", Change{Key: update.Key}))}, 5)
+	require.ErrorContains(t, err, "two records differ")
+}
+
+func FuzzReaderAgreesWithReadCommit(f *testing.F) {
+	encoded := encodeCommits(newCommit(5, "x", insertion, update), newCommit(6, "y", deletion))
+	f.Add(encoded)
+	f.Add(encoded[:len(encoded)-1])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = JoinParts([][]byte{data}, math.MaxUint64)
+		reader := NewReader(bytes.NewReader(data))
+		for len(data) > 0 {
+			expected, rest, expectedErr := ReadCommit(data)
+			actual, err := reader.ReadCommit()
+			if data = rest; expectedErr != nil {
+				require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+				return
+			}
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		}
+		_, err := reader.ReadCommit()
+		require.ErrorIs(t, err, io.EOF)
+	})
+}

@@ -1,0 +1,367 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/control/collector"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/archive"
+	"github.com/hotsplit/hotsplit/internal/kv/changefeed"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
+)
+
+var errBucketFault = errors.New("injected fault of the archive")
+
+// memoryBucket is an archive whose requests take time, and may fail before or after their effect.
+type memoryBucket struct {
+	objects     map[string][]byte
+	failureRate float64
+	maxDelay    time.Duration
+}
+
+func (b *memoryBucket) delayOrFail() error {
+	if time.Sleep(rand.N(b.maxDelay + 1)); rand.Float64() < b.failureRate {
+		return errBucketFault
+	}
+	return nil
+}
+
+func (b *memoryBucket) Create(_ context.Context, name string, data []byte) error {
+	if err := b.delayOrFail(); err != nil {
+		return err
+	} else if b.objects[name] != nil {
+		return fs.ErrExist
+	}
+	b.objects[name] = data
+	return b.delayOrFail()
+}
+
+func (b *memoryBucket) Open(_ context.Context, name string) (io.ReadCloser, error) {
+	if err := b.delayOrFail(); err != nil {
+		return nil, err
+	} else if b.objects[name] == nil {
+		return nil, fs.ErrNotExist
+	}
+	return io.NopCloser(bytes.NewReader(b.objects[name])), nil
+}
+
+// List is empty, so nothing expires.
+func (b *memoryBucket) List(context.Context, string) iter.Seq2[archive.Entry, error] {
+	return func(func(archive.Entry, error) bool) {}
+}
+
+func (b *memoryBucket) Delete(context.Context, string) error { return errors.ErrUnsupported }
+
+// feedRun is a cluster's archive and its collectors.
+type feedRun struct {
+	*cluster
+	bucket     *memoryBucket
+	collectors []*node
+}
+
+// startFeed sets the archive, and does not wait for the epoch to start.
+func (c *cluster) startFeed(collectorCount int) *feedRun {
+	f := &feedRun{cluster: c, bucket: &memoryBucket{objects: map[string][]byte{}, maxDelay: 5 * time.Millisecond}}
+	segmentBytes := chooseOne(4<<10, collector.DefaultSegmentBytes)
+	f.collectors = c.createNodes("collector", collectorCount, func(i *instance) error {
+		pool := transport.NewPool(i.host)
+		control := controlclient.New(pool, c.listControllerAddresses())
+		for control.DiscoverCluster(i.stopped) != nil {
+			time.Sleep(100 * time.Millisecond)
+		}
+		collector.New(collector.Config{
+			Name: i.name, Controller: control, Logger: i.logger, MaxSegmentBytes: segmentBytes,
+			Stores:     kvclient.New(kvclient.Config{Pool: pool, Directory: controlclient.NewDirectory(control), Now: i.getTime, Logger: i.logger}),
+			OpenBucket: func(string) (archive.Bucket, error) { return f.bucket, nil },
+			FormatChange: func(_, _ *protocol.Catalog) ([]*protocol.SchemaStatement, error) {
+				return make([]*protocol.SchemaStatement, 2), nil
+			},
+		}).Run(i.stopped)
+		return nil
+	})
+	f.setArchive("/archive")
+	for _, n := range f.collectors {
+		n.start()
+	}
+	return f
+}
+
+func (f *feedRun) setArchive(location string) {
+	waitUntil("set the archive", recoveryTimeout, func() error {
+		ctx, cancel := newCallContext()
+		defer cancel()
+		status, err := f.control.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		status.Settings.ArchiveLocation = location
+		return f.control.SetSettings(ctx, status.Settings)
+	})
+}
+
+// waitForFeed returns the feed's status once that satisfies isReached.
+func (f *feedRun) waitForFeed(description string, isReached func(*protocol.FeedStatus) bool) (status *protocol.FeedStatus) {
+	waitUntil(description, recoveryTimeout, func() (err error) {
+		ctx, cancel := newCallContext()
+		defer cancel()
+		if status, err = f.control.GetFeedStatus(ctx); err == nil && !isReached(status) {
+			err = errors.New(status.String())
+		}
+		return err
+	})
+	return status
+}
+
+func (f *feedRun) waitForStart() *protocol.FeedStatus {
+	return f.waitForFeed("start the feed", func(status *protocol.FeedStatus) bool { return status.Record.Position.Sequence > 0 })
+}
+
+func (f *feedRun) injectFeedFault() {
+	switch n := chooseOne(f.collectors...); rand.IntN(5) {
+	case 0:
+		n.kill()
+		holdFault(n.start)
+	case 1:
+		if i := n.current; i != nil {
+			logf("pause %s", n.name)
+			i.process.Pause()
+			holdFault(i.process.Resume)
+		}
+	case 2:
+		holdFault(f.cut([]*node{n}, []*node{chooseOne(f.listServers()...)}))
+	default:
+		f.bucket.failureRate, f.bucket.maxDelay = chooseOne(0, 0.2, 1), chooseOne(5*time.Millisecond, 4*time.Second)
+		sleepDuringFault()
+		f.bucket.failureRate, f.bucket.maxDelay = 0, 5*time.Millisecond
+	}
+}
+
+// verifyFeed compares the current epoch with what the stores have applied. No client may be running.
+func (f *feedRun) verifyFeed() {
+	lastTimestamp := hlc.Timestamp(0)
+	for _, versions := range f.commits.versions {
+		lastTimestamp = max(lastTimestamp, slices.Max(slices.Collect(maps.Keys(versions))))
+	}
+	record := f.waitForFeed("archive all changes and delete their records", func(status *protocol.FeedStatus) bool {
+		return status.Record.Position.Sequence > 0 && hlc.Timestamp(status.Record.Position.Timestamp) >= lastTimestamp && status.BacklogBytes == 0
+	}).Record
+	v := &feedVerifier{monitor: f.commits, isArchived: map[string]map[hlc.Timestamp]bool{}, tableEnds: map[uint32]hlc.Timestamp{}}
+	feed, ctx := archive.Feed{Bucket: f.bucket, ClusterID: f.pool.GetClusterID(), Epoch: record.Epoch}, context.Background()
+	position := &protocol.FeedPosition{Timestamp: record.StartTimestamp}
+	for position.Sequence < record.Position.Sequence {
+		segment, err := feed.ReadSegment(ctx, position.Sequence+1)
+		requireSuccess("read a segment", err)
+		definition, err := feed.ReadCatalog(ctx, position.CatalogVersion)
+		requireSuccess("read a catalog", err)
+		if start := segment.Start; start.Timestamp < position.Timestamp || start.CatalogVersion != position.CatalogVersion || start.TransactionCount != position.TransactionCount {
+			failf("a segment starts at %v, but the previous one ends at %v", start, position)
+		}
+		v.verifySegment(segment, definition)
+		position = segment.End
+	}
+	definition, err := feed.ReadCatalog(ctx, position.CatalogVersion)
+	requireSuccess("read a catalog", err)
+	for _, table := range definition.Tables {
+		v.tableEnds[table.Id] = lastTimestamp
+	}
+	v.verifyCompleteness(hlc.Timestamp(record.StartTimestamp), f.schema.Table.Layout)
+	f.counts["feed-segments"], f.counts["feed-transactions"] = int(position.Sequence), int(position.TransactionCount)
+}
+
+type feedVerifier struct {
+	monitor    *commitMonitor
+	previous   changefeed.Commit
+	isArchived map[string]map[hlc.Timestamp]bool
+	tableEnds  map[uint32]hlc.Timestamp // Until when each table is in the feed's catalog.
+}
+
+func (v *feedVerifier) verifySegment(segment archive.Segment, definition *protocol.Catalog) {
+	count := segment.Start.TransactionCount + uint64(len(segment.Statements))
+	for _, table := range definition.Tables {
+		v.tableEnds[table.Id] = hlc.Timestamp(segment.End.Timestamp)
+	}
+	for commit, err := range segment.ListCommits() {
+		requireSuccess("decode a commit", err)
+		if changefeed.Compare(v.previous, commit) >= 0 || uint64(commit.Timestamp) <= segment.Start.Timestamp || uint64(commit.Timestamp) > segment.End.Timestamp {
+			failf("commit %x at %v follows commit %x at %v in segment %v", commit.ID, commit.Timestamp, v.previous.ID, v.previous.Timestamp, segment.SegmentHeader)
+		}
+		v.previous, count = changefeed.Commit{Timestamp: commit.Timestamp, ID: bytes.Clone(commit.ID)}, count+1
+		changes, err := commit.AppendDecodedChanges(nil)
+		requireSuccess("decode the changes", err)
+		for _, change := range changes {
+			v.verifyChange(commit, change, definition)
+		}
+	}
+	if count != segment.End.TransactionCount {
+		failf("the transactions of segment %v end at %d", segment.SegmentHeader, count)
+	}
+}
+
+func (v *feedVerifier) verifyChange(commit changefeed.Commit, change changefeed.Change, definition *protocol.Catalog) {
+	key, versions := string(change.Key), v.monitor.versions[string(change.Key)]
+	applied, isApplied := versions[commit.Timestamp]
+	var oldRow []byte
+	oldTimestamp := hlc.Timestamp(0)
+	for timestamp, version := range versions {
+		if timestamp < commit.Timestamp && timestamp >= oldTimestamp {
+			oldTimestamp, oldRow = timestamp, version.NewValue
+		}
+	}
+	if !isApplied || applied.commitID != string(commit.ID) || !bytes.Equal(applied.NewValue, change.NewRow) || !bytes.Equal(oldRow, change.OldRow) || v.isArchived[key][commit.Timestamp] {
+		failf("the feed has %x in commit %x at %v, but the stores have applied %+v after %x", change, commit.ID, commit.Timestamp, applied, oldRow)
+	}
+	if !slices.ContainsFunc(definition.Tables, func(table *protocol.Table) bool {
+		id, _ := rowcodec.GetIndexID(table.Layout, change.Key)
+		return id == table.Id
+	}) {
+		failf("the feed has key %x at %v, which is in no table of catalog %d", change.Key, commit.Timestamp, definition.Version)
+	}
+	if v.isArchived[key] == nil {
+		v.isArchived[key] = map[hlc.Timestamp]bool{}
+	}
+	v.isArchived[key][commit.Timestamp] = true
+}
+
+// verifyCompleteness requires every change of a row, except the purge of a dropped table. All tables have layout.
+func (v *feedVerifier) verifyCompleteness(startTimestamp hlc.Timestamp, layout *protocol.KeyLayout) {
+	for key, versions := range v.monitor.versions {
+		tableID, _ := rowcodec.GetIndexID(layout, []byte(key))
+		tableEnd, isRow := v.tableEnds[tableID]
+		var oldRow []byte
+		for _, timestamp := range slices.Sorted(maps.Keys(versions)) {
+			row := versions[timestamp].NewValue
+			if isRow && timestamp > startTimestamp && !bytes.Equal(oldRow, row) && (row != nil || timestamp <= tableEnd) && !v.isArchived[key][timestamp] {
+				failf("the feed lacks the change of key %x at %v to %x", key, timestamp, row)
+			}
+			oldRow = row
+		}
+	}
+}
+
+// runFeedUnderFaults starts the feed under load, in some runs while the faults are already injected.
+func runFeedUnderFaults(c *cluster, actions map[time.Duration]func()) {
+	j, faults := &injector{cluster: c, isBusy: map[string]bool{}, dataLosses: map[string]*node{}}, drawFaults()
+	c.workloads.start(30 * time.Millisecond)
+	time.Sleep(rand.N(time.Second))
+	f := c.startFeed(2)
+	if rand.IntN(3) > 0 {
+		f.waitForStart()
+	}
+	maps.Copy(actions, map[time.Duration]func(){
+		300 * time.Millisecond: c.reshapeRandomly, 400 * time.Millisecond: c.reshapeRandomly, 4 * time.Second: f.injectFeedFault,
+		2 * time.Second: func() { chooseOne(faults...).inject(j) }, 3 * time.Second: func() { chooseOne(faults...).inject(j) },
+	})
+	repeatFor(faultPeriod, actions)
+	j.forgetLostDisksIfBlocked()
+	c.verifyMore = f.verifyFeed
+}
+
+func TestChangeFeedUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	counts := listCounts(runSeeds(t, 4, func() {
+		c := startCluster(drawOptions())
+		c.intercept = chooseOne(nil, delayCommitSteps)
+		runFeedUnderFaults(c, map[time.Duration]func(){5 * time.Second: c.toggleIndex})
+		c.verifyAndReport()
+	}))
+	if slices.Max(counts["feed-transactions"]) < 100 {
+		t.Errorf("the runs archived %v transactions, expected one with at least 100", counts["feed-transactions"])
+	}
+}
+
+func TestChangeFeedBesideSchemaChanges(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 2, func() {
+		c := startFenceCluster()
+		runFeedUnderFaults(c, map[time.Duration]func(){600 * time.Millisecond: c.changeStaging, time.Second: c.splitStaging})
+		waitUntil("create the staging table", recoveryTimeout, c.ensureStaging)
+		c.verifyAndReport()
+	})
+}
+
+// The left partition answers first. The right one waits for a prepared commit, which
+// is resolved after their merge, and so recorded under the anchor that was already read.
+func TestChangeFeedFindsCommitResolvedAfterMerge(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 3, func() {
+		options := newDefaultOptions()
+		options.partitionCount = 2
+		c := startCluster(options)
+		f := c.startFeed(1)
+		f.waitForStart()
+		var heldFrames []simnet.Frame
+		c.intercept = func(frame simnet.Frame) bool {
+			isHeld := frame.Method == protocol.MethodWrite && frame.Kind == transport.KindRequest &&
+				decodePayload[protocol.WriteRequest](frame).GetStep().GetAction() == protocol.TransactionStep_RESOLVE_COMMITTED
+			if isHeld {
+				heldFrames = append(heldFrames, frame)
+			}
+			return isHeld
+		}
+		c.workloads.start(10 * time.Millisecond)
+		time.Sleep(time.Second)
+		partitions := c.listPartitions()
+		requireSuccess("merge", c.changePartitions(newMergeRequest(partitions[0].Route.Partition.PartitionId, partitions[1].Route.Partition.PartitionId), stepTimeout))
+		c.intercept = nil
+		for _, frame := range heldFrames {
+			frame.DeliverAfter(0)
+		}
+		c.verifyMore = f.verifyFeed
+		c.verifyAndReport()
+	})
+}
+
+func TestChangeFeedReportsGapWhenStoresRunOutOfSpace(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		c := startCluster(newDefaultOptions())
+		f := c.startFeed(1)
+		epoch := f.waitForStart().Record.Epoch
+		f.bucket.failureRate = 1
+		c.workloads.start(2 * time.Second)
+		c.workloads.requireProgress()
+		f.waitForFeed("report the outage", func(status *protocol.FeedStatus) bool {
+			return status.Record.Epoch == epoch && status.BacklogBytes > 0 && strings.Contains(status.CollectorError, errBucketFault.Error())
+		})
+		full := c.stores[c.listPartitions()[0].Route.LeaderStoreId-1]
+		normal := full.diskFaults
+		full.setDiskFaults(simdisk.Faults{IsFull: true})
+		f.waitForFeed("end the epoch", func(status *protocol.FeedStatus) bool { return status.Record.Epoch > epoch })
+		full.setDiskFaults(normal)
+		f.bucket.failureRate = 0
+		f.waitForStart()
+		c.workloads.requireProgress()
+		c.workloads.stop()
+		f.verifyFeed()
+		f.setArchive("")
+		c.workloads.requireProgress()
+		waitUntil("delete the records", recoveryTimeout, func() error {
+			ctx, cancel := newCallContext()
+			defer cancel()
+			time.Sleep(3 * time.Second)
+			status, err := c.control.GetStatus(ctx)
+			if slices.ContainsFunc(status.GetStores(), func(store *protocol.StoreStatus) bool { return store.Statistics.GetChangeRecordBytes() > 0 }) {
+				return errors.New("a store has change records")
+			}
+			return err
+		})
+		c.verifyAndReport()
+	})
+}
