@@ -109,6 +109,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Commit timestamps](commit-timestamps.md)
 - [Zones, reboots and crash loops](fleet-liveness.md)
 - [Lossy stores, and majorities beside missing stores](gray-failures.md)
+- [The change feed](change-feed.md)
 - [History on demand](history-on-demand.md)
 - [Ending rolling upgrades from cluster versions 1 and 2](old-cluster-versions.md)
 - [AUTO_INCREMENT values that ascend across routers](ordered-auto-increment.md)

@@ -45,15 +45,21 @@ if ((${#missing_packages[@]} > 0)); then
 	"${as_root[@]}" apt-get install --yes --no-install-recommends "${missing_packages[@]}"
 fi
 
-# Debian has no MySQL. internal/tool/testmysql looks for it in this directory.
-mysql_directory=${XDG_CACHE_HOME:-$HOME/.cache}/hotsplit/mysql-8.4
-if [[ ! -x $mysql_directory/bin/mysqld ]]; then
-	if command -v micromamba >/dev/null; then
-		micromamba create --yes --quiet --prefix "$mysql_directory" --channel conda-forge mysql-server=8.4
+# require_conda_program DIRECTORY PROGRAM PACKAGE: for what Debian lacks. testenv.FindProgram looks in this directory.
+require_conda_program() {
+	local prefix=${XDG_CACHE_HOME:-$HOME/.cache}/hotsplit/$1
+	if [[ -x $prefix/bin/$2 ]]; then
+		return
+	elif command -v micromamba >/dev/null; then
+		micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge "$3"
 	else
-		echo "micromamba is not on PATH, so MySQL 8.4 is not installed and the comparisons with it are skipped" >&2
+		echo "micromamba is not on PATH, so $3 is not installed and its tests are skipped" >&2
 	fi
-fi
+}
+
+require_conda_program mysql-8.4 mysqld mysql-server=8.4
+require_conda_program mysql-client-8.4 mysqlbinlog mysql-client=8.4
+require_conda_program seaweedfs weed seaweedfs=4.18 # An S3 server.
 
 node_directory=test/clients/testdata/node
 if [[ ! $node_directory/node_modules/.package-lock.json -nt $node_directory/package-lock.json ]]; then

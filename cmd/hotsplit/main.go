@@ -44,6 +44,7 @@ func newRootCommand() *cobra.Command {
 		newControllerCommand(),
 		newStoreCommand(),
 		newRouterCommand(),
+		newFeedCommand(),
 		newStatusCommand(),
 		newPartitionsCommand(),
 		newHotCommand(),

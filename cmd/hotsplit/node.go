@@ -31,7 +31,7 @@ const (
 // --cpus, which cluster.PinProcess requires.
 func init() { runtime.LockOSThread() }
 
-// nodeFlags are common to the controller, store and router commands.
+// nodeFlags are common to the controller, store, router and feed commands.
 type nodeFlags struct {
 	securityFlags
 	listenAddress     string
@@ -50,7 +50,9 @@ type nodeFlags struct {
 
 func (f *nodeFlags) addFlags(command *cobra.Command, defaultListenAddress string) {
 	flags := command.Flags()
-	flags.StringVar(&f.listenAddress, "listen", defaultListenAddress, "`address` to listen on")
+	if defaultListenAddress != "" {
+		flags.StringVar(&f.listenAddress, "listen", defaultListenAddress, "`address` to listen on")
+	}
 	flags.StringVar(&f.httpListenAddress, "http-listen", "", "`address` for health, metrics and pprof (default: off)")
 	flags.StringSliceVar(&f.joinAddresses, "join", []string{defaultControllerAddress}, "advertised `addresses` of the controllers, comma-separated")
 	flags.StringVar(&f.logPath, "log-file", "", "append logs to this `file` instead of standard error")

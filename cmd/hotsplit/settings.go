@@ -21,6 +21,8 @@ type settingsView struct {
 	StoreDeadTimeoutSeconds float64 `json:"store_dead_timeout_seconds"`
 	ZoneDeadTimeoutSeconds  float64 `json:"zone_dead_timeout_seconds"`
 	HistoryRetentionSeconds float64 `json:"history_retention_seconds"`
+	Archive                 string  `json:"archive"`
+	ArchiveRetentionSeconds float64 `json:"archive_retention_seconds"`
 }
 
 func newSettingsView(settings *protocol.ClusterSettings) settingsView {
@@ -28,6 +30,7 @@ func newSettingsView(settings *protocol.ClusterSettings) settingsView {
 		settings.ReplicationFactor, settings.MaxPartitionBytes, controller.GetSpreadValueBytes(settings),
 		!settings.AutoSplitDisabled, time.Duration(settings.StoreDeadTimeoutNanoseconds).Seconds(),
 		controller.GetZoneDeadTimeout(settings).Seconds(), time.Duration(settings.HistoryRetentionNanoseconds).Seconds(),
+		settings.ArchiveLocation, controller.GetArchiveRetention(settings).Seconds(),
 	}
 }
 
@@ -40,6 +43,9 @@ type settingsFlags struct {
 	storeDeadTimeout  time.Duration
 	zoneDeadTimeout   time.Duration
 	historyRetention  time.Duration
+	// Only "settings" has these flags.
+	archive          *string
+	archiveRetention time.Duration
 }
 
 func (f *settingsFlags) addSettingsFlags(command *cobra.Command) {
@@ -96,6 +102,12 @@ func (f *settingsFlags) applyTo(command *cobra.Command, settings *protocol.Clust
 	if flags.Changed("zone-dead-timeout") {
 		settings.ZoneDeadTimeoutNanoseconds = int64(f.zoneDeadTimeout)
 	}
+	if f.archive != nil {
+		settings.ArchiveLocation = *f.archive
+	}
+	if flags.Changed("archive-retention") {
+		settings.ArchiveRetentionNanoseconds = int64(f.archiveRetention)
+	}
 	return settings
 }
 
@@ -107,6 +119,8 @@ func newSettingsCommand() *cobra.Command {
 		Example: "  hotsplit settings --dir data --store-dead-timeout 10m",
 	}
 	f.addSettingsFlags(command)
+	addArchiveFlag(command, &f.archive)
+	command.Flags().DurationVar(&f.archiveRetention, "archive-retention", controller.DefaultArchiveRetention, "keep changes in the archive for this long")
 	return newAdminCommand(command, func(ctx context.Context, session *adminSession, _ []string) error {
 		ctx, cancel := session.limitTime(ctx)
 		defer cancel()

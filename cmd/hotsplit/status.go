@@ -38,6 +38,7 @@ type statusView struct {
 	Stores               []storeView      `json:"stores"`
 	Operators            []operatorView   `json:"operators"`
 	Jobs                 []string         `json:"jobs"`
+	Feed                 *feedView        `json:"feed"`
 
 	UnavailablePartitions []unavailableView `json:"unavailable_partitions"`
 	DownNodes             []downNodeView    `json:"down_nodes"`
@@ -157,7 +158,7 @@ func newStatusView(status *protocol.ClusterStatus) *statusView {
 		ClusterID: fmt.Sprintf("%016x", status.ClusterId), Settings: newSettingsView(status.Settings), RouterCount: status.RouterCount,
 		ClusterVersion: max(status.ClusterVersion, 1), UpgradeBlockers: append([]string{}, status.UpgradeBlockers...),
 		PartitionCount: status.PartitionCount, UnderReplicatedCount: status.UnderReplicatedCount, UnavailableCount: status.UnavailableCount,
-		StoreRiskCount: status.StoreRiskCount, ZoneRiskCount: status.ZoneRiskCount, Zones: newZoneViews(status.Zones),
+		StoreRiskCount: status.StoreRiskCount, ZoneRiskCount: status.ZoneRiskCount, Zones: newZoneViews(status.Zones), Feed: newFeedView(status),
 		Stores: []storeView{}, Operators: []operatorView{}, Jobs: append([]string{}, status.Jobs...), UnavailablePartitions: []unavailableView{},
 	}
 	for _, partition := range status.UnavailablePartitions {
@@ -206,6 +207,7 @@ func (v *statusView) printTables(output io.Writer) error {
 	fmt.Fprintf(output, "partitions: %d, under-replicated: %d, unavailable: %d, routers: %d\n",
 		v.PartitionCount, v.UnderReplicatedCount, v.UnavailableCount, v.RouterCount)
 	v.printRisks(output)
+	printFeed(output, v.Feed)
 	printDownNodes(output, v.DownNodes)
 	fmt.Fprintln(output)
 	err := printTable(output, "CONTROLLER ROLE STATE", v.Controllers, func(member controllerView) []any {

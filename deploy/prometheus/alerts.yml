@@ -17,3 +17,6 @@ groups:
       - alert: HotsplitFaultyStores
         expr: hotsplit_controller_faulty_stores > 0
         for: 2m
+      - alert: HotsplitFeedBehind
+        expr: hotsplit_controller_feed_lag_seconds > 10
+        for: 20s

@@ -92,6 +92,7 @@ const (
 	WrongVariableValue        Code = 1231
 	WrongOptionPlacement      Code = 1234
 	NotSupported              Code = 1235
+	BinlogUnavailable         Code = 1236
 	ReadOnlyVariable          Code = 1238
 	OperandColumnCount        Code = 1241
 	SubqueryRowCount          Code = 1242

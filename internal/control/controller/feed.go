@@ -153,9 +153,9 @@ func (s *clusterState) getFeedStatus() *protocol.FeedStatus {
 	if feed.getRecordingEpoch() == 0 {
 		return nil
 	}
-	status := &protocol.FeedStatus{
-		Record: feed.record, RetentionNanoseconds: int64(GetArchiveRetention(s.cluster.Settings)),
-		LagNanoseconds: int64(s.getTimestamp()) - int64(feed.record.Position.Timestamp),
+	status := &protocol.FeedStatus{Record: feed.record, RetentionNanoseconds: int64(GetArchiveRetention(s.cluster.Settings))}
+	if len(s.catalog.Catalog.Tables) > 0 { // Only the stores of tables give the collector the wall time.
+		status.LagNanoseconds = int64(s.getTimestamp()) - int64(feed.record.Position.Timestamp)
 	}
 	if feed.holder != nil && time.Since(feed.renewTime) < maxFeedLag {
 		status.Collector, status.CollectorError = feed.holder.Collector, feed.holder.Error

@@ -41,7 +41,7 @@ func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
 		zoneStores:   prometheus.NewDesc(prefix+"zone_stores", "Stores of a zone: all or running.", []string{"zone", "state"}, nil),
 		feedLag:      prometheus.NewDesc(prefix+"feed_lag_seconds", "Age of the end of the change feed's archive.", nil, nil),
 		feedBacklog:  prometheus.NewDesc(prefix+"feed_backlog_bytes", "Disk space of the changes that the stores keep for the archive.", nil, nil),
-		feedEpoch:    prometheus.NewDesc(prefix+"feed_epoch", "Rises when the change feed starts again after a gap.", nil, nil),
+		feedEpoch:    prometheus.NewDesc(prefix+"feed_epoch", "Rises when the change feed starts again after a gap. It is 0 while the feed is off.", nil, nil),
 		zonePartitions: prometheus.NewDesc(prefix+"zone_critical_partitions",
 			"Partitions that would become unavailable without a zone.", []string{"zone"}, nil),
 	}
@@ -72,11 +72,9 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	}
 	status, _ := s.monitor.getStatus(context.Background(), nil)
 	sendGauge(m.leader, 1)
-	if feed := status.Feed; feed != nil {
-		samples <- prometheus.MustNewConstMetric(m.feedLag, prometheus.GaugeValue, time.Duration(feed.LagNanoseconds).Seconds())
-		samples <- prometheus.MustNewConstMetric(m.feedBacklog, prometheus.GaugeValue, float64(feed.BacklogBytes))
-		samples <- prometheus.MustNewConstMetric(m.feedEpoch, prometheus.GaugeValue, float64(feed.Record.Epoch))
-	}
+	samples <- prometheus.MustNewConstMetric(m.feedLag, prometheus.GaugeValue, time.Duration(status.Feed.GetLagNanoseconds()).Seconds())
+	samples <- prometheus.MustNewConstMetric(m.feedBacklog, prometheus.GaugeValue, float64(status.Feed.GetBacklogBytes()))
+	samples <- prometheus.MustNewConstMetric(m.feedEpoch, prometheus.GaugeValue, float64(status.Feed.GetRecord().GetEpoch()))
 	if status.IsCollectingReports { // The counts would raise false alerts.
 		return
 	}

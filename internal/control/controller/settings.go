@@ -88,11 +88,15 @@ func newPlacementConfig(settings *protocol.ClusterSettings) placement.Config {
 
 // FormatSettings describes settings in one line.
 func FormatSettings(settings *protocol.ClusterSettings) string {
-	return fmt.Sprintf("replication factor %d, max partition size %s, spread size %s, auto-split %t, store dead timeout %v, zone dead timeout %v, history retention %v",
+	text := fmt.Sprintf("replication factor %d, max partition size %s, spread size %s, auto-split %t, store dead timeout %v, zone dead timeout %v, history retention %v",
 		settings.GetReplicationFactor(), humanize.IBytes(settings.GetMaxPartitionBytes()),
 		humanize.IBytes(GetSpreadValueBytes(settings)),
 		!settings.GetAutoSplitDisabled(), time.Duration(settings.GetStoreDeadTimeoutNanoseconds()), GetZoneDeadTimeout(settings),
 		time.Duration(settings.GetHistoryRetentionNanoseconds()))
+	if location := settings.GetArchiveLocation(); location != "" {
+		text += fmt.Sprintf(", archive %s, archive retention %v", location, GetArchiveRetention(settings))
+	}
+	return text
 }
 
 func (s *clusterState) setSettings(ctx context.Context, request *protocol.ClusterSettings) (*protocol.ControllerAck, error) {

@@ -77,6 +77,19 @@ func (s *Schema) AppendIndexKey(key []byte, index *Index, row []Value) (result [
 	return key, isUnique
 }
 
+// AppendUniqueValue appends an encoding of row's value in a unique index, which is the same
+// in all partitions. It returns false if the value has a NULL, and so no duplicate.
+func (s *Schema) AppendUniqueValue(key []byte, index *Index, row []Value) (result []byte, isUnique bool) {
+	key = binary.BigEndian.AppendUint32(key, index.ID)
+	for _, columnIndex := range index.Columns {
+		if row[columnIndex].IsNull() {
+			return nil, false
+		}
+		key = s.Columns[columnIndex].appendKeyColumn(key, row[columnIndex])
+	}
+	return key, true
+}
+
 // GetIndexValue returns the value of the index entries of the row at rowKey:
 // the subslice with its primary key columns.
 func (s *Schema) GetIndexValue(rowKey []byte) []byte { return rowKey[s.vectorLength+IndexIDLength:] }

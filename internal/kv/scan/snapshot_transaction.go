@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -38,6 +39,16 @@ func (s *TransactionSnapshot) Fix(taken *Snapshot, known *catalog.Snapshot) {
 
 // GetCatalog returns the catalog of the snapshot, or nil if there is none.
 func (s *TransactionSnapshot) GetCatalog() *catalog.Snapshot { return s.catalog }
+
+// GetTimestamp returns the timestamp of the snapshot, or zero if it has none.
+func (s *TransactionSnapshot) GetTimestamp() hlc.Timestamp {
+	if s.current != nil {
+		if source, hasTimestamp := s.current.source.(*timestampSource); hasTimestamp {
+			return source.timestamp
+		}
+	}
+	return 0
+}
 
 // Release resets s to the zero value.
 func (s *TransactionSnapshot) Release() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
@@ -31,6 +32,9 @@ func (t *Transaction) GetSnapshotCatalog() *catalog.Snapshot {
 	}
 	return t.snapshot.GetCatalog()
 }
+
+// GetSnapshotTimestamp returns the timestamp of TakeSnapshot, or zero.
+func (t *Transaction) GetSnapshotTimestamp() hlc.Timestamp { return t.snapshot.GetTimestamp() }
 
 // RunSnapshotQuery is Client.RunQuery for a body that reads the tables of known through t, and locks nothing. It requires
 // CanReadSnapshot. Without TakeSnapshot, the snapshot has the sellers that the queries read. Commit

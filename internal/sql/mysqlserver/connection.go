@@ -291,6 +291,8 @@ func (c *connection) runCommand(command byte, payload []byte) error {
 		return c.listFields(payload)
 	case commandSetOption:
 		return c.setOption(payload)
+	case commandRegisterReplica, commandBinlogDump, commandBinlogDumpGTID:
+		return c.runReplicationCommand(command, payload)
 	case commandStatistics:
 		c.writePacket(fmt.Appendf(nil, "Uptime: %d  Threads: %d", int(time.Since(c.server.startTime).Seconds()), c.server.GetConnectionCount()))
 		return nil

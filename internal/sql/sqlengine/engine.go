@@ -24,6 +24,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
+	"github.com/hotsplit/hotsplit/internal/sql/binlog"
 	"github.com/hotsplit/hotsplit/internal/sql/digest"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -80,6 +81,7 @@ type Engine struct {
 	kv                   *txn.Client
 	controller           *controlclient.Client
 	watcher              *controlclient.Watcher
+	feed                 *binlog.Source
 	logger               *slog.Logger
 	cpu                  *cpushare.Scheduler
 	startTime            time.Time
@@ -106,6 +108,7 @@ func New(ctx context.Context, config Config) (*Engine, error) {
 	e.statementMemoryBytes = cmp.Or(config.StatementMemoryBytes, DefaultStatementMemoryBytes)
 	e.address, e.slowLogLimiter = config.Address, rate.NewLimiter(slowLogLinesPerSecond, slowLogBurst)
 	e.connections.initialize()
+	e.feed = &binlog.Source{GetStatus: config.Controller.GetFeedStatus, GetClusterID: config.KV.Config.Pool.GetClusterID}
 	e.requiresRootPassword = config.RequiresRootPassword
 	if err := e.initializeAccounts(ctx, config); err != nil {
 		return nil, err

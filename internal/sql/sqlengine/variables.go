@@ -59,6 +59,9 @@ func (s *Session) getNumericVariable(name string) uint64 {
 }
 
 func (s expressionSession) GetVariable(name string, scope ast.VariableScope) (rowcodec.Value, error) {
+	if native, found, err := s.readFeedVariable(name); found {
+		return scalar.NewValue(native), err
+	}
 	getVariable := s.getSystemVariable
 	if scope == ast.ScopeGlobal {
 		getVariable = s.engine.getGlobalVariable
@@ -75,6 +78,9 @@ func (s *Session) listVariables(isGlobal bool) [][]any {
 		native, _ := s.getSystemVariable(name)
 		if isGlobal {
 			native, _ = s.engine.getGlobalVariable(name)
+		}
+		if value, found := s.engine.getFeedVariable(name); found {
+			native = value
 		}
 		rows = append(rows, []any{name, formatVariable(native)})
 	}

@@ -29,6 +29,7 @@ type Cluster struct {
 	Controllers []*Node
 	Stores      []*Node
 	Routers     []*Node
+	Collectors  []*Node // Empty without an archive.
 	// Control reaches the controllers until the cluster stops.
 	Control *controlclient.Client
 
@@ -86,10 +87,13 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.WaitUntilReady(ctx); err != nil {
 		return err
 	}
-	if c.isRestart {
+	if c.isRestart || c.options.Archive != nil {
 		if err := c.updateSettings(ctx); err != nil {
 			return fmt.Errorf("update the cluster settings: %w", err)
 		}
+	}
+	if err := c.startCollector(ctx); err != nil {
+		return err
 	}
 	c.manifestMu.Lock()
 	c.isPublished = true
@@ -109,9 +113,9 @@ func (c *Cluster) lockDirectory() error {
 	return nil
 }
 
-// ListNodes returns the controllers, stores and routers, in this order.
+// ListNodes returns the controllers, stores, routers and collectors, in this order.
 func (c *Cluster) ListNodes() []*Node {
-	return slices.Concat(c.Controllers, c.Stores, c.Routers)
+	return slices.Concat(c.Controllers, c.Stores, c.Routers, c.Collectors)
 }
 
 // ListAddresses returns the addresses at which the nodes of a role are reached.
@@ -135,7 +139,7 @@ func (c *Cluster) AddStore() (*Node, error) {
 // another process started again from their command lines.
 func (c *Cluster) Stop() {
 	c.stopOnce.Do(func() {
-		for _, nodes := range [][]*Node{c.Routers, c.Stores, c.Controllers} {
+		for _, nodes := range [][]*Node{c.Routers, c.Collectors, c.Stores, c.Controllers} {
 			var group sync.WaitGroup
 			for _, node := range nodes {
 				group.Go(func() { _ = node.Stop() }) // The node's log has the reason for a failure.

@@ -85,7 +85,7 @@ func (c *Cluster) newNode(role Role, index, port, httpPort int) (*Node, error) {
 			return nil, fmt.Errorf("%s: %w; stop the process on that port, or set another --sql-port or --base-port", name, err)
 		}
 	}
-	if role == RoleRouter {
+	if role == RoleRouter || role == RoleCollector {
 		return node, nil
 	}
 	node.DataDirectory = filepath.Join(c.Directory, name)
@@ -97,14 +97,15 @@ func (c *Cluster) newNode(role Role, index, port, httpPort int) (*Node, error) {
 }
 
 func (c *Cluster) setCommand(node *Node, cpus []int, arguments []string) {
-	command := []string{
-		c.options.Executable, string(node.Role),
-		"--listen", node.listenAddress,
+	command := []string{c.options.Executable, string(node.Role)}
+	if node.Role != RoleCollector {
+		command = append(command, "--listen", node.listenAddress)
+	}
+	command = append(command,
 		"--http-listen", node.HTTPAddress,
 		"--join", strings.Join(c.ListAddresses(RoleController), ","),
-		"--log-file", node.LogPath,
-	}
-	if node.Role != RoleRouter {
+		"--log-file", node.LogPath)
+	if node.DataDirectory != "" {
 		command = append(command, "--advertise", node.Address, "--data-dir", node.DataDirectory)
 	}
 	if len(cpus) > 0 {

@@ -50,7 +50,7 @@ func (c *Cluster) waitForStores(ctx context.Context) error {
 	}
 }
 
-// updateSettings applies the options to a cluster that an earlier start created.
+// updateSettings applies the options that the controllers' command lines have not.
 func (c *Cluster) updateSettings(ctx context.Context) error {
 	if c.runsUnsupportedRelease(ctx) {
 		return nil
@@ -66,6 +66,9 @@ func (c *Cluster) updateSettings(ctx context.Context) error {
 	}
 	if c.options.SpreadValueBytes != nil {
 		settings.SpreadValueBytes = c.options.SpreadValueBytes
+	}
+	if c.options.Archive != nil {
+		settings.ArchiveLocation = *c.options.Archive
 	}
 	if proto.Equal(settings, status.Settings) {
 		return nil

@@ -18,13 +18,14 @@ const (
 	RoleController Role = "controller"
 	RoleStore      Role = "store"
 	RoleRouter     Role = "router"
+	RoleCollector  Role = "feed"
 )
 
 // NodeInfo is the part of a node's description that never changes.
 type NodeInfo struct {
 	Name string `json:"name"`
 	Role Role   `json:"role"`
-	// Address serves SQL on a router, and traffic between nodes otherwise.
+	// Address serves SQL on a router, HTTP on a collector, and traffic between nodes otherwise.
 	Address       string   `json:"address"`
 	HTTPAddress   string   `json:"http_address"`
 	Zone          string   `json:"zone,omitempty"`

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/hotsplit/hotsplit/internal/kv/archive"
 )
 
 // DefaultSQLPort is the port of the first router unless a flag sets another.
@@ -38,6 +40,8 @@ type Options struct {
 	DisableAutoSplit  bool
 	// SpreadValueBytes is nil for the cluster's current or default setting.
 	SpreadValueBytes *uint64
+	// Archive is nil for the cluster's current setting, and empty to turn the change feed off.
+	Archive *string
 
 	// ExtraArguments are appended to the command line of each node of a role.
 	ExtraArguments map[Role][]string
@@ -84,6 +88,11 @@ func (c *Cluster) resolveOptions() error {
 
 func (o *Options) validate(saved layout) error {
 	isQuorumSize := func(count int) bool { return count == 1 || count == 3 || count == 5 }
+	if o.Archive != nil && *o.Archive != "" {
+		if _, err := archive.OpenBucket(*o.Archive); err != nil {
+			return err
+		}
+	}
 	switch {
 	case !isQuorumSize(o.ControllerCount):
 		return fmt.Errorf("invalid --controllers %d: expected 1, 3 or 5", o.ControllerCount)

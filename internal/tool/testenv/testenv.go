@@ -3,6 +3,8 @@ package testenv
 
 import (
 	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 )
 
@@ -13,4 +15,18 @@ func SkipOutsideCI(t testing.TB, format string, arguments ...any) {
 		t.Fatalf(format, arguments...)
 	}
 	t.Skipf(format, arguments...)
+}
+
+// FindProgram returns the path of a program that scripts/install-test-dependencies.sh installs in a directory of its own.
+func FindProgram(t testing.TB, directory, name string) string {
+	t.Helper()
+	cacheDirectory, err := os.UserCacheDir()
+	if err != nil {
+		t.Fatal(err)
+	}
+	path, err := exec.LookPath(filepath.Join(cacheDirectory, "hotsplit", directory, "bin", name))
+	if err != nil {
+		SkipOutsideCI(t, "%s of %s is not installed; run scripts/install-test-dependencies.sh", name, directory)
+	}
+	return path
 }

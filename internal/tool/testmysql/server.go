@@ -36,14 +36,7 @@ func Start(t testing.TB) string {
 // password. The options are passed to mysqld last, so they override these defaults.
 func StartMySQL(t testing.TB, options ...string) string {
 	t.Helper()
-	cacheDirectory, err := os.UserCacheDir()
-	if err != nil {
-		t.Fatal(err)
-	}
-	program, err := exec.LookPath(filepath.Join(cacheDirectory, "hotsplit", "mysql-8.4", "bin", "mysqld"))
-	if err != nil {
-		testenv.SkipOutsideCI(t, "MySQL 8.4 is not installed; run scripts/install-test-dependencies.sh")
-	}
+	program := testenv.FindProgram(t, "mysql-8.4", "mysqld")
 	s := newServer(t, program, "--lower-case-table-names=1", "--skip-log-bin", "--innodb-redo-log-capacity=8M",
 		"--innodb-doublewrite=OFF", "--innodb-flush-method=nosync", "--innodb-use-native-aio=OFF",
 		"--performance-schema=OFF")

@@ -34,8 +34,8 @@ const (
 	privilegeCreateTemporaryTables
 	PrivilegeLockTables
 	privilegeExecute
-	_ // REPLICATION SLAVE
-	_ // REPLICATION CLIENT
+	PrivilegeReplicationSlave
+	PrivilegeReplicationClient
 	privilegeCreateView
 	privilegeShowView
 	privilegeCreateRoutine

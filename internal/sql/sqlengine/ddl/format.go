@@ -84,10 +84,8 @@ func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, next
 			lines = append(lines, formatIndex(schema, position))
 		}
 	}
-	for _, column := range table.Columns {
-		for _, check := range column.Checks {
-			lines = append(lines, "CONSTRAINT "+ast.QuoteName(check.Name)+" CHECK ("+FormatCheckCondition(column, check)+")")
-		}
+	for _, check := range listChecks(table) {
+		lines = append(lines, check.format())
 	}
 	text := fmt.Sprintf("CREATE TABLE %s (\n  %s\n) ENGINE=InnoDB", ast.QuoteName(table.Name), strings.Join(lines, ",\n  "))
 	if nextAutoIncrement > 1 {
@@ -100,15 +98,9 @@ func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, next
 	if table.AutoIdCache != 0 {
 		text += fmt.Sprintf(" %s AUTO_ID_CACHE=%d */", lexer.ExtensionCommentPrefix, table.AutoIdCache)
 	}
-	extensions := ""
-	if !schema.Columns[schema.PartitionColumns[0]].Definition.IsRowId {
-		clause := " PARTITION BY KEY " + formatColumnList(schema, schema.PartitionColumns)
-		// A name with "*/" would end the comment.
-		if hasPortablePartitioning(schema) || strings.Contains(clause, "*/") {
-			text += "\n" + clause
-		} else {
-			extensions = clause
-		}
+	portable, extensions := formatPartitioning(schema)
+	if portable != "" {
+		text += "\n" + portable
 	}
 	if !group.Implicit {
 		extensions += " TABLEGROUP = " + ast.QuoteName(group.Name) + " AUTO_CREATE"
@@ -120,6 +112,33 @@ func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, next
 		text += "\n" + lexer.ExtensionCommentPrefix + extensions + " */"
 	}
 	return text
+}
+
+// formatPartitioning returns the PARTITION BY clause, if any, either for all servers or for an extension comment.
+func formatPartitioning(schema *rowcodec.Schema) (portable, extension string) {
+	if schema.Columns[schema.PartitionColumns[0]].Definition.IsRowId {
+		return "", ""
+	}
+	clause := " PARTITION BY KEY " + formatColumnList(schema, schema.PartitionColumns)
+	// A name with "*/" would end the comment.
+	if hasPortablePartitioning(schema) || strings.Contains(clause, "*/") {
+		return clause, ""
+	}
+	return "", clause
+}
+
+// checkText is a CHECK constraint in SQL.
+type checkText struct{ name, condition string }
+
+func (c checkText) format() string { return "CONSTRAINT " + c.name + " CHECK (" + c.condition + ")" }
+
+func listChecks(table *protocol.Table) (checks []checkText) {
+	for _, column := range table.Columns {
+		for _, check := range column.Checks {
+			checks = append(checks, checkText{ast.QuoteName(check.Name), FormatCheckCondition(column, check)})
+		}
+	}
+	return checks
 }
 
 // hasPortablePartitioning reports whether each unique index has all partition columns, as MySQL and MariaDB require.

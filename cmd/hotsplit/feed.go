@@ -1,0 +1,125 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/control/collector"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/kv/archive"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/binlog"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
+)
+
+func newFeedCommand() *cobra.Command {
+	f := &nodeFlags{}
+	command := &cobra.Command{
+		Use:   "feed",
+		Short: "Run a collector, which copies the changes to the archive",
+		Long: `Run a collector for the archive that "hotsplit settings --archive" names. It has no
+data of its own. Run two or more: one works, and the others stand by. An s3:// archive
+needs $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY, here and on the routers.`,
+		Example: "  hotsplit feed --cert-dir /etc/hotsplit/certs --join 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return runCollector(command.Context(), f) },
+	}
+	f.addFlags(command, "")
+	return command
+}
+
+func runCollector(ctx context.Context, f *nodeFlags) error {
+	n, err := f.startNode("")
+	if err != nil {
+		return err
+	}
+	pool := transport.NewPool(n.network)
+	defer pool.Close()
+	control := controlclient.New(pool, f.joinAddresses)
+	for err := control.DiscoverCluster(ctx); err != nil; err = control.DiscoverCluster(ctx) {
+		if n.logger.Warn("waiting for the controllers", "error", err); wait.Sleep(ctx, time.Second) != nil {
+			return ignoreCancellation(ctx, err)
+		}
+	}
+	stores := kvclient.New(kvclient.Config{Pool: pool, Directory: controlclient.NewDirectory(control), Logger: n.logger})
+	defer stores.Close()
+	hostname, _ := os.Hostname() // It is empty after an error.
+	name := fmt.Sprintf("pid %d on %s", os.Getpid(), hostname)
+	running := collector.New(collector.Config{
+		Name: name, Controller: control, Stores: stores, OpenBucket: archive.OpenBucket, FormatChange: ddl.FormatCatalogChange,
+		MaxSegmentBytes: collector.DefaultSegmentBytes, Logger: n.logger,
+	})
+	n.metrics.MustRegister(
+		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "hotsplit_feed_transactions_total", Help: "Transactions that this collector has archived."},
+			func() float64 { return float64(running.CommitCount.Load()) }),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "hotsplit_feed_bytes_total", Help: "Their compressed bytes."},
+			func() float64 { return float64(running.ByteCount.Load()) }))
+	n.markStarted(name, func() bool { return true })
+	running.Run(ctx)
+	return nil
+}
+
+// addArchiveFlag makes a directory absolute. The command validates the rest, because a flag's error would repeat any credentials.
+func addArchiveFlag(command *cobra.Command, location **string) {
+	const usage = "turn the change feed on, with its archive at this `location`: a directory or s3://BUCKET/PREFIX; \"\" turns it off"
+	command.Flags().Func("archive", usage, func(text string) (err error) {
+		if text != "" && !strings.Contains(text, "://") {
+			text, err = filepath.Abs(text)
+		}
+		*location = &text
+		return err
+	})
+}
+
+type feedView struct {
+	UUID           string  `json:"uuid"`
+	ExecutedGTIDs  string  `json:"executed_gtids"`
+	LagSeconds     float64 `json:"lag_seconds"`
+	BacklogBytes   uint64  `json:"backlog_bytes"`
+	Collector      string  `json:"collector"`
+	CollectorError string  `json:"collector_error"`
+}
+
+// newFeedView returns nil while the feed is off.
+func newFeedView(status *protocol.ClusterStatus) *feedView {
+	feed := status.Feed
+	if feed == nil {
+		return nil
+	}
+	identity := binlog.Identity{ClusterID: status.ClusterId, Epoch: feed.Record.Epoch}
+	return &feedView{
+		UUID: identity.GetUUID().String(), ExecutedGTIDs: identity.FormatGTIDs(feed.Record.Position.TransactionCount),
+		LagSeconds: time.Duration(max(feed.LagNanoseconds, 0)).Seconds(), BacklogBytes: feed.BacklogBytes,
+		Collector: feed.Collector, CollectorError: feed.CollectorError,
+	}
+}
+
+func printFeed(output io.Writer, view *feedView) {
+	if view == nil {
+		return
+	} else if view.ExecutedGTIDs == "" {
+		fmt.Fprint(output, "change feed: not started")
+	} else {
+		fmt.Fprintf(output, "change feed: %s, lag %.1fs, %s on the stores", view.ExecutedGTIDs, view.LagSeconds, humanize.IBytes(view.BacklogBytes))
+	}
+	switch {
+	case view.Collector == "":
+		fmt.Fprintln(output, `; no collector is running, so start "hotsplit feed"`)
+	case view.CollectorError != "":
+		fmt.Fprintf(output, "; the collector (%s) reports: %s\n", view.Collector, view.CollectorError)
+	default:
+		fmt.Fprintf(output, ", collector %s\n", view.Collector)
+	}
+}

@@ -1,0 +1,231 @@
+package binlog
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/kv/archive"
+)
+
+const (
+	pollInterval  = 40 * time.Millisecond
+	statusTimeout = 10 * time.Second
+	// positionTimeout is how long FindPosition waits for the collector.
+	positionTimeout = 10 * time.Second
+)
+
+var (
+	errFeedOff = newFatalError("the binary log is off; turn it on with hotsplit settings --archive")
+	errPurged  = newFatalError("the archive no longer has the requested transactions; load a new dump, and continue from its position")
+	// errFound ends the events of a segment early.
+	errFound = errors.New("found")
+)
+
+// newFatalError returns the error after which a consumer must not reconnect with the same position.
+func newFatalError(format string, arguments ...any) error {
+	return sqlerror.New(sqlerror.BinlogUnavailable, format, arguments...)
+}
+
+// convertArchiveError converts the error of reading an object that must exist.
+func convertArchiveError(err error) error {
+	switch {
+	case err == nil || errors.Is(err, context.Canceled):
+		return err
+	case errors.Is(err, fs.ErrNotExist):
+		return newFatalError("a file of the archive has expired or is missing: %v", err)
+	case errors.Is(err, archive.ErrDamaged):
+		return newFatalError("%v", err)
+	}
+	return sqlerror.New(sqlerror.Retryable, "the archive is unavailable: %v; retry", err)
+}
+
+// Source is a router's access to the feed. It reads no store. It is safe for concurrent use.
+type Source struct {
+	// GetStatus is a linearizable read, which returns nil while the feed is off.
+	GetStatus    func(context.Context) (*protocol.FeedStatus, error)
+	GetClusterID func() uint64
+
+	mu       sync.Mutex
+	location string         // Guarded by mu.
+	bucket   archive.Bucket // At location. Guarded by mu.
+}
+
+// epochView is an epoch that has had record.
+type epochView struct {
+	archive.Feed
+	record *protocol.FeedRecord
+}
+
+func (v epochView) getIdentity() Identity { return Identity{v.ClusterID, v.Epoch} }
+
+// openEpoch waits until the archive has a segment, and all commits up to timestamp.
+func (s *Source) openEpoch(ctx context.Context, timestamp hlc.Timestamp) (epochView, error) {
+	for startTime := time.Now(); ; {
+		status, err := s.readStatus(ctx, statusTimeout)
+		switch position := status.GetRecord().GetPosition(); {
+		case err != nil:
+			return epochView{}, err
+		case status == nil:
+			return epochView{}, errFeedOff
+		case position.Sequence > 0 && hlc.Timestamp(position.Timestamp) >= timestamp:
+			bucket, err := s.openBucket(status.Record.Location)
+			return epochView{archive.Feed{Bucket: bucket, ClusterID: s.GetClusterID(), Epoch: status.Record.Epoch}, status.Record}, convertArchiveError(err)
+		case time.Since(startTime) > positionTimeout:
+			return epochView{}, sqlerror.New(sqlerror.Retryable, "the change feed has not reached the present within %v; see hotsplit status, and retry", positionTimeout)
+		}
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			return epochView{}, err
+		}
+	}
+}
+
+func (s *Source) readStatus(ctx context.Context, timeout time.Duration) (*protocol.FeedStatus, error) {
+	callCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	status, err := s.GetStatus(callCtx)
+	if err != nil && ctx.Err() == nil {
+		return nil, sqlerror.New(sqlerror.Retryable, "the controller has not reported the state of the change feed: %v; retry", err)
+	}
+	return status, err
+}
+
+func (s *Source) openBucket(location string) (_ archive.Bucket, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if location != s.location {
+		bucket, err := archive.OpenBucket(location)
+		if err != nil {
+			return nil, err
+		}
+		s.location, s.bucket = location, bucket
+	}
+	return s.bucket, nil
+}
+
+// findFirstSegment returns the oldest retained segment.
+func (v epochView) findFirstSegment(ctx context.Context) (*protocol.SegmentHeader, error) {
+	header, err := v.FindSegment(ctx, v.record.Position.Sequence, func(*protocol.SegmentHeader) bool { return true })
+	if err == nil && header == nil {
+		return nil, newFatalError("the archive %s has no segment of the change feed; every router must be able to read it", v.record.Location)
+	}
+	return header, convertArchiveError(err)
+}
+
+// GetPurgedGTIDs returns @@gtid_purged.
+func (s *Source) GetPurgedGTIDs(ctx context.Context) (string, error) {
+	view, err := s.openEpoch(ctx, 0)
+	if err != nil {
+		return "", err
+	}
+	first, err := view.findFirstSegment(ctx)
+	return view.getIdentity().FormatGTIDs(first.GetStart().GetTransactionCount()), err
+}
+
+// Position is a point between two transactions.
+type Position struct {
+	FileName      string
+	Offset        uint64
+	ExecutedGTIDs string
+	// CatalogVersion is that of the last schema change before it.
+	CatalogVersion uint64
+}
+
+// FindPosition returns the position after the commits up to timestamp or, unless isExact, any later one.
+func (s *Source) FindPosition(ctx context.Context, timestamp hlc.Timestamp, isExact bool) (Position, error) {
+	view, err := s.openEpoch(ctx, timestamp)
+	if err != nil {
+		return Position{}, err
+	}
+	start, header := view.record.Position, (*protocol.SegmentHeader)(nil)
+	if isExact {
+		if header, err = view.findSegmentAfter(ctx, timestamp); err != nil {
+			return Position{}, err
+		} else if header != nil {
+			start = header.Start
+		}
+	}
+	w := &transactionWriter{eventWriter: eventWriter{Identity: view.getIdentity(), sequence: start.Sequence + 1, send: func([]byte) error { return nil }}}
+	count := start.TransactionCount
+	if err = w.writeFileHeader(count); err == nil && header != nil {
+		var segment archive.Segment
+		if segment, err = view.ReadSegment(ctx, w.sequence); err != nil {
+			return Position{}, convertArchiveError(err)
+		}
+		err = w.writeSegment(ctx, view.Feed, segment, func(number uint64, _ int) error {
+			if w.timestamp > timestamp {
+				return errFound
+			}
+			count = number
+			return nil
+		})
+	}
+	if errors.Is(err, errFound) {
+		err = nil
+	}
+	return Position{w.formatFileName(w.sequence), w.offset, w.FormatGTIDs(count), start.CatalogVersion}, err
+}
+
+// findSegmentAfter returns the first segment that ends after timestamp, or nil.
+func (v epochView) findSegmentAfter(ctx context.Context, timestamp hlc.Timestamp) (*protocol.SegmentHeader, error) {
+	if timestamp < hlc.Timestamp(v.record.StartTimestamp) {
+		return nil, sqlerror.New(sqlerror.Retryable, "the change feed started after this snapshot; retry the transaction")
+	}
+	header, err := v.FindSegment(ctx, v.record.Position.Sequence, func(header *protocol.SegmentHeader) bool {
+		return hlc.Timestamp(header.End.Timestamp) > timestamp
+	})
+	// The search skips absent segments, so the one before the result must be present.
+	previousSequence := v.record.Position.Sequence
+	if header != nil {
+		previousSequence = header.Start.Sequence
+	}
+	if err == nil && (header == nil || hlc.Timestamp(header.Start.Timestamp) > timestamp) {
+		_, err = v.ReadHeader(ctx, previousSequence)
+	}
+	return header, convertArchiveError(err)
+}
+
+// writeSegment writes the transactions of segment. Before each it sets w.timestamp, and calls
+// beginTransaction with the number of its GTID and the size of its changes.
+func (w *transactionWriter) writeSegment(ctx context.Context, feed archive.Feed, segment archive.Segment, beginTransaction func(number uint64, byteCount int) error) error {
+	if w.catalog == nil || w.catalog.GetVersion() != segment.Start.CatalogVersion {
+		definition, err := feed.ReadCatalog(ctx, segment.Start.CatalogVersion)
+		if err != nil {
+			return convertArchiveError(err)
+		} else if err := w.setCatalog(definition); err != nil {
+			return err
+		}
+	}
+	number := segment.Start.TransactionCount
+	for commit, err := range segment.ListCommits() {
+		if number++; err == nil {
+			w.timestamp = commit.Timestamp
+			err = beginTransaction(number, len(commit.Changes))
+		}
+		if err == nil {
+			err = w.writeCommit(number, commit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	w.timestamp = hlc.Timestamp(segment.End.Timestamp)
+	for _, statement := range segment.Statements {
+		number++
+		if err := beginTransaction(number, 0); err != nil {
+			return err
+		} else if err := w.writeStatement(number, statement); err != nil {
+			return err
+		}
+	}
+	if number != segment.End.TransactionCount {
+		return newFatalError("segment %d ends at transaction %d, expected %d", segment.End.Sequence, number, segment.End.TransactionCount)
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+package ddl
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+)
+
+// statementList collects the statements of FormatCatalogChange.
+type statementList []*protocol.SchemaStatement
+
+func (l *statementList) add(database, text string) {
+	*l = append(*l, &protocol.SchemaStatement{Database: database, Text: text})
+}
+
+func (l *statementList) addAlter(table *protocol.Table, clauses ...string) {
+	if len(clauses) > 0 {
+		l.add(table.Database, "ALTER TABLE "+quoteTableName(table)+" "+strings.Join(clauses, ", "))
+	}
+}
+
+func quoteTableName(table *protocol.Table) string {
+	return ast.QuoteName(table.Database) + "." + ast.QuoteName(table.Name)
+}
+
+// FormatCatalogChange returns the statements that take a MySQL server from a dump of one catalog
+// to a dump of the next, with times in UTC. The catalogs differ by one change of the controller.
+func FormatCatalogChange(previousCatalog, nextCatalog *protocol.Catalog) ([]*protocol.SchemaStatement, error) {
+	previous, err := catalog.NewSnapshot(previousCatalog, nil)
+	if err != nil {
+		return nil, err
+	}
+	next, err := catalog.NewSnapshot(nextCatalog, previous)
+	if err != nil {
+		return nil, err
+	}
+	var statements statementList
+	for _, database := range nextCatalog.Databases {
+		if previous.GetDatabase(database.Name) == nil {
+			statements.add(database.Name, FormatCreateDatabase(database, false))
+		}
+	}
+	for _, table := range previousCatalog.Tables {
+		if next.GetTableByID(table.Id) == nil && next.GetDatabase(table.Database) != nil && next.GetTable(table.Database, table.Name) == nil {
+			statements.add(table.Database, "DROP TABLE "+quoteTableName(table))
+		}
+	}
+	for _, table := range nextCatalog.Tables {
+		switch old, schema := previous.GetTableByID(table.Id), next.GetTableByID(table.Id); {
+		case old == schema:
+		case old != nil:
+			statements.addAlteration(old, schema)
+		case previous.GetTable(table.Database, table.Name) != nil:
+			statements.add(table.Database, "TRUNCATE TABLE "+quoteTableName(table))
+		default:
+			text := FormatCreateTable(schema, next.GetGroupByID(table.GroupId), 0, time.UTC)
+			statements.add(table.Database, strings.Replace(text, ast.QuoteName(table.Name), quoteTableName(table), 1))
+		}
+	}
+	for _, database := range previousCatalog.Databases {
+		if next.GetDatabase(database.Name) == nil {
+			statements.add(database.Name, "DROP DATABASE "+ast.QuoteName(database.Name))
+		}
+	}
+	return statements, nil
+}
+
+func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {
+	table := schema.Table
+	oldPartitioning, partitioning := formatPortablePartitioning(old), formatPortablePartitioning(schema)
+	if oldPartitioning != partitioning && oldPartitioning != "" {
+		l.addAlter(old.Table, "REMOVE PARTITIONING")
+	}
+	oldChecks, checks := listChecks(old.Table), listChecks(table)
+	var droppedChecks []string
+	for _, check := range oldChecks {
+		if !slices.Contains(checks, check) {
+			droppedChecks = append(droppedChecks, "DROP CHECK "+check.name)
+		}
+	}
+	l.addAlter(old.Table, droppedChecks...)
+	clauses, laterClauses := listColumnClauses(old, schema)
+	clauses = append(clauses, listIndexClauses(old, schema)...)
+	for _, check := range checks {
+		if !slices.Contains(oldChecks, check) {
+			clauses = append(clauses, "ADD "+check.format())
+		}
+	}
+	if old.Table.Comment != table.Comment {
+		clauses = append(clauses, "COMMENT = "+ast.QuoteString(table.Comment))
+	}
+	l.addAlter(old.Table, clauses...)
+	l.addAlter(old.Table, laterClauses...)
+	if oldPartitioning != partitioning && partitioning != "" {
+		l.addAlter(old.Table, strings.TrimSpace(partitioning))
+	}
+	if quoteTableName(old.Table) != quoteTableName(table) {
+		l.add(table.Database, "RENAME TABLE "+quoteTableName(old.Table)+" TO "+quoteTableName(table))
+	}
+}
+
+// listColumnClauses returns laterClauses for the added columns whose default is an expression.
+// They first get the value that the existing rows have as their default.
+func listColumnClauses(old, schema *rowcodec.Schema) (clauses, laterClauses []string) {
+	_, collation := splitCollation(schema.Table.Collation)
+	oldColumns := map[uint32]*rowcodec.Column{}
+	var keptIDs []uint32
+	for _, column := range old.GetVisibleColumns() {
+		if id := column.Definition.Id; schema.Table.FindColumnByID(id) == nil {
+			clauses = append(clauses, "DROP COLUMN "+ast.QuoteName(column.Name))
+		} else {
+			oldColumns[id], keptIDs = column, append(keptIDs, id)
+		}
+	}
+	position, isReordered := " FIRST", false
+	for _, column := range schema.GetVisibleColumns() {
+		text, oldColumn := formatColumn(column, collation, time.UTC), oldColumns[column.Definition.Id]
+		if oldColumn != nil {
+			isReordered, keptIDs = isReordered || keptIDs[0] != column.Definition.Id, keptIDs[1:]
+		}
+		switch {
+		case oldColumn == nil:
+			initialText := formatColumn(withMissingValueAsDefault(column), collation, time.UTC)
+			if clauses = append(clauses, "ADD COLUMN "+initialText+position); initialText != text {
+				laterClauses = append(laterClauses, "MODIFY COLUMN "+text)
+			}
+		case isReordered:
+			clauses = append(clauses, "CHANGE COLUMN "+ast.QuoteName(oldColumn.Name)+" "+text+position)
+		case text != formatColumn(oldColumn, collation, time.UTC):
+			clauses = append(clauses, "CHANGE COLUMN "+ast.QuoteName(oldColumn.Name)+" "+text)
+		}
+		position = " AFTER " + ast.QuoteName(column.Name)
+	}
+	return clauses, laterClauses
+}
+
+func withMissingValueAsDefault(column *rowcodec.Column) *rowcodec.Column {
+	var value rowcodec.Value
+	text := column.Definition.DefaultSql
+	if _, isValid := rowcodec.ReadValue(&value, column.Definition.MissingValue); !isValid || !strings.HasPrefix(text, "(") && !strings.HasPrefix(text, currentTimestamp) {
+		return column
+	}
+	changed := *column
+	switch changed.Definition = column.Definition.CloneVT(); value.Kind() {
+	case rowcodec.KindNull:
+		changed.Definition.DefaultSql = ""
+	case rowcodec.KindEnum:
+		changed.Definition.DefaultSql = ast.QuoteString(column.EnumValues[value.Uint()-1])
+	case rowcodec.KindBytes:
+		changed.Definition.DefaultSql = fmt.Sprintf("X'%X'", value.Bytes())
+	default:
+		changed.Definition.DefaultSql = ast.QuoteString(value.String())
+	}
+	return &changed
+}
+
+func listIndexClauses(old, schema *rowcodec.Schema) (clauses []string) {
+	for _, oldIndex := range append([]*rowcodec.Index{old.Primary}, old.AllIndexes...) {
+		if index := schema.FindIndex(oldIndex.ID); index == nil {
+			clauses = append(clauses, "DROP INDEX "+ast.QuoteName(oldIndex.Name))
+		} else if index.Name != oldIndex.Name && (index != schema.Primary || old.Table.PromotedKeyName != "" && schema.Table.PromotedKeyName != "") {
+			clauses = append(clauses, "RENAME INDEX "+ast.QuoteName(oldIndex.Name)+" TO "+ast.QuoteName(index.Name))
+		}
+	}
+	for position, index := range schema.AllIndexes {
+		if old.FindIndex(index.ID) == nil {
+			clauses = append(clauses, "ADD "+formatIndex(schema, position))
+		}
+	}
+	return clauses
+}
+
+// formatPortablePartitioning returns the clause of FormatCreateTable that MySQL does not skip, if any.
+func formatPortablePartitioning(schema *rowcodec.Schema) string {
+	portable, _ := formatPartitioning(schema)
+	return portable
+}

@@ -1,0 +1,133 @@
+package sqlengine
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/binlog"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+)
+
+// maxClockLead limits how far a router's wall time can move the present beyond its logical clock.
+const maxClockLead = 2 * time.Second
+
+// CheckReplicationAccess fails unless the session may read the binary log.
+func (s *Session) CheckReplicationAccess() error {
+	return s.getGrants().Check("", "", accounts.PrivilegeReplicationSlave)
+}
+
+// DumpBinlog answers a dump command. It ends with an error once the account loses its privilege.
+func (s *Session) DumpBinlog(ctx context.Context, usesGTIDs bool, payload []byte, sink binlog.EventSink) error {
+	request, err := binlog.ParseRequest(usesGTIDs, payload)
+	if err != nil {
+		return err
+	}
+	if err := (&execution{Session: s, ctx: ctx}).confirmAccess(); err != nil {
+		return convertError(err)
+	} else if err := s.CheckReplicationAccess(); err != nil {
+		return err
+	}
+	checksum := s.getReplicationVariable("binlog_checksum")
+	if checksum.IsNull() {
+		return sqlerror.New(sqlerror.BinlogUnavailable, "the events have checksums; SET @source_binlog_checksum = @@global.binlog_checksum before the dump")
+	}
+	var charge memorybudget.Charge
+	defer s.memory.Release(&charge)
+	s.SetRunningText(new("Binlog Dump"))
+	defer s.SetRunningText(nil)
+	return convertError(s.engine.feed.Dump(ctx, request, binlog.Consumer{
+		EventSink: sink, ExpectsChecksum: strings.EqualFold(checksum.Text(), "CRC32"),
+		HeartbeatPeriod: time.Duration(s.getReplicationVariable("heartbeat_period").ToDouble()),
+		CheckAccess:     s.CheckReplicationAccess,
+		SetMemory:       func(byteCount int) error { return s.memory.TrySet(&charge, byteCount) },
+	}))
+}
+
+// getReplicationVariable returns a user variable that a consumer sets under its current or its former name.
+func (s *Session) getReplicationVariable(suffix string) rowcodec.Value {
+	if value := s.userVariables["source_"+suffix].Value; !value.IsNull() {
+		return value
+	}
+	return s.userVariables["master_"+suffix].Value
+}
+
+// getFeedIdentity has epoch zero while the feed is off.
+func (e *Engine) getFeedIdentity() binlog.Identity {
+	return binlog.Identity{ClusterID: e.feed.GetClusterID(), Epoch: e.watcher.Get().Catalog.FeedEpoch}
+}
+
+// getFeedVariable returns the system variables that differ while the feed is on, and need no I/O.
+func (e *Engine) getFeedVariable(name string) (native any, found bool) {
+	identity := e.getFeedIdentity()
+	if identity.Epoch == 0 {
+		return nil, false
+	}
+	switch name {
+	case "log_bin":
+		return true, true
+	case "gtid_mode", "enforce_gtid_consistency":
+		return "ON", true
+	case "binlog_row_metadata":
+		return "FULL", true
+	case "server_id":
+		return uint64(identity.GetServerID()), true
+	case "server_uuid":
+		return identity.GetUUID().String(), true
+	}
+	return nil, false
+}
+
+// readFeedVariable is getFeedVariable that also reads the GTID sets.
+func (x *execution) readFeedVariable(name string) (native any, found bool, err error) {
+	if name != "gtid_executed" && name != "gtid_purged" || x.engine.getFeedIdentity().Epoch == 0 {
+		native, found = x.engine.getFeedVariable(name)
+		return native, found, nil
+	} else if name == "gtid_purged" {
+		native, err = x.engine.feed.GetPurgedGTIDs(x.ctx)
+		return native, true, err
+	}
+	position, err := x.findBinlogPosition()
+	return position.ExecutedGTIDs, true, err
+}
+
+// findBinlogPosition returns the position of the transaction's consistent snapshot, or else one after the present.
+func (x *execution) findBinlogPosition() (binlog.Position, error) {
+	timestamp, isExact := x.engine.kv.Config.Pool.GetClock().Get(), false
+	if len(x.engine.watcher.Get().Catalog.Tables) > 0 { // Only the stores of tables give the collector the wall time.
+		timestamp = max(timestamp, min(hlc.FromTime(time.Now()), timestamp+hlc.Timestamp(maxClockLead)))
+	}
+	if !x.hasConsistentSnapshot() {
+		return x.engine.feed.FindPosition(x.ctx, timestamp, false)
+	} else if len(x.transaction.GetSnapshotCatalog().Catalog.Tables) > 0 { // Otherwise the snapshot may have no timestamp.
+		timestamp, isExact = x.transaction.GetSnapshotTimestamp(), true
+	}
+	position, err := x.engine.feed.FindPosition(x.ctx, timestamp, isExact)
+	if err == nil && position.CatalogVersion > x.transaction.GetSnapshotCatalog().GetVersion() {
+		return position, errUnconfirmedSnapshotCatalog
+	}
+	return position, err
+}
+
+// showBinlogStatus returns nil while the feed is off.
+func (x *execution) showBinlogStatus() (*scalar.Relation, error) {
+	if x.refreshCatalog(); x.engine.getFeedIdentity().Epoch == 0 {
+		return nil, nil
+	}
+	if grants := x.getGrants(); grants.Check("", "", accounts.PrivilegeSuper) != nil {
+		if err := grants.Check("", "", accounts.PrivilegeReplicationClient); err != nil {
+			return nil, err
+		}
+	}
+	position, err := x.findBinlogPosition()
+	if err != nil {
+		return nil, err
+	}
+	return scalar.NewTable([]string{"File", "Position", "Binlog_Do_DB", "Binlog_Ignore_DB", "Executed_Gtid_Set"},
+		[][]any{{position.FileName, position.Offset, "", "", position.ExecutedGTIDs}}), nil
+}

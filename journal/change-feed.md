@@ -1,0 +1,47 @@
+# The change feed
+
+Search indexes and warehouses need every commit once, whole and in order, from 60,000 partitions that split, merge and move.
+Commit timestamps give the order. The open questions were where a change waits until it is archived, and how a reader knows that it has all of them.
+
+## Where a change waits
+
+The first design gave each store a sequential file, because a prototype had measured undo records at 9 µs for each order and such a file at under 1 µs.
+Working out its failure cases changed the choice. The alternatives were rejected by reasoning.
+
+| Option | Problem |
+|---|---|
+| A file for each store | It needs a sync before each Pebble flush, deduplication after a replay, and a proof of which store has which span and interval. Former replicas must serve their files, so a drain waits, and a salvaged or rolled-back disk needs rules of its own |
+| The Raft log | It holds commands, not rows, and is truncated |
+| Undo records | One key for each row, and no order by time |
+| Records in the partition's metadata | A split must copy the backlog, which is gigabytes during an archive outage |
+| One Pebble record for each run, under the partition's start key | Chosen |
+
+A record is in the batch of its rows, so crashes, salvage and snapshots need no new rule. It costs one memtable insert for each run, not for each row. Its key starts with
+an *anchor*, the start key of the partition that wrote it, and it belongs to whichever partition owns that key. So splits and merges rewrite nothing, and a move copies one more span.
+Replicas cut their runs differently, and a replaced replica leaves its records behind, so the collector removes repeated changes instead of the stores.
+
+## Knowing that an interval is complete
+
+The collector reads all partitions at one timestamp, as a snapshot does: each leader raises a quorum's clocks, and waits for the transactions prepared at or below it.
+
+| Hazard | Closure |
+|---|---|
+| The left partition has answered, and then absorbs a prepared commit of the right one and records it under its own anchor | The answer for the right keys names a merge above the timestamp, and the collector reads that table group again |
+| Two partitions give one-phase commits the same timestamp, and a commit that joins an increment batch is recorded in two parts | A one-phase commit is identified by its partition's id, which the batch keeps |
+| A leader restarts without the setting, and writes no record | Recording is replicated state. An epoch starts only when every partition has it, and a new table's definition turns it on |
+| A stale store stops the recording, or deletes too much | Steps carry an epoch. A store deletes only up to a timestamp that the controller has committed |
+| A paused collector reads records that were deleted meanwhile | It asks the controller after the read and before it publishes. A segment is created only if it is absent |
+| A catalog change commits below a finished interval | That same call raises the controllers' clocks, and waits for the update in progress |
+| A dropped table's partitions are deleted first | The controller keeps them until the feed has passed the drop |
+| A consumer without any GTID resumes after a gap | Every epoch starts with an empty transaction, so a position always names its epoch |
+
+A segment is its own manifest: a separate one would double the requests and add nothing while there is one stream. An idle cluster writes no object, only the controller's position.
+The quota is the controller's decision, not a store's, so a gap is always a new epoch and stores need no record of what they deleted.
+
+A segment is one binlog file. Its offsets follow from encoding it, so the collector needs no MySQL code for rows, and a snapshot's position is found by encoding up to its timestamp.
+
+## Wrong guesses
+
+- `SHOW BINARY LOG STATUS` waited for the wall time, which a cluster without tables never reaches: only stores with partitions mix it into their clocks.
+  For the same reason, a catalog change has the controller's logical time, which can be a second old.
+- `BEGIN` carried the session variables of a statement. A replica accepts that, but `mysqlbinlog | mysql` fails with error 1766.

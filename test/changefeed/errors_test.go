@@ -1,0 +1,166 @@
+package changefeed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/go-mysql-org/go-mysql/replication"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
+)
+
+// readUntilError returns the error that ends a dump, and the number of its GTIDs. onIdle runs once the dump waits.
+func (f *fixture) readUntilError(user string, position binlogStatus, usesGTIDs bool, onIdle func()) (gtidCount int, err error) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
+	defer cancel()
+	syncer := f.newSyncer(0, user)
+	defer syncer.Close()
+	streamer, err := startSync(syncer, position, usesGTIDs)
+	for err == nil {
+		var event *replication.BinlogEvent
+		if event, err = streamer.GetEvent(ctx); err == nil && event.Header.EventType == replication.GTID_EVENT {
+			gtidCount++
+		} else if err == nil && event.Header.EventType == replication.HEARTBEAT_EVENT && onIdle != nil {
+			onIdle()
+			onIdle = nil
+		}
+	}
+	return gtidCount, err
+}
+
+// requireFatalError starts at position in both modes.
+func (f *fixture) requireFatalError(position binlogStatus, expectedCount int, expectedText string) {
+	f.t.Helper()
+	for _, usesGTIDs := range []bool{false, true} {
+		count, err := f.readUntilError("root", position, usesGTIDs, nil)
+		require.True(f.t, isFatalDumpError(err), "%v", err)
+		require.Regexp(f.t, expectedText, err.Error())
+		require.LessOrEqual(f.t, count, expectedCount) // go-mysql may report an error before the events that it has queued.
+	}
+}
+
+// insertInSegments returns the positions around count inserts, each of which has a segment.
+func (f *fixture) insertInSegments(count int) (positions []binlogStatus) {
+	f.Execute(f.db, "CREATE TABLE IF NOT EXISTS numbers (id INT AUTO_INCREMENT PRIMARY KEY)")
+	for positions = append(positions, f.readStatus(f.db)); len(positions) <= count; positions = append(positions, f.readStatus(f.db)) {
+		f.Execute(f.db, "INSERT INTO numbers VALUES ()")
+	}
+	return positions
+}
+
+func (f *fixture) getSegmentPath(position binlogStatus) string {
+	_, sequence, _ := strings.Cut(position.file, ".")
+	paths, err := filepath.Glob(filepath.Join(f.archive, "changes/*/*/segments/*"+sequence))
+	require.NoError(f.t, err)
+	require.Len(f.t, paths, 1)
+	return paths[0]
+}
+
+// waitForPurge waits until the archive starts at position.
+func (f *fixture) waitForPurge(position binlogStatus) {
+	clustertest.WaitUntil(f.t, waitTimeout, func() error {
+		if purged := listRows(f.t, f.db, "SELECT @@global.gtid_purged")[0]; purged != position.gtids {
+			return fmt.Errorf("gtid_purged is %q, expected %q", purged, position.gtids)
+		}
+		return nil
+	})
+}
+
+func TestGapIsAnError(t *testing.T) {
+	t.Parallel()
+	f := startSmallFixture(t)
+	positions := f.insertInSegments(4)
+	last := positions[4]
+	f.requireFatalError(binlogStatus{last.file + "9", 4, last.gtids + "9"}, 0, "has no file|ends at")
+	for _, position := range []binlogStatus{{file: positions[0].file, offset: positions[0].offset + 1}, {file: last.file, offset: 1 << 20}} {
+		_, err := f.readUntilError("root", position, false, nil)
+		require.ErrorContains(t, err, "no event of file")
+	}
+
+	path := f.getSegmentPath(positions[2])
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	content[len(content)-2] ^= 1
+	for _, damaged := range [][]byte{content, content[:len(content)-1], nil} {
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		f.requireFatalError(positions[1], 1, "is damaged")
+	}
+	require.NoError(t, os.Remove(path))
+	f.requireFatalError(positions[1], 1, "is missing|no longer has")
+
+	f.runSettings("--archive-retention", "1s")
+	path = f.getSegmentPath(positions[0])
+	f.waitForPurge(positions[3])
+	require.NoFileExists(t, path)
+	f.requireFatalError(positions[0], 0, "has expired|no longer has")
+
+	count, err := f.readUntilError("root", positions[3], true, func() { f.runSettings("--archive", "") })
+	require.Equal(t, 1, count)
+	require.ErrorContains(t, err, "has ended")
+	f.requireFatalError(last, 0, "is off")
+	require.Empty(t, listRows(t, f.db, "SHOW BINARY LOG STATUS"))
+	f.Execute(f.db, "INSERT INTO numbers VALUES ()")
+	f.runSettings("--archive", f.archive)
+	require.NotEqual(t, last.gtids[:36], f.insertInSegments(1)[1].gtids[:36])
+	f.requireFatalError(last, 0, "load a new dump")
+}
+
+func TestFeedWaitsForUnwritableArchive(t *testing.T) {
+	t.Parallel()
+	f := startSmallFixture(t)
+	f.createShop()
+	f.readStatus(f.db)
+	f.Collectors[0].Kill()
+	require.NoError(t, os.Rename(f.archive, f.archive+".saved"))
+	require.NoError(t, os.WriteFile(f.archive, nil, 0o600))
+	f.Restart(f.Collectors[0])
+	load := f.startLoad()
+	load.waitForCommits(t, 50)
+	load.stop()
+	f.Execute(f.db, "CREATE TABLE dropped (id INT PRIMARY KEY)", "DROP TABLE dropped")
+	waitForReport := func(text string) {
+		clustertest.WaitUntil(t, waitTimeout, func() error {
+			if output, _ := clustertest.RunCommand(t, "status", "--dir", f.Directory); !strings.Contains(output, text) {
+				return errors.New(output)
+			}
+			return nil
+		})
+	}
+	waitForReport("not a directory")
+	require.NoError(t, os.Remove(f.archive))
+	waitForReport("lacks its last segment")
+	f.Collectors[0].Kill()
+	require.NoError(t, errors.Join(os.RemoveAll(f.archive), os.Rename(f.archive+".saved", f.archive)))
+	f.Restart(f.Collectors[0])
+	consumer := newShopConsumer()
+	require.NoError(t, consumer.consumeUntil(f, f.readStatus(f.db)))
+	consumer.requireEqualTables(t, f)
+}
+
+func TestFeedRequiresReplicationPrivileges(t *testing.T) {
+	t.Parallel()
+	f := startSmallFixture(t)
+	f.Execute(f.db, "CREATE USER reader", "GRANT SELECT ON *.* TO reader")
+	position, reader := f.readStatus(f.db), testmysql.Open(t, fmt.Sprintf("reader@tcp(%s)/", f.Routers[0].Address))
+	_, err := f.readUntilError("reader", position, true, nil)
+	require.ErrorContains(t, err, "REPLICATION SLAVE")
+	_, err = reader.Exec("SHOW BINARY LOG STATUS")
+	require.ErrorContains(t, err, "REPLICATION CLIENT")
+
+	f.Execute(f.db, "GRANT REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO reader")
+	require.Equal(t, position, f.readStatus(reader))
+	isRevoked := false
+	_, err = f.readUntilError("reader", position, true, func() {
+		f.Execute(f.db, "REVOKE REPLICATION SLAVE ON *.* FROM reader")
+		isRevoked = true
+	})
+	require.True(t, isRevoked, "%v", err)
+	require.ErrorContains(t, err, "REPLICATION SLAVE")
+}

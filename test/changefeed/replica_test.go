@@ -1,0 +1,95 @@
+package changefeed
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
+)
+
+// columnValues has a type and its values in each line.
+var columnValues = [][]string{
+	{"TINYINT", "-128", "127"}, {"TINYINT UNSIGNED", "255"}, {"SMALLINT", "-32768"}, {"MEDIUMINT", "-8388608", "8388607"},
+	{"MEDIUMINT UNSIGNED", "16777215"}, {"INT", "-1"}, {"BIGINT", "-9223372036854775808"}, {"BIGINT UNSIGNED", "18446744073709551615"}, {"BOOLEAN", "TRUE"},
+	{"DECIMAL(12,2)", "-0.01", "9999999999.99", "0"}, {"DECIMAL(5,5)", "-0.12345", "0.00001"}, {"DECIMAL(9,0)", "-999999999", "1"}, {"DECIMAL(18,9) UNSIGNED", "1.000000001"},
+	{"DECIMAL(65,30)", "-12345678901234567890123456789012345.123456789012345678901234567891", "7"},
+	{"FLOAT", "1.5", "-3e38"}, {"DOUBLE", "0.1", "-1.7e308"},
+	{"CHAR(3)", "'äb'", "''"}, {"CHAR(255)", "REPEAT('😀', 255)"}, {"CHAR(100) CHARACTER SET utf8mb3", "'é'"}, {"CHAR(4) CHARACTER SET latin1", "'€é'"},
+	{"VARCHAR(63)", "'a '"}, {"VARCHAR(64) COLLATE utf8mb4_0900_bin", "REPEAT('😀', 64)"}, {"VARCHAR(255) CHARACTER SET latin1", "REPEAT('ÿ', 255)"},
+	{"BINARY(4)", "X'01'", "''"}, {"VARBINARY(300)", "X'00FF00'"}, {"TINYTEXT", "'t'"}, {"TEXT", "REPEAT('x', 300)"}, {"TEXT CHARACTER SET latin1", "'ß'"},
+	{"MEDIUMTEXT", "REPEAT('y', 70000)"}, {"LONGTEXT", "'l'"}, {"TINYBLOB", "X'00'"}, {"BLOB", "''"}, {"LONGBLOB", "REPEAT(X'FE', 70000)"},
+	{"ENUM('a','ü')", "'ü'", "'a'"}, {"ENUM('é','b') CHARACTER SET latin1", "'é'"},
+	{"DATE", "'1000-01-01'", "'9999-12-31'"}, {"DATETIME", "'1000-01-01 01:02:03'", "'9999-12-31 23:59:59'"}, {"DATETIME(1)", "'1969-12-31 23:59:59.9'"},
+	{"DATETIME(3)", "'2024-02-29 12:00:00.012'"}, {"DATETIME(6)", "'2024-02-29 12:00:00.999999'"},
+	{"TIMESTAMP NULL", "'1970-01-01 00:00:01'"}, {"TIMESTAMP(4) NULL", "'2038-01-19 03:14:07.9999'"},
+	{"TIME", "'-838:59:59'", "'838:59:59'"}, {"TIME(2)", "'-00:00:00.01'", "'-01:02:03.5'", "'1:2:3.45'"}, {"TIME(4)", "'-00:00:01.0001'"}, {"TIME(6)", "'-100:00:00.000001'"},
+	{
+		"JSON", `'{"b": [1, -70000, 5000000000, 18446744073709551615, 1.5, 1e100, null, true, false, "é\\n"], "aa": {}, "": []}'`, "'null'", `'"text"'`, "'3'",
+		"JSON_ARRAY(19.90, -0.5, CAST(1 AS UNSIGNED), DATE '2024-01-02', TIME '-100:02:03.5', TIMESTAMP '2024-01-02 03:04:05.6', REPEAT('z', 70000))",
+	},
+}
+
+func listTypeStatements() []string {
+	var columns []string
+	for index, values := range columnValues {
+		columns = append(columns, fmt.Sprintf("c%d %s", index, values[0]))
+	}
+	statements := []string{"CREATE TABLE types (id INT PRIMARY KEY, " + strings.Join(columns, ", ") + ")"}
+	for id := 1; id <= 6; id++ {
+		row := []string{fmt.Sprint(id)}
+		for _, values := range columnValues {
+			row = append(row, append(values, "NULL")[min(id, len(values))])
+		}
+		statements = append(statements, "INSERT INTO types VALUES ("+strings.Join(row, ", ")+")")
+	}
+	// The second copies have every value in an old image too.
+	return append(statements, "CREATE TABLE copies LIKE types", "INSERT INTO copies SELECT * FROM types", "UPDATE copies SET c5 = 7", "DELETE FROM copies WHERE id = 2")
+}
+
+// schemaSteps are each followed by a comparison.
+var schemaSteps = [][]string{
+	{
+		"CREATE TABLE people (id INT PRIMARY KEY, name VARCHAR(10) NOT NULL, level INT, extra INT, UNIQUE KEY by_name (name)) COMMENT 'it''s'",
+		"INSERT INTO people VALUES (1, 'a', 1, NULL), (2, 'b', 2, NULL), (3, 'c', 3, NULL)",
+		"BEGIN", "UPDATE people SET name = 't' WHERE id = 1", "UPDATE people SET name = 'A' WHERE id = 2", "UPDATE people SET name = 'B' WHERE id = 1", "COMMIT",
+		"BEGIN", "DELETE FROM people WHERE id = 3", "INSERT INTO people VALUES (0, 'c', 4, NULL)", "COMMIT",
+		"UPDATE people SET id = 9 WHERE id = 2", "REPLACE INTO people VALUES (5, 'b', 5, NULL)", "UPDATE people SET level = level",
+		"BEGIN", "INSERT INTO people VALUES (7, 'x', 0, NULL)", "UPDATE people SET level = 8 WHERE id = 7", "INSERT INTO people VALUES (8, 'y', 0, NULL)", "DELETE FROM people WHERE id = 8", "COMMIT",
+		"CREATE TABLE notes (text VARCHAR(10), count INT)", "INSERT INTO notes VALUES ('a', 1), ('a', 1), (NULL, 2)", "DELETE FROM notes WHERE text = 'a' LIMIT 1", "UPDATE notes SET count = 3",
+	},
+	{
+		"ALTER TABLE people ADD COLUMN score INT NOT NULL DEFAULT 5 AFTER id, ADD COLUMN created DATETIME(6) NOT NULL DEFAULT CURRENT_TIMESTAMP(6), ADD KEY by_score (id, score)",
+		"ALTER TABLE people ADD COLUMN zero DECIMAL(4,1) NOT NULL FIRST", "UPDATE people SET score = score + 1 WHERE id = 5", "ALTER TABLE notes ADD COLUMN tag TEXT DEFAULT 'n'",
+	},
+	{"ALTER TABLE people DROP COLUMN level, MODIFY name VARCHAR(100) NOT NULL COMMENT 'wide', MODIFY extra DATE", "UPDATE people SET name = REPEAT('n', 100), extra = '2020-01-01' WHERE id = 5"},
+	{"ALTER TABLE people DROP INDEX by_name", "ALTER TABLE people RENAME COLUMN id TO person, RENAME INDEX by_score TO scores, COMMENT 'new'", "INSERT INTO people (zero, person, name) VALUES (1, 20, 'c')"},
+	{"CREATE UNIQUE INDEX by_created ON people (created, name)", "ALTER TABLE people MODIFY score BIGINT NOT NULL FIRST", "UPDATE people SET score = 5000000000"},
+	{"CREATE DATABASE `other db`", "RENAME TABLE people TO `other db`.`a.b`", "ALTER TABLE notes RENAME TO people", "INSERT INTO people (text) VALUES ('new')", "DELETE FROM `other db`.`a.b` WHERE person = 20"},
+	{"TRUNCATE people", "INSERT INTO people (count) VALUES (1)", "CREATE TABLE counted (id INT AUTO_INCREMENT PRIMARY KEY, amount INT UNSIGNED CHECK (amount >= 0))", "INSERT INTO counted (amount) VALUES (1), (2)"},
+	{"ALTER TABLE counted RENAME COLUMN amount TO total", "UPDATE counted SET total = 3", "INSERT INTO copies (id) VALUES (10)", "DROP TABLE copies", "DROP DATABASE `other db`"},
+}
+
+func TestMySQLReplicaFollowsAllTypesAndSchemaChanges(t *testing.T) {
+	t.Parallel()
+	f, r := startSmallFixture(t), startReplica(t)
+	f.db.SetMaxOpenConns(1)
+	r.follow(f, 0, "SOURCE_AUTO_POSITION=1")
+	for _, statements := range append([][]string{listTypeStatements()}, schemaSteps...) {
+		f.Execute(f.db, statements...)
+		r.waitForGTIDs(f.readStatus(f.db).gtids)
+		r.requireEqualTables(f)
+	}
+
+	// mysqlbinlog prints statements that rebuild the same tables.
+	host, port := f.getHostAndPort(0)
+	firstFile := regexp.MustCompile(`\d+$`).ReplaceAllString(f.readStatus(f.db).file, "000001")
+	script := runClient(t, "mysqlbinlog", nil, "--host", host, "--port", port, "--read-from-remote-server", "--to-last-log", "--verify-binlog-checksum", "--verbose", firstFile)
+	require.Contains(t, string(script), "### UPDATE `shop`.`copies`")
+	testmysql.Execute(t, r.DB, "STOP REPLICA", "DROP DATABASE shop", "RESET BINARY LOGS AND GTIDS")
+	runClient(t, "mysql", script, "--socket", r.socket, "--binary-mode")
+	r.requireEqualTables(f)
+}
