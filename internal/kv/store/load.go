@@ -29,9 +29,6 @@ func (r *replica) recordWrite(request *protocol.WriteRequest, byteCount int) {
 // recordRead counts a request that spans a whole first-column value as a scan, since
 // every piece of that value receives it.
 func (r *replica) recordRead(request *protocol.ReadRequest, scannedKeyCount, byteCount int) {
-	if request.ChangeQuery != nil { // The feed reads every partition, so the planner must not follow it.
-		return
-	}
 	if request.Scan == nil {
 		r.getTracker().Record(request.Key, false, byteCount)
 	} else if prefix, columnCount := getScanPrefix(r.getPartition().Layout, request); columnCount > 1 {

@@ -223,7 +223,7 @@ func (q *read) reply(response *protocol.ReadResponse) {
 	if r := q.replica; r != nil {
 		q.release()
 		byteCount := response.SizeVT()
-		if q.request.Pin == nil && q.request.TableLock == nil { // Their key is the partition's start, which must not become a hot value.
+		if q.request.Pin == nil && q.request.TableLock == nil && q.request.ChangeQuery == nil { // Their key is the partition's start, which must not become a hot value.
 			r.recordRead(&q.request, q.scannedKeyCount, byteCount)
 		}
 		q.recordReplySize(byteCount)
