@@ -188,7 +188,7 @@ func (v viewReader) readChunk(ctx context.Context, request *protocol.SnapshotReq
 		}
 	}
 	if request.AcceptsCompression {
-		reply.encoded = s2.Encode(reply.encoded[:cap(reply.encoded)], reply.rows)
+		reply.encoded = s2.Encode(reply.encoded[:cap(reply.encoded)], reply.rows) //nolint:staticcheck // S2 is part of the protocol.
 		reply.CompressedRows = reply.encoded
 		return nil
 	}
