@@ -63,6 +63,8 @@ type cluster struct {
 	commits                      *commitMonitor // Nil in a run that measures its heap.
 	// counts tallies what happened, so that tests can require that it did.
 	counts map[string]int
+	// hadWrongClock is set once timestamps need not match the simulated time.
+	hadWrongClock bool
 	// intercept, if set, may take frames off the network.
 	intercept  simnet.Interceptor
 	isLost     func(simnet.Frame) bool // See dropPackets.

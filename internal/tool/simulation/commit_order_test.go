@@ -93,7 +93,7 @@ func (w *commitOrderWorkload) verify(r *router) {
 			failf("no store has applied the write of key %x that was acknowledged at %s", write.key, formatTime(write.end))
 		}
 		write.timestamp = timestamps[index]
-		if wallTime := write.timestamp.ToTime(); r.cluster.counts["fault-clock-jump"] == 0 && (wallTime.Before(write.start) || wallTime.After(write.end)) {
+		if wallTime := write.timestamp.ToTime(); !r.cluster.hadWrongClock && (wallTime.Before(write.start) || wallTime.After(write.end)) {
 			failf("a write from %s to %s has the timestamp %s", formatTime(write.start), formatTime(write.end), formatTime(wallTime))
 		}
 	}
@@ -132,7 +132,7 @@ func TestBarrierOrdersWritesThatExchangeNoClock(t *testing.T) {
 		for _, n := range s.stores[:3] {
 			n.clockOffset = 200 * time.Millisecond
 		}
-		s.counts["fault-clock-jump"]++
+		s.hadWrongClock = true
 		s.intercept = func(frame simnet.Frame) bool {
 			isDelayed := frame.Method == protocol.MethodBarrierRound && frame.To == "store4"
 			if isDelayed {

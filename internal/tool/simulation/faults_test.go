@@ -203,7 +203,7 @@ func (j *injector) jumpClock() {
 	n := chooseOne(j.listNodes()...)
 	offset := chooseOne[time.Duration](-1, 1) * rand.N(chooseOne(time.Second, time.Minute, 48*time.Hour))
 	logf("move the clock of %s by %v", n.name, offset)
-	n.clockOffset += offset
+	n.clockOffset, j.hadWrongClock = n.clockOffset+offset, true
 	sleepDuringFault()
 	logf("move the clock of %s back", n.name)
 	n.clockOffset -= offset
