@@ -24,6 +24,10 @@ Stores keep no old schemas. A read first goes with the ordinary version check. O
 a proof that no partition had a newer one at the timestamp: the versions that the rounds reported, or a catalog read after the barrier. Without the proof, a router
 with a stale catalog could read an index that writes no longer maintained. Asking the controller before each `READ ONLY` transaction would have put it on the data path.
 
+Those two proofs were not enough. Beside a `TRUNCATE` every 100 ms, 23 of 299 snapshots failed at their first read: a fence reaches the partitions before the catalog changes,
+and the catalog read after a barrier could be later than the next change. So the catalog that confirms a transaction's start is a proof too. A snapshot that
+starts while a key is widened or a global index is replaced also waited in vain for the final definition; it now reads with the one that it has.
+
 A dump also needs the list of tables. A catalog version that is current before and after the instant is that list. Without the controller it is unknown, so
 listing tables fails.
 

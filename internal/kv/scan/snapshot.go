@@ -9,6 +9,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
@@ -32,6 +33,14 @@ type Snapshot struct {
 	Release func()
 
 	missedKey atomic.Pointer[[]byte] // The seller's prefix of a read outside the spans.
+	// laterCatalog, if set, was current after the snapshot's instant. So no write before it has used a newer version of its
+	// tables, even if a schema change had already reached their partitions.
+	laterCatalog *catalog.Snapshot
+}
+
+// isInLaterCatalog accepts a nil s.
+func (s *Snapshot) isInLaterCatalog(table *protocol.Table) bool {
+	return s != nil && s.laterCatalog != nil && HasTableVersion(s.laterCatalog, table)
 }
 
 type snapshotKey struct{}

@@ -236,7 +236,8 @@ func (s *timestampSource) read(op kvclient.Operation, schema *rowcodec.Schema, r
 		request.ReadTable = encoded.([]byte)
 	}
 	err := s.client.SendRead(op, schema, request, response)
-	if errors.Is(err, kvclient.ErrStaleSchema) && request.ReadTable == nil && s.wasCurrent(op.Ctx, schema.Table) {
+	if errors.Is(err, kvclient.ErrStaleSchema) && request.ReadTable == nil &&
+		(FindSnapshot(op.Ctx).isInLaterCatalog(schema.Table) || s.wasCurrent(op.Ctx, schema.Table)) {
 		if request.ReadTable, err = schema.Table.MarshalVT(); err != nil {
 			return err
 		}

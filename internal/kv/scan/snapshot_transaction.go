@@ -37,6 +37,11 @@ func (s *TransactionSnapshot) Fix(taken *Snapshot, known *catalog.Snapshot) {
 	s.current, s.catalog, s.isFixed = taken, known, true
 }
 
+// SetLaterCatalog follows Fix, with a catalog that the controller has confirmed since.
+func (s *TransactionSnapshot) SetLaterCatalog(later *catalog.Snapshot) {
+	s.current.laterCatalog = later
+}
+
 // GetCatalog returns the catalog of the snapshot, or nil if there is none.
 func (s *TransactionSnapshot) GetCatalog() *catalog.Snapshot { return s.catalog }
 

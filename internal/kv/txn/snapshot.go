@@ -25,6 +25,9 @@ func (t *Transaction) TakeSnapshot(ctx context.Context, known *catalog.Snapshot)
 	return err
 }
 
+// SetLaterCatalog follows a successful TakeSnapshot, with a catalog that the controller has confirmed since.
+func (t *Transaction) SetLaterCatalog(later *catalog.Snapshot) { t.snapshot.SetLaterCatalog(later) }
+
 // GetSnapshotCatalog returns the catalog of the snapshot that the next query of t reads, or nil. t may be nil.
 func (t *Transaction) GetSnapshotCatalog() *catalog.Snapshot {
 	if !t.CanReadSnapshot() {

@@ -362,6 +362,7 @@ func (x *execution) newStatement() *query.Statement {
 			ParameterTypes: x.parameterTypes, MaxGroupBytes: int(x.systemVariables["group_concat_max_len"].Uint()),
 		},
 		Tables: x, AutoIncrement: x.engine, Client: x.engine.kv, Transaction: x.transaction,
+		HasSnapshotCatalog:   x.usesSnapshotCatalog && x.hasConsistentSnapshot() && x.isSnapshotCatalogConfirmed,
 		RequiresFullGrouping: x.settings.requiresFullGrouping,
 		KeepsZeroID:          x.settings.keepsZeroID, MaxRecursionDepth: int(x.getNumericVariable("cte_max_recursion_depth")),
 	}

@@ -24,6 +24,8 @@ func (x *execution) takeConsistentSnapshot() error {
 		if x.isSnapshotCatalogConfirmed = isCurrent && isUnchanged; isUnchanged || attemptCount == maxSnapshotAttempts {
 			if err != nil {
 				return err
+			} else if isCurrent {
+				x.transaction.SetLaterCatalog(later)
 			}
 			return x.verifyOwnerLocks(isCurrent)
 		}

@@ -4,9 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/backfill"
 )
 
 func (c *client) mustRunAll(statements ...string) {
@@ -20,6 +23,7 @@ func TestSnapshotTransactions(t *testing.T) {
 	f := startFixture(t)
 	for name, test := range map[string]func(c, other *client){
 		"changes": checkSnapshotsIgnoreChanges, "widening": checkReadOnlyWidening, "writes": checkWritesAfterSnapshot,
+		"fence": checkSnapshotDuringFence,
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := f.connectToNewDatabase(t, "snapshot_"+name)
@@ -64,6 +68,16 @@ func checkSnapshotsIgnoreChanges(c, other *client) {
 			session.mustRun("COMMIT")
 		}
 	}
+}
+
+// A schema change reaches the partitions before the catalog.
+func checkSnapshotDuringFence(c, other *client) {
+	c.createBalances()
+	table := c.engine.watcher.Get().GetTable(c.database, "t").Table
+	require.NoError(c.t, backfill.NewRunner(other.engine.kv.Client, nil).DropTable(c.t.Context(), table))
+	c.mustRun("START TRANSACTION WITH CONSISTENT SNAPSHOT")
+	c.expect("SELECT SUM(n) FROM t", "100")
+	c.mustRun("COMMIT")
 }
 
 func checkReadOnlyWidening(c, other *client) {

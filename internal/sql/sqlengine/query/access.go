@@ -102,6 +102,9 @@ func (t *table) chooseIndex(conditions []*scalar.Expression, alternatives []alte
 	var paths []*accessPath
 	matchingRowCount := math.Inf(1)
 	for _, index := range t.listIndexes() {
+		if !index.Public && t.hasFixedDefinition() {
+			continue
+		}
 		// Hashing scatters a range of a global index's first column, so the table is as fast to scan.
 		if index.Global != nil && slices.ContainsFunc(alternatives, func(current alternative) bool {
 			return len(current.listFixedValues(t.schema, index.Columns[:1])) == 0

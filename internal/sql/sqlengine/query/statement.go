@@ -75,6 +75,8 @@ type Statement struct {
 	SkipsValidation bool
 	// Parsed, if set, limits the validation of a query to the columns that it can read.
 	Parsed *syntax.Statement
+	// HasSnapshotCatalog says that the definitions are those at the instant of the transaction's snapshot.
+	HasSnapshotCatalog bool
 	// IsAutocommit lets a write that reads nothing bypass Transaction.
 	IsAutocommit bool
 	// KeepsZeroID is the NO_AUTO_VALUE_ON_ZERO mode.

@@ -26,11 +26,14 @@ func buildProbeKey(schema *rowcodec.Schema) []byte {
 	return binary.BigEndian.AppendUint32(key, schema.Table.Id)
 }
 
+// hasFixedDefinition reports whether the statement reads a snapshot whose definition of t cannot be outdated. Waiting for a later one would never end.
+func (t *table) hasFixedDefinition() bool { return t.HasSnapshotCatalog && !t.IsLocking }
+
 // confirmVersion stands in for the reads of the keys that the types of their columns exclude.
 func (t *table) confirmVersion() error {
 	if t.binding.isTemplate() {
 		return scalar.ErrNoTemplate
-	} else if t.isVersionConfirmed || t.isExplained {
+	} else if t.isVersionConfirmed || t.isExplained || t.hasFixedDefinition() {
 		return nil
 	} else if t.schema.Table.IsWideningKey { // The statement waits for the final definition.
 		return fmt.Errorf("a key of table '%s' is being widened: %w", t.schema.Table.Name, kvclient.ErrStaleSchema)
