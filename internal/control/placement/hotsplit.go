@@ -12,7 +12,7 @@ import (
 const (
 	// confirmationTime makes a split wait for one more report of a surge. The other
 	// stores report meanwhile, which shows whether the whole cluster's load has risen.
-	confirmationTime = 70 * time.Millisecond
+	confirmationTime = 30 * time.Millisecond
 	// pieceFraction of the mean store load is the target for the leader of a piece.
 	pieceFraction = 0.15
 	// A surge is cut for the load that its slope gives after stepDuration, but for at most

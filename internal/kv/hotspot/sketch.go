@@ -80,3 +80,21 @@ func (s *sketch) endInterval(decayFactor float64) {
 		c.recent, c.average = weights{}, c.recent.add(c.average.scale(decayFactor))
 	}
 }
+
+// valueRise is a prefix's load units in the current interval, and the most that its load can have been before.
+type valueRise struct {
+	unitCount, averageLoad float64
+}
+
+// findLargestRise returns the prefix that most exceeds its average in the current interval, which has
+// lasted seconds. The earlier intervals have lasted averageSeconds.
+func (s *sketch) findLargestRise(seconds, averageSeconds float64) (largest valueRise) {
+	for index := range s.counters {
+		c := &s.counters[index]
+		rise := valueRise{c.recent.total, c.earlierMaxWeight / averageSeconds}
+		if rise.unitCount-rise.averageLoad*seconds > largest.unitCount-largest.averageLoad*seconds {
+			largest = rise
+		}
+	}
+	return largest
+}

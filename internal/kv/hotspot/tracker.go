@@ -26,14 +26,17 @@ const (
 	decayTime = time.Second
 	// usualInterval is the time between reports, and the assumed age of a tracker at its first.
 	usualInterval = 250 * time.Millisecond
-	// minSeconds keeps a very short interval from turning a few requests into a high rate.
-	minSeconds = 0.05
+	// MinInterval is the length of an interval during a surge. A shorter one would turn a few requests into a high rate.
+	MinInterval = 35 * time.Millisecond
+	minSeconds  = float64(MinInterval) / float64(time.Second)
+	// fullUnitCountGrowth spaces the clock readings of an interval that is full before MinInterval.
+	fullUnitCountGrowth = 1.0 / 16
 	// minAge applies to the first report, since a new leader starts with a backlog of requests.
 	minAge = 200 * time.Millisecond
 	// idleLoad is the load below which a partition reports nothing.
 	idleLoad = 0.2
-	// The sampling period doubles after each samplesPerPeriod samples since the
-	// last report, so the sample count grows with the logarithm of the rate.
+	// The sampling period doubles after each samplesPerPeriod samples in an
+	// interval, so the sample count grows with the logarithm of the rate.
 	samplesPerPeriod = 128
 	// A prefix is reported if it has minHotShare of the partition's load and
 	// minHotLoad load units per second.
@@ -75,20 +78,23 @@ type Tracker struct {
 
 	// mu guards the fields below.
 	mu sync.Mutex
-	// recent covers the time since the last report, and average the time before it.
+	// recent covers the current interval, and average the time before it.
 	recent, average counts
-	lastReportTime  time.Time
+	intervalStart   time.Time
 	age             time.Duration
-	// requestCount is the number of requests since the last report.
+	// requestCount is the number of requests in the current interval.
 	requestCount uint64
 	randomState  uint64
 	// sketches is nil unless the last report had enough load for a hot prefix
 	// or enough requests arrived since.
 	sketches []sketch
 	surges   surgeDetector
-	// alarm, if not nil, is notified once recent has alarmUnitCount.
-	alarm          chan struct{}
-	alarmUnitCount float64
+	// slope is the result of surges.addInterval for the last interval.
+	slope float64
+	// If alarm is not nil, requests end the interval once recent has fullUnitCount. So intervals get
+	// shorter as the load rises, without a timer, and without a clock reading for most requests.
+	alarm         chan struct{}
+	fullUnitCount float64
 }
 
 // NewTracker returns an idle tracker for keys with the given layout.
@@ -142,14 +148,18 @@ func (t *Tracker) RecordBatchedRows(mutations []*protocol.Mutation) {
 
 func (t *Tracker) addRequest(key []byte, weight weights) {
 	t.requestCount++
-	if t.recent.unitCount += weight.total; t.alarm != nil && t.recent.unitCount >= t.alarmUnitCount {
-		wait.Notify(t.alarm)
-		t.alarm = nil
-	}
+	t.recent.unitCount += weight.total
 	// A random choice, unlike every nth request, has no bias on periodic traffic.
 	t.randomState = t.randomState*6364136223846793005 + 1442695040888963407
 	if shift := bits.Len64(t.requestCount / samplesPerPeriod / 2); t.randomState>>(64-shift) == 0 {
 		t.addSample(key, weight.scale(float64(uint64(1)<<shift)))
+	}
+	if t.alarm != nil && t.recent.unitCount >= t.fullUnitCount {
+		if !t.endInterval(time.Now()) {
+			t.fullUnitCount = t.recent.unitCount * (1 + fullUnitCountGrowth)
+		} else if t.slope > 0 {
+			wait.Notify(t.alarm)
+		}
 	}
 }
 
@@ -170,15 +180,12 @@ func (t *Tracker) addSample(key []byte, weight weights) {
 	}
 }
 
-// NotifyOnSurge makes the tracker notify alarm once, without blocking, as soon as an early
-// report could start or confirm a surge. Call it after each Report.
+// NotifyOnSurge makes the tracker notify alarm, without blocking, after each interval of a surge.
+// The tracker then reads the clock, so Report must get the current time.
 func (t *Tracker) NotifyOnSurge(alarm chan struct{}) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.alarm, t.alarmUnitCount = alarm, 0
-	if t.surges.elevatedSeconds == 0 {
-		t.alarmUnitCount = t.surges.getElevatedUnitCount(usualInterval.Seconds())
-	}
+	t.alarm = alarm
 }
 
 // Report returns the current load, or nil if the partition is idle or the tracker is new. The first
@@ -187,7 +194,7 @@ func (t *Tracker) NotifyOnSurge(alarm chan struct{}) {
 func (t *Tracker) Report(now time.Time) *protocol.PartitionLoad {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	slope := t.endInterval(now)
+	t.endInterval(now)
 	average, seconds := &t.average, max(t.average.seconds, minSeconds)
 	totalLoad := average.unitCount / seconds
 	if totalLoad < minHotLoad/4.0 {
@@ -204,32 +211,37 @@ func (t *Tracker) Report(now time.Time) *protocol.PartitionLoad {
 		ScansPerSecond:       average.scanCount / seconds,
 		ScanLoad:             average.scanUnitCount / seconds,
 		BatchedRowsPerSecond: average.batchedRowCount / seconds,
-		GrowthPerSecond:      slope / totalLoad,
+		GrowthPerSecond:      t.slope / totalLoad,
 		HotPrefixes:          t.listHotPrefixes(seconds, max(minHotLoad, minHotShare*totalLoad)),
 	}
 }
 
-// endInterval folds the recent requests into the averages. It returns the slope of a surge.
-func (t *Tracker) endInterval(now time.Time) (slope float64) {
+// endInterval folds the recent requests into the averages. It does nothing, and returns false, before MinInterval.
+func (t *Tracker) endInterval(now time.Time) (hasEnded bool) {
 	interval := usualInterval
-	if !t.lastReportTime.IsZero() {
-		interval = max(0, now.Sub(t.lastReportTime))
+	if !t.intervalStart.IsZero() {
+		if interval = now.Sub(t.intervalStart); interval < MinInterval {
+			return false
+		}
 	} else if t.requestCount == 0 {
 		interval = 0
 	}
 	t.recent.seconds, t.age = interval.Seconds(), t.age+interval
 	decayFactor := math.Exp(-float64(interval) / float64(decayTime))
-	if t.recent.seconds >= minSeconds {
-		if slope = t.surges.addInterval(t.recent.unitCount, t.recent.seconds, decayFactor); slope > 0 {
-			decayFactor = 0
-		}
+	var value valueRise
+	if t.sketches != nil {
+		value = t.sketches[0].findLargestRise(t.recent.seconds, max(t.average.seconds, minSeconds))
+	}
+	if t.slope = t.surges.addInterval(t.recent.unitCount, t.recent.seconds, decayFactor, value); t.slope > 0 {
+		decayFactor = 0
 	}
 	t.average = t.recent.addDecayed(t.average, decayFactor)
-	t.recent, t.requestCount, t.lastReportTime = counts{}, 0, now
+	t.recent, t.requestCount, t.intervalStart = counts{}, 0, now
+	t.fullUnitCount = getElevatedUnitCount(t.surges.getAverageLoad(), minSeconds)
 	for index := range t.sketches {
 		t.sketches[index].endInterval(decayFactor)
 	}
-	return slope
+	return true
 }
 
 // listHotPrefixes returns the prefixes that certainly have minLoad, the shortest

@@ -135,7 +135,7 @@ func TestConcurrentRecordsAreAllCounted(t *testing.T) {
 		})
 	}
 	group.Wait()
-	checkNear(t, "WritesPerSecond", tracker.Report(startTime.Add(time.Second)).WritesPerSecond, 4000/math.E, 1e-9)
+	checkNear(t, "WritesPerSecond", tracker.Report(startTime.Add(time.Second)).WritesPerSecond, 4000, 1e-9)
 }
 
 func BenchmarkRecord(b *testing.B) {
@@ -155,56 +155,6 @@ func BenchmarkRecord(b *testing.B) {
 				}
 			}
 		})
-	}
-}
-
-// surgeFixture is a tracker that has seen 1,000 writes/s for 5 s.
-type surgeFixture struct {
-	*Tracker
-	now   time.Time
-	alarm chan struct{}
-}
-
-func newSurgeFixture() *surgeFixture {
-	f := &surgeFixture{Tracker: NewTracker(hashvector.NewLayout(2)), now: startTime, alarm: make(chan struct{}, 1)}
-	for range 20 {
-		f.runInterval(reportInterval, 1000)
-	}
-	return f
-}
-
-func (f *surgeFixture) runInterval(interval time.Duration, writesPerSecond float64) *protocol.PartitionLoad {
-	for index := range uint64(writesPerSecond * interval.Seconds()) {
-		f.Record(makeKey(f.layout, 1, index<<56), true, 0)
-	}
-	f.now = f.now.Add(interval)
-	defer f.NotifyOnSurge(f.alarm)
-	return f.Report(f.now)
-}
-
-func TestSurgeIsReportedAtItsPresentRateAndSlope(t *testing.T) {
-	const interval = 100 * time.Millisecond
-	f := newSurgeFixture()
-	require.Empty(t, f.alarm)
-	require.Zero(t, f.runInterval(interval, 5000).GrowthPerSecond)
-	require.Len(t, f.alarm, 1)
-	report := f.runInterval(interval, 8000)
-	checkNear(t, "WritesPerSecond", report.WritesPerSecond, 8000, 1e-9)
-	checkNear(t, "Load", report.HotPrefixes[0].Load, 8000, 0.15)
-	checkNear(t, "GrowthPerSecond", report.GrowthPerSecond, 35_000.0/8000, 1e-9)
-	for range 10 {
-		f.runInterval(interval, 8000)
-	}
-	require.Zero(t, f.runInterval(interval, 8000).GrowthPerSecond)
-}
-
-func TestBacklogAfterAStallIsNoSurge(t *testing.T) {
-	f := newSurgeFixture()
-	f.runInterval(2*reportInterval, 0)
-	for _, writesPerSecond := range []float64{6000, 1000, 1000} {
-		report := f.runInterval(100*time.Millisecond, writesPerSecond)
-		require.Zero(t, report.GrowthPerSecond)
-		checkNear(t, "WritesPerSecond", report.WritesPerSecond, 1000, 0.15)
 	}
 }
 

@@ -15,8 +15,8 @@ import (
 
 const (
 	busyHeartbeatInterval = 250 * time.Millisecond
-	// surgeHeartbeatInterval applies while the load of any partition surges.
-	surgeHeartbeatInterval = 80 * time.Millisecond
+	// surgeHeartbeatInterval is the least time between reports while the load of any partition surges.
+	surgeHeartbeatInterval = hotspot.MinInterval
 	idleHeartbeatInterval  = time.Second
 	fullReportInterval     = 30 * time.Second
 	heartbeatTimeout       = 3 * time.Second
