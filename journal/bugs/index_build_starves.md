@@ -11,6 +11,8 @@
 - **Result:** Beside updates, inserts and deletes, hot rows, or appends, six local builds took 0.2 to 2.2 s and six global ones 1.0 to 8.2 s.
 - **Not changed:** A purge visits only keys that no new transaction can write. The row checks of `ALTER TABLE` are reads, which ignore locks after their horizon.
 - **Tests:** `TestBackfillFinishesDuringPreparedWrites` in `kvclient`.
-- **Open, `index_build_waits_for_hot_row`:** A local build still needs a moment at which each stored row has no prepared write. `TestBackfillPassesContinuouslyPreparedRow`
-  denies it one; 16 clients on six rows did not. A fragment does not record its table version, so a store cannot tell that an update without an entry maintains the index.
+- **A hot row:** A local build still needed a moment at which each stored row had no prepared write, because a fragment does not record its table version.
   Beside four clients that each kept updating 500 of 6,000 rows, another model measured 42 s for a local build and 78 s for a global one.
+  From cluster version 4 the build first fences the table, as a rename does. Every remaining fragment then maintains the index, and a page passes its rows.
+  It waits only where the fragment changes the key of a missing entry, which one commit ends. `TestBackfillPassesContinuouslyPreparedRow` prepares a write before each step.
+  Those durations were not measured again, and global builds are unchanged.

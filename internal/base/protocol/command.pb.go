@@ -935,8 +935,11 @@ type IndexStep struct {
 	// A backfill's page ends before the first stored row that has a prepared write, unless that is the
 	// request's key, and passes the prepared inserts that maintain the index. It requires cluster version 3.
 	EndsBeforeLock bool `protobuf:"varint,4,opt,name=ends_before_lock,json=endsBeforeLock,proto3" json:"ends_before_lock,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With ends_before_lock: every transaction that was prepared without the index is resolved, so the page also
+	// passes the rows of prepared writes whose entry exists or is not locked. It requires cluster version 4.
+	IsFenced      bool `protobuf:"varint,5,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexStep) Reset() {
@@ -993,6 +996,13 @@ func (x *IndexStep) GetIndexId() uint32 {
 func (x *IndexStep) GetEndsBeforeLock() bool {
 	if x != nil {
 		return x.EndsBeforeLock
+	}
+	return false
+}
+
+func (x *IndexStep) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
 	}
 	return false
 }
@@ -3516,12 +3526,13 @@ const file_command_proto_rawDesc = "" +
 	"\x0fRESOLVE_ABORTED\x10\x05\x12\n" +
 	"\n" +
 	"\x06FORGET\x10\x06\x12\x15\n" +
-	"\x11RESOLVE_AND_FENCE\x10\a\"\x90\x01\n" +
+	"\x11RESOLVE_AND_FENCE\x10\a\"\xad\x01\n" +
 	"\tIndexStep\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12#\n" +
 	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12\x19\n" +
 	"\bindex_id\x18\x03 \x01(\rR\aindexId\x12(\n" +
-	"\x10ends_before_lock\x18\x04 \x01(\bR\x0eendsBeforeLock\"\x81\x01\n" +
+	"\x10ends_before_lock\x18\x04 \x01(\bR\x0eendsBeforeLock\x12\x1b\n" +
+	"\tis_fenced\x18\x05 \x01(\bR\bisFenced\"\x81\x01\n" +
 	"\vHistoryStep\x121\n" +
 	"\x14partition_generation\x18\x01 \x01(\x04R\x13partitionGeneration\x12)\n" +
 	"\x10oldest_timestamp\x18\x02 \x01(\x06R\x0foldestTimestamp\x12\x14\n" +

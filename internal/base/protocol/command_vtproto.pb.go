@@ -276,6 +276,7 @@ func (m *IndexStep) CloneVT() *IndexStep {
 	r.TableVersion = m.TableVersion
 	r.IndexId = m.IndexId
 	r.EndsBeforeLock = m.EndsBeforeLock
+	r.IsFenced = m.IsFenced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1438,6 +1439,9 @@ func (this *IndexStep) EqualVT(that *IndexStep) bool {
 		return false
 	}
 	if this.EndsBeforeLock != that.EndsBeforeLock {
+		return false
+	}
+	if this.IsFenced != that.IsFenced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3455,6 +3459,16 @@ func (m *IndexStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFenced {
+		i--
+		if m.IsFenced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.EndsBeforeLock {
 		i--
@@ -6182,6 +6196,9 @@ func (m *IndexStep) SizeVT() (n int) {
 	if m.EndsBeforeLock {
 		n += 2
 	}
+	if m.IsFenced {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8717,6 +8734,26 @@ func (m *IndexStep) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EndsBeforeLock = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16044,6 +16081,26 @@ func (m *IndexStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EndsBeforeLock = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

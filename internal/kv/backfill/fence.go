@@ -17,6 +17,11 @@ const finalVersion = math.MaxUint64 - 1
 // FenceTable makes every partition refuse the versions of table below its own, and then
 // waits until each transaction that is prepared with one of them is resolved in table.
 func (c *Runner) FenceTable(ctx context.Context, table *protocol.Table) error {
+	return c.fenceTable(ctx, table, true)
+}
+
+// fenceTable returns kvclient.ErrStaleSchema if a partition has a later version, unless acceptsLaterVersion.
+func (c *Runner) fenceTable(ctx context.Context, table *protocol.Table, acceptsLaterVersion bool) error {
 	schema, err := rowcodec.NewSchema(table)
 	if err != nil {
 		return err
@@ -26,7 +31,11 @@ func (c *Runner) FenceTable(ctx context.Context, table *protocol.Table) error {
 	}
 	return c.walkGroup(ctx, table.GroupId, nil, nil, maxParallelSchemaWrites,
 		func(ctx context.Context, start, end []byte) ([]byte, error) {
-			return c.waitForTableLocks(ctx, schema, start, end)
+			resumeKey, err := c.waitForTableLocks(ctx, schema, start, end)
+			if acceptsLaterVersion && errors.Is(err, kvclient.ErrStaleSchema) {
+				return end, nil // A later step has begun, and either follows this wait or repeats it.
+			}
+			return resumeKey, err
 		})
 }
 
@@ -41,8 +50,6 @@ func (c *Runner) waitForTableLocks(ctx context.Context, schema *rowcodec.Schema,
 	switch resumeKey := c.SkipLostPartition(&op, start, err); {
 	case resumeKey != nil:
 		return resumeKey, nil
-	case errors.Is(err, kvclient.ErrStaleSchema):
-		return end, nil // A later step has begun, and either follows this wait or repeats it.
 	case err != nil:
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
 // Limits on one page of a backfill or a purge, which delays other requests.
@@ -21,8 +22,8 @@ const (
 //
 // Invariant: the backfill passes a row only while no prepared transaction
 // writes it. One that was prepared before the index existed has no entry for
-// the index, and would commit a row that the index misses. The only exception
-// is a row that is not stored yet: see checkUnindexedWrites.
+// the index, and would commit a row that the index misses. The exceptions are
+// a row that is not stored yet (see checkUnindexedWrites), and a fenced step (see fillLockedRow).
 func (a *Applier) backfillPage(start []byte, step *protocol.IndexStep) (resumeKey []byte, err error) {
 	schema, err := a.current.state.getSchema(step.TableId, step.TableVersion)
 	if err != nil {
@@ -33,8 +34,38 @@ func (a *Applier) backfillPage(start []byte, step *protocol.IndexStep) (resumeKe
 		return nil, newInvalidRequest("table %d has no secondary index %d", step.TableId, step.IndexId)
 	}
 	return a.visitPage(start, step.TableId, schema.Table.Layout, step, func(key, row []byte) error {
+		if lockErr := a.current.checkLocks(key, writesKey); lockErr != nil && step.EndsBeforeLock {
+			return a.fillLockedRow(step, schema, index, key, row, lockErr)
+		}
 		return a.evaluator.FillIndex(&a.current, schema, index, key, row)
 	})
+}
+
+// lockedRowError ends a page before a row. It wraps the refusal for the row's prepared write.
+type lockedRowError struct{ error }
+
+// fillLockedRow adds the entry of the stored row, although a write of it is prepared, or returns a lockedRowError.
+//
+// After the fence, that write maintains the index. If it keeps the entry's key, the entry is right whatever its
+// outcome. Otherwise it deletes an existing entry, or has locked the key of a missing one, which FillIndex then refuses.
+func (a *Applier) fillLockedRow(step *protocol.IndexStep, schema *rowcodec.Schema, index *rowcodec.Index, key, row []byte, lockErr error) error {
+	if !step.IsFenced {
+		return lockedRowError{lockErr}
+	}
+	values, err := schema.DecodeRow(nil, row)
+	if err != nil {
+		return lockedRowError{lockErr}
+	}
+	entryKey, _ := schema.AppendIndexKey(nil, index, values)
+	existing, err := a.writeSet.get(a.current.state, entryKey)
+	if err != nil || existing != nil && bytes.Equal(existing, schema.GetIndexValue(key)) {
+		return err
+	}
+	// The prepared write, which may be committed already, can remove the cause of any refusal.
+	if err = a.evaluator.FillIndex(&a.current, schema, index, key, row); toRefusal(err) != nil {
+		return lockedRowError{lockErr}
+	}
+	return err
 }
 
 // purgePage deletes one page of the keys of a dropped table or index.
@@ -77,18 +108,15 @@ func (a *Applier) visitPage(
 	}
 	isAtMatch := c.moveToFirst()
 	for byteCount, isFull := 0, false; isAtMatch && !isFull && err == nil; isAtMatch = c.moveToNext() {
-		if backfill.GetEndsBeforeLock() {
-			key := bytes.Clone(c.iterator.Key())
-			if lockErr := a.current.checkLocks(key, writesKey); lockErr != nil {
-				if bytes.Equal(key, start) {
-					err = lockErr
-				}
-				break
-			}
-		}
 		var value []byte
 		if value, err = c.iterator.GetValue(); err == nil {
 			err = visit(bytes.Clone(c.iterator.Key()), value)
+		}
+		if locked, isLocked := errors.AsType[lockedRowError](err); isLocked {
+			if err = nil; bytes.Equal(c.iterator.Key(), start) {
+				err = locked.error
+			}
+			break
 		}
 		byteCount += len(value)
 		isFull = byteCount >= maxStepBytes || c.isBudgetSpent()
@@ -101,9 +129,11 @@ func (a *Applier) visitPage(
 		return nil, err
 	}
 	// A prepared write, which may be committed already, can remove the row that visit has refused.
-	if backfill.GetEndsBeforeLock() {
+	switch {
+	case backfill.GetIsFenced():
+	case backfill.GetEndsBeforeLock():
 		err = cmp.Or(a.current.state.checkUnindexedWrites(selection, backfill.IndexId), err)
-	} else {
+	default:
 		err = cmp.Or(a.current.checkSelectionLocks(selection), err)
 	}
 	if err != nil {

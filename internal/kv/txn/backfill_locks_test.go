@@ -2,17 +2,19 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/backfill"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // maxRotationCount is the number of requests after which a backfill counts as starved.
@@ -87,18 +89,85 @@ func TestBackfillFinishesDuringPreparedWrites(t *testing.T) {
 	})
 }
 
+// prepareWrite prepares a write of row or, if that is nil, a delete, and returns the function that resolves it.
+func (f *shortcutFixture) prepareWrite(id byte, key []byte, row *order) (resolve func(isCommitted bool)) {
+	transaction := &protocol.TransactionRef{Id: bytes.Repeat([]byte{id}, 16), PrimaryKey: f.table.getKey(secondRow), StartedAt: time.Now().UnixNano()}
+	prepare := kvclient.NewStepRequest(protocol.TransactionStep_PREPARE, transaction, key)
+	prepare.Mutations = []*protocol.Mutation{{Kind: kvclient.Delete, TableId: f.table.Table.Id, TableVersion: f.table.Table.Version, Key: key}}
+	if row != nil {
+		prepare.Mutations[0].Kind, prepare.Mutations[0].Row = kvclient.Put, f.encodeRow(*row)
+	}
+	require.Nil(f, f.store.applyWrite(prepare).Failure)
+	return func(isCommitted bool) {
+		action := protocol.TransactionStep_RESOLVE_ABORTED
+		if isCommitted {
+			action = protocol.TransactionStep_RESOLVE_COMMITTED
+		}
+		f.store.applyWrite(kvclient.NewStepRequest(action, transaction, key))
+	}
+}
+
+// Each step of the backfill meets a prepared write of the same row.
 func TestBackfillPassesContinuouslyPreparedRow(t *testing.T) {
 	t.Parallel()
-	knownissue.Expect(t, "index_build_waits_for_hot_row", func() error {
-		f := newShortcutFixture(t)
+	for seed := range uint64(24) {
+		f, random := newShortcutFixture(t), rand.New(rand.NewPCG(seed, 0))
+		setClusterVersion(f.client, clusterversion.V4)
 		f.addAmountIndex(nil)
-		ctx := f.rotatePreparedWrite(firstRow)
-		err := backfill.NewRunner(f.client.Client, nil).BackfillIndex(ctx, f.table.Table, 21, nil, nil)
-		if ctx.Err() != nil {
-			return knownissue.NewViolation("the backfill did not finish in %d requests", maxRotationCount)
+		ctx, cancel := context.WithCancel(f.Context())
+		stored, stepCount, resolve := &firstRow, 0, func() {}
+		f.store.setFaults(func(request *protocol.WriteRequest) writeFault {
+			if request.GetBackfill() == nil {
+				return faultNone
+			}
+			if stepCount++; stepCount > maxRotationCount {
+				cancel()
+			}
+			resolve()
+			// A third of the seeds never change the indexed column, and a third always do.
+			next := new(cmp.Or(stored, &firstRow).withColumn(columnCode, int64(stepCount)))
+			if kind := seed % 3; kind == 1 || kind == 2 && random.IntN(2) == 0 {
+				next = new(next.withColumn(columnAmount, int64(1000+stepCount)))
+			} else if kind == 2 && stored != nil && random.IntN(2) == 0 {
+				next = nil
+			}
+			finish := f.prepareWrite(byte(stepCount), f.table.getKey(firstRow), next)
+			resolve = func() {
+				isCommitted := random.IntN(2) == 0
+				if finish(isCommitted); isCommitted {
+					stored = next
+				}
+			}
+			return faultNone
+		})
+		require.NoError(t, backfill.NewRunner(f.client.Client, nil).BackfillIndex(ctx, f.table.Table, 21, nil, nil), "seed %d", seed)
+		cancel()
+		f.store.setFaults(func(*protocol.WriteRequest) writeFault { return faultNone })
+		f.store.mu.Lock()
+		resolve()
+		f.store.mu.Unlock()
+		expected := []order{siblingRow}
+		if stored != nil {
+			expected = append(expected, *stored)
 		}
-		return err
-	})
+		f.table = newTestTable(20, 3, newAmountIndex(21))
+		require.ElementsMatch(t, expected, f.scanRows(f.client, f.table.newScan(f.table.Indexes[0], firstRow[0])), "seed %d", seed)
+	}
+}
+
+// The fence resolves a committed write that does not maintain the index.
+func TestFencedBackfillIndexesWritePreparedBeforeIndex(t *testing.T) {
+	t.Parallel()
+	f := newShortcutFixture(t)
+	setClusterVersion(f.client, clusterversion.V4)
+	changed := secondRow.withColumn(columnAmount, 77)
+	f.store.abandonWrite(protocol.TransactionStep_COMMIT,
+		f.table.newMutation(kvclient.Put, firstRow), f.table.newMutation(kvclient.Put, changed), f.table.newMutation(kvclient.Insert, absentRow))
+	f.addAmountIndex(nil)
+	require.NoError(t, backfill.NewRunner(f.client.Client, nil).BackfillIndex(f.Context(), f.table.Table, 21, nil, nil))
+	f.table = newTestTable(20, 3, newAmountIndex(21))
+	require.ElementsMatch(t, []order{changed, absentRow}, f.scanRows(f.client, f.table.newScan(f.table.Indexes[0], absentRow[0])))
+	require.Equal(t, []order{changed}, f.scanRows(f.client, f.table.newScan(f.table.Indexes[0], changed[0], 77)))
 }
 
 // NewIndexBuilder is set by package txn_test, because package globalindex imports this one.
