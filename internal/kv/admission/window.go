@@ -22,6 +22,9 @@ const (
 	probeInterval = 100 * time.Millisecond
 	// maxUnshedHeldCount requests may be held without counting as overload; see Limits.UnshedCount.
 	maxUnshedHeldCount = 128
+	// maxPausedHeldCount replaces it when the partition has paused for windowPeriod, as it does behind a flush
+	// on a slow disk. Such a queue shows the pause, and the store admits it in two batches.
+	maxPausedHeldCount = 2048
 )
 
 // The errors of Window.Enter, apart from those of its context. The request was not sent.
@@ -59,6 +62,7 @@ type backlog struct {
 	mu            sync.Mutex // Guards the fields below.
 	held          list.List  // Of *heldRequest, oldest first.
 	answers       recentCount
+	answerTime    time.Duration
 	standing      standingDetector
 	sheddingUntil time.Duration
 	// Until sheddingUntil, sheddingLimit also bounds the unanswered requests.
@@ -148,7 +152,9 @@ func (w *Window) Leave(outcome Outcome) {
 		b.sheddingLimit--
 		b.startShedding(now)
 	}
-	b.admitHeld(now)
+	if b.admitHeld(now); outcome == Answered {
+		b.answerTime = now
+	}
 }
 
 func (w *Window) lockBacklog() (b *backlog, now time.Duration) {
@@ -187,7 +193,7 @@ func (b *backlog) admitHeld(now time.Duration) {
 		b.remove(next, nil)
 	}
 	// A partition that gives no answers is being moved or electing a leader, and its requests wait.
-	if first := b.held.Front(); first == nil {
+	if first := b.held.Front(); first == nil || now-b.answerTime >= windowPeriod && b.held.Len() <= maxPausedHeldCount {
 		b.standing = standingDetector{}
 	} else if b.answers.get(now, windowPeriod) > 0 &&
 		b.standing.checkOverload(now, first.Value.(*heldRequest).arrival, b.held.Len()) &&
