@@ -76,6 +76,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [The order mix on data that is on disk](cold-data.md)
 - [Reads during moves, flushes and compactions](background-work.md)
 - [Overload](overload.md)
+- [Scheduling classes](scheduling-classes.md)
 
 ## Measurements
 

@@ -157,3 +157,26 @@ The throttles kept the mix, but served less and met the gate no better. Shrinkin
 their limit and the log's latency. So the limits stay, with twice the floor for writes, and a transaction is refused at its first lock. The yields were removed.
 
 No variant kept a one-CPU leader both at its peak and under 10 ms. With four CPUs a store, the host was too contended to judge.
+
+## A limit for each store
+
+The windows are for one partition. When all are overloaded, none has enough requests to look full. Three one-CPU stores and four routers served 58,000 of 60,000 requests/s
+on 8,000 connections. At 150,000 they served 51,500 on average and 35,000 in the worst second, and the median refusal took 2.5 s, most of it in the wait for a connection.
+
+| Option | Problem, found by reasoning |
+|---|---|
+| One limit for a router | One paused store would make it refuse the requests of all others |
+| The store draws a priority threshold, as in DAGOR | The store cannot see the queue in its sockets, and every request needs a field |
+| A limit by latency alone | It falls to its floor behind a slow disk or a long round trip |
+| One request plus the answers of 40 ms for each store, once that store confirms saturated CPUs | Chosen. The transport already counts the calls, so the usual path only reads the clock |
+
+With 1,200 routers the floor of one request each is itself a queue of about the right length. That case exists only as a model, in `limiter_test.go`. There the first version
+needed over 4 s to recover, because it asked the store after 250 ms, and the question waits in a queue that grows by two seconds each second.
+
+One run each. Uniform load of 165,000/s: 56,900 served, and the median refusal took 1.9 ms, with a p99 of 217 ms that includes the backlog of the first second.
+Two runs of the sale at that rate, in which the host withheld 200 and 500 s of CPU time, served 39,700 and 18,800, and the generator never cleared its backlog.
+
+## A pause is no overload
+
+In about one simulated run in ten, 1,500 clients that each wait for their answer got 1213. The partition paused for 600 ms behind a flush, and the window's queue was longer after
+the pause than before. A queue of up to 2,048 requests now starts its count again after a pause. Changing the store's gate was tried first, and did not help.

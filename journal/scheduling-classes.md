@@ -1,0 +1,65 @@
+# Scheduling classes
+
+## Problem
+
+`scripts/measure.sh reports` adds 16 sessions of full scans, a dump and a report each second to the sale. At 21,000 requests/s the read p99 of the
+worst window rose from about 8 to 819 ms. On three one-CPU stores at 3,000 requests/s it rose from 4.6 ms to 8.3 s, and 5% of the requests failed.
+
+- A router ran each scan until Go preempted it, after 10 ms. A point read passes the run queue at least twice.
+- Stores yielded every 250 µs, but eight scans at a time, so each step of a request waited for eight slices.
+- Lists and reads of an order's items waited in one gate with the scans' pages, and then held the clients' connections.
+- Scans counted as load. They diluted the hot seller's share, whose split came 7 s late, and made stores look busy to the planner.
+
+## Options
+
+Only the last was built.
+
+| Option | Problem, found by reasoning |
+|---|---|
+| Threads of low priority | A goroutine keeps its Go processor while the kernel does not run its thread, and the collector waits for it |
+| Reserving start times from a token bucket, with no turns | Go's timers fire in steps of 1 ms, so slices cluster. In a surge the runnable tasks pile up until the rate adapts |
+| Short first pages, to classify early | A query of 5,000 rows would lose its single response, which needs no validation |
+| Turns for lists too | The sale's lists would get one slice for each yield. They stay as they were |
+| One turn for each CPU, a yield between slices, and a share by feedback | Chosen |
+
+The share is what the turns used in the last 50 ms, plus what the process left below 80% of its CPUs. Only the process's own CPU time counts, so a busy
+neighbour does not reduce it. A turn expires 2 ms after its slice, so a task that blocks on a client's socket needs no hook. Each disk read allows one more turn.
+
+Cost is counted in keys and rows, not in time. A list that the kernel preempts for 2 ms would otherwise become bulk work.
+
+## Results
+
+An idle 32-CPU virtual machine, 12 one-CPU stores, `--ramp 8s`. One run for each figure; they are the worst window's p99 in ms.
+
+| Build | Load | Read | Write | Full scans; seller reports finished in 23 s |
+|---|---|---|---|---|
+| With classes | The sale alone, 21,000/s | 7.5 | 17 | |
+| Before | With reports | 819 | 754 | 64; 22 |
+| Classes | The same | 14.3, 11.1 | 25, 20 | 1; 9 and 1; 9. Six scans failed in the second run |
+| | At 30,000/s | 15.5 | 27 | 1; 4. Eleven failed |
+| | Only a report each second; as `READ ONLY` | 13.4; 11.6 | 23; 23 | 21; 22 |
+| Queue time does not count towards the timeout | With reports | 11.6 | 22 | 3; 11 |
+| | The same with a hot seller of 20,000 orders instead of 200,000 | 8.6 | 18 | 10; 21 |
+| A minimum share of 1/64 for the first 2 s above 85% (dropped) | With reports | 11.3 | 21 | 0; 3 |
+
+The slow seconds were those in which the hot seller's pieces are copied. One report a second cost as much there as all scans, and a lower share gained nothing.
+So the rest is probably the history that any snapshot makes stores record and copy. That was not measured apart.
+
+The scans are slow because each must pass the hot seller's stores, which have only the minimum share to give.
+
+## Wrong guesses
+
+- **A page gets its turn within the timeout.** At an eighth of a CPU, the queue and the page took over 1.2 s. The router took the store for silent, and the scan got 1213.
+  Time in a responsive store's queue no longer counts, and a bulk read now waits before it opens an iterator.
+- **Any request makes a process busy.** With one request a second, 16 sessions finished 64 scans in 6 s instead of 106, because the first pages of each scan counted as requests.
+  Busy now means 160 requests a second, and a task keeps its turn for 3 ms.
+
+## 60,000 partitions
+
+`scripts/measure.sh flat 12000 --partitions 60000` gives each store 15,000 replicas, 25 times what 300 stores would hold. With one scanning session and a report each
+second, none of 46 barriers failed, the median report took 19 ms, and a full scan took 11 and 18 s. The write p99 of most seconds was 20 to 50 ms, against 17 to 45 without reports.
+But both runs had seconds of 130 to 640 ms, so their worst windows had 258 and 83 ms, against 32. A profile of the late ones shows flushes and compactions; the cause is not proven.
+
+## Not done
+
+Stores apply a bulk write like any other, because entries apply in log order. Only its evaluation in the router is bulk work.
