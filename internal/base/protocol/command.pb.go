@@ -1187,6 +1187,9 @@ type WriteRequest struct {
 	IgnoresLocks bool `protobuf:"varint,22,opt,name=ignores_locks,json=ignoresLocks,proto3" json:"ignores_locks,omitempty"`
 	// The owner has a lock that was passed on, so the commit of the previous holder must be proposed first.
 	HasPredecessor bool `protobuf:"varint,23,opt,name=has_predecessor,json=hasPredecessor,proto3" json:"has_predecessor,omitempty"`
+	// Other transactions wait for a lock of the owner, so no replica delays its log write to collect requests.
+	// It has no effect on evaluation, and requires cluster version 4.
+	IsUrgent bool `protobuf:"varint,25,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	// UnixNano at which a lock first blocked the commit, or zero. It identifies and orders the commit's key reservation at the
 	// leader, which a resolution with this field ends. It has no effect on evaluation, and requires cluster version 3.
 	BlockedSince int64 `protobuf:"fixed64,24,opt,name=blocked_since,json=blockedSince,proto3" json:"blocked_since,omitempty"`
@@ -1426,6 +1429,13 @@ func (x *WriteRequest) GetIgnoresLocks() bool {
 func (x *WriteRequest) GetHasPredecessor() bool {
 	if x != nil {
 		return x.HasPredecessor
+	}
+	return false
+}
+
+func (x *WriteRequest) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
 	}
 	return false
 }
@@ -2336,6 +2346,8 @@ type ReadRequest struct {
 	ProbedPrefix []byte `protobuf:"bytes,20,opt,name=probed_prefix,json=probedPrefix,proto3" json:"probed_prefix,omitempty"`
 	// Set by the store, for a LOCK_INCREMENT: prepared increments do not block the read.
 	IgnoresIncrements bool `protobuf:"varint,26,opt,name=ignores_increments,json=ignoresIncrements,proto3" json:"ignores_increments,omitempty"`
+	// Like WriteRequest.is_urgent, for the confirmation of leadership.
+	IsUrgent bool `protobuf:"varint,28,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	// The sender asks this store for a TermReport itself.
 	FollowerStoreId uint64 `protobuf:"varint,14,opt,name=follower_store_id,json=followerStoreId,proto3" json:"follower_store_id,omitempty"`
 	// Replaces the scan, which remains for stores that do not know this field. Any prepared read or write
@@ -2477,6 +2489,13 @@ func (x *ReadRequest) GetProbedPrefix() []byte {
 func (x *ReadRequest) GetIgnoresIncrements() bool {
 	if x != nil {
 		return x.IgnoresIncrements
+	}
+	return false
+}
+
+func (x *ReadRequest) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
 	}
 	return false
 }
@@ -3542,7 +3561,7 @@ const file_command_proto_rawDesc = "" +
 	"\vindex_bytes\x18\x02 \x01(\x04R\n" +
 	"indexBytes\x12\x1d\n" +
 	"\n" +
-	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\xb8\t\n" +
+	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\xd5\t\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\rrequired_term\x18\x02 \x01(\x04R\frequiredTerm\x12\x18\n" +
@@ -3573,7 +3592,8 @@ const file_command_proto_rawDesc = "" +
 	"lock_owner\x18\x14 \x01(\x06R\tlockOwner\x12&\n" +
 	"\x0fpasses_locks_on\x18\x15 \x01(\bR\rpassesLocksOn\x12#\n" +
 	"\rignores_locks\x18\x16 \x01(\bR\fignoresLocks\x12'\n" +
-	"\x0fhas_predecessor\x18\x17 \x01(\bR\x0ehasPredecessor\x12#\n" +
+	"\x0fhas_predecessor\x18\x17 \x01(\bR\x0ehasPredecessor\x12\x1b\n" +
+	"\tis_urgent\x18\x19 \x01(\bR\bisUrgent\x12#\n" +
 	"\rblocked_since\x18\x18 \x01(\x10R\fblockedSince\x12\"\n" +
 	"\rtable_lock_id\x18H \x01(\x06R\vtableLockId\x12,\n" +
 	"\x12breaks_table_locks\x18I \x01(\bR\x10breaksTableLocksB\t\n" +
@@ -3648,7 +3668,7 @@ const file_command_proto_rawDesc = "" +
 	"\x10PartialAggregate\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x04R\n" +
 	"valueCount\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x9d\b\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xba\b\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -3661,7 +3681,8 @@ const file_command_proto_rawDesc = "" +
 	"\fchange_check\x18\b \x01(\v2\x15.hotsplit.ChangeCheckR\vchangeCheck\x12&\n" +
 	"\x04list\x18\x0f \x01(\v2\x12.hotsplit.ListStepR\x04list\x12#\n" +
 	"\rprobed_prefix\x18\x14 \x01(\fR\fprobedPrefix\x12-\n" +
-	"\x12ignores_increments\x18\x1a \x01(\bR\x11ignoresIncrements\x12*\n" +
+	"\x12ignores_increments\x18\x1a \x01(\bR\x11ignoresIncrements\x12\x1b\n" +
+	"\tis_urgent\x18\x1c \x01(\bR\bisUrgent\x12*\n" +
 	"\x11follower_store_id\x18\x0e \x01(\x04R\x0ffollowerStoreId\x12,\n" +
 	"\x12checks_table_locks\x18( \x01(\bR\x10checksTableLocks\x12#\n" +
 	"\x03pin\x182 \x01(\v2\x11.hotsplit.PinStepR\x03pin\x12)\n" +

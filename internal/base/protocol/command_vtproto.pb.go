@@ -342,6 +342,7 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 	r.PassesLocksOn = m.PassesLocksOn
 	r.IgnoresLocks = m.IgnoresLocks
 	r.HasPredecessor = m.HasPredecessor
+	r.IsUrgent = m.IsUrgent
 	r.BlockedSince = m.BlockedSince
 	r.TableLockId = m.TableLockId
 	r.BreaksTableLocks = m.BreaksTableLocks
@@ -768,6 +769,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.ChangeCheck = m.ChangeCheck.CloneVT()
 	r.List = m.List.CloneVT()
 	r.IgnoresIncrements = m.IgnoresIncrements
+	r.IsUrgent = m.IsUrgent
 	r.FollowerStoreId = m.FollowerStoreId
 	r.ChecksTableLocks = m.ChecksTableLocks
 	r.Pin = m.Pin.CloneVT()
@@ -1609,6 +1611,9 @@ func (this *WriteRequest) EqualVT(that *WriteRequest) bool {
 	if this.BlockedSince != that.BlockedSince {
 		return false
 	}
+	if this.IsUrgent != that.IsUrgent {
+		return false
+	}
 	if !this.Budget.EqualVT(that.Budget) {
 		return false
 	}
@@ -2336,6 +2341,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 		return false
 	}
 	if !this.EarlierCursor.EqualVT(that.EarlierCursor) {
+		return false
+	}
+	if this.IsUrgent != that.IsUrgent {
 		return false
 	}
 	if this.ChecksTableLocks != that.ChecksTableLocks {
@@ -3671,6 +3679,18 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.IsUrgent {
+		i--
+		if m.IsUrgent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.BlockedSince != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BlockedSince))
@@ -4943,6 +4963,18 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.IsUrgent {
+		i--
+		if m.IsUrgent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.EarlierCursor != nil {
 		size, err := m.EarlierCursor.MarshalToSizedBufferVT(dAtA[:i])
@@ -6305,6 +6337,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 	if m.BlockedSince != 0 {
 		n += 10
 	}
+	if m.IsUrgent {
+		n += 3
+	}
 	if m.Budget != nil {
 		l = m.Budget.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6794,6 +6829,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.EarlierCursor != nil {
 		l = m.EarlierCursor.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsUrgent {
+		n += 3
 	}
 	if m.ChecksTableLocks {
 		n += 3
@@ -9571,6 +9609,26 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BlockedSince = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUrgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUrgent = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Budget", wireType)
@@ -12046,6 +12104,26 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUrgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUrgent = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChecksTableLocks", wireType)
@@ -16915,6 +16993,26 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.BlockedSince = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUrgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUrgent = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Budget", wireType)
@@ -19368,6 +19466,26 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUrgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUrgent = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChecksTableLocks", wireType)

@@ -324,7 +324,9 @@ type RaftMessage struct {
 	// applied. For a store, no insert in the entries (hint, applied] found its key present.
 	Hint uint64 `protobuf:"varint,16,opt,name=hint,proto3" json:"hint,omitempty"`
 	// In a pre-vote or its response: the term of the entry at applied.
-	AppliedTerm   uint64 `protobuf:"varint,17,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedTerm uint64 `protobuf:"varint,17,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	// An entry has an urgent write; see WriteRequest.is_urgent.
+	IsUrgent      bool `protobuf:"varint,18,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +478,13 @@ func (x *RaftMessage) GetAppliedTerm() uint64 {
 		return x.AppliedTerm
 	}
 	return 0
+}
+
+func (x *RaftMessage) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
 }
 
 type RaftEntry struct {
@@ -975,7 +984,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x0ebinary_version\x18\r \x01(\rR\rbinaryVersion\x12\x1b\n" +
 	"\twall_time\x18( \x01(\x10R\bwallTime\x122\n" +
 	"\x15history_lease_version\x182 \x01(\x06R\x13historyLeaseVersion\x12:\n" +
-	"\x19history_lease_nanoseconds\x183 \x01(\x03R\x17historyLeaseNanoseconds\"\xd4\x03\n" +
+	"\x19history_lease_nanoseconds\x183 \x01(\x03R\x17historyLeaseNanoseconds\"\xf1\x03\n" +
 	"\vRaftMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -996,7 +1005,8 @@ const file_peer_proto_rawDesc = "" +
 	"live_match\x18\x0e \x01(\x04R\tliveMatch\x12\x1b\n" +
 	"\tall_match\x18\x0f \x01(\x04R\ballMatch\x12\x12\n" +
 	"\x04hint\x18\x10 \x01(\x04R\x04hint\x12!\n" +
-	"\fapplied_term\x18\x11 \x01(\x04R\vappliedTerm\"]\n" +
+	"\fapplied_term\x18\x11 \x01(\x04R\vappliedTerm\x12\x1b\n" +
+	"\tis_urgent\x18\x12 \x01(\bR\bisUrgent\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

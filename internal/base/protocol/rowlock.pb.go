@@ -306,6 +306,8 @@ type LockRequest struct {
 	IsRepeatedPoll bool `protobuf:"varint,18,opt,name=is_repeated_poll,json=isRepeatedPoll,proto3" json:"is_repeated_poll,omitempty"`
 	// How long the owner's scan has waited for rows that then left it. It joins the queue as if it had arrived that much earlier.
 	EarlierWaitUs uint64 `protobuf:"varint,19,opt,name=earlier_wait_us,json=earlierWaitUs,proto3" json:"earlier_wait_us,omitempty"`
+	// See ReadRequest.is_urgent.
+	IsUrgent      bool `protobuf:"varint,20,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +473,13 @@ func (x *LockRequest) GetEarlierWaitUs() uint64 {
 		return x.EarlierWaitUs
 	}
 	return 0
+}
+
+func (x *LockRequest) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
 }
 
 // LockExtension holds the fields of a RENEW that differ between owners.
@@ -978,7 +987,7 @@ const file_rowlock_proto_rawDesc = "" +
 	"\tcolumn_id\x18\x01 \x01(\rR\bcolumnId\x12!\n" +
 	"\fnegative_sum\x18\x02 \x01(\x12R\vnegativeSum\x12!\n" +
 	"\fpositive_sum\x18\x03 \x01(\x12R\vpositiveSum\x12\x1a\n" +
-	"\bconstant\x18\x04 \x01(\fR\bconstant\"\xde\x06\n" +
+	"\bconstant\x18\x04 \x01(\fR\bconstant\"\xfb\x06\n" +
 	"\vLockRequest\x124\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1c.hotsplit.LockRequest.ActionR\x06action\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
@@ -1003,7 +1012,8 @@ const file_rowlock_proto_rawDesc = "" +
 	"extensions\x18\x11 \x03(\v2\x17.hotsplit.LockExtensionR\n" +
 	"extensions\x12(\n" +
 	"\x10is_repeated_poll\x18\x12 \x01(\bR\x0eisRepeatedPoll\x12&\n" +
-	"\x0fearlier_wait_us\x18\x13 \x01(\x04R\rearlierWaitUs\"`\n" +
+	"\x0fearlier_wait_us\x18\x13 \x01(\x04R\rearlierWaitUs\x12\x1b\n" +
+	"\tis_urgent\x18\x14 \x01(\bR\bisUrgent\"`\n" +
 	"\x06Action\x12\v\n" +
 	"\aACQUIRE\x10\x00\x12\t\n" +
 	"\x05RENEW\x10\x01\x12\v\n" +

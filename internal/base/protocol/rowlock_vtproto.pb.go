@@ -62,6 +62,7 @@ func (m *LockRequest) CloneVT() *LockRequest {
 	r.Wait = m.Wait.CloneVT()
 	r.IsRepeatedPoll = m.IsRepeatedPoll
 	r.EarlierWaitUs = m.EarlierWaitUs
+	r.IsUrgent = m.IsUrgent
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -430,6 +431,9 @@ func (this *LockRequest) EqualVT(that *LockRequest) bool {
 	if this.EarlierWaitUs != that.EarlierWaitUs {
 		return false
 	}
+	if this.IsUrgent != that.IsUrgent {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -788,6 +792,18 @@ func (m *LockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUrgent {
+		i--
+		if m.IsUrgent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.EarlierWaitUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierWaitUs))
@@ -1514,6 +1530,9 @@ func (m *LockRequest) SizeVT() (n int) {
 	}
 	if m.EarlierWaitUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierWaitUs))
+	}
+	if m.IsUrgent {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2346,6 +2365,26 @@ func (m *LockRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUrgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUrgent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4102,6 +4141,26 @@ func (m *LockRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUrgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUrgent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -157,6 +157,7 @@ type Group struct {
 
 	// liveMatch and allMatch are the lowest acknowledged indexes; see protocol.RaftMessage.
 	liveMatch, allMatch uint64
+	urgentIndex         uint64 // The last entry with an urgent proposal.
 	// announceIndex is the last index whose commit followers must learn at once.
 	announceIndex    uint64
 	sendEmptyAppends bool

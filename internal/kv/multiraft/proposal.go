@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -18,6 +20,8 @@ type Proposal struct {
 	Write   []byte
 	Control *protocol.ControlCommand
 	Owner   ProposalOwner
+	// IsUrgent exempts the log writes of all replicas from pacing.
+	IsUrgent bool
 }
 
 // ProposalOwner waits for the outcome of a Proposal.
@@ -46,7 +50,7 @@ func (g *Group) Propose(proposal *Proposal) bool {
 	if len(g.pending) == 0 {
 		g.requestProposal()
 	}
-	if proposal.Control != nil {
+	if proposal.Control != nil || proposal.IsUrgent {
 		n.skipPacing()
 	}
 	g.pending = append(g.pending, proposal)
@@ -84,6 +88,9 @@ func (g *Group) proposePending() {
 			continue
 		}
 		g.lastProposed++
+		if slices.ContainsFunc(proposals, func(proposal *Proposal) bool { return proposal.IsUrgent }) {
+			g.urgentIndex = g.lastProposed
+		}
 		g.node.logQueue.requestCount += count - 1 // The entry itself counts as one.
 		g.inflight = append(g.inflight, inflightEntry{g.lastProposed, proposals, timestamp})
 		if control := proposals[0].Control; control != nil {

@@ -30,6 +30,8 @@ type Read struct {
 	Timestamp hlc.Timestamp
 	// StoreIDs, unless nil, are the only stores that may confirm, in ascending order.
 	StoreIDs []uint64
+	// IsUrgent exempts the confirmation from pacing.
+	IsUrgent bool
 
 	index uint64 // That read index. Guarded by Node.mu.
 
@@ -69,7 +71,9 @@ type confirmQueue struct {
 	// avoidUntil keeps new reads away from a peer that was slow or refused.
 	avoidUntil time.Time
 	isHedged   bool
-	request    protocol.ConfirmRequest
+	// pacingTimer delays the request for next, or has fired.
+	pacingTimer *time.Timer
+	request     protocol.ConfirmRequest
 }
 
 type readTicket struct {
@@ -161,6 +165,8 @@ func (c *readConfirmer) ask(read *Read, memberIndex int, now time.Time) {
 		c.busyPeers = append(c.busyPeers, p)
 		c.ticks.requestTick()
 		c.send(p, now)
+	} else if timer := p.confirms.pacingTimer; read.IsUrgent && timer != nil && timer.Stop() {
+		c.send(p, now)
 	}
 }
 
@@ -228,9 +234,10 @@ func (c *readConfirmer) receive(p *peer, confirmed []bool) []readTicket {
 	queue.next = slices.DeleteFunc(queue.next, func(ticket readTicket) bool { return ticket.read.isDone() })
 	queue.inflight = []readTicket{}
 	// More than one read at a time means that waiting will collect further ones.
-	if delay := c.pacer.scale(maxConfirmInterval) - now.Sub(queue.sentAt); delay > 0 && len(tickets)+len(queue.next) > 1 {
+	if delay := c.pacer.scale(maxConfirmInterval) - now.Sub(queue.sentAt); delay > 0 && len(tickets)+len(queue.next) > 1 &&
+		!slices.ContainsFunc(queue.next, func(ticket readTicket) bool { return ticket.read.IsUrgent }) {
 		queue.sentAt = now.Add(delay)
-		time.AfterFunc(delay, func() {
+		queue.pacingTimer = time.AfterFunc(delay, func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.sendNext(p, time.Now())

@@ -136,6 +136,7 @@ func (g *Group) sendMessage(m *raftpb.Message) {
 		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		wire.LiveMatch, wire.AllMatch = g.liveMatch, g.allMatch
+		wire.IsUrgent = len(m.Entries) > 0 && m.GetIndex() < g.urgentIndex
 		if len(m.Entries) == 0 {
 			g.release.index = g.applied
 		}

@@ -149,7 +149,9 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 	}
 	switch messageType {
 	case raftpb.MsgApp:
-		g.leaderHint = LeaderHint{wire.Applied, wire.Hint}
+		if g.leaderHint = (LeaderHint{wire.Applied, wire.Hint}); wire.IsUrgent {
+			g.node.skipPacing()
+		}
 		return !g.node.stalled.Load() && g.hasSpaceForAppend(wire)
 	case raftpb.MsgAppResp:
 		g.sendEmptyAppends = g.sendEmptyAppends || wire.Reject

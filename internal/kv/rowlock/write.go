@@ -163,3 +163,8 @@ func (t *Table) FinishWrite(w *Write, isApplied bool) (isOutOfOrder bool) {
 
 // HasLocks reports whether FinishWrite has anything to do.
 func (w *Write) HasLocks() bool { return len(w.claims) > 0 }
+
+// HasWaiters reports whether another owner waits for one of the write's locks.
+func (w *Write) HasWaiters() bool {
+	return slices.ContainsFunc(w.claims, func(c *claim) bool { return len(c.entry.waiters) > 0 })
+}

@@ -53,12 +53,20 @@ func (c *Reader) ReadInto(op kvclient.Operation, schema *rowcodec.Schema, reques
 		}
 		return response, nil
 	}
+	request.IsUrgent = op.Ctx.Value(urgencyKey{}) != nil
 	tracker := trackRequest(op.Ctx, request)
 	if err := c.SendRead(op, schema, request, response); err != nil {
 		return nil, err
 	}
 	tracker.checkResponse(request, response)
 	return response, nil
+}
+
+type urgencyKey struct{}
+
+// WithUrgency returns a context whose reads set protocol.ReadRequest.IsUrgent.
+func WithUrgency(ctx context.Context) context.Context {
+	return context.WithValue(ctx, urgencyKey{}, true)
 }
 
 // maxBulkQueueTime is how long one page may wait for its turn at a store that answers other requests.

@@ -53,7 +53,7 @@ func (c *lockCall) start() {
 }
 
 func (c *lockCall) startOn(r *replica) {
-	switch c.replica, c.confirmation.Owner = r, c; {
+	switch c.replica, c.confirmation.Owner, c.confirmation.IsUrgent = r, c, c.request.IsUrgent; {
 	case !r.hasRowLocks():
 		r.fetchRowLocks(c.start)
 	case !c.request.ConfirmsLeadership:

@@ -94,7 +94,7 @@ func (q *read) start(payload []byte) {
 		q.refuse(failure)
 		return
 	}
-	q.replica, q.confirmation.Owner = r, q
+	q.replica, q.confirmation.Owner, q.confirmation.IsUrgent = r, q, q.request.IsUrgent
 	if q.request.RetainsHistory {
 		q.store.addLease(&r.history.leases, q.confirmation.Timestamp, readLeaseDuration)
 	}

@@ -125,6 +125,7 @@ func (w *write) proposeUnderLocks() {
 	}
 	l.mu.Lock()
 	verdict, mutationIndex := l.table.StartWrite(&w.locks, &w.request, r.getPartition())
+	w.proposal.IsUrgent = w.proposal.IsUrgent || w.locks.HasWaiters()
 	// The commit of a woken waiter must follow this one in the log.
 	defer resumeLockCalls(l.unlock())
 	switch verdict {

@@ -95,7 +95,7 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 		r.recordWrite(&w.request, len(payload))
 	}
 	s.recordRouterTime(w.request.IssuedAt) // A lock can pass its row on before the write is applied.
-	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w}
+	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w, IsUrgent: w.request.IsUrgent}
 	if s.diskFull.Load() && !s.config.WritesBelowReserve && !isAllowedOnFullDisk(&w.request) {
 		return protocol.NewFailure(protocol.FailureCode_DISK_FULL, "store %d has less than %d bytes of free disk space", s.config.Identity.StoreId, s.config.DiskReserveBytes)
 	}

@@ -42,7 +42,7 @@ func (s *lockSet) markRequest(request *protocol.WriteRequest) *protocol.WriteReq
 		return request
 	}
 	s.hasRenewed.Store(false)
-	request.LockOwner, request.HasPredecessor = s.owner, s.hasPredecessor
+	request.LockOwner, request.HasPredecessor, request.IsUrgent = s.owner, s.hasPredecessor, s.isUrgent
 	request.PassesLocksOn = s.isPipelined && s.coversWorkload(&workload{
 		mutations: request.Mutations, rowChecks: request.RowChecks, rangeChecks: request.RangeChecks,
 	})

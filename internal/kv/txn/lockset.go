@@ -33,7 +33,10 @@ type lockSet struct {
 	// scanStart is set while a locking scan is repeated. It keeps its position in the order of arrival.
 	scanStart time.Time
 	// waitCount counts the locks that were granted after a wait.
-	waitCount      int
+	waitCount int
+	// isUrgent is set once an exclusive lock had a queue. The stores then delay none of the owner's requests to
+	// collect others, because each delay would add to the wait of the whole queue. See journal/lock-handoff.md.
+	isUrgent       bool
 	isPipelined    bool // See TransactionOptions.PipelinesLocks.
 	hasPredecessor bool // A lock was granted with LockOutcome.is_proposed.
 

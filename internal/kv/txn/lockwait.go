@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
@@ -71,6 +72,8 @@ func (s *lockSet) recordOutcome(request *protocol.LockRequest, key []byte, outco
 		}
 		s.setLock(key, lock)
 		s.hasPredecessor = s.hasPredecessor || lock.isProposed
+		s.isUrgent = s.isUrgent || lock.mode == rowlock.Exclusive && (lock.contention > 0 || s.waitCount > 0) &&
+			s.client.GetClusterVersion() >= clusterversion.V4
 	case outcome == nil:
 		s.setLock(key, previous) // The release must reach this key.
 	}
@@ -179,7 +182,7 @@ func (s *lockSet) sendUntilRenewal(request *protocol.LockRequest) {
 func (s *lockSet) acquireKeys(
 	ctx context.Context, request *protocol.LockRequest, policy WaitPolicy, suffixOffset int,
 ) ([]*protocol.LockOutcome, error) {
-	if len(request.Keys) == 1 && policy == Wait {
+	if request.IsUrgent = s.isUrgent; len(request.Keys) == 1 && policy == Wait {
 		outcome, err := s.acquireKey(ctx, request, getLockWaitTimeout(ctx))
 		return []*protocol.LockOutcome{outcome}, err
 	}

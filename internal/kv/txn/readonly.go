@@ -23,6 +23,9 @@ func (t *Transaction) SetReadOnly() {
 // trackReads returns the context for a read of t.
 func (t *Transaction) trackReads(ctx context.Context) context.Context {
 	t.hasLeftSnapshot = t.hasLeftSnapshot || !t.isInSnapshotQuery
+	if t.locks != nil && t.locks.isUrgent {
+		ctx = scan.WithUrgency(ctx)
+	}
 	if ctx = t.firstRead.Attach(ctx); t.readOnlyReads == nil || t.isReadOnlySnapshot() {
 		return ctx
 	}
