@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -51,6 +50,8 @@ type Scan struct {
 	OnGroup     func(*protocol.RowGroup) error
 
 	IsUnvalidated bool // See txn.ReadOptions.
+
+	moreRanges []rowcodec.Range // Follow Range; see GroupRanges.
 }
 
 // Row is a primary key and its encoded row.
@@ -131,10 +132,10 @@ func (c *Reader) newScanContext(ctx context.Context, transaction Transaction, sc
 
 // NewScanner is Scan for transaction, which may be nil.
 func (c *Reader) NewScanner(ctx context.Context, transaction Transaction, scan Scan) *Scanner {
-	if len(scan.Schema.GlobalIndexes) > 0 {
-		if index := scan.Schema.FindIndex(binary.BigEndian.Uint32(scan.Range.Lower)); index != nil && index.Global != nil {
-			return c.newGlobalIndexScanner(ctx, transaction, scan, index)
-		}
+	if len(scan.moreRanges) > 0 {
+		return c.newRangesScanner(ctx, transaction, scan)
+	} else if index := scan.findGlobalIndex(); index != nil {
+		return c.newGlobalIndexScanner(ctx, transaction, scan, index)
 	}
 	s := &Scanner{order: scan.Order, limit: scan.Limit, transaction: transaction, memory: scanMemory{account: scan.Memory}}
 	base, isNonEmpty := c.newScanContext(ctx, transaction, scan)

@@ -177,16 +177,15 @@ func (s *selectOperation) scanWithFallback(
 	return err
 }
 
-// scanRanges reads one range after another, until the limit of the scan is reached.
+// scanRanges reads the ranges in order, until the limit of the scan is reached.
 // beforeRow, which may be nil, is called before each row, and its error ends the scan.
 func (s *selectOperation) scanRanges(
 	ctx context.Context, e *execution, reader txn.Executor, bound *query.BoundScan, offset int,
 	reads *scan.ReadSet, beforeRow func() error,
 ) error {
 	e.scannedRowCount, e.skippedRowCount = 0, 0
-	for _, keyRange := range bound.Ranges {
-		scan := bound.Scan
-		if scan.Range = keyRange; scan.Limit > 0 {
+	for scan := range bound.Scan.GroupRanges(bound.Ranges, scan.NeedsAllRows) {
+		if scan.Limit > 0 {
 			if scan.Limit -= e.scannedRowCount; scan.Limit <= 0 {
 				break
 			}

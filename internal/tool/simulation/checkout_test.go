@@ -12,7 +12,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
-	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
 )
 
@@ -159,7 +158,12 @@ func (r *router) readForUpdate(transaction *txn.Transaction, id rowID) (int64, e
 		return r.readValue(reader, id)
 	}
 	keys := schema.NewRange(schema.Primary, id.buildRow(0)[:2], rowcodec.Bound{}, rowcodec.Bound{})
-	rows, err := r.runScan(reader, scan.Scan{Schema: schema, Range: keys})
+	ranges := []rowcodec.Range{keys}
+	if rand.IntN(2) == 0 { // The row's range is then read ahead.
+		absentID := rowID{table: id.table, seller: id.seller, id: -1}
+		ranges = []rowcodec.Range{schema.NewRange(schema.Primary, absentID.buildRow(0)[:2], rowcodec.Bound{}, rowcodec.Bound{}), keys}
+	}
+	rows, err := r.scanRanges(reader, schema, ranges)
 	return rows[id], err
 }
 

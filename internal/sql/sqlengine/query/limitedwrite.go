@@ -27,6 +27,9 @@ var (
 // cannot validate that search, it validates the chosen rows, and in autocommit a watch proves the absence of others.
 func (c *change) findMatches() (rows [][]rowcodec.Value, err error) {
 	reservation := c.NewReservation("UPDATE or DELETE")
+	for _, changed := range c.targets {
+		changed.isReadWhole = c.matches.limit == noLimit
+	}
 	if c.matches.limit == noLimit || len(c.storedTables) != 1 {
 		return c.collectRows(c.matches, reservation)
 	}

@@ -111,10 +111,15 @@ func (t *table) readStoredRows(path *accessPath, emit func() error) error {
 	return t.scanRanges(path, scan, consume)
 }
 
-func (t *table) scanRanges(path *accessPath, scan scan.Scan, consume func([]byte) error) error {
-	for _, current := range path.ranges {
-		scan.Range = current.Range
-		if err := t.scanRange(scan, consume); err != nil {
+func (t *table) scanRanges(path *accessPath, tableScan scan.Scan, consume func([]byte) error) error {
+	demand := scan.NeedsSomeRows
+	if t.isReadWhole {
+		demand = scan.NeedsAllRows
+	} else if path.limit > 0 || t.readOptions.Lock != txn.NoLock { // A scan locks all its rows before it returns the first.
+		demand = scan.NeedsFirstRows
+	}
+	for group := range tableScan.GroupRanges(path.listRanges(), demand) {
+		if err := t.scanRange(group, consume); err != nil {
 			return err
 		}
 	}

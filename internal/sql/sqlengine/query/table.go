@@ -78,6 +78,8 @@ type tableState struct {
 	isUnvalidated bool // The table is read outside the statement's transaction.
 	// maySearchUnvalidated says that the statement succeeds however many keys it scans; see findMatches.
 	maySearchUnvalidated bool
+	// isReadWhole says that the statement needs all matching rows.
+	isReadWhole bool
 
 	runCount int
 	// nextCachingRun is the run at which a transaction tries the optional cache again, or zero.
