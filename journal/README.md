@@ -37,6 +37,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 
 - [Transactions across partitions](two-phase-commit.md)
 - [Row locks](row-locks.md)
+- [The time for which a transaction holds a contended lock](lock-handoff.md)
 - [Prepared increments](prepared-increments.md)
 - [Backoff after a conflict](conflict-backoff.md)
 - [Shortcuts that skip a validation or a lock](validation-shortcuts.md)
