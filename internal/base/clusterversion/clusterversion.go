@@ -28,6 +28,7 @@ const (
 	V3 Version = 3
 	// V4 gives each commit a timestamp.
 	// Backfills pass prepared writes (IndexStep.is_fenced).
+	// A split can name the leaders of its children.
 	// Routers mark the reads of costly statements (ReadRequest.is_bulk), and ask slow stores for their load (MethodGetLoad).
 	// It keeps AUTO_INCREMENT counters in partitions, and accepts AUTO_ID_CACHE.
 	// It can list prepared transactions, and resolves old increments with TransactionStep.SkipsNoIncrement.

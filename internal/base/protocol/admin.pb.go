@@ -359,9 +359,12 @@ type Split struct {
 	// Ascending, strictly inside the partition, no longer than a hash vector.
 	Keys [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// One unused partition id for each key.
-	ChildIds      []uint64 `protobuf:"varint,2,rep,packed,name=child_ids,json=childIds,proto3" json:"child_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChildIds []uint64 `protobuf:"varint,2,rep,packed,name=child_ids,json=childIds,proto3" json:"child_ids,omitempty"`
+	// The voters that campaign for the children, in rotation. If it is empty, the parent's
+	// leader does. That leader removes the stores that would be late. Requires cluster version 4.
+	LeaderStoreIds []uint64 `protobuf:"varint,3,rep,packed,name=leader_store_ids,json=leaderStoreIds,proto3" json:"leader_store_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Split) Reset() {
@@ -404,6 +407,13 @@ func (x *Split) GetKeys() [][]byte {
 func (x *Split) GetChildIds() []uint64 {
 	if x != nil {
 		return x.ChildIds
+	}
+	return nil
+}
+
+func (x *Split) GetLeaderStoreIds() []uint64 {
+	if x != nil {
+		return x.LeaderStoreIds
 	}
 	return nil
 }
@@ -1173,10 +1183,11 @@ const file_admin_proto_rawDesc = "" +
 	"\toperation\"k\n" +
 	"\rCreateReplica\x122\n" +
 	"\tpartition\x18\x01 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12&\n" +
-	"\x0fleader_store_id\x18\x02 \x01(\x04R\rleaderStoreId\"8\n" +
+	"\x0fleader_store_id\x18\x02 \x01(\x04R\rleaderStoreId\"b\n" +
 	"\x05Split\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1b\n" +
-	"\tchild_ids\x18\x02 \x03(\x04R\bchildIds\"|\n" +
+	"\tchild_ids\x18\x02 \x03(\x04R\bchildIds\x12(\n" +
+	"\x10leader_store_ids\x18\x03 \x03(\x04R\x0eleaderStoreIds\"|\n" +
 	"\vReconfigure\x12-\n" +
 	"\breplicas\x18\x01 \x03(\v2\x11.hotsplit.ReplicaR\breplicas\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\x04R\rleaderStoreId\x12\x16\n" +

@@ -408,10 +408,9 @@ type OperatorRecord struct {
 	Right                *Descriptor            `protobuf:"bytes,13,opt,name=right,proto3" json:"right,omitempty"`
 	StartUnixNanoseconds int64                  `protobuf:"varint,14,opt,name=start_unix_nanoseconds,json=startUnixNanoseconds,proto3" json:"start_unix_nanoseconds,omitempty"`
 	// The children of a split at split_keys have consecutive ids from this one.
-	FirstChildId         uint64 `protobuf:"varint,15,opt,name=first_child_id,json=firstChildId,proto3" json:"first_child_id,omitempty"`
-	InterimLeaderStoreId uint64 `protobuf:"varint,16,opt,name=interim_leader_store_id,json=interimLeaderStoreId,proto3" json:"interim_leader_store_id,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	FirstChildId  uint64 `protobuf:"varint,15,opt,name=first_child_id,json=firstChildId,proto3" json:"first_child_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OperatorRecord) Reset() {
@@ -545,13 +544,6 @@ func (x *OperatorRecord) GetStartUnixNanoseconds() int64 {
 func (x *OperatorRecord) GetFirstChildId() uint64 {
 	if x != nil {
 		return x.FirstChildId
-	}
-	return 0
-}
-
-func (x *OperatorRecord) GetInterimLeaderStoreId() uint64 {
-	if x != nil {
-		return x.InterimLeaderStoreId
 	}
 	return 0
 }
@@ -1005,7 +997,7 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\fblocks_start\x18\x03 \x01(\x04R\vblocksStart\x12#\n" +
 	"\rskipped_count\x18\x04 \x01(\x04R\fskippedCount\x12&\n" +
 	"\x0fis_in_partition\x18\n" +
-	" \x01(\bR\risInPartition\"\xc7\x04\n" +
+	" \x01(\bR\risInPartition\"\x96\x04\n" +
 	"\x0eOperatorRecord\x12\x1f\n" +
 	"\voperator_id\x18\x01 \x01(\x04R\n" +
 	"operatorId\x12\x12\n" +
@@ -1025,8 +1017,7 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\x0fleader_store_id\x18\f \x01(\x04R\rleaderStoreId\x12*\n" +
 	"\x05right\x18\r \x01(\v2\x14.hotsplit.DescriptorR\x05right\x124\n" +
 	"\x16start_unix_nanoseconds\x18\x0e \x01(\x03R\x14startUnixNanoseconds\x12$\n" +
-	"\x0efirst_child_id\x18\x0f \x01(\x04R\ffirstChildId\x125\n" +
-	"\x17interim_leader_store_id\x18\x10 \x01(\x04R\x14interimLeaderStoreId\"\xd9\b\n" +
+	"\x0efirst_child_id\x18\x0f \x01(\x04R\ffirstChildIdJ\x04\b\x10\x10\x11\"\xd9\b\n" +
 	"\tJobRecord\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x15\n" +

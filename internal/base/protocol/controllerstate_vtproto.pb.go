@@ -383,13 +383,6 @@ func (m *OperatorRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.InterimLeaderStoreId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InterimLeaderStoreId))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.FirstChildId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstChildId))
 		i--
@@ -1146,9 +1139,6 @@ func (m *OperatorRecord) SizeVT() (n int) {
 	}
 	if m.FirstChildId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstChildId))
-	}
-	if m.InterimLeaderStoreId != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.InterimLeaderStoreId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2689,25 +2679,6 @@ func (m *OperatorRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstChildId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 16:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InterimLeaderStoreId", wireType)
-			}
-			m.InterimLeaderStoreId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.InterimLeaderStoreId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -6,8 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -53,7 +55,7 @@ func (r *operatorRunner) executeSplit(ctx context.Context, record *protocol.Oper
 		keys, firstChildID, err = r.computeSplitKeys(ctx, record)
 	}
 	if err == nil {
-		split := &protocol.Split{Keys: keys}
+		split := &protocol.Split{Keys: keys, LeaderStoreIds: r.listPieceLeaders(record)}
 		for index := range keys {
 			split.ChildIds = append(split.ChildIds, firstChildID+uint64(index))
 		}
@@ -68,6 +70,23 @@ func (r *operatorRunner) executeSplit(ctx context.Context, record *protocol.Oper
 	pieces := r.state.directory.listSpan(partition.Start, partition.End)
 	divideSizes(pieces)
 	return max(len(pieces), len(keys)+1), nil
+}
+
+// listPieceLeaders returns protocol.Split.LeaderStoreIds. The parent's leader is last, since it keeps the first piece.
+func (r *operatorRunner) listPieceLeaders(record *protocol.OperatorRecord) []uint64 {
+	r.state.mu.Lock()
+	defer r.state.mu.Unlock()
+	entry := r.state.directory.byID[record.Partition.PartitionId]
+	if entry == nil || (!record.Urgent && record.HotKey == nil) || r.state.getClusterVersion() < clusterversion.V4 {
+		return nil
+	}
+	storeIDs := slices.DeleteFunc(record.Partition.ListVoterStoreIDs(), func(storeID uint64) bool {
+		state := r.state.stores.byID[storeID]
+		return state == nil || state.record.Draining || r.state.stores.getPlacementState(state) != placement.StoreUp ||
+			state.statistics.GetIsCatchingUp() || state.statistics.GetDiskFull()
+	})
+	leaderCount := slices.Index(storeIDs, entry.route.LeaderStoreId) + 1
+	return slices.Concat(storeIDs[leaderCount:], storeIDs[:leaderCount])
 }
 
 // divideSizes spreads the parent's size evenly over pieces that have not
@@ -117,7 +136,6 @@ func (r *operatorRunner) executeMove(running *operator) error {
 	if err != nil {
 		return err
 	}
-	r.transferToInterimLeader(running.ctx, record)
 	var stall stallDetector
 	for {
 		// The move itself advances the generation, so only the span must match.
@@ -141,14 +159,6 @@ func (r *operatorRunner) executeMove(running *operator) error {
 		if err := r.recordProgress(running, &stall, route.Partition.Generation, response.GetProgress()); err != nil {
 			return err
 		}
-	}
-}
-
-// transferToInterimLeader makes one attempt, since the move does not depend on it.
-func (r *operatorRunner) transferToInterimLeader(ctx context.Context, record *protocol.OperatorRecord) {
-	if record.InterimLeaderStoreId != 0 {
-		transfer := &protocol.Reconfigure{Replicas: record.Partition.Replicas, LeaderStoreId: record.InterimLeaderStoreId, Urgent: record.Urgent}
-		_, _ = r.callPartitionLeader(ctx, record.Partition, adminTimeout, &protocol.AdminRequest{Operation: &protocol.AdminRequest_Reconfigure{Reconfigure: transfer}})
 	}
 }
 

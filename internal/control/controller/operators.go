@@ -40,7 +40,6 @@ func convertFromPlacement(planned *placement.Operator) *protocol.OperatorRecord 
 		Kind: uint32(planned.Kind), Partition: planned.Partition, Reason: planned.Reason, Urgent: planned.IsUrgent,
 		SplitKeys: planned.SplitKeys, PieceBytes: planned.PieceBytes, HotKey: planned.HotKey, HotColumnCount: uint32(planned.HotColumnCount),
 		Voters: planned.Voters, Learners: planned.Learners, LeaderStoreId: planned.LeaderStoreID, Right: planned.Right,
-		InterimLeaderStoreId: planned.InterimLeaderStoreID,
 	}
 }
 
@@ -49,7 +48,6 @@ func convertToPlacement(record *protocol.OperatorRecord) placement.Operator {
 		Kind: placement.Kind(record.Kind), Partition: record.Partition, Reason: record.Reason, IsUrgent: record.Urgent,
 		SplitKeys: record.SplitKeys, PieceBytes: record.PieceBytes, HotKey: record.HotKey, HotColumnCount: int(record.HotColumnCount),
 		Voters: record.Voters, Learners: record.Learners, LeaderStoreID: record.LeaderStoreId, Right: record.Right,
-		InterimLeaderStoreID: record.InterimLeaderStoreId,
 	}
 }
 

@@ -127,6 +127,14 @@ func (m *model) applyOperator(operator Operator) {
 		if len(keys) > 0 {
 			m.splitPartition(index, keys)
 		}
+		if voters := listVoters(descriptor); operator.IsUrgent || operator.HotKey != nil {
+			leaderIndex := slices.Index(voters, m.cluster.Partitions[index].Route.LeaderStoreId)
+			for offset := 1; offset <= len(keys); offset++ {
+				if storeID := voters[(leaderIndex+offset)%len(voters)]; m.getStore(storeID).State == StoreUp {
+					m.cluster.Partitions[index+offset].Route.LeaderStoreId = storeID
+				}
+			}
+		}
 	case Merge:
 		descriptor.End, descriptor.Generation = operator.Right.End, max(descriptor.Generation, operator.Right.Generation)+1
 		p.SizeBytes += m.cluster.Partitions[index+1].SizeBytes

@@ -35,7 +35,8 @@ type Operator struct {
 	// SplitKeys are ascending and strictly inside the partition.
 	SplitKeys  [][]byte
 	PieceBytes uint64
-	// HotKey is a row key of the hot value that caused a split, or nil.
+	// HotKey is a row key of the hot value that caused a split, or nil. The voters share the
+	// leaderships of its pieces, which relieves the leader long before a copy can.
 	// HotColumnCount is the number of partition columns in that value.
 	HotKey         []byte
 	HotColumnCount int
@@ -44,8 +45,6 @@ type Operator struct {
 	Voters, Learners []uint64
 	// LeaderStoreID is the target leader; zero means any.
 	LeaderStoreID uint64
-	// InterimLeaderStoreID, if not zero, is a current voter that leads during the copies.
-	InterimLeaderStoreID uint64
 
 	// Right is the right neighbour of a Merge.
 	Right *protocol.Descriptor

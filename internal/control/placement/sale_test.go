@@ -2,7 +2,6 @@ package placement
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -102,15 +101,7 @@ func TestAllPiecesMoveInTheRoundAfterTheSplit(t *testing.T) {
 	m := runUntilHotSplit(t)
 	m.runFor(2 * roundInterval)
 	m.checkSpread(saleSeller, 64, 96)
-	counts := map[uint64]int{}
-	for _, operator := range m.takeOperators() {
-		if operator.IsUrgent {
-			counts[operator.InterimLeaderStoreID]++
-		}
-	}
-	if len(counts) != 3 || slices.Min(slices.Collect(maps.Values(counts))) < 20 {
-		t.Errorf("the operators by interim leader are %v, expected three even shares", counts)
-	}
+	m.checkSinglePlan(0)
 }
 
 func TestNewControllerSpreadsPiecesInsteadOfCuttingThem(t *testing.T) {

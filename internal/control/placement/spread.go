@@ -67,43 +67,13 @@ func (r *round) spreadPieces(set *pieceSet, class operatorClass) (isPending bool
 		}
 	}
 	reason := fmt.Sprintf("one of %d pieces of a value, which are spread evenly", len(set.partitions))
-	interimLeaders := selectInterimLeaders(pieces, origins)
 	for index, p := range pieces {
 		if p.leader != origins[index].leader || countNewVoters(origins[index], p.placement) > 0 {
-			operator := Operator{IsUrgent: class == urgentClass, Reason: reason}
-			if interim := interimLeaders[index]; operator.IsUrgent && p.isStable && interim != origins[index].leader {
-				operator.InterimLeaderStoreID = interim.ID
-			}
-			r.addMove(p, p.placement, operator)
+			r.addMove(p, p.placement, Operator{IsUrgent: class == urgentClass, Reason: reason})
 			isPending = true
 		}
 	}
 	return isPending
-}
-
-// selectInterimLeaders shares the pieces among their original voters. A split leaves all
-// pieces with one leader, and a transfer relieves that store long before a copy can.
-func selectInterimLeaders(pieces []*partition, origins []placement) []*store {
-	leaders, counts := make([]*store, len(pieces)), map[*store]int{}
-	for index, p := range pieces {
-		if slices.Contains(origins[index].voters, p.leader) {
-			leaders[index] = p.leader
-			counts[p.leader]++
-		}
-	}
-	for index, origin := range origins {
-		if leaders[index] != nil {
-			continue
-		}
-		leaders[index] = origin.leader
-		for _, s := range origin.voters {
-			if s.canLead() && counts[s] < counts[leaders[index]] {
-				leaders[index] = s
-			}
-		}
-		counts[leaders[index]]++
-	}
-	return leaders
 }
 
 // selectSpreadTarget replaces the voters that hold too many pieces of the set. It returns

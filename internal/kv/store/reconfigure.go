@@ -77,7 +77,7 @@ func (r *replica) reconfigure(ctx context.Context, generation uint64, target *pr
 			}
 			step.commitIndex, step.members = r.group.PollProgress(step.target.Urgent)
 			progress = step.listProgress()
-			// The copy of a hot piece follows the transfer to its interim leader, and must not wait for a dead one.
+			// The planner must soon choose another leader for a hot piece, if the planned one is dead.
 			isTransferBlocked = target.Urgent && isAtTarget(partition, target) &&
 				slices.ContainsFunc(step.members, func(m multiraft.MemberProgress) bool {
 					return m.StoreId == target.LeaderStoreId && !m.Live

@@ -5,15 +5,22 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 )
 
-// maxSplitKeyCount limits the pieces of one split.
-const maxSplitKeyCount = 1024
+const (
+	// maxSplitKeyCount limits the pieces of one split.
+	maxSplitKeyCount = 1024
+	// The response to a split with leaders waits up to childElectionTimeout for their elections.
+	childElectionTimeout = 100 * time.Millisecond
+	childElectionPoll    = time.Millisecond
+)
 
 func (r *replica) split(ctx context.Context, partition *protocol.Descriptor, split *protocol.Split) *protocol.Failure {
 	if err := validateSplit(partition, split); err != nil {
@@ -25,7 +32,41 @@ func (r *replica) split(ctx context.Context, partition *protocol.Descriptor, spl
 			return newInvalidFailure(fmt.Errorf("child id %d of partition %d belongs to another partition", id, r.id))
 		}
 	}
-	return r.proposeControl(ctx, &protocol.ControlCommand{ExpectedGeneration: partition.Generation, Command: &protocol.ControlCommand_Split{Split: split}})
+	if len(split.LeaderStoreIds) > 0 {
+		split.LeaderStoreIds = r.filterPromptVoters(split.LeaderStoreIds)
+	}
+	failure := r.proposeControl(ctx, &protocol.ControlCommand{ExpectedGeneration: partition.Generation, Command: &protocol.ControlCommand_Split{Split: split}})
+	if failure == nil && len(split.LeaderStoreIds) > 0 {
+		r.store.waitForLeaders(ctx, split.ChildIds)
+	}
+	return failure
+}
+
+// filterPromptVoters keeps the stores whose voters will apply the next entry without delay. The
+// children of a later one would have no leader until the others' first election timeout.
+func (r *replica) filterPromptVoters(storeIDs []uint64) []uint64 {
+	_, members := r.group.PollProgress(false)
+	return slices.DeleteFunc(storeIDs, func(storeID uint64) bool {
+		return !slices.ContainsFunc(members, func(m multiraft.MemberProgress) bool {
+			return m.StoreId == storeID && m.Role == protocol.ReplicaRole_ROLE_VOTER && m.Live && !m.IsSlow &&
+				m.AppliedIndex > 0 && r.store.log.GetBytesAfter(r.id, m.AppliedIndex) <= maxReportLagBytes
+		})
+	})
+}
+
+// waitForLeaders lets the response to a split name the children's leaders, which the planner needs for their moves.
+func (s *Store) waitForLeaders(ctx context.Context, partitionIDs []uint64) {
+	ctx, cancel := context.WithTimeout(ctx, childElectionTimeout)
+	defer cancel()
+	lacksLeader := func(partitionID uint64) bool {
+		r := s.replicas.get(partitionID)
+		return r != nil && r.group.GetStatus().LeaderStoreID == 0
+	}
+	for slices.ContainsFunc(partitionIDs, lacksLeader) {
+		if wait.Sleep(ctx, childElectionPoll) != nil {
+			return
+		}
+	}
 }
 
 func validateSplit(partition *protocol.Descriptor, split *protocol.Split) error {
@@ -84,6 +125,11 @@ func (r *replica) applySplit(entry *multiraft.Entry, split *protocol.Split) erro
 	config := multiraft.GroupConfig{Recover: r.group.MustChildRecover(entry.Index), Campaign: r.group.GetStatus().Leading}
 	replicas := []*replica{r}
 	for index := 1; index < len(pieces); index++ {
+		if leaderIDs := split.LeaderStoreIds; len(leaderIDs) > 0 {
+			// A child with a log may have a leader, whose lease this campaign would ignore.
+			_, hasLog := s.log.GetState(pieces[index].PartitionId)
+			config.Campaign = leaderIDs[(index-1)%len(leaderIDs)] == s.config.Identity.StoreId && !hasLog && !s.stopping.Load()
+		}
 		child, err := s.startReplica(states[index], applied[index], machines[index], config)
 		if err != nil {
 			return err
