@@ -11,7 +11,6 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // A snapshot waits for the prepared writes in its spans. Each query returns more rows than the router holds back.
@@ -65,17 +64,18 @@ func TestLargeJoinDoesNotWaitForOtherSellers(t *testing.T) {
 	require.Nil(t, c.listExtents(join + "WHERE o.seller_id = 1 AND o.code IS NULL AND EXISTS (SELECT 1 FROM items j WHERE j.seller_id = o.seller_id AND j.code = o.id)")[2].Ranges,
 		"a lookup through a global index reads other sellers")
 
-	expectWait := func(text string) {
-		knownissue.Expect(t, "large_join_waits_for_other_sellers", func() error {
-			if pinsOtherSeller(text, rowCount) {
-				return knownissue.NewViolation("a join of seller 1 waits for the commits of seller %d", otherSeller)
-			}
-			return nil
-		})
+	const derivedJoin = "SELECT i.id FROM (SELECT * FROM %s) o LEFT JOIN items i USING (seller_id, id)"
+	require.False(t, pinsOtherSeller(fmt.Sprintf(derivedJoin, "orders WHERE seller_id = 1"), rowCount))
+	require.False(t, pinsOtherSeller(fmt.Sprintf(derivedJoin, "(SELECT id, seller_id FROM orders WHERE seller_id IN (1, 2)) p"), rowCount+1))
+	require.True(t, pinsOtherSeller(fmt.Sprintf(derivedJoin, "orders WHERE seller_id = 1 UNION ALL SELECT * FROM orders WHERE id = 0 AND seller_id > 1"), rowCount+2))
+
+	c.mustRun("DROP INDEX by_code ON items")
+	for first := 0; first < rowCount; first += batchRowCount {
+		c.mustRun(fmt.Sprintf("UPDATE items SET code = id WHERE seller_id = 1 AND id BETWEEN %d AND %d", first, first+batchRowCount-1))
 	}
-	expectWait("SELECT i.id FROM (SELECT * FROM orders WHERE seller_id = 1) o LEFT JOIN items i USING (seller_id, id)")
 	c.mustRun("CREATE UNIQUE INDEX by_seller_code ON items (seller_id, code)")
-	expectWait(join + "WHERE o.seller_id = 1")
+	require.False(t, pinsOtherSeller(join+"WHERE o.seller_id = 1", rowCount))
+	require.False(t, pinsOtherSeller("SELECT i.id FROM orders o LEFT JOIN items i ON i.seller_id = o.seller_id AND i.code = o.id WHERE o.seller_id = 1", rowCount))
 }
 
 // Each seller has more rows than a join looks up before it caches the table.

@@ -31,16 +31,23 @@ func (s *Statement) ListExtents() []scan.Extent {
 
 // listLookupRanges returns ranges whose prefixes cover the lookups and the rowCache of t, or nil if those may read any key.
 func (t *table) listLookupRanges() (ranges []rowcodec.Range) {
-	if slices.ContainsFunc(t.localConditions, (*scalar.Expression).HasSubquery) || t.mayUseGlobalIndex() {
+	if slices.ContainsFunc(t.localConditions, (*scalar.Expression).HasSubquery) {
 		return nil
 	}
-	path, err := t.choosePath(t.predictKeys().narrowConditions(t.localConditions), false)
-	if err != nil {
-		return nil
-	}
+	prediction := t.predictKeys()
 	// A lookup of an unstorable key calls confirmVersion.
 	probe := t.schema.NewRange(t.schema.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})
 	probe.Prefix = buildProbeKey(t.schema)
+	if indexes := t.listUsableGlobalIndexes(); len(indexes) > 0 {
+		if ranges = t.listPredictedRanges(prediction, indexes); ranges == nil {
+			return nil
+		}
+		return append(ranges, probe)
+	}
+	path, err := t.choosePath(prediction.narrowConditions(t.localConditions), false)
+	if err != nil {
+		return nil
+	}
 	prefixLength := hashvector.GetPrefixLength(t.schema.Table.Layout, 1)
 	for _, keys := range path.ranges {
 		if len(keys.Prefix) < prefixLength {
@@ -52,12 +59,34 @@ func (t *table) listLookupRanges() (ranges []rowcodec.Range) {
 	return append(ranges, probe)
 }
 
-// mayUseGlobalIndex reports whether a condition of t has the first column of a global index.
-func (t *table) mayUseGlobalIndex() bool {
-	var hasColumn func(*scalar.Expression) bool
-	hasColumn = func(current *scalar.Expression) bool {
-		return slices.ContainsFunc(current.Operands, hasColumn) || current.Source == t.source &&
-			slices.ContainsFunc(t.schema.GlobalIndexes, func(index *rowcodec.Index) bool { return index.Columns[0] == current.ColumnIndex })
+// listPredictedRanges returns the prefixes of the predicted values in t and in the global indexes, or nil unless all start with their column.
+func (t *table) listPredictedRanges(prediction *keyPrediction, indexes []*rowcodec.Index) (ranges []rowcodec.Range) {
+	if prediction == nil || slices.ContainsFunc(indexes, func(index *rowcodec.Index) bool { return index.Columns[0] != t.schema.PartitionColumns[0] }) {
+		return nil
 	}
-	return slices.ContainsFunc(slices.Concat(t.localConditions, t.joinConditions), hasColumn)
+	// Under the id of the primary key, a range does not stand for the rows of any entry.
+	keys := t.schema.NewRange(t.schema.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})
+	for _, predicted := range prediction.valuesByKey {
+		value, _ := prediction.columnType.ConvertKey(predicted)
+		values := []rowcodec.Value{value}
+		keys.Prefix = t.schema.AppendHashPrefix(nil, values)
+		ranges = append(ranges, keys)
+		for _, index := range indexes {
+			keys.Prefix = t.schema.NewRange(index, values, rowcodec.Bound{}, rowcodec.Bound{}).Prefix
+			ranges = append(ranges, keys)
+		}
+	}
+	return ranges
+}
+
+// listUsableGlobalIndexes returns those whose first column is in a condition of t.
+func (t *table) listUsableGlobalIndexes() []*rowcodec.Index {
+	conditions := slices.Concat(t.localConditions, t.joinConditions)
+	return slices.DeleteFunc(slices.Clone(t.schema.GlobalIndexes), func(index *rowcodec.Index) bool {
+		var hasColumn func(*scalar.Expression) bool
+		hasColumn = func(current *scalar.Expression) bool {
+			return slices.ContainsFunc(current.Operands, hasColumn) || current.Source == t.source && current.ColumnIndex == index.Columns[0]
+		}
+		return !slices.ContainsFunc(conditions, hasColumn)
+	})
 }

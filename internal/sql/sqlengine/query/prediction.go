@@ -21,21 +21,38 @@ type keyPrediction struct {
 	valuesByKey     map[string]rowcodec.Value
 }
 
-// findJoinedColumn returns the first column of another stored table that a join condition equates with a column of t, or nil.
-func (t *table) findJoinedColumn(columnIndex int) (outer *table, operand *scalar.Expression) {
+// findJoinedColumn returns the first column of another stored table that a join condition equates with a column of t, and
+// that operand of the condition. outer is nil if there is none.
+func (t *table) findJoinedColumn(columnIndex int) (outer *table, outerIndex int, operand *scalar.Expression) {
 	for _, condition := range t.joinConditions {
 		if condition.Operator != expression.Equal {
 			continue
 		}
 		for side, own := range condition.Operands {
 			operand := condition.Operands[1-side]
-			index := slices.IndexFunc(t.storedTables, func(other *table) bool { return other != t && operand.IsStoredColumnOf(other.source) })
-			if index >= 0 && own.IsStoredColumnOf(t.source) && own.ColumnIndex == columnIndex {
-				return t.storedTables[index], operand
+			if !own.IsStoredColumnOf(t.source) || own.ColumnIndex != columnIndex {
+				continue
+			}
+			if outer, outerIndex := t.findOrigin(operand); outer != nil && outer != t {
+				return outer, outerIndex, operand
 			}
 		}
 	}
-	return nil, nil
+	return nil, 0, nil
+}
+
+// findOrigin returns the stored column that column is, or that derived tables pass on unchanged as it. origin is nil if there is none.
+func (s *Statement) findOrigin(column *scalar.Expression) (origin *table, columnIndex int) {
+	for _, stored := range s.storedTables {
+		if column.IsStoredColumnOf(stored.source) {
+			return stored, column.ColumnIndex
+		}
+	}
+	if derived := s.derivedRelations[column.Source]; derived != nil && !s.hasSetOperation && column.IsStoredColumnOf(column.Source) &&
+		derived.Fields[column.ColumnIndex].Expression != nil {
+		return s.findOrigin(derived.Fields[column.ColumnIndex].Expression)
+	}
+	return nil, 0
 }
 
 // predictValues returns the values of a column in the rows that t produces, or nil if they are unknown. It runs no subquery.
@@ -51,8 +68,8 @@ func (t *table) predictValues(columnIndex int) (values []rowcodec.Value) {
 		if span := current.getInterval(t.schema, columnIndex); span.isPoint {
 			values = append(values, span.lower.Value)
 		} else if !span.isEmpty {
-			if outer, operand := t.findJoinedColumn(columnIndex); outer != nil {
-				return outer.predictValues(operand.ColumnIndex)
+			if outer, outerIndex, _ := t.findJoinedColumn(columnIndex); outer != nil {
+				return outer.predictValues(outerIndex)
 			}
 			return nil
 		}
@@ -66,7 +83,7 @@ func (t *table) predictKeys() *keyPrediction {
 		return nil
 	}
 	columnIndex := t.schema.PartitionColumns[0]
-	outer, operand := t.findJoinedColumn(columnIndex)
+	outer, outerIndex, operand := t.findJoinedColumn(columnIndex)
 	if outer == nil {
 		return nil
 	}
@@ -74,7 +91,7 @@ func (t *table) predictKeys() *keyPrediction {
 		column: t.fields[columnIndex].Expression, operand: operand,
 		columnType: t.schema.Columns[columnIndex], valuesByKey: map[string]rowcodec.Value{},
 	}
-	for _, value := range outer.predictValues(operand.ColumnIndex) {
+	for _, value := range outer.predictValues(outerIndex) {
 		if key, ok := prediction.encodeKey(value); ok {
 			prediction.valuesByKey[key] = value
 		}

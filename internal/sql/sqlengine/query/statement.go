@@ -119,6 +119,7 @@ type compilation struct {
 	compiledQuery       *scalar.Relation
 	compiledWrite       Write
 	storedTables        []*table
+	derivedRelations    map[*scalar.Source]*scalar.Relation
 	resolvedSchemas     []*rowcodec.Schema
 	commonTableUseCount int
 	// materializedCount counts the volatile derived tables that keep the rows of their first run.

@@ -131,7 +131,10 @@ func (s *Statement) newStoredTable(alias string, schema *rowcodec.Schema) *table
 
 func (s *Statement) newDerivedTable(alias string, relation *scalar.Relation) *table {
 	derived := s.newTable(alias, len(relation.Fields))
-	derived.relation = relation
+	if derived.relation = relation; s.derivedRelations == nil {
+		s.derivedRelations = map[*scalar.Source]*scalar.Relation{}
+	}
+	s.derivedRelations[derived.source] = relation
 	for index, field := range relation.Fields {
 		column := relation.NewDerivedColumn(derived.source, index)
 		derived.fields = append(derived.fields, scalar.Field{Name: field.Name, Expression: column})
