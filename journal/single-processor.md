@@ -30,3 +30,5 @@ Uniform orders for 5 s, one run each. Cells are the CPU µs a request of stores 
 - The read that tries the page cache stays an ordinary system call. It starts the disk read, and so can wait for a full device queue.
 - A process takes a second processor above 0.9 CPUs, or after about 4 ms of a scan, a flush or a copy. The former rule of one for each 0.45 CPUs fed itself: a router that
   needs 0.8 CPUs on one processor used 1.5 on four, and so kept four.
+- The first version missed work that never yields. Beside an `INSERT` of 5,000 rows every 300 ms, the p99 of point reads rose from 1.5 ms to 12 and 17 ms on a busy machine. Now 32 KiB
+  in one read of a connection, or in one statement's memory, also adds processors, before the work starts. A slow function of a short statement, such as `SHA2(REPEAT(...))`, still does not.

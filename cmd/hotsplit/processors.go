@@ -59,10 +59,20 @@ func (s *processorSizer) newYield() func() {
 	}
 }
 
+// reportLongWork lets run add the processors before its caller continues.
+func (s *processorSizer) reportLongWork() {
+	if s.yieldCount.Load() < minLongWorkYields {
+		s.yieldCount.Add(minLongWorkYields)
+		wait.Notify(s.hasLongWork)
+		runtime.Gosched()
+	}
+}
+
 // run adapts GOMAXPROCS until ctx ends. It calls visit with the CPUs that this process used in each period.
 func (s *processorSizer) run(ctx context.Context, visit func(usedCPUs float64)) {
 	lastSample, lastCPUTime, timer := time.Now(), osutil.GetProcessCPUTime(), time.NewTimer(loadSamplePeriod)
 	defer timer.Stop()
+	osutil.SetLongWorkHandler(s.reportLongWork)
 	for usedCPUs := 0.0; ; {
 		select {
 		case <-ctx.Done():

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
 )
 
 func TestSaturatedProcessorsGrowToTheLimit(t *testing.T) {
@@ -34,13 +36,14 @@ func TestLongWorkGetsProcessorsAndReleasesThem(t *testing.T) {
 		sizer.run(ctx, func(float64) {})
 	}()
 	hasOneProcessor := func() bool { return runtime.GOMAXPROCS(0) == 1 }
-	require.Eventually(t, hasOneProcessor, time.Minute, 10*time.Millisecond)
 	yield := sizer.newYield()
-	require.Eventually(t, func() bool {
-		for range minLongWorkYields {
-			yield()
-		}
-		return runtime.GOMAXPROCS(0) == 3
-	}, time.Minute, 10*time.Millisecond)
-	require.Eventually(t, hasOneProcessor, time.Minute, 10*time.Millisecond)
+	for _, work := range []func(){yield, func() { osutil.AnnounceWork(1 << 20) }} {
+		require.Eventually(t, hasOneProcessor, time.Minute, 10*time.Millisecond)
+		require.Eventually(t, func() bool {
+			for range minLongWorkYields {
+				work()
+			}
+			return runtime.GOMAXPROCS(0) == 3
+		}, time.Minute, 10*time.Millisecond)
+	}
 }

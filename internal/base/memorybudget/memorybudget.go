@@ -9,6 +9,7 @@ package memorybudget
 import (
 	"sync/atomic"
 
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
 
@@ -48,6 +49,9 @@ func (a *Account) Add(byteCount int) error {
 	a.usedBytes += byteCount
 	if a.usedBytes <= freeBytes && a.reservedBytes == 0 || a.budget == nil {
 		return nil
+	}
+	if byteCount > 0 {
+		osutil.AnnounceWork(a.usedBytes / 2) // Input is charged twice.
 	}
 	if a.updateReservation() || byteCount <= 0 {
 		return nil

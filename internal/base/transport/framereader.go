@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
 )
 
 const (
@@ -82,6 +84,7 @@ func measureFrames(data []byte) (completeBytes, nextFrameBytes int, err error) {
 }
 
 func (r *frameReader) handleFrames(frames []byte) error {
+	osutil.AnnounceWork(len(frames))
 	for len(frames) > 0 {
 		header := DecodeHeader(frames)
 		end := HeaderBytes + int(header.PayloadBytes)
