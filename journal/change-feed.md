@@ -43,5 +43,5 @@ A segment is one binlog file. Its offsets follow from encoding it, so the collec
 ## Wrong guesses
 
 - `SHOW BINARY LOG STATUS` waited for the wall time, which a cluster without tables never reaches: only stores with partitions mix it into their clocks.
-  For the same reason, a catalog change has the controller's logical time, which can be a second old.
+  For the same reason the first `CREATE TABLE` was dated 1970, so a catalog change also has the controller's wall time.
 - `BEGIN` carried the session variables of a statement. A replica accepts that, but `mysqlbinlog | mysql` fails with error 1766.

@@ -18,13 +18,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func (f *fixture) newSyncer(routerIndex int, user string) *replication.BinlogSyncer {
+func (f *fixture) newSyncer(routerIndex int, user string, edits ...func(*replication.BinlogSyncerConfig)) *replication.BinlogSyncer {
 	host, port := f.getHostAndPort(routerIndex)
 	portNumber, _ := strconv.ParseUint(port, 10, 16)
-	return replication.NewBinlogSyncer(replication.BinlogSyncerConfig{
+	config := replication.BinlogSyncerConfig{
 		ServerID: 100, Host: host, Port: uint16(portNumber), User: user, DisableRetrySync: true, VerifyChecksum: true,
 		HeartbeatPeriod: 100 * time.Millisecond, Logger: slog.New(slog.DiscardHandler),
-	})
+	}
+	for _, edit := range edits {
+		edit(&config)
+	}
+	return replication.NewBinlogSyncer(config)
 }
 
 // startSync starts at the GTIDs of position, or at its file and offset.

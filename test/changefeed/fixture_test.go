@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -43,12 +44,12 @@ var shopSchema = []string{
 // fixture is a cluster with an archive and the database "shop".
 type fixture struct {
 	*clustertest.Cluster
-	t       *testing.T
+	t       testing.TB
 	db      *sql.DB // Reaches the first router.
 	archive string
 }
 
-func startFixture(t *testing.T, options cluster.Options) *fixture {
+func startFixture(t testing.TB, options cluster.Options) *fixture {
 	if options.Archive == nil {
 		options.Archive = new(filepath.Join(t.TempDir(), "archive"))
 	}
@@ -79,6 +80,11 @@ type binlogStatus struct {
 	gtids  string
 }
 
+func countTransactions(status binlogStatus) int {
+	count, _ := strconv.Atoi(status.gtids[strings.LastIndexAny(status.gtids, "-:")+1:])
+	return count
+}
+
 type rowQuerier interface {
 	QueryRowContext(ctx context.Context, query string, arguments ...any) *sql.Row
 }
@@ -106,7 +112,7 @@ func runClient(t *testing.T, name string, input []byte, arguments ...string) []b
 }
 
 // listRows returns the sorted rows of a query.
-func listRows(t *testing.T, db *sql.DB, query string) (lines []string) {
+func listRows(t testing.TB, db *sql.DB, query string) (lines []string) {
 	clustertest.WaitUntil(t, waitTimeout, func() error {
 		rows, err := db.QueryContext(t.Context(), query)
 		if err == nil {

@@ -263,6 +263,8 @@ type CatalogChange struct {
 	Changed         *Catalog `protobuf:"bytes,2,opt,name=changed,proto3" json:"changed,omitempty"`
 	DroppedTableIds []uint32 `protobuf:"varint,3,rep,packed,name=dropped_table_ids,json=droppedTableIds,proto3" json:"dropped_table_ids,omitempty"`
 	DroppedGroupIds []uint32 `protobuf:"varint,4,rep,packed,name=dropped_group_ids,json=droppedGroupIds,proto3" json:"dropped_group_ids,omitempty"`
+	// The controller's wall time, or timestamp if that is later. Its clock follows the wall time only through stores with partitions.
+	UnixNanoseconds uint64 `protobuf:"fixed64,5,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -323,6 +325,13 @@ func (x *CatalogChange) GetDroppedGroupIds() []uint32 {
 		return x.DroppedGroupIds
 	}
 	return nil
+}
+
+func (x *CatalogChange) GetUnixNanoseconds() uint64 {
+	if x != nil {
+		return x.UnixNanoseconds
+	}
+	return 0
 }
 
 // SyncFeedRequest is a collector's call. Only collector_id is required. Without it, the request only reads the status.
@@ -502,10 +511,12 @@ type SegmentHeader struct {
 	// MySQL's statements for the catalog change, if any, which has the timestamp of end.
 	Statements []*SchemaStatement `protobuf:"bytes,5,rep,name=statements,proto3" json:"statements,omitempty"`
 	// The size and the XXH3 hash of the compressed commits.
-	BodyBytes     uint64 `protobuf:"varint,6,opt,name=body_bytes,json=bodyBytes,proto3" json:"body_bytes,omitempty"`
-	BodyChecksum  uint64 `protobuf:"fixed64,7,opt,name=body_checksum,json=bodyChecksum,proto3" json:"body_checksum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BodyBytes    uint64 `protobuf:"varint,6,opt,name=body_bytes,json=bodyBytes,proto3" json:"body_bytes,omitempty"`
+	BodyChecksum uint64 `protobuf:"fixed64,7,opt,name=body_checksum,json=bodyChecksum,proto3" json:"body_checksum,omitempty"`
+	// CatalogChange.unix_nanoseconds, or zero without a change.
+	ChangeUnixNanoseconds uint64 `protobuf:"fixed64,8,opt,name=change_unix_nanoseconds,json=changeUnixNanoseconds,proto3" json:"change_unix_nanoseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SegmentHeader) Reset() {
@@ -587,6 +598,13 @@ func (x *SegmentHeader) GetBodyChecksum() uint64 {
 	return 0
 }
 
+func (x *SegmentHeader) GetChangeUnixNanoseconds() uint64 {
+	if x != nil {
+		return x.ChangeUnixNanoseconds
+	}
+	return 0
+}
+
 type SchemaStatement struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Database string                 `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
@@ -664,12 +682,13 @@ const file_feed_proto_rawDesc = "" +
 	"\x0flag_nanoseconds\x18\x03 \x01(\x03R\x0elagNanoseconds\x12\x1c\n" +
 	"\tcollector\x18\x04 \x01(\tR\tcollector\x12'\n" +
 	"\x0fcollector_error\x18\x05 \x01(\tR\x0ecollectorError\x12#\n" +
-	"\rbacklog_bytes\x18\x06 \x01(\x04R\fbacklogBytes\"\xb2\x01\n" +
+	"\rbacklog_bytes\x18\x06 \x01(\x04R\fbacklogBytes\"\xdd\x01\n" +
 	"\rCatalogChange\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12+\n" +
 	"\achanged\x18\x02 \x01(\v2\x11.hotsplit.CatalogR\achanged\x12*\n" +
 	"\x11dropped_table_ids\x18\x03 \x03(\rR\x0fdroppedTableIds\x12*\n" +
-	"\x11dropped_group_ids\x18\x04 \x03(\rR\x0fdroppedGroupIds\"\x9c\x02\n" +
+	"\x11dropped_group_ids\x18\x04 \x03(\rR\x0fdroppedGroupIds\x12)\n" +
+	"\x10unix_nanoseconds\x18\x05 \x01(\x06R\x0funixNanoseconds\"\x9c\x02\n" +
 	"\x0fSyncFeedRequest\x12!\n" +
 	"\fcollector_id\x18\x01 \x01(\x06R\vcollectorId\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12\x14\n" +
@@ -682,7 +701,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x10SyncFeedResponse\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.hotsplit.FeedStatusR\x06status\x12\x1b\n" +
 	"\thas_lease\x18\x02 \x01(\bR\bhasLease\x12/\n" +
-	"\x06change\x18\x03 \x01(\v2\x17.hotsplit.CatalogChangeR\x06change\"\x9b\x02\n" +
+	"\x06change\x18\x03 \x01(\v2\x17.hotsplit.CatalogChangeR\x06change\"\xd3\x02\n" +
 	"\rSegmentHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
@@ -694,7 +713,8 @@ const file_feed_proto_rawDesc = "" +
 	"statements\x12\x1d\n" +
 	"\n" +
 	"body_bytes\x18\x06 \x01(\x04R\tbodyBytes\x12#\n" +
-	"\rbody_checksum\x18\a \x01(\x06R\fbodyChecksum\"A\n" +
+	"\rbody_checksum\x18\a \x01(\x06R\fbodyChecksum\x126\n" +
+	"\x17change_unix_nanoseconds\x18\b \x01(\x06R\x15changeUnixNanoseconds\"A\n" +
 	"\x0fSchemaStatement\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04textB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"

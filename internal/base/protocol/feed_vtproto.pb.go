@@ -90,6 +90,7 @@ func (m *CatalogChange) CloneVT() *CatalogChange {
 	r := new(CatalogChange)
 	r.Timestamp = m.Timestamp
 	r.Changed = m.Changed.CloneVT()
+	r.UnixNanoseconds = m.UnixNanoseconds
 	if rhs := m.DroppedTableIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -165,6 +166,7 @@ func (m *SegmentHeader) CloneVT() *SegmentHeader {
 	r.End = m.End.CloneVT()
 	r.BodyBytes = m.BodyBytes
 	r.BodyChecksum = m.BodyChecksum
+	r.ChangeUnixNanoseconds = m.ChangeUnixNanoseconds
 	if rhs := m.Statements; rhs != nil {
 		tmpContainer := make([]*SchemaStatement, len(rhs))
 		for k, v := range rhs {
@@ -321,6 +323,9 @@ func (this *CatalogChange) EqualVT(that *CatalogChange) bool {
 			return false
 		}
 	}
+	if this.UnixNanoseconds != that.UnixNanoseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -435,6 +440,9 @@ func (this *SegmentHeader) EqualVT(that *SegmentHeader) bool {
 		return false
 	}
 	if this.BodyChecksum != that.BodyChecksum {
+		return false
+	}
+	if this.ChangeUnixNanoseconds != that.ChangeUnixNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -686,6 +694,12 @@ func (m *CatalogChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnixNanoseconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnixNanoseconds))
+		i--
+		dAtA[i] = 0x29
+	}
 	if len(m.DroppedGroupIds) > 0 {
 		var pksize2 int
 		for _, num := range m.DroppedGroupIds {
@@ -927,6 +941,12 @@ func (m *SegmentHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangeUnixNanoseconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ChangeUnixNanoseconds))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.BodyChecksum != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BodyChecksum))
@@ -1135,6 +1155,9 @@ func (m *CatalogChange) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.UnixNanoseconds != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1227,6 +1250,9 @@ func (m *SegmentHeader) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BodyBytes))
 	}
 	if m.BodyChecksum != 0 {
+		n += 9
+	}
+	if m.ChangeUnixNanoseconds != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -1952,6 +1978,16 @@ func (m *CatalogChange) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DroppedGroupIds", wireType)
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixNanoseconds", wireType)
+			}
+			m.UnixNanoseconds = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnixNanoseconds = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2538,6 +2574,16 @@ func (m *SegmentHeader) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.BodyChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeUnixNanoseconds", wireType)
+			}
+			m.ChangeUnixNanoseconds = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChangeUnixNanoseconds = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -3389,6 +3435,16 @@ func (m *CatalogChange) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DroppedGroupIds", wireType)
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixNanoseconds", wireType)
+			}
+			m.UnixNanoseconds = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnixNanoseconds = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3983,6 +4039,16 @@ func (m *SegmentHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.BodyChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeUnixNanoseconds", wireType)
+			}
+			m.ChangeUnixNanoseconds = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChangeUnixNanoseconds = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

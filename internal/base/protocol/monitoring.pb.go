@@ -887,8 +887,10 @@ type Overview struct {
 	Zones          []*ZoneStatus `protobuf:"bytes,14,rep,name=zones,proto3" json:"zones,omitempty"`
 	// The table groups that have an unavailable partition, by name.
 	UnavailableGroups []string `protobuf:"bytes,15,rep,name=unavailable_groups,json=unavailableGroups,proto3" json:"unavailable_groups,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in ClusterStatus.
+	Feed          *FeedStatus `protobuf:"bytes,120,opt,name=feed,proto3" json:"feed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
@@ -1022,6 +1024,13 @@ func (x *Overview) GetZones() []*ZoneStatus {
 func (x *Overview) GetUnavailableGroups() []string {
 	if x != nil {
 		return x.UnavailableGroups
+	}
+	return nil
+}
+
+func (x *Overview) GetFeed() *FeedStatus {
+	if x != nil {
+		return x.Feed
 	}
 	return nil
 }
@@ -1161,7 +1170,8 @@ var File_monitoring_proto protoreflect.FileDescriptor
 
 const file_monitoring_proto_rawDesc = "" +
 	"\n" +
-	"\x10monitoring.proto\x12\bhotsplit\x1a\x10controller.proto\x1a\fsurvey.proto\"\xfa\x01\n" +
+	"\x10monitoring.proto\x12\bhotsplit\x1a\x10controller.proto\x1a\n" +
+	"feed.proto\x1a\fsurvey.proto\"\xfa\x01\n" +
 	"\fRouterReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1a\n" +
@@ -1244,7 +1254,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x04zone\x18\n" +
 	" \x01(\tR\x04zone\x12\x14\n" +
 	"\x05fault\x18\v \x01(\tR\x05fault\"\x14\n" +
-	"\x12GetOverviewRequest\"\xb7\x06\n" +
+	"\x12GetOverviewRequest\"\xe1\x06\n" +
 	"\bOverview\x12,\n" +
 	"\x06sample\x18\x01 \x01(\v2\x14.hotsplit.LoadSampleR\x06sample\x122\n" +
 	"\x15is_collecting_reports\x18\x02 \x01(\bR\x13isCollectingReports\x12'\n" +
@@ -1263,7 +1273,8 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x10store_risk_count\x18\f \x01(\rR\x0estoreRiskCount\x12&\n" +
 	"\x0fzone_risk_count\x18\r \x01(\rR\rzoneRiskCount\x12*\n" +
 	"\x05zones\x18\x0e \x03(\v2\x14.hotsplit.ZoneStatusR\x05zones\x12-\n" +
-	"\x12unavailable_groups\x18\x0f \x03(\tR\x11unavailableGroups\x1a=\n" +
+	"\x12unavailable_groups\x18\x0f \x03(\tR\x11unavailableGroups\x12(\n" +
+	"\x04feed\x18x \x01(\v2\x14.hotsplit.FeedStatusR\x04feed\x1a=\n" +
 	"\x0fGroupNamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb8\x01\n" +
@@ -1312,7 +1323,8 @@ var file_monitoring_proto_goTypes = []any{
 	(*NodeLiveness)(nil),            // 15: hotsplit.NodeLiveness
 	(*OperatorStatus)(nil),          // 16: hotsplit.OperatorStatus
 	(*ZoneStatus)(nil),              // 17: hotsplit.ZoneStatus
-	(*NodeAddress)(nil),             // 18: hotsplit.NodeAddress
+	(*FeedStatus)(nil),              // 18: hotsplit.FeedStatus
+	(*NodeAddress)(nil),             // 19: hotsplit.NodeAddress
 }
 var file_monitoring_proto_depIdxs = []int32{
 	1,  // 0: hotsplit.RouterReport.statements:type_name -> hotsplit.StatementCounts
@@ -1330,12 +1342,13 @@ var file_monitoring_proto_depIdxs = []int32{
 	14, // 12: hotsplit.Overview.latest_events:type_name -> hotsplit.ClusterEvent
 	14, // 13: hotsplit.Overview.major_events:type_name -> hotsplit.ClusterEvent
 	17, // 14: hotsplit.Overview.zones:type_name -> hotsplit.ZoneStatus
-	18, // 15: hotsplit.RouterReportResponse.probed_stores:type_name -> hotsplit.NodeAddress
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 15: hotsplit.Overview.feed:type_name -> hotsplit.FeedStatus
+	19, // 16: hotsplit.RouterReportResponse.probed_stores:type_name -> hotsplit.NodeAddress
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_monitoring_proto_init() }
@@ -1344,6 +1357,7 @@ func file_monitoring_proto_init() {
 		return
 	}
 	file_controller_proto_init()
+	file_feed_proto_init()
 	file_survey_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -80,6 +80,7 @@ const (
 	UnknownSystemVariable     Code = 1193
 	TransactionTooLarge       Code = 1197
 	LockWaitTimeout           Code = 1205
+	NoBinaryLogging           Code = 1381
 	LockUnavailable           Code = 3572
 	UnresolvedTableLock       Code = 3568
 	WrongArguments            Code = 1210

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,7 +79,7 @@ func (c *Collector) Run(ctx context.Context) {
 func (c *Collector) syncFeed(ctx context.Context, request *protocol.SyncFeedRequest) (*protocol.SyncFeedResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
-	request.CollectorId, request.Collector, request.Error = c.id, c.config.Name, c.lastError
+	request.CollectorId, request.Collector, request.Error = c.id, strings.ToValidUTF8(c.config.Name, "?"), strings.ToValidUTF8(c.lastError, "?")
 	response, err := c.config.Controller.SyncFeed(ctx, request)
 	if err == nil && (response.Status == nil || request.Epoch != 0 && response.Status.Record.Epoch != request.Epoch) {
 		return nil, errSuperseded
@@ -213,7 +214,7 @@ func (s *session) archiveInterval(ctx context.Context) (isCurrent bool, err erro
 
 // publish advances the position to change or, if that is nil, to the end of read. An empty interval needs no segment.
 func (s *session) publish(ctx context.Context, read *intervalRead, change *protocol.CatalogChange) (err error) {
-	header, definition := &protocol.SegmentHeader{Start: s.position, End: s.position.CloneVT()}, s.catalog
+	header, definition := &protocol.SegmentHeader{Start: s.position, End: s.position.CloneVT(), ChangeUnixNanoseconds: change.GetUnixNanoseconds()}, s.catalog
 	end := header.End
 	if end.Timestamp = uint64(read.until); change != nil {
 		definition = catalog.ApplyChange(s.catalog, change)

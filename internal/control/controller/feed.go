@@ -82,7 +82,7 @@ func (u *update) putFeed(record *protocol.FeedRecord) {
 }
 
 func (u *update) putCatalogChange(change *protocol.CatalogChange, timestamp uint64) {
-	change.Timestamp = timestamp
+	change.Timestamp, change.UnixNanoseconds = timestamp, uint64(u.state.getTimestamp())
 	u.putRecord(newIDKey(catalogChangeTag, change.Changed.Version), change)
 	u.afterCommit(func() { u.state.feed.changes = append(u.state.feed.changes, change) })
 }

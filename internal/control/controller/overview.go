@@ -35,6 +35,7 @@ func (m *monitor) observeCluster(sample *protocol.LoadSample) *protocol.Overview
 	overview.GroupNames, unavailableGroups = m.readDirectory(status, stores)
 	overview.PartitionCount, overview.OperatorCount = status.PartitionCount, uint32(len(status.Operators))
 	overview.Operators = status.Operators[:min(len(status.Operators), listedOperatorCount)]
+	overview.Feed = status.Feed
 	conditions := m.observeNodes(overview, status)
 	isCollecting := status.IsCollectingReports || conditions[nodeUnknown] > 0
 	hasReports := !isCollecting && !isPlannerWaiting && conditions[nodeUp] > 0

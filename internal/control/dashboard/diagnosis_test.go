@@ -66,6 +66,14 @@ func testZoneOutage(ctx context.Context, t *testing.T) {
 	require.Zero(t, evaluateScript[int](p, "document.images.length"), "a string from the cluster became an element")
 }
 
+func testDelayedFeed(ctx context.Context, t *testing.T) {
+	c := newFakeController(3)
+	c.overview.Feed = &protocol.FeedStatus{LagNanoseconds: int64(12 * time.Second), Collector: "pid 7", CollectorError: markupText}
+	p := openPage(ctx, t, newMux(c))
+	p.waitForText("#feed", "12.0 s")
+	p.waitForText("#alert", "the change feed is 12.0 s behind: "+markupText)
+}
+
 func testBusiestPartition(ctx context.Context, t *testing.T) {
 	c := newFakeController(6)
 	c.overview.Sample.Groups[0].BusiestPartitions = []*protocol.BusyPartition{

@@ -9,12 +9,14 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"path/filepath"
 	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 // Bucket stores objects under names with slashes. It is safe for concurrent use.
@@ -37,7 +39,9 @@ type Entry struct {
 
 // CheckLocation returns an error unless location is an absolute path or an s3:// URL. It does no I/O.
 func CheckLocation(location string) error {
-	if strings.HasPrefix(location, s3Scheme) {
+	if !utf8.ValidString(location) {
+		return errors.New("invalid archive location: expected UTF-8")
+	} else if strings.HasPrefix(location, s3Scheme) {
 		_, err := parseS3Location(location)
 		return err
 	} else if !filepath.IsAbs(location) {

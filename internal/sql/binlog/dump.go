@@ -190,7 +190,7 @@ func (d *dump) writeFile(ctx context.Context) error {
 	if err := d.SetMemory(segmentBytes); err != nil {
 		return err
 	}
-	err = d.writeSegment(ctx, d.view.Feed, segment, func(number uint64, byteCount int) error {
+	err = d.writeSegment(ctx, d.view.Feed, segment, func(number uint64, _ hlc.Timestamp, byteCount int) error {
 		if byteCount > largestBytes {
 			largestBytes = byteCount
 			if err := d.SetMemory(segmentBytes + transactionMemoryFactor*byteCount); err != nil {

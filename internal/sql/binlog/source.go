@@ -158,8 +158,8 @@ func (s *Source) FindPosition(ctx context.Context, timestamp hlc.Timestamp, isEx
 		if segment, err = view.ReadSegment(ctx, w.sequence); err != nil {
 			return Position{}, convertArchiveError(err)
 		}
-		err = w.writeSegment(ctx, view.Feed, segment, func(number uint64, _ int) error {
-			if w.timestamp > timestamp {
+		err = w.writeSegment(ctx, view.Feed, segment, func(number uint64, commitTimestamp hlc.Timestamp, _ int) error {
+			if commitTimestamp > timestamp {
 				return errFound
 			}
 			count = number
@@ -191,9 +191,11 @@ func (v epochView) findSegmentAfter(ctx context.Context, timestamp hlc.Timestamp
 	return header, convertArchiveError(err)
 }
 
-// writeSegment writes the transactions of segment. Before each it sets w.timestamp, and calls
-// beginTransaction with the number of its GTID and the size of its changes.
-func (w *transactionWriter) writeSegment(ctx context.Context, feed archive.Feed, segment archive.Segment, beginTransaction func(number uint64, byteCount int) error) error {
+// writeSegment writes the transactions of segment. Before each it calls beginTransaction
+// with the number of its GTID, its timestamp and the size of its changes.
+func (w *transactionWriter) writeSegment(
+	ctx context.Context, feed archive.Feed, segment archive.Segment, beginTransaction func(number uint64, timestamp hlc.Timestamp, byteCount int) error,
+) error {
 	if w.catalog == nil || w.catalog.GetVersion() != segment.Start.CatalogVersion {
 		definition, err := feed.ReadCatalog(ctx, segment.Start.CatalogVersion)
 		if err != nil {
@@ -206,7 +208,7 @@ func (w *transactionWriter) writeSegment(ctx context.Context, feed archive.Feed,
 	for commit, err := range segment.ListCommits() {
 		if number++; err == nil {
 			w.timestamp = commit.Timestamp
-			err = beginTransaction(number, len(commit.Changes))
+			err = beginTransaction(number, commit.Timestamp, len(commit.Changes))
 		}
 		if err == nil {
 			err = w.writeCommit(number, commit)
@@ -215,10 +217,10 @@ func (w *transactionWriter) writeSegment(ctx context.Context, feed archive.Feed,
 			return err
 		}
 	}
-	w.timestamp = hlc.Timestamp(segment.End.Timestamp)
+	w.timestamp = hlc.Timestamp(max(segment.End.Timestamp, segment.ChangeUnixNanoseconds))
 	for _, statement := range segment.Statements {
 		number++
-		if err := beginTransaction(number, 0); err != nil {
+		if err := beginTransaction(number, hlc.Timestamp(segment.End.Timestamp), 0); err != nil {
 			return err
 		} else if err := w.writeStatement(number, statement); err != nil {
 			return err

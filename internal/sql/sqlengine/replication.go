@@ -114,9 +114,12 @@ func (x *execution) findBinlogPosition() (binlog.Position, error) {
 	return position, err
 }
 
-// showBinlogStatus returns nil while the feed is off.
-func (x *execution) showBinlogStatus() (*scalar.Relation, error) {
-	if x.refreshCatalog(); x.engine.getFeedIdentity().Epoch == 0 {
+// showBinlogStatus returns nil while the feed is off. With listsFiles it answers SHOW BINARY LOGS with the
+// current file, which is where consumers look for the end. The others can be millions, and have no stored size.
+func (x *execution) showBinlogStatus(listsFiles bool) (*scalar.Relation, error) {
+	if x.refreshCatalog(); x.engine.getFeedIdentity().Epoch == 0 && listsFiles {
+		return nil, sqlerror.New(sqlerror.NoBinaryLogging, "You are not using binary logging; turn it on with hotsplit settings --archive")
+	} else if x.engine.getFeedIdentity().Epoch == 0 {
 		return nil, nil
 	}
 	if grants := x.getGrants(); grants.Check("", "", accounts.PrivilegeSuper) != nil {
@@ -127,6 +130,8 @@ func (x *execution) showBinlogStatus() (*scalar.Relation, error) {
 	position, err := x.findBinlogPosition()
 	if err != nil {
 		return nil, err
+	} else if listsFiles {
+		return scalar.NewTable([]string{"Log_name", "File_size", "Encrypted"}, [][]any{{position.FileName, position.Offset, "No"}}), nil
 	}
 	return scalar.NewTable([]string{"File", "Position", "Binlog_Do_DB", "Binlog_Ignore_DB", "Executed_Gtid_Set"},
 		[][]any{{position.FileName, position.Offset, "", "", position.ExecutedGTIDs}}), nil

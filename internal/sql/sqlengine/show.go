@@ -46,8 +46,8 @@ func (x *execution) buildShowResult(node *syntax.Show, database string) (*scalar
 		return scalar.NewTable([]string{"Variable_name", "Value"}, x.listVariables(node.IsGlobal)), nil
 	case "status":
 		return scalar.NewTable([]string{"Variable_name", "Value"}, x.listStatus()), nil
-	case "binary log status":
-		if relation, err := x.showBinlogStatus(); relation != nil || err != nil {
+	case "binary log status", "binary logs":
+		if relation, err := x.showBinlogStatus(kind == "binary logs"); relation != nil || err != nil {
 			return relation, err
 		}
 	}

@@ -7,6 +7,7 @@ import { formatCount, formatDateTime, formatNumber, formatShare } from "./format
 // The headline reports failures from this share of the requests.
 const minFailureShare = 0.1;
 const maxListedGroupCount = 8;
+const maxFeedLagNanoseconds = 10e9;
 
 export function describeSpread(value) {
   return `${formatCount(value.partitionCount, "partition")} on ${formatCount(value.storeCount, "store")}`;
@@ -59,6 +60,18 @@ export function showSummary(overview, groupID) {
   setContent("error-rate", sample ? formatNumber(sample.errorsPerSecond) : "–");
   setContent("partition-count", overview ? formatNumber(overview.partitionCount) : "–");
   setContent("store-count", stores ? `${stores.filter(isRunning).length}/${stores.length}` : "–");
+  document.getElementById("feed").hidden = !overview?.feed;
+  setContent("feed-lag", overview?.feed ? formatFeedLag(overview.feed) : "–");
+}
+
+function formatFeedLag({ lagNanoseconds }) {
+  return `${(Math.max(lagNanoseconds, 0) / 1e9).toFixed(1)} s`;
+}
+
+function describeFeed(feed) {
+  if (!(feed?.lagNanoseconds > maxFeedLagNanoseconds)) return [];
+  const cause = feed.collector ? feed.collectorError : "no collector is running";
+  return [`the change feed is ${formatFeedLag(feed)} behind${cause && `: ${cause}`}`];
 }
 
 function describeDownZone({ name, storeCount, runningCount, rebuildDelayNanoseconds }, now) {
@@ -66,7 +79,7 @@ function describeDownZone({ name, storeCount, runningCount, rebuildDelayNanoseco
   return `zone ${name} is down, with ${runningCount} of ${formatCount(storeCount, "store")} running${rebuild}`;
 }
 
-export function listAlerts({ sample, underReplicatedCount, storeRiskCount, zoneRiskCount, unavailableGroups, zones, downNodes, stores }) {
+export function listAlerts({ sample, underReplicatedCount, storeRiskCount, zoneRiskCount, unavailableGroups, zones, downNodes, stores, feed }) {
   const names = unavailableGroups.slice(0, maxListedGroupCount).join(", ") + (unavailableGroups.length > maxListedGroupCount ? ", …" : "");
   const describePartitions = (count, problem) => (count > 0 ? [`${formatCount(count, "partition")} ${problem}`] : []);
   const nodes = ["controller", "store", "router"].flatMap((kind) => downNodes.filter((node) => node.kind === kind));
@@ -81,6 +94,7 @@ export function listAlerts({ sample, underReplicatedCount, storeRiskCount, zoneR
     ...stores.filter((store) => isRunning(store) && store.slowReason)
       .map((store) => `store ${store.storeId} at ${store.address} is slow: ${store.slowReason}`),
     ...stores.filter((store) => store.fault).map((store) => `store ${store.storeId} at ${store.address} ${store.fault}`),
+    ...describeFeed(feed),
   ];
 }
 

@@ -95,7 +95,7 @@ func (p *parser) readShowLimit() uint64 {
 
 var showSynonyms = map[string]string{
 	"schemas": "databases", "fields": "columns", "indexes": "index", "keys": "index", "character set": "charset",
-	"storage engines": "engines", "master status": "binary log status", "create schema": "create database",
+	"storage engines": "engines", "master status": "binary log status", "master logs": "binary logs", "create schema": "create database",
 }
 
 func (p *parser) readStandardShow() any {
@@ -104,7 +104,7 @@ func (p *parser) readStandardShow() any {
 	kind := p.readChoice("DATABASES", "SCHEMAS", "TABLES", "TABLE STATUS", "COLUMNS", "FIELDS", "INDEX", "INDEXES", "KEYS",
 		"CREATE TABLE", "CREATE DATABASE", "CREATE SCHEMA", "VARIABLES", "STATUS", "COLLATION", "CHARSET", "CHARACTER SET",
 		"ENGINES", "STORAGE ENGINES", "PROCESSLIST", "TRIGGERS", "EVENTS", "FUNCTION STATUS", "PROCEDURE STATUS", "PLUGINS",
-		"BINARY LOG STATUS", "MASTER STATUS", "SLAVE STATUS", "REPLICA STATUS")
+		"BINARY LOG STATUS", "MASTER STATUS", "BINARY LOGS", "MASTER LOGS", "SLAVE STATUS", "REPLICA STATUS")
 	switch show.Kind = cmp.Or(showSynonyms[kind], kind); show.Kind {
 	case "":
 		return nil

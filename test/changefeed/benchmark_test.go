@@ -1,0 +1,89 @@
+package changefeed
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/go-mysql-org/go-mysql/replication"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+)
+
+var saleRate = flag.Int("sale-rate", 5000, "orders per second in BenchmarkFeed")
+
+// placeOrders runs a checked sale of only orders, each of which is a transaction with its items.
+func (f *fixture) placeOrders(duration time.Duration) {
+	output, err := clustertest.RunCommand(f.t, "bench", "flash-sale", "--dir", f.Directory, "--rate", strconv.Itoa(*saleRate), "--mix", "place=1",
+		"--preload", "0", "--hot-preload", "0", "--warmup", "0s", "--before", "0s", "--ramp", "1s", "--hold", duration.String(), "--no-full-scan")
+	require.NoError(f.t, err, output)
+}
+
+// readLags returns the age of each transaction at its arrival, from start until ctx ends or count have arrived.
+func (f *fixture) readLags(ctx context.Context, start binlogStatus, count int) (lags []time.Duration, err error) {
+	syncer := f.newSyncer(0, "root", func(config *replication.BinlogSyncerConfig) { config.RawModeEnabled = true })
+	defer syncer.Close()
+	streamer, err := startSync(syncer, start, true)
+	for err == nil && len(lags) != count {
+		var event *replication.BinlogEvent
+		if event, err = streamer.GetEvent(ctx); err == nil && event.Header.EventType == replication.GTID_EVENT {
+			var gtid replication.GTIDEvent
+			err = gtid.Decode(event.RawData[replication.EventHeaderSize:])
+			lags = append(lags, time.Since(gtid.ImmediateCommitTime()))
+		}
+	}
+	if ctx.Err() != nil {
+		err = nil
+	}
+	return lags, err
+}
+
+// BenchmarkFeed measures the lag during a sale, with and without a killed store, and how fast a collector and a consumer catch up.
+//
+//	go test ./test/changefeed -run xxx -bench Feed -benchtime 1x -sale-rate 5000
+func BenchmarkFeed(b *testing.B) {
+	const saleDuration = 15 * time.Second
+	f := startFixture(b, cluster.Options{StoreCount: 4, ControllerCount: 1, StoreMemoryBytes: 1 << 30})
+	first := f.readStatus(f.db)
+	measureLag := func(name string, onHalfway func()) {
+		ctx, cancel := context.WithCancel(b.Context())
+		var consumer sync.WaitGroup
+		var lags []time.Duration
+		var err error
+		start := f.readStatus(f.db)
+		consumer.Go(func() { lags, err = f.readLags(ctx, start, -1) })
+		time.AfterFunc(saleDuration/2, onHalfway)
+		f.placeOrders(saleDuration)
+		f.readStatus(f.db)
+		cancel()
+		consumer.Wait()
+		require.NoError(b, err)
+		slices.Sort(lags)
+		for _, percentile := range []int{50, 99, 100} {
+			b.ReportMetric(lags[(len(lags)-1)*percentile/100].Seconds()*1000, fmt.Sprintf("%s-p%d-ms", name, percentile))
+		}
+	}
+	measureLag("lag", func() {})
+
+	before := f.readStatus(f.db)
+	f.Collectors[0].Kill()
+	f.placeOrders(2 * saleDuration)
+	startTime := time.Now()
+	f.Restart(f.Collectors[0])
+	last := f.readStatus(f.db)
+	b.ReportMetric(float64(countTransactions(last)-countTransactions(before))/time.Since(startTime).Seconds(), "collected/s")
+
+	startTime = time.Now()
+	lags, err := f.readLags(b.Context(), first, countTransactions(last)-countTransactions(first))
+	require.NoError(b, err)
+	b.ReportMetric(float64(len(lags))/time.Since(startTime).Seconds(), "consumed/s")
+
+	measureLag("kill-lag", f.Stores[0].Kill)
+}
