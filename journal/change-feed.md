@@ -42,6 +42,8 @@ A segment is one binlog file. Its offsets follow from encoding it, so the collec
 
 ## Wrong guesses
 
+- A segment was one zstd frame, and the router sorted each transaction in memory, since a transaction writes at most 16 MiB. But a `DELETE` can have 1 GiB of old rows,
+  which no router's budget would admit, so consumers would have stopped there for good. The collector now sorts, and cuts segments into checksummed blocks of 1 MiB.
 - `SHOW BINARY LOG STATUS` waited for the wall time, which a cluster without tables never reaches: only stores with partitions mix it into their clocks.
   For the same reason the first `CREATE TABLE` was dated 1970, so a catalog change also has the controller's wall time.
 - `BEGIN` carried the session variables of a statement. A replica accepts that, but `mysqlbinlog | mysql` fails with error 1766.

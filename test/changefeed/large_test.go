@@ -1,27 +1,36 @@
 package changefeed
 
 import (
+	"bytes"
 	"context"
-	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/go-mysql-org/go-mysql/replication"
 	"github.com/stretchr/testify/require"
 )
 
-// The backlog exceeds a segment, and each transaction exceeds a record, a page and a rows event.
 func TestLargeTransactionsArriveWhole(t *testing.T) {
 	t.Parallel()
-	const rowCount, rowBytes = 14, 1_000_000
-	f := startSmallFixture(t)
+	testLargeTransactions(t, startSmallFixture(t))
+}
+
+// The backlog exceeds a segment, and each transaction exceeds a record, a page, a read of blocks and a rows event.
+func testLargeTransactions(t *testing.T, f *fixture) {
+	const rowCount = 14
+	content := make([]byte, 1_000_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	f.Execute(f.db, "CREATE TABLE files (id INT PRIMARY KEY, version INT NOT NULL, content LONGBLOB) PARTITION BY KEY (id) PARTITIONS 3")
 	start := f.readStatus(f.db)
 	f.Collectors[0].Kill()
-	insert := "INSERT INTO files VALUES "
+	var arguments []any
 	for id := range rowCount {
-		insert += fmt.Sprintf("(%d, 0, REPEAT('x', %d)),", id, rowBytes)
+		arguments = append(arguments, id, content)
 	}
-	f.Execute(f.db, insert[:len(insert)-1], "UPDATE files SET version = 1", "DELETE FROM files")
+	_, err := f.db.Exec("INSERT INTO files VALUES (?, 0, ?)"+strings.Repeat(", (?, 0, ?)", rowCount-1), arguments...)
+	require.NoError(t, err)
+	f.Execute(f.db, "UPDATE files SET version = 1", "DELETE FROM files")
 	f.Restart(f.Collectors[0])
 	require.Equal(t, countTransactions(start)+3, countTransactions(f.readStatus(f.db)))
 
@@ -41,7 +50,7 @@ func TestLargeTransactionsArriveWhole(t *testing.T) {
 			file = string(body.NextLogName)
 		case *replication.RowsEvent:
 			for _, row := range body.Rows {
-				require.Len(t, row[2], rowBytes)
+				require.True(t, bytes.Equal(content, row[2].([]byte)))
 				imageCount++
 			}
 		case *replication.XIDEvent:

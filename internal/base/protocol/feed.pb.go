@@ -510,9 +510,7 @@ type SegmentHeader struct {
 	End   *FeedPosition `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
 	// MySQL's statements for the catalog change, if any, which has the timestamp of end.
 	Statements []*SchemaStatement `protobuf:"bytes,5,rep,name=statements,proto3" json:"statements,omitempty"`
-	// The size and the XXH3 hash of the compressed commits.
-	BodyBytes    uint64 `protobuf:"varint,6,opt,name=body_bytes,json=bodyBytes,proto3" json:"body_bytes,omitempty"`
-	BodyChecksum uint64 `protobuf:"fixed64,7,opt,name=body_checksum,json=bodyChecksum,proto3" json:"body_checksum,omitempty"`
+	Blocks     []*SegmentBlock    `protobuf:"bytes,6,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// CatalogChange.unix_nanoseconds, or zero without a change.
 	ChangeUnixNanoseconds uint64 `protobuf:"fixed64,8,opt,name=change_unix_nanoseconds,json=changeUnixNanoseconds,proto3" json:"change_unix_nanoseconds,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -584,23 +582,70 @@ func (x *SegmentHeader) GetStatements() []*SchemaStatement {
 	return nil
 }
 
-func (x *SegmentHeader) GetBodyBytes() uint64 {
+func (x *SegmentHeader) GetBlocks() []*SegmentBlock {
 	if x != nil {
-		return x.BodyBytes
+		return x.Blocks
 	}
-	return 0
-}
-
-func (x *SegmentHeader) GetBodyChecksum() uint64 {
-	if x != nil {
-		return x.BodyChecksum
-	}
-	return 0
+	return nil
 }
 
 func (x *SegmentHeader) GetChangeUnixNanoseconds() uint64 {
 	if x != nil {
 		return x.ChangeUnixNanoseconds
+	}
+	return 0
+}
+
+// SegmentBlock describes one zstd frame of commits.
+type SegmentBlock struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SizeBytes uint32                 `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// XXH3.
+	Checksum      uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentBlock) Reset() {
+	*x = SegmentBlock{}
+	mi := &file_feed_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentBlock) ProtoMessage() {}
+
+func (x *SegmentBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentBlock.ProtoReflect.Descriptor instead.
+func (*SegmentBlock) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SegmentBlock) GetSizeBytes() uint32 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *SegmentBlock) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
 	}
 	return 0
 }
@@ -616,7 +661,7 @@ type SchemaStatement struct {
 
 func (x *SchemaStatement) Reset() {
 	*x = SchemaStatement{}
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +673,7 @@ func (x *SchemaStatement) String() string {
 func (*SchemaStatement) ProtoMessage() {}
 
 func (x *SchemaStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +686,7 @@ func (x *SchemaStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemaStatement.ProtoReflect.Descriptor instead.
 func (*SchemaStatement) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{7}
+	return file_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SchemaStatement) GetDatabase() string {
@@ -701,7 +746,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x10SyncFeedResponse\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.hotsplit.FeedStatusR\x06status\x12\x1b\n" +
 	"\thas_lease\x18\x02 \x01(\bR\bhasLease\x12/\n" +
-	"\x06change\x18\x03 \x01(\v2\x17.hotsplit.CatalogChangeR\x06change\"\xd3\x02\n" +
+	"\x06change\x18\x03 \x01(\v2\x17.hotsplit.CatalogChangeR\x06change\"\xbf\x02\n" +
 	"\rSegmentHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
@@ -710,11 +755,13 @@ const file_feed_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\v2\x16.hotsplit.FeedPositionR\x03end\x129\n" +
 	"\n" +
 	"statements\x18\x05 \x03(\v2\x19.hotsplit.SchemaStatementR\n" +
-	"statements\x12\x1d\n" +
+	"statements\x12.\n" +
+	"\x06blocks\x18\x06 \x03(\v2\x16.hotsplit.SegmentBlockR\x06blocks\x126\n" +
+	"\x17change_unix_nanoseconds\x18\b \x01(\x06R\x15changeUnixNanoseconds\"I\n" +
+	"\fSegmentBlock\x12\x1d\n" +
 	"\n" +
-	"body_bytes\x18\x06 \x01(\x04R\tbodyBytes\x12#\n" +
-	"\rbody_checksum\x18\a \x01(\x06R\fbodyChecksum\x126\n" +
-	"\x17change_unix_nanoseconds\x18\b \x01(\x06R\x15changeUnixNanoseconds\"A\n" +
+	"size_bytes\x18\x01 \x01(\rR\tsizeBytes\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"A\n" +
 	"\x0fSchemaStatement\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04textB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
@@ -731,7 +778,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 	return file_feed_proto_rawDescData
 }
 
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_feed_proto_goTypes = []any{
 	(*FeedPosition)(nil),     // 0: hotsplit.FeedPosition
 	(*FeedRecord)(nil),       // 1: hotsplit.FeedRecord
@@ -740,24 +787,26 @@ var file_feed_proto_goTypes = []any{
 	(*SyncFeedRequest)(nil),  // 4: hotsplit.SyncFeedRequest
 	(*SyncFeedResponse)(nil), // 5: hotsplit.SyncFeedResponse
 	(*SegmentHeader)(nil),    // 6: hotsplit.SegmentHeader
-	(*SchemaStatement)(nil),  // 7: hotsplit.SchemaStatement
-	(*Catalog)(nil),          // 8: hotsplit.Catalog
+	(*SegmentBlock)(nil),     // 7: hotsplit.SegmentBlock
+	(*SchemaStatement)(nil),  // 8: hotsplit.SchemaStatement
+	(*Catalog)(nil),          // 9: hotsplit.Catalog
 }
 var file_feed_proto_depIdxs = []int32{
-	0, // 0: hotsplit.FeedRecord.position:type_name -> hotsplit.FeedPosition
-	1, // 1: hotsplit.FeedStatus.record:type_name -> hotsplit.FeedRecord
-	8, // 2: hotsplit.CatalogChange.changed:type_name -> hotsplit.Catalog
-	0, // 3: hotsplit.SyncFeedRequest.position:type_name -> hotsplit.FeedPosition
-	2, // 4: hotsplit.SyncFeedResponse.status:type_name -> hotsplit.FeedStatus
-	3, // 5: hotsplit.SyncFeedResponse.change:type_name -> hotsplit.CatalogChange
-	0, // 6: hotsplit.SegmentHeader.start:type_name -> hotsplit.FeedPosition
-	0, // 7: hotsplit.SegmentHeader.end:type_name -> hotsplit.FeedPosition
-	7, // 8: hotsplit.SegmentHeader.statements:type_name -> hotsplit.SchemaStatement
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: hotsplit.FeedRecord.position:type_name -> hotsplit.FeedPosition
+	1,  // 1: hotsplit.FeedStatus.record:type_name -> hotsplit.FeedRecord
+	9,  // 2: hotsplit.CatalogChange.changed:type_name -> hotsplit.Catalog
+	0,  // 3: hotsplit.SyncFeedRequest.position:type_name -> hotsplit.FeedPosition
+	2,  // 4: hotsplit.SyncFeedResponse.status:type_name -> hotsplit.FeedStatus
+	3,  // 5: hotsplit.SyncFeedResponse.change:type_name -> hotsplit.CatalogChange
+	0,  // 6: hotsplit.SegmentHeader.start:type_name -> hotsplit.FeedPosition
+	0,  // 7: hotsplit.SegmentHeader.end:type_name -> hotsplit.FeedPosition
+	8,  // 8: hotsplit.SegmentHeader.statements:type_name -> hotsplit.SchemaStatement
+	7,  // 9: hotsplit.SegmentHeader.blocks:type_name -> hotsplit.SegmentBlock
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -772,7 +821,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -46,9 +46,9 @@ type Config struct {
 	Stores     *kvclient.Client
 	OpenBucket func(location string) (archive.Bucket, error)
 	// FormatChange returns the statements that turn one catalog into the next.
-	FormatChange func(previous, next *protocol.Catalog) ([]*protocol.SchemaStatement, error)
+	FormatChange func(previous, next *catalog.Snapshot) []*protocol.SchemaStatement
 	// MaxSegmentBytes limits a segment before compression, unless its commits have one timestamp.
-	// The Collector needs about four times as much memory.
+	// The Collector needs up to four times the size of a segment in memory.
 	MaxSegmentBytes int
 	Logger          *slog.Logger
 }
@@ -92,7 +92,7 @@ type session struct {
 	*Collector
 	feed     archive.Feed
 	position *protocol.FeedPosition
-	catalog  *protocol.Catalog // Of position.
+	catalog  *catalog.Snapshot // Of position.
 	// maxLength limits an interval while the feed catches up.
 	maxLength hlc.Timestamp
 	// status is the controller's latest. The goroutine of the retention reads it.
@@ -146,8 +146,12 @@ func (s *session) open(ctx context.Context, status *protocol.FeedStatus) error {
 			return fmt.Errorf("the archive lacks its last segment; restore that, or turn the archive off and on: %w", err)
 		}
 	}
-	if s.position, err = s.feed.FindEnd(ctx, status.Record.Position); err == nil {
-		s.catalog, err = s.feed.ReadCatalog(ctx, s.position.CatalogVersion)
+	if s.position, err = s.feed.FindEnd(ctx, status.Record.Position); err != nil {
+		return err
+	}
+	definition, err := s.feed.ReadCatalog(ctx, s.position.CatalogVersion)
+	if err == nil {
+		s.catalog, err = catalog.NewSnapshot(definition, nil)
 	}
 	return err
 }
@@ -181,7 +185,7 @@ func (s *session) archiveInterval(ctx context.Context) (isCurrent bool, err erro
 		now = after
 	}
 	read := &intervalRead{stores: s.config.Stores, after: after, until: after + min(now-after, s.maxLength), maxBytes: s.config.MaxSegmentBytes}
-	switch err := read.readTables(ctx, s.catalog.Tables); {
+	switch err := read.readTables(ctx, s.catalog.Catalog.Tables); {
 	case errors.Is(err, errTooLarge):
 		s.maxLength = max((read.until-after)/4, 1)
 		return false, nil
@@ -214,38 +218,50 @@ func (s *session) archiveInterval(ctx context.Context) (isCurrent bool, err erro
 
 // publish advances the position to change or, if that is nil, to the end of read. An empty interval needs no segment.
 func (s *session) publish(ctx context.Context, read *intervalRead, change *protocol.CatalogChange) (err error) {
-	header, definition := &protocol.SegmentHeader{Start: s.position, End: s.position.CloneVT(), ChangeUnixNanoseconds: change.GetUnixNanoseconds()}, s.catalog
+	header, nextCatalog := &protocol.SegmentHeader{Start: s.position, End: s.position.CloneVT()}, s.catalog
 	end := header.End
 	if end.Timestamp = uint64(read.until); change != nil {
-		definition = catalog.ApplyChange(s.catalog, change)
-		if end.Timestamp, end.CatalogVersion = change.Timestamp, definition.Version; s.position.CatalogVersion != 0 {
-			header.Statements, err = s.config.FormatChange(s.catalog, definition)
-		} else { // With this empty transaction, every consumer's GTID set names its epoch.
-			header.Statements = []*protocol.SchemaStatement{{}}
-		}
-		if err == nil {
-			err = s.feed.CreateCatalog(ctx, definition)
-		}
-		if err != nil {
+		if nextCatalog, err = s.addChange(ctx, header, change); err != nil {
 			return err
 		}
 	}
-	commits, err := changefeed.JoinParts(read.pages, hlc.Timestamp(end.Timestamp))
+	builder, sorter := &archive.SegmentBuilder{}, changefeed.Sorter{Catalog: s.catalog}
+	err = changefeed.JoinParts(read.pages, hlc.Timestamp(end.Timestamp), func(timestamp hlc.Timestamp, id []byte, changes []changefeed.Change) error {
+		changes, err := sorter.SortChanges(changes)
+		builder.AddCommit(timestamp, id, changes)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	if len(commits) > 0 || change != nil {
-		end.Sequence, end.TransactionCount = end.Sequence+1, end.TransactionCount+uint64(len(commits)+len(header.Statements))
-		if err := s.feed.CreateSegment(ctx, header, commits); errors.Is(err, fs.ErrExist) {
+	if builder.CommitCount > 0 || change != nil {
+		end.Sequence, end.TransactionCount = end.Sequence+1, end.TransactionCount+builder.CommitCount+uint64(len(header.Statements))
+		byteCount, err := s.feed.CreateSegment(ctx, header, builder)
+		if errors.Is(err, fs.ErrExist) {
 			return errSuperseded
 		} else if err != nil {
 			return err
 		}
-		s.CommitCount.Add(uint64(len(commits)))
-		s.ByteCount.Add(header.BodyBytes)
+		s.CommitCount.Add(builder.CommitCount)
+		s.ByteCount.Add(uint64(byteCount))
 	}
-	s.position, s.catalog = end, definition
+	s.position, s.catalog = end, nextCatalog
 	return nil
+}
+
+// addChange ends header with change, and archives and returns the resulting catalog.
+func (s *session) addChange(ctx context.Context, header *protocol.SegmentHeader, change *protocol.CatalogChange) (*catalog.Snapshot, error) {
+	next, err := catalog.NewSnapshot(catalog.ApplyChange(s.catalog.Catalog, change), s.catalog)
+	if err != nil {
+		return nil, err
+	}
+	header.End.Timestamp, header.End.CatalogVersion, header.ChangeUnixNanoseconds = change.Timestamp, next.GetVersion(), change.UnixNanoseconds
+	if s.position.CatalogVersion != 0 {
+		header.Statements = s.config.FormatChange(s.catalog, next)
+	} else { // With this empty transaction, every consumer's GTID set names its epoch.
+		header.Statements = []*protocol.SchemaStatement{{}}
+	}
+	return next, s.feed.CreateCatalog(ctx, next.Catalog)
 }
 
 // runRetention starts at once, because a full archive ends each session soon.

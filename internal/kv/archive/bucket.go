@@ -23,8 +23,8 @@ import (
 type Bucket interface {
 	// Create stores an object atomically and durably. It returns fs.ErrExist if the name is taken.
 	Create(ctx context.Context, name string, data []byte) error
-	// Open returns a durable object, or fs.ErrNotExist.
-	Open(ctx context.Context, name string) (io.ReadCloser, error)
+	// Open returns a durable object from offset on, or fs.ErrNotExist.
+	Open(ctx context.Context, name string, offset int64) (io.ReadCloser, error)
 	// List returns the objects and the directories in directory, in the order of their names.
 	List(ctx context.Context, directory string) iter.Seq2[Entry, error]
 	// Delete also succeeds if the object is absent.

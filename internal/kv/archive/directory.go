@@ -51,14 +51,15 @@ func makeDurableDirectory(directory string) error {
 	return osutil.SyncDirectory(vfs.Default, parent)
 }
 
-func (b directoryBucket) Open(_ context.Context, name string) (io.ReadCloser, error) {
+func (b directoryBucket) Open(_ context.Context, name string, offset int64) (io.ReadCloser, error) {
 	path := filepath.Join(b.root, name)
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
+	_, err = file.Seek(offset, io.SeekStart)
 	// The link is visible before its writer has synced it.
-	if err := osutil.SyncDirectory(vfs.Default, filepath.Dir(path)); err != nil {
+	if err := errors.Join(err, osutil.SyncDirectory(vfs.Default, filepath.Dir(path))); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,7 +15,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/changefeed"
 )
 
-// createSegments gives segment n one commit at timestamp n, and then the catalog version n.
+// createSegments gives segment n one commit, and then the catalog version n.
 func createSegments(t *testing.T, feed Feed, count uint64) {
 	for sequence := uint64(1); sequence <= count; sequence++ {
 		header := &protocol.SegmentHeader{
@@ -22,8 +23,12 @@ func createSegments(t *testing.T, feed Feed, count uint64) {
 			End:   &protocol.FeedPosition{Sequence: sequence, CatalogVersion: sequence},
 		}
 		require.NoError(t, feed.CreateCatalog(t.Context(), &protocol.Catalog{Version: sequence}))
-		require.NoError(t, feed.CreateSegment(t.Context(), header, []changefeed.Commit{{Timestamp: 1, ID: []byte("id"), Changes: []byte("\x01k\x00\x02v")}}))
-		require.ErrorIs(t, feed.CreateSegment(t.Context(), header, nil), fs.ErrExist)
+		builder := &SegmentBuilder{}
+		builder.AddCommit(1, []byte("id"), []changefeed.Change{{Key: []byte("key"), NewRow: []byte("row")}})
+		for _, expectedErr := range []error{nil, fs.ErrExist} {
+			_, err := feed.CreateSegment(t.Context(), header, builder)
+			require.ErrorIs(t, err, expectedErr)
+		}
 	}
 }
 
@@ -52,6 +57,30 @@ func TestEveryChangedOrMissingByteIsDetected(t *testing.T) {
 			require.ErrorIs(t, read(), ErrDamaged)
 		}
 	}
+}
+
+func TestLargeCommitIsReadInBoundedParts(t *testing.T) {
+	feed, builder := Feed{Bucket: directoryBucket{t.TempDir()}}, &SegmentBuilder{}
+	changes, random := make([]changefeed.Change, 40), rand.NewChaCha8([32]byte{})
+	for index := range changes {
+		changes[index] = changefeed.Change{Key: []byte{byte(index)}, OldRow: make([]byte, 300_000)}
+		_, _ = random.Read(changes[index].OldRow)
+	}
+	builder.AddCommit(1, nil, changes)
+	_, err := feed.CreateSegment(t.Context(), &protocol.SegmentHeader{Start: &protocol.FeedPosition{}, End: &protocol.FeedPosition{Sequence: 1}}, builder)
+	require.NoError(t, err)
+	segment, err := feed.ReadSegment(t.Context(), 1)
+	require.NoError(t, err)
+	require.Less(t, len(segment.firstBlocks), len(segment.Blocks)/2)
+	for part, err := range segment.ListParts(t.Context()) {
+		require.NoError(t, err)
+		require.Less(t, len(part.Changes), 2*fullBlockBytes)
+		decoded, err := part.AppendDecodedChanges(nil)
+		require.NoError(t, err)
+		require.Equal(t, changes[:len(decoded)], decoded)
+		changes = changes[len(decoded):]
+	}
+	require.Empty(t, changes)
 }
 
 func TestRetentionKeepsWhatRetainedSegmentsNeed(t *testing.T) {

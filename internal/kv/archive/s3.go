@@ -74,6 +74,8 @@ func (b *s3Bucket) convertError(operation, name string, err error) error {
 		err = fs.ErrNotExist
 	} else if isRefusal && response.Code == minio.PreconditionFailed {
 		err = fs.ErrExist
+	} else if isRefusal && response.Code == minio.InvalidRange {
+		err = ErrDamaged
 	} else if err == nil {
 		return nil
 	}
@@ -87,8 +89,12 @@ func (b *s3Bucket) Create(ctx context.Context, name string, data []byte) error {
 	return b.convertError("create", name, err)
 }
 
-func (b *s3Bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
-	body, _, _, err := b.client.GetObject(ctx, b.bucket, path.Join(b.prefix, name), minio.GetObjectOptions{})
+func (b *s3Bucket) Open(ctx context.Context, name string, offset int64) (io.ReadCloser, error) {
+	var options minio.GetObjectOptions
+	if offset > 0 {
+		options.Set("Range", fmt.Sprintf("bytes=%d-", offset))
+	}
+	body, _, _, err := b.client.GetObject(ctx, b.bucket, path.Join(b.prefix, name), options)
 	return body, b.convertError("open", name, err)
 }
 

@@ -14,10 +14,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"io"
-	"math"
-	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 )
@@ -61,13 +57,6 @@ func BeginCommit(buffer []byte, timestamp hlc.Timestamp, id []byte) []byte {
 // EndCommit completes the commit whose changes are buffer[changesOffset:].
 func EndCommit(buffer []byte, changesOffset int) {
 	binary.BigEndian.PutUint32(buffer[changesOffset-sizeLength:], uint32(len(buffer)-changesOffset))
-}
-
-// AppendCommit appends the encoding of commit.
-func AppendCommit(buffer []byte, commit Commit) []byte {
-	buffer = append(BeginCommit(buffer, commit.Timestamp, commit.ID), commit.Changes...)
-	EndCommit(buffer, len(buffer)-len(commit.Changes))
-	return buffer
 }
 
 // AppendChange appends the encoding of change.
@@ -130,107 +119,4 @@ func (c Commit) AppendDecodedChanges(changes []Change) (_ []Change, err error) {
 		changes = append(changes, change)
 	}
 	return changes, nil
-}
-
-// Reader decodes a stream of commits, and holds only the last one.
-type Reader struct {
-	source io.Reader
-	buffer bytes.Buffer
-}
-
-// NewReader returns a Reader of source.
-func NewReader(source io.Reader) *Reader { return &Reader{source: source} }
-
-// ReadCommit returns the next commit, which is valid until the next call, or io.EOF.
-func (r *Reader) ReadCommit() (Commit, error) {
-	r.buffer.Reset()
-	err := r.readBytes(timestampLength + 1)
-	if errors.Is(err, io.ErrUnexpectedEOF) && r.buffer.Len() == 0 {
-		return Commit{}, io.EOF
-	}
-	if err == nil {
-		err = r.readBytes(int64(r.buffer.Bytes()[timestampLength]) + sizeLength)
-	}
-	if err == nil {
-		err = r.readBytes(int64(binary.BigEndian.Uint32(r.buffer.Bytes()[r.buffer.Len()-sizeLength:])))
-	}
-	if err != nil {
-		return Commit{}, err
-	}
-	commit, _, err := ReadCommit(r.buffer.Bytes())
-	return commit, err
-}
-
-// readBytes grows the buffer only as bytes arrive, because count comes from the input.
-func (r *Reader) readBytes(count int64) error {
-	const maxStepBytes = 1 << 20
-	for ; count > 0; count -= maxStepBytes {
-		stepBytes := int(min(count, maxStepBytes))
-		r.buffer.Grow(stepBytes)
-		step := r.buffer.AvailableBuffer()[:stepBytes]
-		readCount, err := io.ReadFull(r.source, step)
-		if r.buffer.Write(step[:readCount]); errors.Is(err, io.EOF) {
-			return io.ErrUnexpectedEOF
-		} else if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// JoinParts returns the whole commits up to limit in their serial order. pages hold encoded parts, in any order
-// and with any repetitions. A commit's changes are in key order, so the result does not depend on the pages.
-func JoinParts(pages [][]byte, limit hlc.Timestamp) ([]Commit, error) {
-	var parts []Commit
-	for _, page := range pages {
-		for len(page) > 0 {
-			part, rest, err := ReadCommit(page)
-			if err != nil {
-				return nil, err
-			}
-			if page = rest; part.Timestamp <= limit {
-				parts = append(parts, part)
-			}
-		}
-	}
-	slices.SortFunc(parts, Compare)
-	var changes []Change
-	commits := parts[:0]
-	for first, end := 0, 0; first < len(parts); first = end {
-		commit := parts[first]
-		var err error
-		for changes = changes[:0]; end < len(parts) && Compare(commit, parts[end]) == 0 && err == nil; end++ {
-			changes, err = parts[end].AppendDecodedChanges(changes)
-		}
-		if err == nil && (end > first+1 || !slices.IsSortedFunc(changes, compareKeys)) {
-			commit.Changes, err = encodeDistinctChanges(changes)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("join commit %x at timestamp %v: %w", commit.ID, commit.Timestamp, err)
-		}
-		commits = append(commits, commit)
-	}
-	return commits, nil
-}
-
-func compareKeys(left, right Change) int { return bytes.Compare(left.Key, right.Key) }
-
-func encodeDistinctChanges(changes []Change) ([]byte, error) {
-	slices.SortFunc(changes, compareKeys)
-	byteCount := 0
-	for _, change := range changes {
-		byteCount += len(change.Key) + len(change.OldRow) + len(change.NewRow) + 8
-	}
-	encoded := make([]byte, 0, byteCount)
-	for index, change := range changes {
-		if index == 0 || compareKeys(changes[index-1], change) != 0 {
-			encoded = AppendChange(encoded, change)
-		} else if previous := changes[index-1]; !bytes.Equal(previous.OldRow, change.OldRow) || !bytes.Equal(previous.NewRow, change.NewRow) {
-			return nil, fmt.Errorf("two records differ in row %x", change.Key)
-		}
-	}
-	if len(encoded) > math.MaxUint32 {
-		return nil, fmt.Errorf("the changes have %d bytes, above the limit of %d", len(encoded), math.MaxUint32)
-	}
-	return encoded, nil
 }

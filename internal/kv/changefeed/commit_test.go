@@ -1,8 +1,6 @@
 package changefeed
 
 import (
-	"bytes"
-	"io"
 	"math"
 	"testing"
 
@@ -21,9 +19,18 @@ func newCommit(timestamp hlc.Timestamp, id string, changes ...Change) Commit {
 
 func encodeCommits(commits ...Commit) (encoded []byte) {
 	for _, commit := range commits {
-		encoded = AppendCommit(encoded, commit)
+		encoded = append(BeginCommit(encoded, commit.Timestamp, commit.ID), commit.Changes...)
+		EndCommit(encoded, len(encoded)-len(commit.Changes))
 	}
 	return encoded
+}
+
+func joinCommits(pages [][]byte, limit hlc.Timestamp) (commits []Commit, err error) {
+	err = JoinParts(pages, limit, func(timestamp hlc.Timestamp, id []byte, changes []Change) error {
+		commits = append(commits, newCommit(timestamp, string(id), changes...))
+		return nil
+	})
+	return commits, err
 }
 
 var (
@@ -33,7 +40,7 @@ var (
 )
 
 func TestJoinPartsOrdersJoinsAndDeduplicates(t *testing.T) {
-	commits, err := JoinParts([][]byte{
+	commits, err := joinCommits([][]byte{
 		encodeCommits(newCommit(5, "aa", deletion), newCommit(9, "x", update), newCommit(5, "z", deletion, update)),
 		encodeCommits(newCommit(5, "aa", update, deletion), newCommit(4, "x", insertion), newCommit(5, "aa", insertion)),
 	}, 8)
@@ -45,28 +52,19 @@ func TestJoinPartsOrdersJoinsAndDeduplicates(t *testing.T) {
 }
 
 func TestJoinPartsRefusesDifferingRecords(t *testing.T) {
-	_, err := JoinParts([][]byte{encodeCommits(newCommit(5, "x", update), newCommit(5, "x", Change{Key: update.Key}))}, 5)
+	_, err := joinCommits([][]byte{encodeCommits(newCommit(5, "x", update), newCommit(5, "x", Change{Key: update.Key}))}, 5)
 	require.ErrorContains(t, err, "two records differ")
 }
 
-func FuzzReaderAgreesWithReadCommit(f *testing.F) {
-	encoded := encodeCommits(newCommit(5, "x", insertion, update), newCommit(6, "y", deletion))
+func FuzzJoinIsIdempotent(f *testing.F) {
+	encoded := encodeCommits(newCommit(6, "x", update, insertion), newCommit(5, "y", deletion))
 	f.Add(encoded)
 	f.Add(encoded[:len(encoded)-1])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = JoinParts([][]byte{data}, math.MaxUint64)
-		reader := NewReader(bytes.NewReader(data))
-		for len(data) > 0 {
-			expected, rest, expectedErr := ReadCommit(data)
-			actual, err := reader.ReadCommit()
-			if data = rest; expectedErr != nil {
-				require.ErrorIs(t, err, io.ErrUnexpectedEOF)
-				return
-			}
+		if commits, err := joinCommits([][]byte{data}, math.MaxUint64); err == nil {
+			again, err := joinCommits([][]byte{encodeCommits(commits...), encodeCommits(commits...)}, math.MaxUint64)
 			require.NoError(t, err)
-			require.Equal(t, expected, actual)
+			require.Equal(t, commits, again)
 		}
-		_, err := reader.ReadCommit()
-		require.ErrorIs(t, err, io.EOF)
 	})
 }

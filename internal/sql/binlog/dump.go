@@ -9,16 +9,15 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/archive"
 )
 
 const (
 	// statusInterval is how often a waiting dump asks whether its epoch has ended or its next segment is missing.
 	statusInterval = time.Second
-	// dumpBytes is the memory of a dump besides its segment and its transaction.
-	dumpBytes = 6 << 20
-	// transactionMemoryFactor covers the growth of a transaction's buffer, and its rowChanges.
-	transactionMemoryFactor = 4
+	// DumpBytes is the memory that a dump may need, with events of the widest rows.
+	DumpBytes = archive.ReaderBytes + 8*rowcodec.MaxRowBytes
 )
 
 // EventSink is the connection of a consumer.
@@ -37,8 +36,6 @@ type Consumer struct {
 	HeartbeatPeriod time.Duration
 	// CheckAccess is called before each segment and while the dump waits.
 	CheckAccess func() error
-	// SetMemory replaces the dump's reservation.
-	SetMemory func(byteCount int) error
 }
 
 // dump is one consumer's position.
@@ -61,9 +58,6 @@ type dump struct {
 
 // Dump sends the events that request asks for, until ctx ends or request.IsNonblocking ends it.
 func (s *Source) Dump(ctx context.Context, request Request, consumer Consumer) error {
-	if err := consumer.SetMemory(dumpBytes); err != nil {
-		return err
-	}
 	view, err := s.openEpoch(ctx, 0)
 	if err != nil {
 		return err
@@ -186,17 +180,7 @@ func (d *dump) writeFile(ctx context.Context) error {
 	} else if segment.Start.TransactionCount != d.position.TransactionCount {
 		return newFatalError("segment %d follows transaction %d, expected %d", d.sequence, segment.Start.TransactionCount, d.position.TransactionCount)
 	}
-	segmentBytes, largestBytes := dumpBytes+int(segment.BodyBytes), 0
-	if err := d.SetMemory(segmentBytes); err != nil {
-		return err
-	}
-	err = d.writeSegment(ctx, d.view.Feed, segment, func(number uint64, _ hlc.Timestamp, byteCount int) error {
-		if byteCount > largestBytes {
-			largestBytes = byteCount
-			if err := d.SetMemory(segmentBytes + transactionMemoryFactor*byteCount); err != nil {
-				return err
-			}
-		}
+	err = d.writeSegment(ctx, d.view.Feed, segment, func(number uint64, _ hlc.Timestamp) error {
 		if number > d.nextNumber {
 			d.nextNumber = d.executed.findMissing(number)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/kv/archive"
+	"github.com/hotsplit/hotsplit/internal/kv/changefeed"
 )
 
 const (
@@ -158,7 +159,7 @@ func (s *Source) FindPosition(ctx context.Context, timestamp hlc.Timestamp, isEx
 		if segment, err = view.ReadSegment(ctx, w.sequence); err != nil {
 			return Position{}, convertArchiveError(err)
 		}
-		err = w.writeSegment(ctx, view.Feed, segment, func(number uint64, commitTimestamp hlc.Timestamp, _ int) error {
+		err = w.writeSegment(ctx, view.Feed, segment, func(number uint64, commitTimestamp hlc.Timestamp) error {
 			if commitTimestamp > timestamp {
 				return errFound
 			}
@@ -191,10 +192,9 @@ func (v epochView) findSegmentAfter(ctx context.Context, timestamp hlc.Timestamp
 	return header, convertArchiveError(err)
 }
 
-// writeSegment writes the transactions of segment. Before each it calls beginTransaction
-// with the number of its GTID, its timestamp and the size of its changes.
+// writeSegment writes the transactions of segment. Before each it calls beginTransaction with the number of its GTID and its timestamp.
 func (w *transactionWriter) writeSegment(
-	ctx context.Context, feed archive.Feed, segment archive.Segment, beginTransaction func(number uint64, timestamp hlc.Timestamp, byteCount int) error,
+	ctx context.Context, feed archive.Feed, segment archive.Segment, beginTransaction func(number uint64, timestamp hlc.Timestamp) error,
 ) error {
 	if w.catalog == nil || w.catalog.GetVersion() != segment.Start.CatalogVersion {
 		definition, err := feed.ReadCatalog(ctx, segment.Start.CatalogVersion)
@@ -204,23 +204,14 @@ func (w *transactionWriter) writeSegment(
 			return err
 		}
 	}
-	number := segment.Start.TransactionCount
-	for commit, err := range segment.ListCommits() {
-		if number++; err == nil {
-			w.timestamp = commit.Timestamp
-			err = beginTransaction(number, commit.Timestamp, len(commit.Changes))
-		}
-		if err == nil {
-			err = w.writeCommit(number, commit)
-		}
-		if err != nil {
-			return err
-		}
+	number, err := w.writeCommits(ctx, segment, beginTransaction)
+	if err != nil {
+		return err
 	}
 	w.timestamp = hlc.Timestamp(max(segment.End.Timestamp, segment.ChangeUnixNanoseconds))
 	for _, statement := range segment.Statements {
 		number++
-		if err := beginTransaction(number, hlc.Timestamp(segment.End.Timestamp), 0); err != nil {
+		if err := beginTransaction(number, hlc.Timestamp(segment.End.Timestamp)); err != nil {
 			return err
 		} else if err := w.writeStatement(number, statement); err != nil {
 			return err
@@ -230,4 +221,36 @@ func (w *transactionWriter) writeSegment(
 		return newFatalError("segment %d ends at transaction %d, expected %d", segment.End.Sequence, number, segment.End.TransactionCount)
 	}
 	return nil
+}
+
+// writeCommits returns the number of the last commit of segment.
+func (w *transactionWriter) writeCommits(ctx context.Context, segment archive.Segment, beginTransaction func(uint64, hlc.Timestamp) error) (uint64, error) {
+	number, current := segment.Start.TransactionCount, changefeed.Commit{}
+	endCurrent := func() error {
+		if current.Timestamp == 0 {
+			return nil
+		}
+		return w.endCommit(number)
+	}
+	for part, err := range segment.ListParts(ctx) {
+		if err != nil {
+			return 0, convertArchiveError(err)
+		}
+		if changefeed.Compare(current, part) != 0 {
+			if err = endCurrent(); err == nil {
+				number, w.timestamp, current.Timestamp, current.ID = number+1, part.Timestamp, part.Timestamp, append(current.ID[:0], part.ID...)
+				err = beginTransaction(number, part.Timestamp)
+			}
+			if err == nil {
+				err = w.beginCommit(number)
+			}
+		}
+		if err == nil {
+			err = w.writePart(part)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return number, endCurrent()
 }

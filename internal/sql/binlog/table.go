@@ -110,8 +110,6 @@ type tableFormat struct {
 	id         uint64
 	tableMap   []byte // The body of its event.
 	allColumns []byte // A bitmap.
-	// uniqueIndexes has those that may make the order of a transaction's updates matter.
-	uniqueIndexes []*rowcodec.Index
 }
 
 func appendBitmap(buffer []byte, count int, isSet func(index int) bool) []byte {
@@ -135,11 +133,6 @@ func newTableFormat(schema *rowcodec.Schema, catalogVersion uint64) (*tableForma
 			return nil, newFatalError("column %s of table %s has the type %s, which has no binlog format", column.Name, schema.Table.FormatName(), column.GetName())
 		}
 		t.columns, typeCodes, metadata = append(t.columns, format), append(typeCodes, format.typeCode), append(metadata, format.metadata...)
-	}
-	for _, index := range schema.AllIndexes {
-		if index.Unique {
-			t.uniqueIndexes = append(t.uniqueIndexes, index)
-		}
 	}
 	t.allColumns = appendBitmap(nil, len(t.columns), func(int) bool { return true })
 	body := append(appendLittleEndian(nil, t.id, 6), exactBitLengthFlag, 0)

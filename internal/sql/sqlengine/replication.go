@@ -38,6 +38,9 @@ func (s *Session) DumpBinlog(ctx context.Context, usesGTIDs bool, payload []byte
 		return sqlerror.New(sqlerror.BinlogUnavailable, "the events have checksums; SET @source_binlog_checksum = @@global.binlog_checksum before the dump")
 	}
 	var charge memorybudget.Charge
+	if err := s.memory.TrySet(&charge, binlog.DumpBytes); err != nil {
+		return err
+	}
 	defer s.memory.Release(&charge)
 	s.SetRunningText(new("Binlog Dump"))
 	defer s.SetRunningText(nil)
@@ -45,7 +48,6 @@ func (s *Session) DumpBinlog(ctx context.Context, usesGTIDs bool, payload []byte
 		EventSink: sink, ExpectsChecksum: strings.EqualFold(checksum.Text(), "CRC32"),
 		HeartbeatPeriod: time.Duration(s.getReplicationVariable("heartbeat_period").ToDouble()),
 		CheckAccess:     s.CheckReplicationAccess,
-		SetMemory:       func(byteCount int) error { return s.memory.TrySet(&charge, byteCount) },
 	}))
 }
 

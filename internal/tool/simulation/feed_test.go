@@ -19,6 +19,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/control/collector"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/archive"
 	"github.com/hotsplit/hotsplit/internal/kv/changefeed"
@@ -53,13 +54,13 @@ func (b *memoryBucket) Create(_ context.Context, name string, data []byte) error
 	return b.delayOrFail()
 }
 
-func (b *memoryBucket) Open(_ context.Context, name string) (io.ReadCloser, error) {
+func (b *memoryBucket) Open(_ context.Context, name string, offset int64) (io.ReadCloser, error) {
 	if err := b.delayOrFail(); err != nil {
 		return nil, err
 	} else if b.objects[name] == nil {
 		return nil, fs.ErrNotExist
 	}
-	return io.NopCloser(bytes.NewReader(b.objects[name])), nil
+	return io.NopCloser(bytes.NewReader(b.objects[name][offset:])), nil
 }
 
 // List is empty, so nothing expires.
@@ -88,11 +89,9 @@ func (c *cluster) startFeed(collectorCount int) *feedRun {
 		}
 		collector.New(collector.Config{
 			Name: i.name, Controller: control, Logger: i.logger, MaxSegmentBytes: segmentBytes,
-			Stores:     kvclient.New(kvclient.Config{Pool: pool, Directory: controlclient.NewDirectory(control), Now: i.getTime, Logger: i.logger}),
-			OpenBucket: func(string) (archive.Bucket, error) { return f.bucket, nil },
-			FormatChange: func(_, _ *protocol.Catalog) ([]*protocol.SchemaStatement, error) {
-				return make([]*protocol.SchemaStatement, 2), nil
-			},
+			Stores:       kvclient.New(kvclient.Config{Pool: pool, Directory: controlclient.NewDirectory(control), Now: i.getTime, Logger: i.logger}),
+			OpenBucket:   func(string) (archive.Bucket, error) { return f.bucket, nil },
+			FormatChange: func(_, _ *catalog.Snapshot) []*protocol.SchemaStatement { return make([]*protocol.SchemaStatement, 2) },
 		}).Run(i.stopped)
 		return nil
 	})
@@ -197,7 +196,7 @@ func (v *feedVerifier) verifySegment(segment archive.Segment, definition *protoc
 	for _, table := range definition.Tables {
 		v.tableEnds[table.Id] = hlc.Timestamp(segment.End.Timestamp)
 	}
-	for commit, err := range segment.ListCommits() {
+	for commit, err := range segment.ListParts(context.Background()) { // No segment here has several blocks.
 		requireSuccess("decode a commit", err)
 		if changefeed.Compare(v.previous, commit) >= 0 || uint64(commit.Timestamp) <= segment.Start.Timestamp || uint64(commit.Timestamp) > segment.End.Timestamp {
 			failf("commit %x at %v follows commit %x at %v in segment %v", commit.ID, commit.Timestamp, v.previous.ID, v.previous.Timestamp, segment.SegmentHeader)

@@ -31,27 +31,20 @@ func quoteTableName(table *protocol.Table) string {
 
 // FormatCatalogChange returns the statements that take a MySQL server from a dump of one catalog
 // to a dump of the next, with times in UTC. The catalogs differ by one change of the controller.
-func FormatCatalogChange(previousCatalog, nextCatalog *protocol.Catalog) ([]*protocol.SchemaStatement, error) {
-	previous, err := catalog.NewSnapshot(previousCatalog, nil)
-	if err != nil {
-		return nil, err
-	}
-	next, err := catalog.NewSnapshot(nextCatalog, previous)
-	if err != nil {
-		return nil, err
-	}
+// next must be built on previous, so that an unchanged table has the same Schema.
+func FormatCatalogChange(previous, next *catalog.Snapshot) []*protocol.SchemaStatement {
 	var statements statementList
-	for _, database := range nextCatalog.Databases {
+	for _, database := range next.Catalog.Databases {
 		if previous.GetDatabase(database.Name) == nil {
 			statements.add(database.Name, FormatCreateDatabase(database, false))
 		}
 	}
-	for _, table := range previousCatalog.Tables {
+	for _, table := range previous.Catalog.Tables {
 		if next.GetTableByID(table.Id) == nil && next.GetDatabase(table.Database) != nil && next.GetTable(table.Database, table.Name) == nil {
 			statements.add(table.Database, "DROP TABLE "+quoteTableName(table))
 		}
 	}
-	for _, table := range nextCatalog.Tables {
+	for _, table := range next.Catalog.Tables {
 		switch old, schema := previous.GetTableByID(table.Id), next.GetTableByID(table.Id); {
 		case old == schema:
 		case old != nil:
@@ -63,12 +56,12 @@ func FormatCatalogChange(previousCatalog, nextCatalog *protocol.Catalog) ([]*pro
 			statements.add(table.Database, strings.Replace(text, ast.QuoteName(table.Name), quoteTableName(table), 1))
 		}
 	}
-	for _, database := range previousCatalog.Databases {
+	for _, database := range previous.Catalog.Databases {
 		if next.GetDatabase(database.Name) == nil {
 			statements.add(database.Name, "DROP DATABASE "+ast.QuoteName(database.Name))
 		}
 	}
-	return statements, nil
+	return statements
 }
 
 func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {

@@ -1,0 +1,188 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/changefeed"
+)
+
+const (
+	// A block ends with the change that passes fullBlockBytes, which may be inside a commit.
+	fullBlockBytes = 1 << 20
+	// A read of blocks ends with the one that passes fullReadBytes. No request stays open while a consumer is slow.
+	fullReadBytes = 4 << 20
+	// ReaderBytes bounds the memory of ListParts, whatever the size of a commit.
+	ReaderBytes = 4*fullBlockBytes + 2*fullReadBytes
+)
+
+// SegmentBuilder compresses commits into blocks. The zero value is empty.
+type SegmentBuilder struct {
+	// CommitCount is the number of added commits.
+	CommitCount uint64
+	blocks      []*protocol.SegmentBlock
+	body        []byte
+	pending     []byte
+}
+
+// AddCommit adds the next commit of the serial order.
+func (b *SegmentBuilder) AddCommit(timestamp hlc.Timestamp, id []byte, changes []changefeed.Change) {
+	for b.CommitCount++; len(changes) > 0; {
+		b.pending = changefeed.BeginCommit(b.pending, timestamp, id)
+		changesOffset := len(b.pending)
+		for isFull := false; !isFull && len(changes) > 0; changes = changes[1:] {
+			b.pending = changefeed.AppendChange(b.pending, changes[0])
+			isFull = len(b.pending) >= fullBlockBytes
+		}
+		if changefeed.EndCommit(b.pending, changesOffset); len(b.pending) >= fullBlockBytes {
+			b.endBlock()
+		}
+	}
+}
+
+func (b *SegmentBuilder) endBlock() {
+	if start := len(b.body); len(b.pending) > 0 {
+		b.body, b.pending = getEncoder().EncodeAll(b.pending, b.body), b.pending[:0]
+		b.blocks = append(b.blocks, &protocol.SegmentBlock{SizeBytes: uint32(len(b.body) - start), Checksum: xxh3.Hash(b.body[start:])})
+	}
+}
+
+// CreateSegment completes header, publishes it with the commits of builder, and returns
+// their compressed size. It returns fs.ErrExist if another collector was first.
+func (f Feed) CreateSegment(ctx context.Context, header *protocol.SegmentHeader, builder *SegmentBuilder) (byteCount int, err error) {
+	builder.endBlock()
+	header.ClusterId, header.Epoch, header.Blocks = f.ClusterID, f.Epoch, builder.blocks
+	message, err := header.MarshalVT()
+	if err != nil {
+		return 0, err
+	}
+	return len(builder.body), f.createObject(ctx, f.getSegmentName(header.End.Sequence), message, builder.body)
+}
+
+// Segment is a segment's header and its first blocks.
+type Segment struct {
+	*protocol.SegmentHeader
+	feed        Feed
+	bodyOffset  int64
+	firstBlocks [][]byte
+}
+
+// ReadHeader returns the header of a segment, or fs.ErrNotExist.
+func (f Feed) ReadHeader(ctx context.Context, sequence uint64) (*protocol.SegmentHeader, error) {
+	segment, err := f.readSegment(ctx, sequence, false)
+	return segment.SegmentHeader, err
+}
+
+// ReadSegment returns a segment, or fs.ErrNotExist.
+func (f Feed) ReadSegment(ctx context.Context, sequence uint64) (Segment, error) {
+	return f.readSegment(ctx, sequence, true)
+}
+
+func (f Feed) readSegment(ctx context.Context, sequence uint64, readsBlocks bool) (Segment, error) {
+	segment := Segment{SegmentHeader: &protocol.SegmentHeader{}, feed: f}
+	err := f.readObject(ctx, f.getSegmentName(sequence), 0, func(object io.Reader) error {
+		message, err := readMessage(object)
+		if err != nil {
+			return err
+		} else if segment.UnmarshalVT(message) != nil || segment.ClusterId != f.ClusterID || segment.Epoch != f.Epoch ||
+			segment.End.GetSequence() != sequence || segment.Start == nil {
+			return ErrDamaged
+		} else if segment.bodyOffset = int64(preambleLength + len(message)); readsBlocks {
+			segment.firstBlocks, err = readBlocks(object, segment.Blocks)
+		}
+		return err
+	})
+	if err != nil {
+		return Segment{}, err
+	}
+	return segment, nil
+}
+
+// readBlocks returns the first of blocks, verified and still compressed.
+func readBlocks(object io.Reader, blocks []*protocol.SegmentBlock) (contents [][]byte, err error) {
+	for byteCount := 0; len(contents) < len(blocks) && byteCount < fullReadBytes; {
+		block := blocks[len(contents)]
+		content, err := readVerified(object, block.SizeBytes, block.Checksum)
+		if err != nil {
+			return nil, err
+		}
+		contents, byteCount = append(contents, content), byteCount+len(content)
+	}
+	return contents, nil
+}
+
+// ListParts returns the commits in their serial order, with their changes in the order of a changefeed.Sorter.
+// A commit can have several consecutive parts. Each part is valid until the next.
+func (s Segment) ListParts(ctx context.Context) iter.Seq2[changefeed.Commit, error] {
+	return func(yield func(changefeed.Commit, error) bool) {
+		name, contents, offset := s.feed.getSegmentName(s.End.Sequence), s.firstBlocks, s.bodyOffset
+		var decoded []byte
+		var err error
+		for index := 0; index < len(s.Blocks) && err == nil; index++ {
+			if len(contents) == 0 {
+				err = s.feed.readObject(ctx, name, offset, func(object io.Reader) (err error) {
+					contents, err = readBlocks(object, s.Blocks[index:])
+					return err
+				})
+			}
+			if err != nil {
+				break
+			}
+			decoded, err = getDecoder().DecodeAll(contents[0], decoded[:0])
+			offset, contents[0], contents = offset+int64(len(contents[0])), nil, contents[1:]
+			for rest := decoded; len(rest) > 0 && err == nil; {
+				var part changefeed.Commit
+				if part, rest, err = changefeed.ReadCommit(rest); err == nil && !yield(part, nil) {
+					return
+				}
+			}
+			if err != nil {
+				err = fmt.Errorf("read archive file %s: %w: %w", name, ErrDamaged, err)
+			}
+		}
+		if err != nil {
+			yield(changefeed.Commit{}, err)
+		}
+	}
+}
+
+// FindEnd returns the position after the segments that follow position, if any.
+func (f Feed) FindEnd(ctx context.Context, position *protocol.FeedPosition) (*protocol.FeedPosition, error) {
+	for {
+		header, err := f.ReadHeader(ctx, position.Sequence+1)
+		if errors.Is(err, fs.ErrNotExist) {
+			return position, nil
+		} else if err != nil {
+			return nil, err
+		}
+		position = header.End
+	}
+}
+
+// FindSegment returns the first retained segment up to lastSequence that satisfies isReached, or nil.
+// isReached must also hold for all segments after one for which it holds.
+func (f Feed) FindSegment(ctx context.Context, lastSequence uint64, isReached func(*protocol.SegmentHeader) bool) (found *protocol.SegmentHeader, err error) {
+	for low, high := uint64(1), lastSequence+1; low < high; {
+		middle := low + (high-low)/2
+		if high == lastSequence+1 { // Most searches end near the last segment.
+			middle = max(middle, high-min(high, 16))
+		}
+		header, err := f.ReadHeader(ctx, middle)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		} else if err == nil && isReached(header) {
+			found, high = header, middle
+		} else {
+			low = middle + 1
+		}
+	}
+	return found, nil
+}
