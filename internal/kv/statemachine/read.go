@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -18,6 +19,8 @@ const (
 	maxPageBytes       = 256 << 10 // A page ends with the row that passes this size.
 	maxPageVisitedKeys = 16384
 	maxPointReadKeys   = 8
+	// A read of more keys bypasses the row cache, whose rows it would evict.
+	maxCachedReadKeys = 32
 )
 
 // ReadPlan is a read that has passed the checks against a State.
@@ -36,8 +39,16 @@ type ReadPlan struct {
 	prepared    *preparedPlan          // Nil unless the request is a PreparedQuery.
 	records     *recordPlan            // Nil unless the request is a ChangeQuery.
 	cacheMiss   CacheMiss              // Receives the row of a point read of one key.
+	lookups     []cacheLookup          // For the first keys of a read of several.
 	ceilingMiss CacheMiss              // Receives the ceiling that probePrefix finds.
 	generations []storage.Generation   // Those whose undo records the read needs.
+}
+
+// cacheLookup is a copy of a key's cached row, or its miss.
+type cacheLookup struct {
+	isHit bool
+	value []byte
+	miss  CacheMiss
 }
 
 // IsPointRead reports whether request is cheap enough to run in line with others.
@@ -121,6 +132,8 @@ func (s *State) planCurrentRead(partition *protocol.Descriptor, request *protoco
 	response, _ := toReadResponse(nil, err)
 	if err == nil && request.Scan == nil && len(request.MoreKeys) == 0 {
 		response = s.planPointRead(&plan)
+	} else if err == nil && request.Scan == nil && len(request.MoreKeys) < maxCachedReadKeys && !request.IsBulk {
+		response = s.planKeysRead(&plan)
 	}
 	return plan, response
 }
@@ -140,6 +153,32 @@ func (s *State) planPointRead(plan *ReadPlan) (response *protocol.ReadResponse) 
 		return nil
 	}
 	response.IsPrefixEmpty = true
+	return response
+}
+
+// planKeysRead is planPointRead for several keys. Execute seeks only those that the cache lacks.
+func (s *State) planKeysRead(plan *ReadPlan) *protocol.ReadResponse {
+	keys := append([][]byte{plan.request.Key}, plan.request.MoreKeys...)
+	if end := slices.IndexFunc(keys, func(key []byte) bool { return !plan.partition.ContainsKey(key) }); end > 0 {
+		keys = keys[:end]
+	}
+	toucher := rowToucher{rows: &s.rows}
+	for _, key := range keys {
+		toucher.addKey(key)
+	}
+	toucher.flush()
+	plan.lookups = make([]cacheLookup, len(keys))
+	isComplete := plan.request.ProbedPrefix == nil
+	for index, key := range keys {
+		lookup := &plan.lookups[index]
+		lookup.miss, lookup.isHit = s.rows.get(key, func(value []byte) { lookup.value = bytes.Clone(value) })
+		isComplete = isComplete && lookup.isHit
+	}
+	if !isComplete {
+		return nil
+	}
+	response, _ := plan.readKeys(nil) // Only a seek can fail.
+	response.ChangeCursor = plan.cursor
 	return response
 }
 
@@ -236,18 +275,23 @@ func (p ReadPlan) Execute(iterator *storage.Iterator) (response *protocol.ReadRe
 	return response, err
 }
 
-func (p ReadPlan) readKeys(iterator *storage.Iterator) (*protocol.ReadResponse, error) {
-	response := &protocol.ReadResponse{}
+func (p ReadPlan) readKeys(iterator *storage.Iterator) (response *protocol.ReadResponse, err error) {
+	response = &protocol.ReadResponse{}
 	for key, rest := p.request.Key, p.request.MoreKeys; ; key, rest = rest[0], rest[1:] {
-		if p.OnScannedKey != nil {
-			p.OnScannedKey()
+		lookup := cacheLookup{miss: p.cacheMiss}
+		if int(response.RowCount) < len(p.lookups) {
+			lookup = p.lookups[response.RowCount]
 		}
-		value, err := iterator.SeekValue(key)
-		if err != nil {
-			return nil, err
+		if !lookup.isHit {
+			if p.OnScannedKey != nil {
+				p.OnScannedKey()
+			}
+			if lookup.value, err = iterator.SeekValue(key); err != nil {
+				return nil, err
+			}
+			lookup.miss.fill(p.partition.Layout, lookup.value)
 		}
-		p.cacheMiss.fill(p.partition.Layout, value)
-		appendRow(response, value)
+		appendRow(response, lookup.value)
 		if len(rest) == 0 || len(response.Rows) >= maxPageBytes || response.RowCount == maxPageVisitedKeys || !p.partition.ContainsKey(rest[0]) {
 			return response, nil
 		}

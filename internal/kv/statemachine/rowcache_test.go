@@ -140,6 +140,8 @@ func TestCacheAndPrefetchChangeNoResult(t *testing.T) {
 					scope := getCeilingPrefix(reference.partition.Layout, row.Key)
 					other := newInsert(reference.orders, 0, int64(draw%40), 0)
 					request.ProbedPrefix = slices.Concat(scope, other.Key[len(scope):])
+				} else if draw%4 == 1 { // The piece may not own the keys.
+					request.MoreKeys = [][]byte{drawRow().Key, drawRow().Key}
 				}
 				expected := reference.read(request)
 				plan, response := accelerated.state.PlanRead(accelerated.partition, request)
