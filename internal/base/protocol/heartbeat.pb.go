@@ -340,8 +340,10 @@ type PartitionLoad struct {
 	BatchedRowsPerSecond float64 `protobuf:"fixed64,8,opt,name=batched_rows_per_second,json=batchedRowsPerSecond,proto3" json:"batched_rows_per_second,omitempty"`
 	// During a surge, the rise of the load in a second, over the load. Otherwise zero.
 	GrowthPerSecond float64 `protobuf:"fixed64,9,opt,name=growth_per_second,json=growthPerSecond,proto3" json:"growth_per_second,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The part of writes_per_second with WriteRequest.is_urgent.
+	UrgentWritesPerSecond float64 `protobuf:"fixed64,20,opt,name=urgent_writes_per_second,json=urgentWritesPerSecond,proto3" json:"urgent_writes_per_second,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PartitionLoad) Reset() {
@@ -433,6 +435,13 @@ func (x *PartitionLoad) GetBatchedRowsPerSecond() float64 {
 func (x *PartitionLoad) GetGrowthPerSecond() float64 {
 	if x != nil {
 		return x.GrowthPerSecond
+	}
+	return 0
+}
+
+func (x *PartitionLoad) GetUrgentWritesPerSecond() float64 {
+	if x != nil {
+		return x.UrgentWritesPerSecond
 	}
 	return 0
 }
@@ -1036,7 +1045,7 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x04load\x18\x03 \x01(\x01R\x04load\x12\x1d\n" +
 	"\n" +
 	"sample_key\x18\x04 \x01(\fR\tsampleKey\x12\x1b\n" +
-	"\tscan_load\x18\x05 \x01(\x01R\bscanLoad\"\xaf\x03\n" +
+	"\tscan_load\x18\x05 \x01(\x01R\bscanLoad\"\xe8\x03\n" +
 	"\rPartitionLoad\x12*\n" +
 	"\x11writes_per_second\x18\x01 \x01(\x01R\x0fwritesPerSecond\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x123\n" +
@@ -1046,7 +1055,8 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x10scans_per_second\x18\x06 \x01(\x01R\x0escansPerSecond\x12\x1b\n" +
 	"\tscan_load\x18\a \x01(\x01R\bscanLoad\x125\n" +
 	"\x17batched_rows_per_second\x18\b \x01(\x01R\x14batchedRowsPerSecond\x12*\n" +
-	"\x11growth_per_second\x18\t \x01(\x01R\x0fgrowthPerSecond\"J\n" +
+	"\x11growth_per_second\x18\t \x01(\x01R\x0fgrowthPerSecond\x127\n" +
+	"\x18urgent_writes_per_second\x18\x14 \x01(\x01R\x15urgentWritesPerSecond\"J\n" +
 	"\n" +
 	"LargeValue\x12\x1d\n" +
 	"\n" +

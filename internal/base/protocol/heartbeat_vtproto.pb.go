@@ -125,6 +125,7 @@ func (m *PartitionLoad) CloneVT() *PartitionLoad {
 	r.ScanLoad = m.ScanLoad
 	r.BatchedRowsPerSecond = m.BatchedRowsPerSecond
 	r.GrowthPerSecond = m.GrowthPerSecond
+	r.UrgentWritesPerSecond = m.UrgentWritesPerSecond
 	if rhs := m.HotPrefixes; rhs != nil {
 		tmpContainer := make([]*HotPrefix, len(rhs))
 		for k, v := range rhs {
@@ -482,6 +483,9 @@ func (this *PartitionLoad) EqualVT(that *PartitionLoad) bool {
 		return false
 	}
 	if this.GrowthPerSecond != that.GrowthPerSecond {
+		return false
+	}
+	if this.UrgentWritesPerSecond != that.UrgentWritesPerSecond {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1068,6 +1072,14 @@ func (m *PartitionLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UrgentWritesPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.UrgentWritesPerSecond))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.GrowthPerSecond != 0 {
 		i -= 8
@@ -1843,6 +1855,9 @@ func (m *PartitionLoad) SizeVT() (n int) {
 	}
 	if m.GrowthPerSecond != 0 {
 		n += 9
+	}
+	if m.UrgentWritesPerSecond != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2777,6 +2792,17 @@ func (m *PartitionLoad) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.GrowthPerSecond = float64(math.Float64frombits(v))
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UrgentWritesPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.UrgentWritesPerSecond = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5085,6 +5111,17 @@ func (m *PartitionLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.GrowthPerSecond = float64(math.Float64frombits(v))
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UrgentWritesPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.UrgentWritesPerSecond = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -54,7 +54,7 @@ func (r *round) splitHotValues() {
 				ownLoad = ownLoad.subtract(inner.totalLoad)
 			}
 		}
-		if !r.needsCut(v, ownLoad) {
+		if v.isSerialized || !r.needsCut(v, ownLoad) {
 			continue
 		}
 		totalCount := r.getPieceCount(v, ownLoad.getDivisibleCost()*r.getGrowthFactor(v))

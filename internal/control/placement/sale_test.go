@@ -253,6 +253,34 @@ func TestScanAndBulkLoadCauseNoHotSplit(t *testing.T) {
 	}
 }
 
+func TestSellerIsNotSplitWhileRowLocksLimitItsLoad(t *testing.T) {
+	for _, test := range []struct {
+		urgentRate, otherRate float64
+		expectsSplit          bool
+	}{{1000, 0, false}, {1000, 1000, true}, {5000, 0, true}} {
+		m := newModel(t, modelOptions{storeCount: 12})
+		hotKey := m.makeKey(saleSeller, 1)
+		m.sendRequests = func() {
+			for range int(test.urgentRate * m.interval.Seconds()) {
+				m.sendRequest(hotKey, false)
+				m.sendRequest(m.makeKey(saleSeller, m.random.Uint64()), false)
+				m.sendRequest(hotKey, true)
+				m.partitions[m.findPartitionIndex(hotKey)].tracker.RecordUrgency()
+			}
+			for range int(test.otherRate * m.interval.Seconds()) {
+				m.sendRequest(m.makeKey(saleSeller, m.random.Uint64()), true)
+			}
+		}
+		m.runFor(20 * time.Second)
+		if operators := m.takeOperators(); countOperators(operators, Split) > 0 != test.expectsSplit {
+			t.Errorf("%+v: got:%s", test, formatOperators(operators))
+		}
+		if !m.lastPlan.HotValues[0].IsHot {
+			t.Errorf("%+v: the seller is not reported as hot", test)
+		}
+	}
+}
+
 func TestPiecesOfALargeSellerAreCutAtOnce(t *testing.T) {
 	w := &workload{writesPerSecond: 4000}
 	m := startSteadyModel(t, modelOptions{storeCount: 12}, w)

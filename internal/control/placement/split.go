@@ -61,7 +61,7 @@ func (r *round) splitByLoad(p *partition, maxFraction float64) {
 		pieceCount := min(getPieceCount(valueLoad.getDivisibleCost()), len(r.activeStores)-len(v.partitions)+1)
 		c := planCut(v, p, valueLoad, pieceCount)
 		isLeftToHotSplit := v.history.isHot && len(v.partitions) == 1
-		if len(c.keys) > 0 && !v.isBulkLoad && !isLeftToHotSplit {
+		if len(c.keys) > 0 && !v.isBulkLoad && !v.isSerialized && !isLeftToHotSplit {
 			r.addValueSplit(p, []cut{c}, false)
 		}
 		return

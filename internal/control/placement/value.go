@@ -8,6 +8,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kv/hotspot"
 )
 
 const (
@@ -19,6 +20,10 @@ const (
 	// A value's writes are a bulk load if a statement has minBulkRowCount batched rows on average.
 	minBulkRowCount       = 16
 	maxReportedValueCount = 100
+	// serializedWriteCost is a commit and three lock requests. One row allows fewer than
+	// maxSerializedWriteRate commits a second, so a higher rate comes from many rows and can rise further.
+	serializedWriteCost    = leaderWriteCost + 3*hotspot.ReadCost
+	maxSerializedWriteRate = 3000
 )
 
 // value is a hash vector prefix with noticeable load, within one round.
@@ -34,6 +39,9 @@ type value struct {
 	// growthPerSecond is the reported relative slope of a surge, or zero.
 	growthPerSecond float64
 	isBulkLoad      bool
+	// isSerialized is set if row locks limit the load to what its stores can serve. A split would then
+	// only add a two-phase commit to the time for which each transaction holds its lock.
+	isSerialized bool
 	// hotCost is the divisible cost from which this value is hot.
 	hotCost float64
 	// isUrgent is set if the value is above the full threshold, or about to be.
@@ -92,7 +100,7 @@ func isValidPrefix(descriptor *protocol.Descriptor, hot *protocol.HotPrefix) boo
 func (r *round) measureValue(layout *protocol.KeyLayout, prefix []byte, columnCount int) *value {
 	v := &value{prefix: prefix, columnCount: columnCount, span: getPrefixSpan(layout, prefix, columnCount)}
 	v.partitions = r.findPartitions(v.span)
-	var writeRate, batchedRowRate, slope float64
+	var writeRate, urgentWriteRate, batchedRowRate, slope float64
 	for index := range v.partitions {
 		p := &v.partitions[index]
 		valueLoad := p.currentLoad
@@ -102,12 +110,15 @@ func (r *round) measureValue(layout *protocol.KeyLayout, prefix []byte, columnCo
 		v.loads, v.totalLoad = append(v.loads, valueLoad), v.totalLoad.add(valueLoad)
 		slope += valueLoad.getTotal() * p.growthPerSecond
 		writeRate += p.Load.GetWritesPerSecond()
+		urgentWriteRate += p.Load.GetUrgentWritesPerSecond()
 		batchedRowRate += p.Load.GetBatchedRowsPerSecond()
 	}
 	v.growthPerSecond = slope / max(1, v.totalLoad.getTotal())
 	// A large statement becomes one write for each partition.
 	v.isBulkLoad = batchedRowRate*float64(len(v.partitions)) > minBulkRowCount*writeRate &&
 		v.totalLoad.write > v.totalLoad.read
+	v.isSerialized = urgentWriteRate*serializedWriteCost > v.totalLoad.getDivisibleCost() &&
+		urgentWriteRate < maxSerializedWriteRate && !v.hasStore((*store).isBusy)
 	return v
 }
 

@@ -50,6 +50,7 @@ const (
 // quotient by seconds is a rate without the bias toward zero that a new average has.
 type counts struct {
 	writeCount, readCount, scanCount, batchedRowCount float64
+	urgentWriteCount                                  float64
 	writeBytes, readBytes                             float64
 	// unitCount is the cost of all requests in load units, and scanUnitCount that of the scans.
 	unitCount, scanUnitCount float64
@@ -59,15 +60,16 @@ type counts struct {
 // addDecayed returns c plus factor times older.
 func (c counts) addDecayed(older counts, factor float64) counts {
 	return counts{
-		writeCount:      c.writeCount + factor*older.writeCount,
-		readCount:       c.readCount + factor*older.readCount,
-		scanCount:       c.scanCount + factor*older.scanCount,
-		batchedRowCount: c.batchedRowCount + factor*older.batchedRowCount,
-		writeBytes:      c.writeBytes + factor*older.writeBytes,
-		readBytes:       c.readBytes + factor*older.readBytes,
-		unitCount:       c.unitCount + factor*older.unitCount,
-		scanUnitCount:   c.scanUnitCount + factor*older.scanUnitCount,
-		seconds:         c.seconds + factor*older.seconds,
+		writeCount:       c.writeCount + factor*older.writeCount,
+		readCount:        c.readCount + factor*older.readCount,
+		scanCount:        c.scanCount + factor*older.scanCount,
+		batchedRowCount:  c.batchedRowCount + factor*older.batchedRowCount,
+		urgentWriteCount: c.urgentWriteCount + factor*older.urgentWriteCount,
+		writeBytes:       c.writeBytes + factor*older.writeBytes,
+		readBytes:        c.readBytes + factor*older.readBytes,
+		unitCount:        c.unitCount + factor*older.unitCount,
+		scanUnitCount:    c.scanUnitCount + factor*older.scanUnitCount,
+		seconds:          c.seconds + factor*older.seconds,
 	}
 }
 
@@ -146,6 +148,13 @@ func (t *Tracker) RecordBatchedRows(mutations []*protocol.Mutation) {
 	}
 }
 
+// RecordUrgency counts a recorded write in protocol.PartitionLoad.UrgentWritesPerSecond.
+func (t *Tracker) RecordUrgency() {
+	t.mu.Lock()
+	t.recent.urgentWriteCount++
+	t.mu.Unlock()
+}
+
 func (t *Tracker) addRequest(key []byte, weight weights) {
 	t.requestCount++
 	t.recent.unitCount += weight.total
@@ -204,15 +213,16 @@ func (t *Tracker) Report(now time.Time) *protocol.PartitionLoad {
 		return nil
 	}
 	return &protocol.PartitionLoad{
-		WritesPerSecond:      average.writeCount / seconds,
-		ReadsPerSecond:       (average.readCount + average.scanCount) / seconds,
-		WriteBytesPerSecond:  average.writeBytes / seconds,
-		ReadBytesPerSecond:   average.readBytes / seconds,
-		ScansPerSecond:       average.scanCount / seconds,
-		ScanLoad:             average.scanUnitCount / seconds,
-		BatchedRowsPerSecond: average.batchedRowCount / seconds,
-		GrowthPerSecond:      t.slope / totalLoad,
-		HotPrefixes:          t.listHotPrefixes(seconds, max(minHotLoad, minHotShare*totalLoad)),
+		WritesPerSecond:       average.writeCount / seconds,
+		ReadsPerSecond:        (average.readCount + average.scanCount) / seconds,
+		WriteBytesPerSecond:   average.writeBytes / seconds,
+		ReadBytesPerSecond:    average.readBytes / seconds,
+		ScansPerSecond:        average.scanCount / seconds,
+		ScanLoad:              average.scanUnitCount / seconds,
+		BatchedRowsPerSecond:  average.batchedRowCount / seconds,
+		UrgentWritesPerSecond: average.urgentWriteCount / seconds,
+		GrowthPerSecond:       t.slope / totalLoad,
+		HotPrefixes:           t.listHotPrefixes(seconds, max(minHotLoad, minHotShare*totalLoad)),
 	}
 }
 

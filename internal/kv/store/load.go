@@ -23,7 +23,9 @@ func (r *replica) getTracker() *hotspot.Tracker {
 func (r *replica) recordWrite(request *protocol.WriteRequest, byteCount int) {
 	tracker := r.getTracker()
 	tracker.Record(request.Key, true, byteCount)
-	tracker.RecordBatchedRows(request.Mutations)
+	if tracker.RecordBatchedRows(request.Mutations); request.IsUrgent {
+		tracker.RecordUrgency()
+	}
 }
 
 // recordRead counts a request that spans a whole first-column value as a scan, since
