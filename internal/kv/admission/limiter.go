@@ -51,8 +51,9 @@ type Limiter struct {
 	answeredCount uint64
 	answerRate    float64 // Per second.
 	limit         float64
+	peakCount     float64 // Of the unanswered requests, decaying.
 	extraDelay    time.Duration
-	standingSince time.Duration // Zero unless every sample since has exceeded the limit.
+	standingSince time.Duration // Zero unless peakCount has since exceeded the limit.
 	refusalTime   time.Duration
 	isInquiring   bool
 	load          *protocol.CpuLoad
@@ -113,7 +114,9 @@ func (l *Limiter) takeSample(now time.Duration, counts transport.CallCounts) {
 	l.answerRate += (rate - l.answerRate) * min(float64(elapsed)/float64(averagingPeriod), 1)
 	l.sampleTime, l.answeredCount = now, counts.AnsweredCount
 	l.limit = 1 + l.answerRate*(limiterDelay+l.extraDelay+2*counts.DialDuration).Seconds()
-	if float64(counts.UnansweredCount) <= l.limit {
+	// Answers arrive in batches, so a single sample below the limit does not end a standing queue.
+	l.peakCount = max(float64(counts.UnansweredCount), l.peakCount*(1-min(float64(elapsed)/float64(averagingPeriod), 1)))
+	if l.peakCount <= l.limit {
 		l.standingSince = 0
 	} else if l.standingSince == 0 {
 		l.standingSince = now
@@ -125,7 +128,7 @@ func (l *Limiter) takeSample(now time.Duration, counts transport.CallCounts) {
 		isNeeded := l.standingSince != 0 || now-l.refusalTime < standingPeriod
 		l.isShedding.Store(isNeeded && l.load.GetCpuUtilization() >= minShedUtilization)
 	} else if l.standingSince != 0 && now-l.standingSince >= standingPeriod {
-		l.isShedding.Store(l.isStoreOverloaded(counts.UnansweredCount))
+		l.isShedding.Store(float64(counts.UnansweredCount) > l.limit && l.isStoreOverloaded(counts.UnansweredCount))
 	}
 }
 
