@@ -38,6 +38,7 @@ type pacedFile struct {
 
 func (f *pacedFile) Write(data []byte) (int, error) {
 	if !f.store.isPebbleBehind.Load() {
+		f.store.delayTableWrite()
 		f.task.Checkpoint()
 	}
 	return f.File.Write(data)

@@ -19,6 +19,8 @@ const (
 	maxSnapshotSessions = 256
 	// snapshotIdleTimeout is how long a copy can be resumed after its last request.
 	snapshotIdleTimeout = time.Minute
+	// A copy that asks for its next chunk later than maxChunkRequestGap is limited by its receiver or the network.
+	maxChunkRequestGap = 8 * time.Millisecond
 	// maxValuePartBytes is the most of one value in a chunk. A prepared fragment can exceed transport.MaxPayloadBytes.
 	maxValuePartBytes = 8 << 20
 )
@@ -27,12 +29,15 @@ const (
 type snapshotSources struct {
 	store *Store
 
-	mu       sync.Mutex
-	sessions map[uint64]*snapshotSession
+	mu          sync.Mutex
+	sessions    map[uint64]*snapshotSession
+	openedCount uint64
 }
 
 type snapshotSession struct {
 	snapshotReader
+	// sequence orders the sessions by their start.
+	sequence uint64
 	// Guarded by snapshotSources.mu.
 	lastUse   time.Time
 	userCount int
@@ -107,7 +112,8 @@ func (s *snapshotSources) openSnapshot(request *protocol.SnapshotRequest) (*prot
 	case len(s.sessions) >= maxSnapshotSessions:
 		err = fmt.Errorf("store %d already serves %d snapshots", s.store.config.Identity.StoreId, maxSnapshotSessions)
 	default:
-		s.sessions[header.SessionId] = &snapshotSession{snapshotReader: reader, lastUse: time.Now()}
+		s.openedCount++
+		s.sessions[header.SessionId] = &snapshotSession{snapshotReader: reader, sequence: s.openedCount, lastUse: time.Now()}
 	}
 	s.mu.Unlock()
 	if err != nil {
@@ -135,11 +141,36 @@ func (s *snapshotSources) readSnapshot(ctx context.Context, request *protocol.Sn
 	s.mu.Unlock()
 	defer func() {
 		s.mu.Lock()
-		session.userCount--
+		if session.userCount--; !session.lastUse.IsZero() {
+			session.lastUse = time.Now()
+		}
 		s.mu.Unlock()
 	}()
+	if session.readsRows() {
+		defer func() { s.store.copyPriority.extend(time.Since(s.store.start)) }()
+		s.store.copyPriority.extend(time.Since(s.store.start))
+		s.store.waitWhileCopying(ctx, func() bool { return s.countEarlierCopies(session) >= s.store.config.CPUCount })
+	}
 	request.ChunkBytes = uint32(s.store.config.clampChunkBytes(int(request.ChunkBytes)))
 	return session.readChunk(ctx, request, reply)
+}
+
+func (s *snapshotSession) readsRows() bool {
+	_, isView := s.snapshotReader.(viewReader)
+	return isView
+}
+
+// countEarlierCopies counts the older sessions that keep a CPU busy. If a hot value's copies shared
+// the CPUs evenly, they would all end together, and no piece would relieve the store before that.
+func (s *snapshotSources) countEarlierCopies(session *snapshotSession) (count int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, other := range s.sessions {
+		if other.sequence < session.sequence && other.readsRows() && (other.userCount > 0 || time.Since(other.lastUse) < maxChunkRequestGap) {
+			count++
+		}
+	}
+	return count
 }
 
 // acquireCopySlot waits for a turn to read or write one chunk, and returns the function that ends it.

@@ -117,7 +117,9 @@ func (r *replica) applySplit(entry *multiraft.Entry, split *protocol.Split) erro
 	if err != nil {
 		return err
 	}
-	r.tracker.Store(nil)
+	if r.tracker.Store(nil); len(split.LeaderStoreIds) > 0 {
+		s.copyPriority.start(time.Since(s.start))
+	}
 	s.metrics.splitCount.Add(1)
 
 	r.group.PrepareSplit(entry.Index, split.ChildIds)

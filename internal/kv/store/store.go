@@ -62,12 +62,13 @@ type Store struct {
 	replicas replicaSet
 	sources  snapshotSources
 	// copySlots limits the reading and writing of snapshots, together, to one goroutine for each CPU.
-	copySlots chan struct{}
-	pulls     snapshotPulls
-	installer snapshotInstaller
-	exports   exports
-	destroyer destroyer
-	witnesses *witnessQueue
+	copySlots    chan struct{}
+	copyPriority copyPriority
+	pulls        snapshotPulls
+	installer    snapshotInstaller
+	exports      exports
+	destroyer    destroyer
+	witnesses    *witnessQueue
 
 	catalogCopy catalogCopyFile
 	gates       gates
