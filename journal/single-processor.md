@@ -32,3 +32,28 @@ Uniform orders for 5 s, one run each. Cells are the CPU µs a request of stores 
   needs 0.8 CPUs on one processor used 1.5 on four, and so kept four.
 - The first version missed work that never yields. Beside an `INSERT` of 5,000 rows every 300 ms, the p99 of point reads rose from 1.5 ms to 12 and 17 ms on a busy machine. Now 32 KiB
   in one read of a connection, or in one statement's memory, also adds processors, before the work starts. A slow function of a short statement, such as `SHA2(REPEAT(...))`, still does not.
+
+## Result
+
+Three alternating runs of 5 s, before and after, with the adaptive number of processors. "After" includes both changes of the next table. In the third row all servers share eight CPUs.
+
+| Load | CPU µs a request, before | After | Write p50 ms, before | After | Read p99 ms, before | After |
+|---|---|---|---|---|---|---|
+| 3 stores, 12,600/s, 80% reads | 337, 348, 341 | 276, 267, 267 | 5.0, 5.0, 5.1 | 3.5, 2.6, 2.9 | 2.3, 2.2, 2.3 | 2.2, 1.8, 2.0 |
+| 3 stores, 45,000/s, 50% reads | 157, 150, 152 | 136, 143, 146 | 13, 12, 12 | 11, 12, 13 | 14, 12, 11 | 8.3, 8.1, 12 |
+| 48 routers, 6 stores, 10,000/s | 674, 643, 646 | 517, 459, 485 | 9.1, 8.4, 8.7 | 7.6, 6.1, 6.8 | 5.3, 3.7, 4.0 | 3.1, 2.4, 3.0 |
+| 12 one-CPU stores, 30,000/s | 467, 455, 459 | 377, 366, 378 | 7.9, 6.7, 7.0 | 5.5, 4.5, 6.1 | 4.5, 3.3, 4.4 | 3.4, 3.2, 4.5 |
+
+Closed-loop checkouts a second went from 299, 380, 366 to 436, 476, 390 with one client, and from 484, 596, 510 to 595, 698, 673 with 50 clients and `FOR UPDATE`.
+With 200 carts they went from 7,803, 9,814, 9,308 to 8,785, 9,341, 8,600.
+
+| Change, on 12 one-CPU stores at 50,000/s | Store µs without | With | Outcome |
+|---|---|---|---|
+| While log writes are paced, appends leave with the acknowledgements of the same write | 153, 156, 153 | 154, 151, 150 | Dropped: 2% fewer packets, and a write p50 up to 1 ms higher |
+| A clock frame does not count as a second frame, which had ended inline writes | 154, 153, 151 | 154, 151, 150 | Kept: the p50 of reads is 0.1 to 0.2 ms lower, for 7% more packets |
+
+## Distance from the roofline
+
+The targets of 150 µs, and of 300 µs with 48 routers, are missed. A sparse request of the order mix is about eight messages, each of which costs its sender the wake-up of
+an idle virtual CPU, and its receiver cold caches. A router on one processor now makes 3 sends, 3 reads and 1.3 empty reads for it, and no `futex` call. Only sharing messages
+lowers that, which is what the last four options do, and each costs latency. The wrong guess was that the scheduler was most of the fixed cost.

@@ -40,3 +40,16 @@ func TestClientOfVersion3IsServedUntilTheClockStarts(t *testing.T) {
 	clock.Raise(1)
 	require.Equal(t, KindRefusal, callAfterFrames(t, address, methodEcho, greeting))
 }
+
+func TestClockFrameDoesNotEndInlineWrites(t *testing.T) {
+	var c connection
+	var clock hlc.Clock
+	c.initialize(t.Context(), maxRequestQueueBytes)
+	for index := range minSingleFrameWrites {
+		clock.Raise(hlc.Timestamp(index + 1))
+		require.NoError(t, c.reportClockLocked(&clock))
+		require.NoError(t, c.enqueueLocked(Header{Kind: KindOneWay}, Bytes(nil)))
+		require.Len(t, c.takeQueueLocked(), 2*HeaderBytes)
+	}
+	require.Equal(t, minSingleFrameWrites, c.singleFrameWrites)
+}

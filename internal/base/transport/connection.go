@@ -75,7 +75,9 @@ func (c *connection) enqueueLocked(header Header, message Message) (err error) {
 	if len(c.queue) >= c.maxQueueBytes {
 		return errQueueFull
 	}
-	c.queuedFrameCount++
+	if header.Kind != KindClock { // It shares a write with its frame, however sparse the traffic.
+		c.queuedFrameCount++
+	}
 	size := message.SizeVT()
 	if len(c.queue)+HeaderBytes+size > max(cap(c.queue), maxRetainedWriteBytes) {
 		if large, isPooled := c.largeBuffers.Get().(*[]byte); isPooled {
