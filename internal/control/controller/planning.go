@@ -97,7 +97,7 @@ func (s *clusterState) fillView(view *placement.Cluster) {
 		view.Stores = append(view.Stores, placement.Store{
 			ID: state.record.StoreId, Zone: state.record.Zone, Machine: state.record.Machine,
 			State: s.stores.getPlacementState(state), IsDraining: state.record.Draining, Fault: state.fault,
-			Statistics: state.statistics,
+			Statistics: state.statistics, HasRouterQueue: state.routerView.HasQueue(view.Now, s.stores.lateBaseline),
 		})
 	}
 	s.directory.byStart.Ascend(func(entry *directoryEntry) bool {

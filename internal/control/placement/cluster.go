@@ -47,6 +47,8 @@ type Store struct {
 	IsDraining bool
 	// Fault is set for a store that runs but must be drained, for example "cannot reach its peers".
 	Fault string
+	// HasRouterQueue is set while many of the routers' requests are late. The store cannot measure a queue in the network.
+	HasRouterQueue bool
 	// Statistics is from the latest heartbeat and may be nil.
 	Statistics *protocol.StoreStatistics
 }

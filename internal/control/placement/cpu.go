@@ -9,9 +9,9 @@ import (
 
 const (
 	utilizationAveragingTime = time.Second
-	// A store is busy, that is near its capacity, above busyUtilization or if more than
-	// busyCongestion of its reports show a queue. The limit is high because batches grow with
-	// the load: a store uses half of its CPU time at a small part of its capacity.
+	// A store is busy, that is near its capacity, above busyUtilization if more than
+	// busyCongestion of its reports show a queue, or if the routers see one. The limit is high because
+	// batches grow with the load: a store uses half of its CPU time at a small part of its capacity.
 	busyUtilization = 0.85
 	busyCongestion  = 0.3
 	// A store below minPenalizedUtilization has CPU time to spare, however slow it is.
@@ -43,7 +43,7 @@ func (h *storeHistory) recordUtilization(statistics *protocol.StoreStatistics, i
 }
 
 func (s *store) isBusy() bool {
-	return s.history.utilization > busyUtilization || s.history.congestion > busyCongestion
+	return s.history.utilization > busyUtilization || s.history.congestion > busyCongestion || s.HasRouterQueue
 }
 
 // mayBeBusy includes a store whose platform reports no CPU time.

@@ -134,6 +134,21 @@ func TestSpreadSellerIsCutOnlyIfItsStoresAreSaturated(t *testing.T) {
 	m.checkSpread(saleSeller, pieceCount, 48)
 }
 
+func TestSpreadSellerIsCutIfOnlyTheRoutersSeeAQueue(t *testing.T) {
+	t.Parallel()
+	m, w := startUniformModel(t, modelOptions{storeCount: 48, zoneCount: 3, config: spreadingConfig}, 4000)
+	m.copyBytesPerSecond = math.Inf(1)
+	m.setSaleSellerBytes(900 << 20)
+	m.runFor(10 * time.Second)
+	m.runStep(w, 0.35, 1)
+	m.runFor(3 * time.Second)
+	m.checkSpread(saleSeller, largeValuePieceCount, 48)
+
+	m.getStore(m.listValuePartitions(saleSeller)[0].Route.LeaderStoreId).HasRouterQueue = true
+	m.runFor(time.Second)
+	require.GreaterOrEqual(t, len(m.listValuePartitions(saleSeller)), 2*largeValuePieceCount)
+}
+
 // The largest seller is near the threshold, and its partition reports the surge first.
 func TestRiseOfAllSellersSplitsAtMostTheLargest(t *testing.T) {
 	w := &workload{writesPerSecond: 3000, readsPerSecond: 3000}

@@ -22,6 +22,9 @@ const (
 	lateShareFactor = 3
 	// minBaselineCount keeps a few timeouts of writes, whose timely responses are not counted, from raising the baseline.
 	minBaselineCount = 1 / minLateShare
+	// Requests queue for a store if over minQueuedShare are late, beyond the baseline, in minQueuedPeriods of the window.
+	minQueuedShare   = 0.05
+	minQueuedPeriods = windowPeriods / 2
 	// suspicionDuration is how long routers probe a store after its last outlier.
 	suspicionDuration = 5 * time.Second
 )
@@ -108,6 +111,12 @@ func (v *RouterView) Judge(now time.Time, baseline float64) string {
 	}
 	v.slowTime = now
 	return fmt.Sprintf("%.1f%% of the routers' probes take over %v", 100*total.getLateShare(), LateResponseDelay)
+}
+
+// HasQueue reports whether the routers' requests wait, in the store or on the way to it.
+func (v *RouterView) HasQueue(now time.Time, baseline float64) bool {
+	total, latePeriodCount := v.requests.sum(now)
+	return latePeriodCount >= minQueuedPeriods && total.getLateShare() > minQueuedShare+lateShareFactor*baseline
 }
 
 // GetBaseline returns the median store's share of late responses. Routers that are slow themselves

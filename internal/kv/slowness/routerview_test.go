@@ -57,3 +57,24 @@ func TestNeitherOnePauseNorLateRequestsMakeAStoreSlow(t *testing.T) {
 		return requests, probes
 	}))
 }
+
+func TestOnlyLastingLateRequestsAreAQueue(t *testing.T) {
+	for _, test := range []struct {
+		latePeriodCount int
+		lateCount       uint64
+		baseline        float64
+		hasQueue        bool
+	}{{minQueuedPeriods, 200, 0, true}, {minQueuedPeriods - 1, 1000, 0, false}, {windowPeriods, 20, 0, false}, {windowPeriods, 200, 0.2, false}} {
+		view, now := &RouterView{}, time.Unix(1000, 0)
+		for period := range windowPeriods {
+			requests := Responses{Count: 1000}
+			if period >= windowPeriods-test.latePeriodCount {
+				requests.LateCount = test.lateCount
+			}
+			now = now.Add(ProbePeriod)
+			view.Record(now, requests, Responses{}, test.baseline)
+		}
+		require.Equal(t, test.hasQueue, view.HasQueue(now, test.baseline), "%+v", test)
+		require.False(t, view.HasQueue(now.Add(windowPeriods*ProbePeriod), test.baseline))
+	}
+}
