@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
@@ -21,6 +23,8 @@ const (
 	snapshotIdleTimeout = time.Minute
 	// A copy that asks for its next chunk later than maxChunkRequestGap is limited by its receiver or the network.
 	maxChunkRequestGap = 8 * time.Millisecond
+	// compressionSegmentBytes take about 0.2 ms.
+	compressionSegmentBytes = 128 << 10
 	// maxValuePartBytes is the most of one value in a chunk. A prepared fragment can exceed transport.MaxPayloadBytes.
 	maxValuePartBytes = 8 << 20
 )
@@ -53,7 +57,7 @@ type snapshotReader interface {
 // snapshotReply is a response with the memory of its chunk.
 type snapshotReply struct {
 	*protocol.SnapshotResponse
-	rows, encoded []byte
+	rows, blocks, encoded []byte
 }
 
 var snapshotReplies = sync.Pool{New: func() any { return &snapshotReply{} }}
@@ -219,14 +223,28 @@ func (v viewReader) readChunk(ctx context.Context, request *protocol.SnapshotReq
 		}
 	}
 	if request.AcceptsCompression {
-		reply.encoded = s2.Encode(reply.encoded[:cap(reply.encoded)], reply.rows) //nolint:staticcheck // S2 is part of the protocol.
-		reply.CompressedRows = reply.encoded
-		return nil
+		return v.compressRows(reply)
 	}
 	return visitPackedRows(reply.rows, func(key, value []byte) error {
 		reply.Keys, reply.Values = append(reply.Keys, key), append(reply.Values, value)
 		return nil
 	})
+}
+
+// compressRows sets reply.CompressedRows. It works in segments, because a whole chunk would stop the requests for milliseconds.
+func (v viewReader) compressRows(reply *snapshotReply) (err error) {
+	task := v.store.cpu.NewTask(cpushare.Interactive)
+	var blocks [][]byte
+	reply.blocks = reply.blocks[:0]
+	for segment := range slices.Chunk(reply.rows, compressionSegmentBytes) {
+		task.Checkpoint()
+		reply.blocks = slices.Grow(reply.blocks, s2.MaxEncodedLen(len(segment)))
+		block := s2.Encode(reply.blocks[len(reply.blocks):cap(reply.blocks)], segment) //nolint:staticcheck // S2 is part of the protocol.
+		blocks, reply.blocks = append(blocks, block), reply.blocks[:len(reply.blocks)+len(block)]
+	}
+	reply.encoded, err = s2.ConcatBlocks(reply.encoded[:0], blocks...)
+	reply.CompressedRows = reply.encoded
+	return err
 }
 
 func visitPackedRows(rows []byte, visit func(key, value []byte) error) (err error) {
