@@ -5,20 +5,28 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // NewYield returns a function that lets other threads and goroutines run.
-//
-// runtime.Gosched is not enough: it neither gives up the CPU nor polls the network
-// while the caller is runnable. So the caller also waits in the network poller, for
-// an event that it has signaled itself. The poller is edge-triggered.
 func NewYield() func() {
+	yieldToNetwork := NewNetworkYield()
+	return func() {
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // Cannot fail.
+		yieldToNetwork()
+	}
+}
+
+// NewNetworkYield is like NewYield, but does not give the CPU to other processes.
+//
+// runtime.Gosched is not enough: it does not poll the network while the caller is runnable. So the
+// caller waits in the network poller, for an event that it has signaled itself. The poller is edge-triggered.
+func NewNetworkYield() func() {
 	var events sync.Pool
 	increment := binary.NativeEndian.AppendUint64(nil, 1)
 	return func() {
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // Cannot fail.
 		event, _ := events.Get().(*os.File)
 		if event == nil {
 			descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
@@ -35,9 +43,9 @@ func NewYield() func() {
 			if isSignaled {
 				return true
 			}
-			_, err := unix.Write(int(descriptor), increment)
+			_, _, errno := unix.RawSyscall(unix.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&increment[0])), uintptr(len(increment)))
 			isSignaled = true
-			return err != nil
+			return errno != 0
 		})
 		// The poller resumes its last event first. The second round is for the writers of the replies.
 		runtime.Gosched()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
@@ -20,9 +21,10 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 	for len(entries) > 0 && !r.stopped.Load() {
 		count := 0
 		if entries[0].Control == nil {
-			run := r.store.writeRuns.Get().(*writeRun)
-			count = run.apply(r, entries)
+			run, start := r.store.writeRuns.Get().(*writeRun), time.Now()
+			count = run.apply(r, r.store.applySlices.limitRun(entries))
 			r.store.writeRuns.Put(run)
+			r.store.applySlices.endRun(time.Since(start), r.store.config.YieldToNetwork)
 		} else if r.store.node.RunOnApplier(func() error {
 			count = r.applyUnlessStopped(&entries[0], func() (int, error) { return 1, r.applyControl(&entries[0]) })
 			return nil

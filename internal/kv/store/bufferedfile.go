@@ -3,11 +3,25 @@ package store
 import (
 	"bufio"
 	"errors"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const tableBufferBytes = 64 << 10
+
+// bufferedFS buffers the writes of table files.
+type bufferedFS struct{ vfs.FS }
+
+func (f bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if err != nil || !strings.HasSuffix(name, ".sst") {
+		return file, err
+	}
+	return newBufferedFile(file), nil
+}
+
+func (f bufferedFS) Unwrap() vfs.FS { return f.FS }
 
 // bufferedFile is a table file that is only appended to. Pebble writes 4 KiB at a
 // time, and those system calls were more than half of the cost of compacting wide rows.

@@ -74,6 +74,8 @@ type Config struct {
 	CPULimit float64
 	// Yield returns once the requests that wait for a CPU have had a turn.
 	Yield func()
+	// YieldToNetwork is like Yield, for work that requests wait for; see osutil.NewNetworkYield.
+	YieldToNetwork func()
 	// LeaseReads is off by default; see multiraft.Config.LeaseReads.
 	LeaseReads bool
 	// SnapshotChunkBytes is the size of the first and smallest chunk of a snapshot.
@@ -105,6 +107,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.GetWitnesses == nil {
 		c.GetWitnesses = trustDescriptors
+	}
+	if c.YieldToNetwork == nil {
+		c.YieldToNetwork = runtime.Gosched
 	}
 	if c.Yield == nil {
 		c.Yield = runtime.Gosched

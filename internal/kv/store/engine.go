@@ -18,7 +18,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
-	"github.com/hotsplit/hotsplit/internal/kv/blocksummary"
 	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
@@ -58,7 +57,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 	memTableBytes := s.config.getMemTableBytes()
 	diskFullLog := &rate.Sometimes{Interval: 10 * time.Second}
 	options := &pebble.Options{
-		FS:                          pacedFS{observedFS{fullDiskFS{s.config.FS, s}, s}, s},
+		FS:                          bufferedFS{observedFS{fullDiskFS{s.config.FS, s}, s}},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
 		CacheSize:                   s.config.getBlockCacheBytes(),
@@ -70,9 +69,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 		MaxOpenFiles:                16384,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(s.config.CPUCount/2, 4)) },
 		Logger:                      pebbleLogger{s},
-		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{
-			func() pebble.BlockPropertyCollector { return blocksummary.NewCollector(s.layouts.getLayout) },
-		},
+		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{s.newPacedCollector},
 		EventListener: &pebble.EventListener{
 			WriteStallBegin: s.metrics.engine.beginStall,
 			WriteStallEnd:   s.metrics.engine.endStall,

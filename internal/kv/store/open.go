@@ -131,6 +131,7 @@ func (s *Store) openTables(damage error) (err error) {
 	}
 	s.isOpen.Store(true)
 	s.writerOptions = options.MakeWriterOptions(len(options.Levels)-1, s.db.TableFormat())
+	s.writerOptions.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{s.newCollector} // A copy paces itself.
 	return nil
 }
 

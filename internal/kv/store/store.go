@@ -48,6 +48,7 @@ type Store struct {
 	raftFiles
 
 	writerOptions sstable.WriterOptions
+	applySlices   applySlicer
 	node          *multiraft.Node
 	layouts       layoutRegistry
 	database      *storage.Database
