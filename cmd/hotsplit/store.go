@@ -125,7 +125,7 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 		GetWitnesses: link.client.GetWitnesses, MarkerLocation: markerLocation, FS: fileSystem, KeepsBallast: true,
 		Zone: f.zone, Machine: f.machine, MemoryBytes: heapBudget, CPUCount: cpuCount, CPULimit: getCPUQuota(), Logger: n.logger, Metrics: n.metrics,
 		SnapshotBytesPerSecond: int(f.copyRate), GetCPUUtilization: newUtilizationSampler(), Yield: sizer.newYield(), LeaseReads: f.leaseReads,
-		YieldToNetwork: osutil.NewNetworkYield(),
+		YieldToNetwork: osutil.NewNetworkYield(), AllocatesMemTables: true,
 	})
 	if err != nil {
 		return err

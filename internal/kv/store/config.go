@@ -68,6 +68,8 @@ type Config struct {
 	// GetCPUUtilization returns the busy fraction of the store's CPUs since its previous
 	// call. If it is nil, requests are batched only while earlier ones are in progress.
 	GetCPUUtilization func() float64
+	// AllocatesMemTables allocates the memtables at the start, which suits a store that has its process to itself.
+	AllocatesMemTables bool
 	// CPUCount is how many CPUs the store may use.
 	CPUCount int
 	// CPULimit is less than CPUCount under a fractional or small quota.

@@ -132,6 +132,9 @@ func (s *Store) openTables(damage error) (err error) {
 	s.isOpen.Store(true)
 	s.writerOptions = options.MakeWriterOptions(len(options.Levels)-1, s.db.TableFormat())
 	s.writerOptions.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{s.newCollector} // A copy paces itself.
+	if s.config.AllocatesMemTables {
+		return allocateMemTables(s.db, options.MemTableSize)
+	}
 	return nil
 }
 
