@@ -147,3 +147,21 @@ func BenchmarkSplit(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkFilteredList reads the newest 50 orders that a filter accepts. It accepts 2%.
+func BenchmarkFilteredList(b *testing.B) {
+	const orderCount = 20_000
+	f := newFixture(b, benchmarkMemTable)
+	f.state.UseRowCache(NewRowCache(80 << 20))
+	f.insertOrders(orderCount)
+	for id := int64(0); id < orderCount; id += 50 {
+		f.write(newRequest(f.newIncrement(listedSeller, id)))
+	}
+	request := f.newSellerScan(listedSeller, protocol.ScanOrder_ORDER_DESCENDING, 50)
+	request.Scan.Selection.Filter = f.newAmountFilter(1)
+	for b.Loop() {
+		if response := f.read(request); response.RowCount != 50 {
+			b.Fatal(response)
+		}
+	}
+}

@@ -64,7 +64,11 @@ type changeLog struct {
 
 // logChanges consumes a ChangeSet for the change log and the key cache.
 func (s *State) logChanges(set *ChangeSet, leaderTime int64) {
+	versions := s.keys.versions.Load()
 	for _, changed := range set.Changes {
+		if changed.OldValue != nil || changed.LacksOldValue {
+			versions.recordUpdate(changed.Key)
+		}
 		s.logChange(change{key: changed.Key, value: changed.NewValue, isDeleted: changed.NewValue == nil}, set.TransactionID, leaderTime)
 	}
 }

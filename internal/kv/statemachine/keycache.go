@@ -41,7 +41,8 @@ type cachedKeys struct {
 	cache atomic.Pointer[keyCache] // Nil until the first run.
 	runs  map[string][]*keyRun     // By getKeyIndexID; sorted and disjoint. Guarded by keyCache.mu.
 	// scans holds those of the tables that are in progress, by id and first suffix.
-	scans singleflight.Group
+	scans    singleflight.Group
+	versions atomic.Pointer[rowVersions] // Nil until a run has a column.
 
 	// Guarded by changeLog.mu.
 	prefixLengths uint64 // Has the bit of each length of a hash prefix in runs.
@@ -238,6 +239,7 @@ func (k *cachedKeys) removeRun(run *keyRun) {
 	}
 	c := k.cache.Load()
 	c.runs.Remove(run.element)
+	run.element = nil
 	c.chargeRun(run, 0)
 }
 

@@ -206,3 +206,27 @@ func TestOrderedPageCosts(t *testing.T) {
 	request.Scan.Selection, request.Scan.FiltersFirst = fullScan.Scan.Selection, true
 	require.LessOrEqual(t, f.countVisitedKeys(request), f.countVisitedKeys(fullScan), "a list without a match")
 }
+
+func TestFilteredListSkipsRejectedRowsUntilTheyChange(t *testing.T) {
+	const orderCount = 1000
+	for _, usesIndex := range []bool{false, true} {
+		// The index does not have the filter's column, so an update leaves its entries unchanged.
+		f := newFixture(t, 4<<20, &protocol.Index{Id: 22, Name: "by_third", ColumnIds: []uint32{1, 3}, Public: true})
+		f.state.UseRowCache(NewRowCache(8 << 20))
+		f.insertOrders(orderCount)
+		request := f.newSellerScan(listedSeller, protocol.ScanOrder_ORDER_DESCENDING, 100)
+		if selection := request.Scan.Selection; usesIndex {
+			keys := f.orders.NewRange(f.orders.Indexes[0], []rowcodec.Value{rowcodec.NewInt(listedSeller)}, rowcodec.Bound{}, rowcodec.Bound{})
+			selection.Lower, selection.Upper = keys.Lower, keys.Upper
+		}
+		request.Scan.Selection.Filter = f.newAmountFilter(1)
+		for range 2 + orderCount/maxInlineRows {
+			require.Empty(t, f.decodeRows(f.read(request)))
+		}
+		for id := int64(0); id < orderCount; id += 99 {
+			f.write(newRequest(f.newIncrement(listedSeller, id)))
+			require.Zero(t, f.countVisitedKeys(request))
+			require.Equal(t, f.readSortedRows(request), f.decodeRows(f.read(request)))
+		}
+	}
+}

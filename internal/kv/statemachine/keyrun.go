@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"container/list"
 	"slices"
+	"sync"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
@@ -12,7 +13,7 @@ const (
 	// maxKeyRunBytes bounds the cost of an insertion, and is the unit of eviction.
 	maxKeyRunBytes = 32 << 10
 	// keyRunOverheadBytes covers the keyRun, its list element and its share of the map.
-	keyRunOverheadBytes = 384
+	keyRunOverheadBytes = 432
 	runEntryBytes       = 12
 )
 
@@ -25,6 +26,9 @@ type keyRun struct {
 	// data is only appended to, so a read may keep its keys without a lock.
 	data    []byte
 	entries []runEntry
+
+	columnMu sync.Mutex // Orders the concurrent calls of PlanRead.
+	column   runColumn
 
 	// Set while the run is cached. Guarded by keyCache.mu.
 	owner        *cachedKeys
@@ -77,30 +81,47 @@ type keySlice struct {
 	data         []byte
 	entries      []runEntry
 	isDescending bool
+	start        int // The index of entries in the run, when they were taken.
+	// Each is nil, or parallel to entries; see attachColumn.
+	isRejected []bool
+	cells      []cell
+}
+
+// locate converts an index in the order of the scan to one into entries.
+func (s *keySlice) locate(index int) int {
+	if s.isDescending {
+		return len(s.entries) - 1 - index
+	}
+	return index
 }
 
 func (s *keySlice) get(index int) (key, value []byte) {
-	if s.isDescending {
-		index = len(s.entries) - 1 - index
-	}
-	return s.entries[index].decode(s.data)
+	return s.entries[s.locate(index)].decode(s.data)
+}
+
+func (s *keySlice) isRejectedAt(index int) bool {
+	return s.isRejected != nil && s.isRejected[s.locate(index)]
 }
 
 func (s *keySlice) dropFirst() {
 	if s.isDescending {
 		s.entries = s.entries[:len(s.entries)-1]
-	} else {
-		s.entries = s.entries[1:]
+		return
+	}
+	if s.entries = s.entries[1:]; s.isRejected != nil {
+		s.isRejected = s.isRejected[1:]
+	}
+	if s.cells != nil {
+		s.cells = s.cells[1:]
 	}
 }
 
 // takeKeys returns the keys of a selection that starts in r, and narrows it to what follows them.
 func (r *keyRun) takeKeys(order protocol.ScanOrder, selection *protocol.Selection) keySlice {
-	keys := keySlice{
-		r.data,
-		r.getEntries(selection.Lower, selection.Upper),
-		order == protocol.ScanOrder_ORDER_DESCENDING,
-	}
+	keys := keySlice{data: r.data, isDescending: order == protocol.ScanOrder_ORDER_DESCENDING}
+	keys.start, _ = r.search(selection.Lower)
+	end, _ := r.search(selection.Upper)
+	keys.entries = r.entries[keys.start:max(keys.start, end)]
 	if keys.isDescending {
 		selection.Upper = r.lower
 	} else {
@@ -127,7 +148,7 @@ func (r *keyRun) getEntries(lower, upper []byte) []runEntry {
 }
 
 func (r *keyRun) getSizeBytes() int {
-	return keyRunOverheadBytes + len(r.lower) + len(r.upper) + cap(r.data) + runEntryBytes*cap(r.entries)
+	return keyRunOverheadBytes + len(r.lower) + len(r.upper) + cap(r.data) + runEntryBytes*cap(r.entries) + cellBytes*cap(r.column.cells)
 }
 
 func (r *keyRun) coversSuffix(suffix []byte) bool {
@@ -149,13 +170,18 @@ func (r *keyRun) applyChange(changed change) (isValid bool) {
 	switch index, found := r.search(suffix); {
 	case changed.isDeleted && found:
 		r.entries = slices.Delete(r.entries, index, index+1)
+		r.column.deleteCell(index)
 	case changed.isDeleted:
 	case r.isIndex && changed.value == nil:
 		return false
 	case !found:
 		r.entries = slices.Insert(r.entries, index, r.storeEntry(changed.key, changed.value))
+		r.column.insertCell(index)
 	case r.isIndex:
 		r.entries[index] = r.storeEntry(changed.key, changed.value)
+		if r.column.cells != nil { // The entry of a unique index can pass to another row.
+			r.column.cells[index] = cell{}
+		}
 	}
 	return true
 }

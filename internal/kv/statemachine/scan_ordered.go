@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
@@ -34,10 +35,12 @@ type orderedScan struct {
 	isEnded      bool
 	hasTriedTail bool // See newTailCursor.
 
-	keys    *cachedKeys // Nil if the cache cannot hold the selection.
-	indexID string
-	cached  []keySlice // Not yet examined.
-	rows    snapshotRows
+	keys           *cachedKeys // Nil if the cache cannot hold the selection.
+	indexID        string
+	cached         []keySlice // Not yet examined.
+	rows           snapshotRows
+	precondition   *expression.Precondition // Nil unless the filter has one, and the keys are cached.
+	inlineRowCount int
 }
 
 // newOrderedScan takes ownership of selection, which replaces scan.Selection.
@@ -93,6 +96,8 @@ func (o *orderedScan) readCaches(state *State, partition *protocol.Descriptor) e
 		return nil
 	}
 	o.keys, o.rows = state.keys, state.newSnapshotRows()
+	// The range implies most conditions on the key columns.
+	o.precondition = expression.FindPrecondition(o.schema, o.filter, o.schema.FindIndex(getScannedID(o.selection)).KeyColumns)
 	maxKeyCount := o.keyBudget
 	if o.skipsKeys() {
 		maxKeyCount += min(keysPerMatch*o.getRowLimit(), maxPageVisitedKeys)
@@ -103,10 +108,9 @@ func (o *orderedScan) readCaches(state *State, partition *protocol.Descriptor) e
 			break
 		}
 		keys := run.takeKeys(o.scan.Order, o.selection)
-		if maxKeyCount -= len(keys.entries); len(o.cached) == 0 {
-			if err := o.addCachedKeys(&keys, nil); err != nil {
-				return err
-			}
+		maxKeyCount -= len(keys.entries)
+		if err := o.readRun(run, &keys); err != nil {
+			return err
 		}
 		if len(keys.entries) > 0 && !o.isEnded {
 			keys.entries = slices.Clone(keys.entries) // Apply moves those of the run.
@@ -116,23 +120,48 @@ func (o *orderedScan) readCaches(state *State, partition *protocol.Descriptor) e
 	return nil
 }
 
+// readRun consumes keys for as long as that is quick, unless earlier ones wait for readStorage.
+func (o *orderedScan) readRun(run *keyRun, keys *keySlice) error {
+	if o.precondition != nil && run.columnMu.TryLock() {
+		defer func() {
+			keys.cells = nil // Apply moves them, and may update a row before readStorage.
+			run.columnMu.Unlock()
+		}()
+		if len(o.cached) == 0 || run.column.servesPrecondition(o.schema, o.precondition) {
+			o.keys.attachColumn(keys, run, o.schema, o.precondition)
+		}
+	}
+	if len(o.cached) > 0 {
+		return nil
+	}
+	return o.addCachedKeys(keys, nil)
+}
+
 // addCachedKeys consumes keys. Without an iterator, it stops at a row that is not cached, or after maxInlineRows.
 func (o *orderedScan) addCachedKeys(keys *keySlice, onKey func()) (err error) {
 	var row protocol.PackedRow
 	addValue := func(value []byte) {
-		row.Value = value
+		if row.Value = value; keys.cells != nil {
+			if number, isNumber := o.precondition.ReadNumber(value); isNumber {
+				keys.cells[keys.locate(0)] = o.keys.getVersions().newCell(row.Key, number)
+			}
+		}
 		o.reserveRows(row, len(keys.entries))
 		err = o.addRow(row)
 	}
 	for needsValues, keyCount := o.needsValues(), 0; len(keys.entries) > 0 && !o.isEnded; keys.dropFirst() {
+		key, indexValue := keys.get(0)
+		if keys.isRejectedAt(0) {
+			o.countKey(key)
+			continue
+		}
 		if needsValues && keyCount%touchBatchSize == 0 {
 			o.touchRows(keys)
 		}
 		keyCount++
-		key, indexValue := keys.get(0)
 		if row = o.locateRow(key, indexValue); !needsValues {
 			addValue(nil)
-		} else if o.rowReader.Source == nil && o.response.ExaminedCount == maxInlineRows {
+		} else if o.inlineRowCount++; o.rowReader.Source == nil && o.inlineRowCount > maxInlineRows {
 			return nil
 		} else if miss, isHit := o.rows.get(row.Key, addValue); !isHit {
 			if o.rowReader.Source == nil {
@@ -155,8 +184,11 @@ func (o *orderedScan) addCachedKeys(keys *keySlice, onKey func()) (err error) {
 
 func (o *orderedScan) touchRows(keys *keySlice) {
 	toucher := rowToucher{rows: o.rows.rows}
-	for index := range min(len(keys.entries), touchBatchSize) {
-		toucher.addKey(o.locateRow(keys.get(index)).Key)
+	for index, keyCount := 0, 0; index < len(keys.entries) && keyCount < touchBatchSize; index++ {
+		if !keys.isRejectedAt(index) {
+			toucher.addKey(o.locateRow(keys.get(index)).Key)
+			keyCount++
+		}
 	}
 	toucher.flush()
 }
