@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/go-mysql-org/go-mysql/replication"
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
@@ -84,6 +85,13 @@ func BenchmarkFeed(b *testing.B) {
 	lags, err := f.readLags(b.Context(), first, countTransactions(last)-countTransactions(first))
 	require.NoError(b, err)
 	b.ReportMetric(float64(len(lags))/time.Since(startTime).Seconds(), "consumed/s")
+	for name, node := range map[string]*cluster.Node{"collector-MiB": f.Collectors[0], "router-MiB": f.Routers[0]} {
+		process, err := procfs.NewProc(node.GetPID())
+		require.NoError(b, err)
+		status, err := process.NewStatus()
+		require.NoError(b, err)
+		b.ReportMetric(float64(status.VmHWM>>20), name)
+	}
 
 	measureLag("kill-lag", f.Stores[0].Kill)
 }

@@ -1,6 +1,7 @@
 package binlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -204,7 +205,7 @@ func (d *dump) waitForSegment(ctx context.Context) (archive.Segment, error) {
 	// absenceErr, once set, says that the segment will not appear later.
 	var absenceErr error
 	for statusTime, heartbeatTime := time.Now(), time.Now(); ; {
-		if err := d.CheckAccess(); err != nil {
+		if err := cmp.Or(ctx.Err(), d.CheckAccess()); err != nil {
 			return archive.Segment{}, err
 		}
 		segment, err := d.view.ReadSegment(ctx, d.sequence)

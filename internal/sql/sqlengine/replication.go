@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -45,10 +46,30 @@ func (s *Session) DumpBinlog(ctx context.Context, usesGTIDs bool, payload []byte
 	s.SetRunningText(new("Binlog Dump"))
 	defer s.SetRunningText(nil)
 	return convertError(s.engine.feed.Dump(ctx, request, binlog.Consumer{
-		EventSink: sink, ExpectsChecksum: strings.EqualFold(checksum.Text(), "CRC32"),
+		EventSink: pacedSink{sink, cpushare.FindStatement(ctx)}, ExpectsChecksum: strings.EqualFold(checksum.Text(), "CRC32"),
 		HeartbeatPeriod: time.Duration(s.getReplicationVariable("heartbeat_period").ToDouble()),
 		CheckAccess:     s.CheckReplicationAccess,
 	}))
+}
+
+// pacedSink makes a consumer that catches up yield to the router's requests.
+type pacedSink struct {
+	binlog.EventSink
+	cost *cpushare.Statement
+}
+
+func (s pacedSink) WriteEvent(event []byte) error {
+	const bytesPerStep = 256
+	s.cost.CountSteps(1 + len(event)/bytesPerStep)
+	return s.EventSink.WriteEvent(event)
+}
+
+// Flush precedes each wait, which must not hold a turn.
+func (s pacedSink) Flush() error {
+	if s.cost.IsBulk() {
+		s.cost.End()
+	}
+	return s.EventSink.Flush()
 }
 
 // getReplicationVariable returns a user variable that a consumer sets under its current or its former name.
