@@ -40,6 +40,20 @@ The quota is the controller's decision, not a store's, so a gap is always a new 
 
 A segment is one binlog file. Its offsets follow from encoding it, so the collector needs no MySQL code for rows, and a snapshot's position is found by encoding up to its timestamp.
 
+## Planted omissions
+
+The simulation compares the archive with every change that a store has applied. Each of these omissions ran with 4 seeds, the first with 8.
+
+| Omission | Failing seeds |
+|---|---|
+| No second read after a merge | 2, in the scenario written for it |
+| No wait for prepared transactions | 2 |
+| Moves copy no records | 4 |
+| A dropped table's partitions are deleted at once | 4 |
+| A new table does not turn the recording on | 3 |
+| An increment batch forgets the partition id | 0, because the monitor takes the id from the same place. A unit test now catches it |
+| The collector does not check what was released | 0. Within an epoch it matters only once retention has deleted the competing segment, which the simulation omits, so that rule rests on reasoning |
+
 ## Wrong guesses
 
 - A segment was one zstd frame, and the router sorted each transaction in memory, since a transaction writes at most 16 MiB. But a `DELETE` can have 1 GiB of old rows,

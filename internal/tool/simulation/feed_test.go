@@ -280,7 +280,7 @@ func TestChangeFeedUnderRandomFaults(t *testing.T) {
 		runFeedUnderFaults(c, map[time.Duration]func(){5 * time.Second: c.toggleIndex})
 		c.verifyAndReport()
 	}))
-	if slices.Max(counts["feed-transactions"]) < 100 {
+	if !slices.ContainsFunc(counts["feed-transactions"], func(count int) bool { return count >= 100 }) {
 		t.Errorf("the runs archived %v transactions, expected one with at least 100", counts["feed-transactions"])
 	}
 }
