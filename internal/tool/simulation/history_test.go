@@ -17,6 +17,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/deterministic"
 )
 
 var errBelowHorizon = errors.New("the timestamp is below the horizon")
@@ -49,7 +50,12 @@ func (c *cluster) readFromAnyStore(request *protocol.ReadRequest) (*protocol.Rea
 	for _, n := range c.stores {
 		ctx, cancel := context.WithTimeout(context.Background(), 300*time.Millisecond)
 		response := &protocol.ReadResponse{}
-		err := c.pool.Call(ctx, transport.Target{Address: n.address}, protocol.MethodRead, request, response)
+		// A connection that a router's goroutine dials would stop with that router, and stay in the operator's pool.
+		result := make(chan error, 1)
+		new(deterministic.Process).Go(func() {
+			result <- c.pool.Call(ctx, transport.Target{Address: n.address}, protocol.MethodRead, request, response)
+		})
+		err := <-result
 		if cancel(); err != nil {
 			failures = errors.Join(failures, err)
 			continue
