@@ -18,7 +18,7 @@ import (
 // in each fragment.
 type lockFilter struct {
 	keyCounts map[uint64]int                             // The number of locks, by the hash of their key.
-	ranges    map[*protocol.PreparedFragment]rangeIndex  // For the fragments that have read ranges.
+	ranges    map[string]rangeIndex                      // By transaction id, for the fragments that have read ranges.
 	suffixes  map[*protocol.PreparedFragment]suffixIndex // For some large fragments. Used only while applying.
 	batches   map[string]incrementBatch                  // By key.
 }
@@ -46,13 +46,13 @@ func (f *lockFilter) countFragment(fragment *protocol.PreparedFragment, delta in
 		f.keyCounts, f.batches = nil, nil // A map never shrinks.
 	}
 	if delta < 0 {
-		delete(f.ranges, fragment)
+		delete(f.ranges, string(fragment.Transaction.GetId()))
 		delete(f.suffixes, fragment)
 	} else if len(fragment.ReadRanges) > 0 {
 		if f.ranges == nil {
-			f.ranges = map[*protocol.PreparedFragment]rangeIndex{}
+			f.ranges = map[string]rangeIndex{}
 		}
-		f.ranges[fragment] = newRangeIndex(fragment.ReadRanges)
+		f.ranges[string(fragment.Transaction.GetId())] = newRangeIndex(fragment.ReadRanges)
 	}
 }
 
@@ -104,7 +104,7 @@ func (f *lockFilter) excludesIncrement(fragment *protocol.PreparedFragment, key 
 
 func (f *lockFilter) readsKey(fragment *protocol.PreparedFragment, key []byte) bool {
 	_, found := slices.BinarySearchFunc(fragment.ReadKeys, key, bytes.Compare)
-	return found || f.ranges[fragment].isAffectedBy(key)
+	return found || f.ranges[string(fragment.Transaction.GetId())].isAffectedBy(key)
 }
 
 // ReadsAnyKey reports whether the checks of request, once prepared, lock one of keys that request does not write.
