@@ -176,6 +176,16 @@ needed over 4 s to recover, because it asked the store after 250 ms, and the que
 One run each. Uniform load of 165,000/s: 56,900 served, and the median refusal took 1.9 ms, with a p99 of 217 ms that includes the backlog of the first second.
 Two runs of the sale at that rate, in which the host withheld 200 and 500 s of CPU time, served 39,700 and 18,800, and the generator never cleared its backlog.
 
+On a faster machine the sale at 165,000/s was shed only after 2.5 s, probably because one sample below the limit restarted the half second. The count now decays instead. Then, one run each:
+
+| Offered/s | Served | Refusal p50; p99, ms |
+|---|---|---|
+| 70,000 | 51,900 | 1.0; 4.4 |
+| 85,000 | 53,500 | 1.0; 4.2 |
+| 210,000 | 55,200 | 1,200; 3,000 |
+
+In the last, the routers used 12 of their 13 CPUs, so requests waited in the generator. The stores' capacity was not measured on that machine.
+
 ## A pause is no overload
 
 In about one simulated run in ten, 1,500 clients that each wait for their answer got 1213. The partition paused for 600 ms behind a flush, and the window's queue was longer after

@@ -42,7 +42,16 @@ An idle 32-CPU virtual machine, 12 one-CPU stores, `--ramp 8s`. One run for each
 | | The same with a hot seller of 20,000 orders instead of 200,000 | 8.6 | 18 | 10; 21 |
 | A minimum share of 1/64 for the first 2 s above 85% (dropped) | With reports | 11.3 | 21 | 0; 3 |
 
-The slow seconds were those in which the hot seller's pieces are copied. One report a second cost as much there as all scans, and a lower share gained nothing.
+The scenario's own ramp of 15 s, once stores ran light loads on one Go processor, gave these. The host withheld 45 s of CPU time in the run marked with a star.
+
+| Build | Read | Write | Full scans; seller reports; dumps finished in 30 s |
+|---|---|---|---|
+| Before | 713 | 266 | 85; 27; 1 |
+| Classes | 108*, 11.0, 11.4 | 172*, 18, 16 | 15 to 18; 15 or 16; 0 |
+| Classes, on a shared machine at a high priority | 9.1 | 16 | 75; 27; 1 |
+| There, with a target of 92% instead of 80% (dropped) | 10.4 | 17 | 69; 28; 1 |
+
+No report failed in those runs. So the read gate is still missed by a millisecond or two. The slow seconds were those in which the hot seller's pieces are copied. One report a second cost as much there as all scans, and a lower share gained nothing.
 So the rest is probably the history that any snapshot makes stores record and copy. That was not measured apart.
 
 The scans are slow because each must pass the hot seller's stores, which have only the minimum share to give.
@@ -52,14 +61,16 @@ The scans are slow because each must pass the hot seller's stores, which have on
 - **A page gets its turn within the timeout.** At an eighth of a CPU, the queue and the page took over 1.2 s. The router took the store for silent, and the scan got 1213.
   Time in a responsive store's queue no longer counts, and a bulk read now waits before it opens an iterator.
 - **Any request makes a process busy.** With one request a second, 16 sessions finished 64 scans in 6 s instead of 106, because the first pages of each scan counted as requests.
-  Busy now means 160 requests a second, and a task keeps its turn for 3 ms.
+  Busy now means 160 requests a second, and a task keeps its turn for 3 ms. That gave 64 scans in 5 s, against 68 without classes.
 
 ## 60,000 partitions
 
 `scripts/measure.sh flat 12000 --partitions 60000` gives each store 15,000 replicas, 25 times what 300 stores would hold. With one scanning session and a report each
 second, none of 46 barriers failed, the median report took 19 ms, and a full scan took 11 and 18 s. The write p99 of most seconds was 20 to 50 ms, against 17 to 45 without reports.
 But both runs had seconds of 130 to 640 ms, so their worst windows had 258 and 83 ms, against 32. A profile of the late ones shows flushes and compactions; the cause is not proven.
+A third run with only the reports had 128 ms, at its first barrier and again from the 21st second, so the scans are not the cause. None of its 25 barriers failed.
 
 ## Not done
 
 Stores apply a bulk write like any other, because entries apply in log order. Only its evaluation in the router is bulk work.
+On three one-CPU stores at 3,000 requests/s, two sessions that inserted 5,000 rows at a time, 100,000 a second, raised the read p99 to 51 ms and the write p99 to 58 (one run).
