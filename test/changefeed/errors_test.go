@@ -57,7 +57,7 @@ func (f *fixture) insertInSegments(count int) (positions []binlogStatus) {
 
 func (f *fixture) getSegmentPath(position binlogStatus) string {
 	_, sequence, _ := strings.Cut(position.file, ".")
-	paths, err := filepath.Glob(filepath.Join(f.archive, "changes/*/*/segments/*"+sequence))
+	paths, err := filepath.Glob(filepath.Join(f.archive, "changes/*/*/segments/*/*"+sequence))
 	require.NoError(f.t, err)
 	require.Len(f.t, paths, 1)
 	return paths[0]

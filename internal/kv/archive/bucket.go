@@ -1,6 +1,6 @@
 // Package archive keeps a cluster's changes outside the cluster, in a directory or an S3 bucket:
 //
-//	changes/<cluster id>/<epoch>/segments/<sequence>
+//	changes/<cluster id>/<epoch>/segments/<sequence divided by segmentsPerDirectory>/<sequence>
 //	changes/<cluster id>/<epoch>/catalogs/<version>
 //
 // Objects are immutable, and each is created only if it is absent. So two collectors
@@ -27,7 +27,7 @@ type Bucket interface {
 	Open(ctx context.Context, name string, offset int64) (io.ReadCloser, error)
 	// List returns the objects and the directories in directory, in the order of their names.
 	List(ctx context.Context, directory string) iter.Seq2[Entry, error]
-	// Delete also succeeds if the object is absent.
+	// Delete deletes an object or an empty directory. It also succeeds if that is absent.
 	Delete(ctx context.Context, name string) error
 }
 

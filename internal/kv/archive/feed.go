@@ -23,6 +23,8 @@ const (
 	magic           = "hotsplit archive 1\n"
 	preambleLength  = len(magic) + 4 + 8
 	maxMessageBytes = 64 << 20
+	// segmentsPerDirectory bounds a listing. A busy week has three million segments.
+	segmentsPerDirectory = 10_000
 	// requestTimeout ends a request to an archive that accepts connections and does not answer.
 	requestTimeout = time.Minute
 )
@@ -55,7 +57,7 @@ func (f Feed) getDirectory(kind string) string {
 }
 
 func (f Feed) getSegmentName(sequence uint64) string {
-	return fmt.Sprintf("%s/%020d", f.getDirectory("segments"), sequence)
+	return fmt.Sprintf("%s/%016d/%020d", f.getDirectory("segments"), sequence/segmentsPerDirectory, sequence)
 }
 
 func (f Feed) getCatalogName(version uint64) string {

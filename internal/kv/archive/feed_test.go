@@ -90,11 +90,13 @@ func TestRetentionKeepsWhatRetainedSegmentsNeed(t *testing.T) {
 	createSegments(t, foreign, 1)
 	createSegments(t, feed, 40)
 	listFiles := func() []string {
-		paths, err := filepath.Glob(filepath.Join(root, "changes/*/*/*/*"))
-		require.NoError(t, err)
-		for index := range paths {
-			paths[index] = paths[index][len(root)+1:]
-		}
+		var paths []string
+		require.NoError(t, fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				paths = append(paths, path)
+			}
+			return err
+		}))
 		return paths
 	}
 	require.NoError(t, feed.DeleteExpired(ctx, time.Now().Add(-time.Hour), 40))
@@ -110,6 +112,20 @@ func TestRetentionKeepsWhatRetainedSegmentsNeed(t *testing.T) {
 	require.Equal(t, []string{
 		feed.getCatalogName(39), feed.getCatalogName(40), feed.getSegmentName(40), foreign.getCatalogName(1), foreign.getSegmentName(1),
 	}, listFiles())
+}
+
+func TestRetentionCrossesDirectories(t *testing.T) {
+	root := t.TempDir()
+	feed := Feed{Bucket: directoryBucket{root}, Epoch: 1}
+	for sequence := uint64(segmentsPerDirectory - 1); sequence <= segmentsPerDirectory+1; sequence++ {
+		header := &protocol.SegmentHeader{Start: &protocol.FeedPosition{}, End: &protocol.FeedPosition{Sequence: sequence}}
+		_, err := feed.CreateSegment(t.Context(), header, &SegmentBuilder{})
+		require.NoError(t, err)
+	}
+	require.NoError(t, feed.DeleteExpired(t.Context(), time.Now().Add(time.Hour), segmentsPerDirectory+1))
+	require.NoDirExists(t, filepath.Dir(filepath.Join(root, feed.getSegmentName(segmentsPerDirectory-1))))
+	require.NoFileExists(t, filepath.Join(root, feed.getSegmentName(segmentsPerDirectory)))
+	require.FileExists(t, filepath.Join(root, feed.getSegmentName(segmentsPerDirectory+1)))
 }
 
 type overwritingBucket struct{ Bucket }

@@ -25,7 +25,7 @@ func (f Feed) DeleteExpired(ctx context.Context, limit time.Time, keptSequence u
 }
 
 func (f Feed) deleteExpiredOfEpoch(ctx context.Context, limit time.Time, keptSequence uint64) error {
-	firstSequence, err := f.deleteLeadingObjects(ctx, f.getDirectory("segments"), limit, keptSequence)
+	firstSequence, err := f.deleteLeadingSegments(ctx, limit, keptSequence)
 	keptVersion := uint64(0)
 	switch {
 	case err != nil:
@@ -41,6 +41,25 @@ func (f Feed) deleteExpiredOfEpoch(ctx context.Context, limit time.Time, keptSeq
 	}
 	_, err = f.deleteLeadingObjects(ctx, f.getDirectory("catalogs"), limit, keptVersion)
 	return err
+}
+
+// deleteLeadingSegments returns the sequence of the first segment that it keeps, or zero.
+func (f Feed) deleteLeadingSegments(ctx context.Context, limit time.Time, keptSequence uint64) (uint64, error) {
+	for entry, err := range f.Bucket.List(ctx, f.getDirectory("segments")) {
+		if err != nil {
+			return 0, err
+		} else if _, err := strconv.ParseUint(entry.Name, 10, 64); err != nil {
+			continue
+		}
+		directory := f.getDirectory("segments") + "/" + entry.Name
+		if sequence, err := f.deleteLeadingObjects(ctx, directory, limit, keptSequence); sequence != 0 || err != nil {
+			return sequence, err
+		}
+		if keptSequence != 0 { // Otherwise the first segment may be on its way.
+			_ = f.Bucket.Delete(ctx, directory) // It stays while it has a foreign or partial file.
+		}
+	}
+	return 0, nil
 }
 
 // deleteLeadingObjects returns the number of the first object that it keeps, or zero.
