@@ -17,3 +17,5 @@ and a sync of the log takes 0.1 ms. The statement summaries (`events_statements_
 |---|---|
 | Urgent requests | Once a transaction has an exclusive lock that had a queue, its router marks its reads, locks and writes. A leader also marks a write whose locks have waiters. They end the pacing delay, on the followers too. Increments that share a lock stay paced |
 | Ranges in one round trip | An unordered scan of several ranges requests 16 at once. A range counts for validation only when its rows are delivered. A write locks the rows of all 16 in one request. A query that may stop early reads its first range alone, and a locking one or one with a `LIMIT` reads one at a time |
+| No split of a serialized seller | The planner split the seller at a few hundred writes a second, which put the order and the stock row in different partitions and doubled the log writes under the lock. Leaders now report their urgent writes. A value whose load is theirs stays whole below 3,000 a second, unless a store is busy |
+| Reads of up to 32 keys use the row cache | Only a read of one key did. A new order took a seek for each stock row and each item, and its commit another |

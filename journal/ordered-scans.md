@@ -138,3 +138,19 @@ Longest request in s, for a step after 3 s of load. The changes were not measure
 | After 3 s; with balancing postponed | 7 to 29% | 2.8; 4.4 | 4.0; 2.1 | | 2.9; 2.2 | Up to 153,000 failed |
 | With all changes, after 3 s; 8 s | 8% | | | | | 0.98, 2.6, 0.85; 0.97, 0.79, 0.89 |
 | With all changes, after 3 s | None | 0.92 | 2.2 | | 1.2 | |
+
+## A filter's column beside the keys
+
+With 10% lists on an unsplit hot seller, filters took 36% of its leader's CPU time: about 0.7 µs for each examined row, in the lookup, its cache misses and the evaluation.
+Their constants differ, so no result can be shared.
+
+| Option | Outcome |
+|---|---|
+| A faster evaluator for `column < constant` | Not built. Evaluation is 14 of the 36 points |
+| Apply stores the column beside each key | Not built. The run of an index cannot find a row's entry, and every write would be decoded |
+| Lists store the number as they read each row; an update invalidates one of 1,024 slots of its partition | Chosen. It serves both kinds of run, and an insert costs nothing |
+
+`BenchmarkFilteredList`, the newest 50 of a filter that accepts 2%, took 1,079 µs without the column and 105 µs with it, in one run each.
+The first version gained nothing in a real sale: it took the filter's first comparison, which for a later page is the bound on the key. It now skips the index's own columns.
+In one profile the examination of cached keys then fell from 36 to 19%. What remains is the returned rows, and deep pages, whose cells a list fills only 256 at a time.
+Strings and `ENUM` values are not cached, so `status = 'paid'` gains nothing; a dictionary for each run would cover them.

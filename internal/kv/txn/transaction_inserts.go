@@ -101,6 +101,9 @@ func (t *Transaction) lockInsertedKeys(ctx context.Context, table, schema *rowco
 	if len(keys) == 0 {
 		return nil
 	}
+	if err := t.findLockedDuplicates(ctx, table, schema, keys); err != nil {
+		return err
+	}
 	request := t.startedRequest
 	if t.startedRequest = nil; request == nil {
 		request = t.newInsertLockRequest(schema, keys[0], len(keys) == 1)
@@ -121,6 +124,24 @@ func (t *Transaction) lockInsertedKeys(ctx context.Context, table, schema *rowco
 	return err
 }
 
+// findLockedDuplicates does the work of confirmDuplicates for the keys that are locked already, whose rows no lock request returns.
+func (t *Transaction) findLockedDuplicates(ctx context.Context, table, schema *rowcodec.Schema, keys [][]byte) error {
+	var rows []scan.Row
+	for _, key := range keys {
+		if lock := t.locks.findLock(key); lock.isHeld && !lock.wasAbsent && t.writes.Find(key) < 0 {
+			rows = append(rows, scan.Row{Key: key})
+		}
+	}
+	if rows == nil || !t.hasEmptyScan() {
+		return nil
+	}
+	return t.confirmDuplicates(ctx, table, schema, rows)
+}
+
+func (t *Transaction) hasEmptyScan() bool {
+	return slices.ContainsFunc(t.rangeChecks, func(check *protocol.RangeCheck) bool { return check.Digest.Equals(nil) })
+}
+
 // confirmDuplicates reads rows again linearizably, because no commit may follow error 1062 to validate it.
 func (t *Transaction) confirmDuplicates(ctx context.Context, table, schema *rowcodec.Schema, rows []scan.Row) error {
 	keys := make([][]byte, len(rows))
@@ -131,7 +152,7 @@ func (t *Transaction) confirmDuplicates(ctx context.Context, table, schema *rowc
 	for index, value := range values {
 		rows[index].Value = value
 	}
-	if err != nil || !slices.ContainsFunc(t.rangeChecks, func(check *protocol.RangeCheck) bool { return check.Digest.Equals(nil) }) {
+	if err != nil || !t.hasEmptyScan() {
 		return err
 	}
 	// The insert meets the transaction's own write of a key, not the stored value.

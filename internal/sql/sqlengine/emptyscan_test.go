@@ -64,7 +64,15 @@ func TestEmptyScanBeforeInsert(t *testing.T) {
 	outdateScan()
 	c.mustRun("SELECT * FROM t" + row + " FOR UPDATE")
 	c.expect("INSERT INTO t VALUES (1, 2, 7, 7, 0)", "error 1062")
-	knownissue.Expect(t, "duplicate_of_locked_key_exempts_no_scan", checkCommit)
+	c.expect("UPDATE t SET u = 9"+row, "affected 1")
+	c.expect("COMMIT", "affected 0")
+
+	// A lock on the duplicate exempts nothing without error 1062.
+	outdateScan()
+	c.mustRun("SELECT * FROM t" + row + " FOR UPDATE")
+	c.expect("DELETE FROM t"+row, "affected 1")
+	c.expect("INSERT INTO t VALUES (1, 2, 0, 0, 0)", "affected 1")
+	c.expect("COMMIT", "error 1213")
 
 	outdateScan()
 	c.mustRun("INSERT INTO t VALUES (1, 4, 4, 4, 0)")
