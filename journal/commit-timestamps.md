@@ -29,4 +29,11 @@ A table from before cluster version 4 had no version timestamp, so `AS OF` any e
 
 After a forward jump of most wall clocks, or of a store without peers, timestamps are a counter until real time
 catches up. Snapshots stay correct, but timestamps no longer approximate wall times. Nothing repairs that yet. `AS OF` is refused meanwhile, because it would miss every write since the jump.
-Once real time has caught up, a time within that interval still shows the state before the jump.
+Once real time had caught up, a time within that interval showed the state before the jump, if `history-retention` kept it.
+
+| Way to refuse it | Verdict |
+|---|---|
+| Routers or stores remember the lead | A restart forgets it |
+| Partitions raise their horizon | That ends all snapshots, whose order is correct |
+| The controller records every lead over its own clock | A slow controller would change the catalog every second |
+| It records a lead during which the clock stalls (`Catalog.ClockJumpEnd`) | Chosen. It also refuses the times before the jump, whose start is unknown. It misses a jump that passes between its samples or without a leader: `unnoticed_clock_jump_hides_writes` |
