@@ -112,6 +112,9 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 		options.Levels[index].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	}
+	if s.config.CPUCount == 1 { // Otherwise long work gets a processor of its own.
+		s.droppedKeys.install(options, s.yieldUnlessBehind)
+	}
 	options.EnsureDefaults()
 	return options
 }

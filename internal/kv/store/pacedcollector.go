@@ -31,6 +31,12 @@ func (s *Store) newPacedCollector() pebble.BlockPropertyCollector {
 	return &pacedCollector{BlockPropertyCollector: s.newCollector(), store: s, task: s.cpu.NewTask(cpushare.Interactive)}
 }
 
+func (s *Store) yieldUnlessBehind() {
+	if !s.isPebbleBehind.Load() {
+		s.config.YieldToNetwork()
+	}
+}
+
 func (c *pacedCollector) AddPointKey(key pebble.InternalKey, value []byte) error {
 	if !c.store.isPebbleBehind.Load() {
 		c.task.CountSteps(stepsPerTableKey)
@@ -39,6 +45,7 @@ func (c *pacedCollector) AddPointKey(key pebble.InternalKey, value []byte) error
 }
 
 func (c *pacedCollector) FinishDataBlock(summary []byte) ([]byte, error) {
+	c.store.droppedKeys.recordOutputBlock()
 	if !c.store.isPebbleBehind.Load() {
 		c.store.delayTableWrite()
 		c.task.Checkpoint()

@@ -49,6 +49,7 @@ type Store struct {
 
 	writerOptions sstable.WriterOptions
 	applySlices   applySlicer
+	droppedKeys   droppedKeyPacer
 	node          *multiraft.Node
 	layouts       layoutRegistry
 	database      *storage.Database
