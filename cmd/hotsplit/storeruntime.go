@@ -47,6 +47,7 @@ func tuneStoreRuntime(ctx context.Context, memoryBytes int64, sizer *processorSi
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryBytes / 100 * storeRuntimeMemoryPercent)
 	}
+	go pollDuringSweeps(ctx)
 	if sizer.maxCount > 1 {
 		go sizer.run(ctx, func(float64) {})
 	}
