@@ -71,6 +71,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Store and router CPU](store-cpu.md)
 - [From the client's socket to the store's handler](router-cpu.md)
 - [One Go processor for a lightly loaded process](single-processor.md)
+- [Stalls of a store on one CPU](store-scheduling.md)
 - [What an idle store costs](idle-cost.md)
 - [Disk reads for a key that is not cached](table-layout.md)
 - [Proving a hot seller's new orders absent](key-ceilings.md)
