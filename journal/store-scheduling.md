@@ -30,7 +30,7 @@ The samples of the leader during such a read say what it waited for. Timestamps,
 | | Reads above 8 ms | 44,347, 9,305 | 12,928, 3,756 |
 | Both | Stalls of 6 ms or more in new memtables; in apply | 48, 17, 5; 28, 35, 20 | 0, 0, 0; 4, 25, 3 |
 
-The 213 ms at 60,000/s was [the step itself](step-reaction.md), whose three stores were saturated by requests and copies. CPU time did not change: 345 to 352 µs a request,
+The 213 ms at 60,000/s was the step itself, whose three stores were saturated by requests and copies. CPU time did not change: 345 to 352 µs a request,
 and 274 to 286. The three changes were not run apart; the last row separates two of them.
 
 On a shared machine, with one run each, most sweeps were 3 to 5 ms without a poll, and with the change 88% of their pieces were 1 or 2 ms. The polls cost under 0.1% of the CPU time.
