@@ -59,6 +59,27 @@ func TestEveryChangedOrMissingByteIsDetected(t *testing.T) {
 	}
 }
 
+func TestDamagedSegmentsFailOnlySearchesThatNeedThem(t *testing.T) {
+	const count = 20
+	for firstDamaged := uint64(1); firstDamaged < count-1; firstDamaged += 2 {
+		root := t.TempDir()
+		feed := Feed{Bucket: directoryBucket{root}}
+		createSegments(t, feed, count)
+		for _, sequence := range []uint64{firstDamaged, firstDamaged + 1} {
+			require.NoError(t, os.Truncate(filepath.Join(root, feed.getSegmentName(sequence)), 0))
+		}
+		for target := firstDamaged; target <= count; target++ {
+			header, err := feed.FindSegment(t.Context(), count, func(header *protocol.SegmentHeader) bool { return header.End.Sequence >= target })
+			if target <= firstDamaged+1 {
+				require.ErrorIs(t, err, ErrDamaged)
+			} else {
+				require.NoError(t, err)
+				require.Equal(t, target, header.End.Sequence)
+			}
+		}
+	}
+}
+
 func TestLargeCommitIsReadInBoundedParts(t *testing.T) {
 	feed, builder := Feed{Bucket: directoryBucket{t.TempDir()}}, &SegmentBuilder{}
 	changes, random := make([]changefeed.Change, 40), rand.NewChaCha8([32]byte{})

@@ -168,7 +168,7 @@ func (f Feed) FindEnd(ctx context.Context, position *protocol.FeedPosition) (*pr
 }
 
 // FindSegment returns the first retained segment up to lastSequence that satisfies isReached, or nil.
-// isReached must also hold for all segments after one for which it holds.
+// isReached must also hold for all segments after one for which it holds, and may read only End.
 func (f Feed) FindSegment(ctx context.Context, lastSequence uint64, isReached func(*protocol.SegmentHeader) bool) (found *protocol.SegmentHeader, err error) {
 	for low, high := uint64(1), lastSequence+1; low < high; {
 		middle := low + (high-low)/2
@@ -176,6 +176,15 @@ func (f Feed) FindSegment(ctx context.Context, lastSequence uint64, isReached fu
 			middle = max(middle, high-min(high, 16))
 		}
 		header, err := f.ReadHeader(ctx, middle)
+		// A damaged segment ends where the next starts, so a search for a later one can pass it.
+		for sequence := middle + 1; errors.Is(err, ErrDamaged) && sequence <= lastSequence; sequence++ {
+			next, nextErr := f.ReadHeader(ctx, sequence)
+			if nextErr == nil && !isReached(&protocol.SegmentHeader{End: next.Start}) {
+				middle, err = sequence-1, fs.ErrNotExist
+			} else if !errors.Is(nextErr, ErrDamaged) {
+				break
+			}
+		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		} else if err == nil && isReached(header) {
