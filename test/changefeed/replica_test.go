@@ -71,6 +71,14 @@ var schemaSteps = [][]string{
 	{"CREATE DATABASE `other db`", "RENAME TABLE people TO `other db`.`a.b`", "ALTER TABLE notes RENAME TO people", "INSERT INTO people (text) VALUES ('new')", "DELETE FROM `other db`.`a.b` WHERE person = 20"},
 	{"TRUNCATE people", "INSERT INTO people (count) VALUES (1)", "CREATE TABLE counted (id INT AUTO_INCREMENT PRIMARY KEY, amount INT UNSIGNED CHECK (amount >= 0))", "INSERT INTO counted (amount) VALUES (1), (2)"},
 	{"ALTER TABLE counted RENAME COLUMN amount TO total", "UPDATE counted SET total = 3", "INSERT INTO copies (id) VALUES (10)", "DROP TABLE copies", "DROP DATABASE `other db`"},
+	{ // MySQL accepts AUTO_INCREMENT only while the key by_id exists.
+		"CREATE TABLE sales (seller INT, id INT AUTO_INCREMENT, PRIMARY KEY (seller, id))", "INSERT INTO sales (seller) VALUES (1), (2)",
+		"UPDATE sales SET id = 0 WHERE seller = 2", "ALTER TABLE sales ADD KEY by_id (id)", "ALTER TABLE sales DROP KEY by_id", "INSERT INTO sales (seller) VALUES (3)",
+	},
+	{
+		"CREATE TABLE links (url VARCHAR(768) PRIMARY KEY, code INT, UNIQUE KEY by_code (code))", "INSERT INTO links VALUES ('a', 1), ('b', 2)",
+		"ALTER TABLE links RENAME COLUMN code TO old_code, ADD COLUMN code INT DEFAULT 4 FIRST", "ALTER TABLE links DROP KEY by_code",
+	},
 }
 
 func TestMySQLReplicaFollowsAllTypesAndSchemaChanges(t *testing.T) {

@@ -141,9 +141,17 @@ func listChecks(table *protocol.Table) (checks []checkText) {
 	return checks
 }
 
-// hasPortablePartitioning reports whether each unique index has all partition columns, as MySQL and MariaDB require.
+// hasPortablePartitioning reports whether each unique index has all partition columns, and those fit in a key, as MySQL and MariaDB require.
 func hasPortablePartitioning(schema *rowcodec.Schema) bool {
-	return !slices.ContainsFunc(schema.AllIndexes, func(index *rowcodec.Index) bool {
+	const maxFixedBytes = 30 // Of a DECIMAL. It also covers the length before a string.
+	var byteCount uint64
+	for _, columnIndex := range schema.PartitionColumns {
+		column := schema.Columns[columnIndex]
+		if byteCount += maxFixedBytes; column.ValueKind == rowcodec.KindString || column.ValueKind == rowcodec.KindBytes {
+			byteCount += column.Length * uint64(column.Collation.MaxCharacterBytes)
+		}
+	}
+	return byteCount <= rowcodec.MaxDeclaredKeyBytes && !slices.ContainsFunc(schema.AllIndexes, func(index *rowcodec.Index) bool {
 		isMissing := func(columnIndex int) bool { return !slices.Contains(index.Columns, columnIndex) }
 		return index.Unique && schema.IsDefined(index) && slices.ContainsFunc(schema.PartitionColumns, isMissing)
 	})

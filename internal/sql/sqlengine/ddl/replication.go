@@ -48,11 +48,11 @@ func FormatCatalogChange(previous, next *catalog.Snapshot) []*protocol.SchemaSta
 		switch old, schema := previous.GetTableByID(table.Id), next.GetTableByID(table.Id); {
 		case old == schema:
 		case old != nil:
-			statements.addAlteration(old, schema)
+			statements.addAlteration(withPortableAutoIncrement(old), withPortableAutoIncrement(schema))
 		case previous.GetTable(table.Database, table.Name) != nil:
 			statements.add(table.Database, "TRUNCATE TABLE "+quoteTableName(table))
 		default:
-			text := FormatCreateTable(schema, next.GetGroupByID(table.GroupId), 0, time.UTC)
+			text := FormatCreateTable(withPortableAutoIncrement(schema), next.GetGroupByID(table.GroupId), 0, time.UTC)
 			statements.add(table.Database, strings.Replace(text, ast.QuoteName(table.Name), quoteTableName(table), 1))
 		}
 	}
@@ -62,6 +62,19 @@ func FormatCatalogChange(previous, next *catalog.Snapshot) []*protocol.SchemaSta
 		}
 	}
 	return statements
+}
+
+// withPortableAutoIncrement omits AUTO_INCREMENT unless a key starts with its column, as MySQL requires. The result is only for formatting.
+func withPortableAutoIncrement(schema *rowcodec.Schema) *rowcodec.Schema {
+	columnIndex := slices.IndexFunc(schema.Table.Columns, (*protocol.Column).GetAutoIncrement)
+	startsWithColumn := func(index *rowcodec.Index) bool { return index.Columns[0] == columnIndex }
+	if columnIndex < 0 || startsWithColumn(schema.Primary) || slices.ContainsFunc(schema.AllIndexes, startsWithColumn) {
+		return schema
+	}
+	table := schema.Table.CloneVT()
+	table.Columns[columnIndex].AutoIncrement = false
+	portable, _ := rowcodec.NewSchema(table) // It has accepted the rest of table.
+	return portable
 }
 
 func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {
@@ -78,7 +91,8 @@ func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {
 		}
 	}
 	l.addAlter(old.Table, droppedChecks...)
-	clauses, laterClauses := listColumnClauses(old, schema)
+	earlierClauses, clauses, laterClauses := listColumnClauses(old, schema)
+	l.addAlter(old.Table, earlierClauses...)
 	clauses = append(clauses, listIndexClauses(old, schema)...)
 	for _, check := range checks {
 		if !slices.Contains(oldChecks, check) {
@@ -99,8 +113,9 @@ func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {
 }
 
 // listColumnClauses returns laterClauses for the added columns whose default is an expression.
-// They first get the value that the existing rows have as their default.
-func listColumnClauses(old, schema *rowcodec.Schema) (clauses, laterClauses []string) {
+// They first get the value that the existing rows have as their default. It returns earlierClauses for the renamed
+// columns whose name an added column takes, because MySQL could give their indexes to the added column.
+func listColumnClauses(old, schema *rowcodec.Schema) (earlierClauses, clauses, laterClauses []string) {
 	_, collation := splitCollation(schema.Table.Collation)
 	oldColumns := map[uint32]*rowcodec.Column{}
 	var keptIDs []uint32
@@ -117,12 +132,19 @@ func listColumnClauses(old, schema *rowcodec.Schema) (clauses, laterClauses []st
 		if oldColumn != nil {
 			isReordered, keptIDs = isReordered || keptIDs[0] != column.Definition.Id, keptIDs[1:]
 		}
+		takesOldName := func(other *protocol.Column) bool {
+			return oldColumns[other.Id] == nil && strings.EqualFold(other.Name, oldColumn.Name)
+		}
 		switch {
 		case oldColumn == nil:
 			initialText := formatColumn(withMissingValueAsDefault(column), collation, time.UTC)
 			if clauses = append(clauses, "ADD COLUMN "+initialText+position); initialText != text {
 				laterClauses = append(laterClauses, "MODIFY COLUMN "+text)
 			}
+		case slices.ContainsFunc(schema.Table.Columns, takesOldName):
+			temporaryName := fmt.Sprintf("`hotsplit renamed column %d`", column.Definition.Id)
+			earlierClauses = append(earlierClauses, "RENAME COLUMN "+ast.QuoteName(oldColumn.Name)+" TO "+temporaryName)
+			clauses = append(clauses, "CHANGE COLUMN "+temporaryName+" "+text+position)
 		case isReordered:
 			clauses = append(clauses, "CHANGE COLUMN "+ast.QuoteName(oldColumn.Name)+" "+text+position)
 		case text != formatColumn(oldColumn, collation, time.UTC):
@@ -130,7 +152,7 @@ func listColumnClauses(old, schema *rowcodec.Schema) (clauses, laterClauses []st
 		}
 		position = " AFTER " + ast.QuoteName(column.Name)
 	}
-	return clauses, laterClauses
+	return earlierClauses, clauses, laterClauses
 }
 
 func withMissingValueAsDefault(column *rowcodec.Column) *rowcodec.Column {
