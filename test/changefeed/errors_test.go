@@ -144,6 +144,20 @@ func TestFeedWaitsForUnwritableArchive(t *testing.T) {
 	consumer.requireEqualTables(t, f)
 }
 
+func TestJSONKeyWithoutBinlogFormatIsRefused(t *testing.T) {
+	t.Parallel()
+	f := startSmallFixture(t)
+	f.Execute(f.db, "CREATE TABLE documents (id INT PRIMARY KEY, content JSON)", "INSERT INTO documents VALUES (1, JSON_OBJECT(REPEAT('k', 65535), 1))")
+	for _, statement := range []string{
+		`INSERT INTO documents VALUES (2, '[{"` + strings.Repeat("k", 65536) + `": 1}]')`,
+		"UPDATE documents SET content = JSON_SET(content, '$.a', JSON_OBJECT(REPEAT('é', 32768), 1))",
+		`UPDATE documents SET content = CONCAT('{"', REPEAT('k', 65535 + id), '": 1}') WHERE id = 1`,
+	} {
+		_, err := f.db.Exec(statement)
+		require.ErrorContains(t, err, "3151 (22032)")
+	}
+}
+
 func TestFeedRequiresReplicationPrivileges(t *testing.T) {
 	t.Parallel()
 	f := startSmallFixture(t)

@@ -203,7 +203,7 @@ func (c Code) GetSQLState() string {
 		return "22004"
 	case DivisionByZero:
 		return "22012"
-	case InvalidJSON:
+	case InvalidJSON, JSONKeyTooLong:
 		return "22032"
 	case NullNotAllowed, AmbiguousColumn, DuplicateKey:
 		return "23000"

@@ -10,6 +10,7 @@ const (
 	BinaryJSONArgument    Code = 3144
 	WrongJSONArgumentType Code = 3146
 	WildcardInJSONPath    Code = 3149
+	JSONKeyTooLong        Code = 3151
 	EmptyJSONPath         Code = 3153
 	WrongJSONQuantifier   Code = 3154
 	InvalidJSONCast       Code = 3156

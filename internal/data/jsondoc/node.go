@@ -16,6 +16,9 @@ const MaxDepth = 100
 // ErrTooDeep reports a document that exceeds MaxDepth.
 var ErrTooDeep = sqlerror.New(sqlerror.JSONTooDeep, "The JSON document exceeds the maximum depth of %d", MaxDepth)
 
+// MaxKeyBytes limits the keys of a stored document, as MySQL's binary format does.
+const MaxKeyBytes = 1<<16 - 1
+
 // Kind is the type of a Node. Nodes of different kinds compare in this order.
 type Kind uint8
 
@@ -73,6 +76,17 @@ func (n *Node) GetDepth() int {
 		depth = max(depth, n.Children[index].GetDepth())
 	}
 	return depth + 1
+}
+
+// CheckKeyLengths fails if a key at any depth exceeds MaxKeyBytes.
+func (n *Node) CheckKeyLengths() (err error) {
+	if len(n.Name) > MaxKeyBytes {
+		return sqlerror.New(sqlerror.JSONKeyTooLong, "The JSON object contains a key name that is too long: %d bytes, expected at most %d", len(n.Name), MaxKeyBytes)
+	}
+	for index := 0; index < len(n.Children) && err == nil; index++ {
+		err = n.Children[index].CheckKeyLengths()
+	}
+	return err
 }
 
 // String returns the document as MySQL prints it.

@@ -24,7 +24,7 @@ func (c *Column) ConvertInput(value Value, location *time.Location, rowNumber in
 	case value.IsNull():
 	case c.Kind == protocol.TypeKind_TYPE_JSON:
 		if input, code = normalizeJSONInput(value); code == noError {
-			return input, nil
+			return input, checkJSONKeyLengths(input.text)
 		}
 	case c.ValueKind.HasDate():
 		input, code = c.readDateTimeInput(value, location)
@@ -113,6 +113,18 @@ func normalizeJSONInput(value Value) (Value, sqlerror.Code) {
 		return Value{}, sqlerror.InvalidJSON
 	}
 	return NewString(document.String()), noError
+}
+
+// checkJSONKeyLengths refuses a document that the change feed could not encode.
+func checkJSONKeyLengths(encoded string) error {
+	if len(encoded) <= jsondoc.MaxKeyBytes {
+		return nil
+	}
+	document, err := jsondoc.Decode(encoded)
+	if err != nil {
+		return err
+	}
+	return document.CheckKeyLengths()
 }
 
 // HasTypedJSON reports whether a document in row has the type marks of package jsondoc.

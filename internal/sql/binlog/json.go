@@ -2,7 +2,6 @@ package binlog
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math"
 	"strconv"
 	"strings"
@@ -26,6 +25,9 @@ const (
 
 // appendDocument appends document in MySQL's binary format.
 func appendDocument(buffer []byte, document *jsondoc.Node) ([]byte, error) {
+	if err := document.CheckKeyLengths(); err != nil { // Earlier releases stored such documents.
+		return nil, err
+	}
 	start := len(buffer)
 	buffer, nodeType, err := appendNode(append(buffer, 0), document)
 	buffer[start] = nodeType
@@ -107,9 +109,6 @@ func appendContainer(buffer []byte, node *jsondoc.Node) (_ []byte, err error) {
 	buffer = append(buffer, make([]byte, valueEntries+count*valueEntryLength-start)...)
 	for index := range keyCount {
 		name, entry := node.Children[index].Name, buffer[keyEntries+index*keyEntryLength:]
-		if len(name) > math.MaxUint16 {
-			return buffer, fmt.Errorf("a JSON object has a key of %d bytes, above MySQL's limit of %d", len(name), math.MaxUint16)
-		}
 		binary.LittleEndian.PutUint32(entry, uint32(len(buffer)-start))
 		binary.LittleEndian.PutUint16(entry[4:], uint16(len(name)))
 		buffer = append(buffer, name...)

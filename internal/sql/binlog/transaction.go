@@ -95,10 +95,11 @@ func (w *transactionWriter) writeRows(schema *rowcodec.Schema, changes []changef
 			for _, encodedRow := range [...][]byte{changes[0].OldRow, changes[0].NewRow} {
 				if encodedRow == nil {
 					continue
-				} else if w.row, err = table.DecodeRow(w.row[:0], encodedRow); err != nil {
-					return err
-				} else if event, err = table.appendImage(event, w.row); err != nil {
-					return err
+				} else if w.row, err = table.DecodeRow(w.row[:0], encodedRow); err == nil {
+					event, err = table.appendImage(event, w.row)
+				}
+				if err != nil { // After any other code, a consumer would reconnect and get the same error.
+					return newFatalError("a row of table %s has no binlog format: %v; change or delete it, and load a new dump", schema.Table.FormatName(), err)
 				}
 			}
 		}
