@@ -7,12 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/go-mysql-org/go-mysql/replication"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
@@ -156,6 +158,29 @@ func TestJSONKeyWithoutBinlogFormatIsRefused(t *testing.T) {
 		_, err := f.db.Exec(statement)
 		require.ErrorContains(t, err, "3151 (22032)")
 	}
+}
+
+// The statements are those of mysqldump --single-transaction.
+func TestDumpSucceedsWhileFeedIsBehind(t *testing.T) {
+	t.Parallel()
+	f := startSmallFixture(t)
+	f.insertInSegments(0)
+	knownissue.Expect(t, "dump_position_delays_writes", func() error {
+		dump := f.OpenDatabase(0, "shop")
+		dump.SetMaxOpenConns(1)
+		f.Collectors[0].Kill()
+		f.Execute(dump, "FLUSH TABLES WITH READ LOCK", "START TRANSACTION WITH CONSISTENT SNAPSHOT")
+		var reader sync.WaitGroup
+		reader.Go(func() { _, _ = dump.Exec("SELECT @@GLOBAL.GTID_EXECUTED") }) // It waits for the collector.
+		f.Execute(f.db, "INSERT INTO numbers VALUES ()")
+		f.Restart(f.Collectors[0])
+		reader.Wait()
+		_, err := dump.Exec("UNLOCK TABLES")
+		if err != nil && strings.Contains(err.Error(), "a table lock of this client is broken") {
+			return knownissue.NewViolation("the dump failed: %v", err)
+		}
+		return err
+	})
 }
 
 func TestFeedRequiresReplicationPrivileges(t *testing.T) {
