@@ -349,8 +349,12 @@ type SyncFeedRequest struct {
 	// Asks for the first CatalogChange after catalog_version and up to this timestamp. All later changes get a higher one.
 	UntilTimestamp uint64 `protobuf:"fixed64,7,opt,name=until_timestamp,json=untilTimestamp,proto3" json:"until_timestamp,omitempty"`
 	CatalogVersion uint64 `protobuf:"varint,8,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The response waits this long, or until a router waits for a timestamp above position.
+	WaitNanoseconds int64 `protobuf:"varint,9,opt,name=wait_nanoseconds,json=waitNanoseconds,proto3" json:"wait_nanoseconds,omitempty"`
+	// From a router, in any epoch: the collector should reach the controller's clock at once.
+	IsUrgent      bool `protobuf:"varint,10,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncFeedRequest) Reset() {
@@ -437,6 +441,20 @@ func (x *SyncFeedRequest) GetCatalogVersion() uint64 {
 		return x.CatalogVersion
 	}
 	return 0
+}
+
+func (x *SyncFeedRequest) GetWaitNanoseconds() int64 {
+	if x != nil {
+		return x.WaitNanoseconds
+	}
+	return 0
+}
+
+func (x *SyncFeedRequest) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
 }
 
 type SyncFeedResponse struct {
@@ -733,7 +751,7 @@ const file_feed_proto_rawDesc = "" +
 	"\achanged\x18\x02 \x01(\v2\x11.hotsplit.CatalogR\achanged\x12*\n" +
 	"\x11dropped_table_ids\x18\x03 \x03(\rR\x0fdroppedTableIds\x12*\n" +
 	"\x11dropped_group_ids\x18\x04 \x03(\rR\x0fdroppedGroupIds\x12)\n" +
-	"\x10unix_nanoseconds\x18\x05 \x01(\x06R\x0funixNanoseconds\"\x9c\x02\n" +
+	"\x10unix_nanoseconds\x18\x05 \x01(\x06R\x0funixNanoseconds\"\xe4\x02\n" +
 	"\x0fSyncFeedRequest\x12!\n" +
 	"\fcollector_id\x18\x01 \x01(\x06R\vcollectorId\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12\x14\n" +
@@ -742,7 +760,10 @@ const file_feed_proto_rawDesc = "" +
 	"\x06starts\x18\x05 \x01(\bR\x06starts\x122\n" +
 	"\bposition\x18\x06 \x01(\v2\x16.hotsplit.FeedPositionR\bposition\x12'\n" +
 	"\x0funtil_timestamp\x18\a \x01(\x06R\x0euntilTimestamp\x12'\n" +
-	"\x0fcatalog_version\x18\b \x01(\x04R\x0ecatalogVersion\"\x8e\x01\n" +
+	"\x0fcatalog_version\x18\b \x01(\x04R\x0ecatalogVersion\x12)\n" +
+	"\x10wait_nanoseconds\x18\t \x01(\x03R\x0fwaitNanoseconds\x12\x1b\n" +
+	"\tis_urgent\x18\n" +
+	" \x01(\bR\bisUrgent\"\x8e\x01\n" +
 	"\x10SyncFeedResponse\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.hotsplit.FeedStatusR\x06status\x12\x1b\n" +
 	"\thas_lease\x18\x02 \x01(\bR\bhasLease\x12/\n" +

@@ -113,16 +113,10 @@ func (c *Collector) runSession(ctx context.Context) error {
 	defer retention.Wait()
 	defer cancel()
 	retention.Go(func() { s.runRetention(ctx) })
-	for {
-		startTime := time.Now()
-		isCurrent, err := s.archiveInterval(ctx)
-		if err == nil && isCurrent {
-			err = wait.Sleep(ctx, segmentInterval-time.Since(startTime))
-		}
-		if err != nil {
-			return err
-		}
+	for err == nil {
+		err = s.archiveInterval(ctx)
 	}
+	return err
 }
 
 // open starts the epoch of status if necessary, and finds the end of its segments.
@@ -177,8 +171,9 @@ func (s *session) startEpoch(ctx context.Context) (*protocol.FeedStatus, error) 
 
 func (s *session) getClock() hlc.Timestamp { return s.config.Stores.Config.Pool.GetClock().Get() }
 
-// archiveInterval advances the position, and reports whether it has reached the present.
-func (s *session) archiveInterval(ctx context.Context) (isCurrent bool, err error) {
+// archiveInterval advances the position. Once that has reached the present, it waits for the next interval.
+func (s *session) archiveInterval(ctx context.Context) error {
+	startTime := time.Now()
 	now, after := s.getClock(), hlc.Timestamp(s.position.Timestamp)
 	if now < after { // Only another collector has seen that timestamp so far.
 		s.config.Stores.Config.Pool.GetClock().Raise(after)
@@ -188,9 +183,9 @@ func (s *session) archiveInterval(ctx context.Context) (isCurrent bool, err erro
 	switch err := read.readTables(ctx, s.catalog.Catalog.Tables); {
 	case errors.Is(err, errTooLarge):
 		s.maxLength = max((read.until-after)/4, 1)
-		return false, nil
+		return nil
 	case err != nil:
-		return false, err
+		return err
 	case read.byteCount < read.maxBytes/3 && read.until < now:
 		s.maxLength *= 2
 	}
@@ -198,22 +193,25 @@ func (s *session) archiveInterval(ctx context.Context) (isCurrent bool, err erro
 		Epoch: s.feed.Epoch, UntilTimestamp: uint64(read.until), CatalogVersion: s.position.CatalogVersion,
 	})
 	if err != nil {
-		return false, err
+		return err
 	}
 	// Invariant: a read is published only if the controller has released none of its interval by now. Otherwise a store may have deleted a part of it.
 	if released := response.Status.Record.Position; !response.HasLease || released.Timestamp > s.position.Timestamp || released.Sequence > s.position.Sequence {
-		return false, errSuperseded
+		return errSuperseded
 	}
 	if err := s.publish(ctx, read, response.Change); err != nil {
-		return false, err
+		return err
 	}
 	s.lastError = ""
-	isCurrent = read.until == now && response.Change == nil
-	if response, err = s.syncFeed(ctx, &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Position: s.position}); err != nil {
-		return false, err
+	report := &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Position: s.position}
+	if read.until == now && response.Change == nil {
+		report.WaitNanoseconds = int64(segmentInterval - time.Since(startTime))
+	}
+	if response, err = s.syncFeed(ctx, report); err != nil {
+		return err
 	}
 	s.status.Store(response.Status)
-	return isCurrent, nil
+	return nil
 }
 
 // publish advances the position to change or, if that is nil, to the end of read. An empty interval needs no segment.

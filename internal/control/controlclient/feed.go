@@ -16,3 +16,9 @@ func (c *Client) GetFeedStatus(ctx context.Context) (*protocol.FeedStatus, error
 	response, err := c.SyncFeed(ctx, &protocol.SyncFeedRequest{})
 	return response.GetStatus(), err
 }
+
+// TriggerCollection is GetFeedStatus that also makes the collector archive at once what the caller has seen.
+func (c *Client) TriggerCollection(ctx context.Context) (*protocol.FeedStatus, error) {
+	response, err := c.SyncFeed(ctx, &protocol.SyncFeedRequest{IsUrgent: true})
+	return response.GetStatus(), err
+}

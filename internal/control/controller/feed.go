@@ -35,6 +35,9 @@ type feedState struct {
 	// The lease is not persisted.
 	holder    *protocol.SyncFeedRequest
 	renewTime time.Time
+	// urgentTimestamp is the clock at the last urgent request, which notifies urgentRequests.
+	urgentTimestamp uint64
+	urgentRequests  signal
 }
 
 func (f *feedState) isStarted() bool { return f.record.GetStartTimestamp() != 0 }
@@ -120,6 +123,10 @@ func (s *clusterState) syncFeed(ctx context.Context, request *protocol.SyncFeedR
 		if request.CollectorId != 0 && (!feed.hasHolder() || feed.holder.CollectorId == request.CollectorId) {
 			feed.holder, feed.renewTime, response.HasLease = request, time.Now(), true
 		}
+		if request.IsUrgent {
+			feed.urgentTimestamp = uint64(s.store.GetClock().Get())
+			feed.urgentRequests.notify()
+		}
 		if request.Epoch == 0 || request.Epoch != feed.getRecordingEpoch() {
 			return nil
 		}
@@ -139,6 +146,12 @@ func (s *clusterState) syncFeed(ctx context.Context, request *protocol.SyncFeedR
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	deadline := time.Now().Add(time.Duration(request.WaitNanoseconds))
+	for err == nil && ctx.Err() == nil && time.Now().Before(deadline) && feed.urgentTimestamp <= request.Position.GetTimestamp() {
+		s.mu.Unlock()
+		feed.urgentRequests.wait(ctx, time.Until(deadline))
+		s.mu.Lock()
+	}
 	response.Status = s.getFeedStatus()
 	index := slices.IndexFunc(feed.changes, func(change *protocol.CatalogChange) bool { return change.Changed.Version > request.CatalogVersion })
 	if index >= 0 && feed.changes[index].Timestamp <= request.UntilTimestamp {

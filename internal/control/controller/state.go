@@ -56,6 +56,7 @@ func newClusterState(term *leaderTerm) *clusterState {
 		inDoubtLock:    make(semaphore, 1),
 		planRequests:   make(signal, 1),
 		flushRequests:  make(signal, 1),
+		feed:           feedState{urgentRequests: make(signal, 1)},
 		groups:         map[uint32]*protocol.GroupRecord{},
 		autoIncrements: map[uint32]*protocol.AutoIncrementRecord{},
 		operators:      map[uint64]*operator{},

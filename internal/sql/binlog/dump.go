@@ -59,7 +59,7 @@ type dump struct {
 
 // Dump sends the events that request asks for, until ctx ends or request.IsNonblocking ends it.
 func (s *Source) Dump(ctx context.Context, request Request, consumer Consumer) error {
-	view, err := s.openEpoch(ctx, 0)
+	view, err := s.openEpoch(ctx, 0, false)
 	if err != nil {
 		return err
 	}
@@ -227,7 +227,7 @@ func (d *dump) waitForSegment(ctx context.Context) (archive.Segment, error) {
 		}
 		if time.Since(statusTime) > statusInterval {
 			// Without the controller no segment is published either, so the dump keeps waiting.
-			if status, err := d.source.readStatus(ctx, statusInterval); err == nil && status.GetRecord().GetEpoch() == d.Epoch {
+			if status, err := readStatus(ctx, d.source.GetStatus, statusInterval); err == nil && status.GetRecord().GetEpoch() == d.Epoch {
 				d.view.record = status.Record
 			} else if err == nil {
 				absenceErr = newFatalError("the change feed %s has ended, because it was turned off or moved or fell too far behind; load a new dump", d.GetUUID())

@@ -50,8 +50,10 @@ func convertArchiveError(err error) error {
 // Source is a router's access to the feed. It reads no store. It is safe for concurrent use.
 type Source struct {
 	// GetStatus is a linearizable read, which returns nil while the feed is off.
-	GetStatus    func(context.Context) (*protocol.FeedStatus, error)
-	GetClusterID func() uint64
+	GetStatus func(context.Context) (*protocol.FeedStatus, error)
+	// TriggerCollection is GetStatus that also makes the collector start its next interval.
+	TriggerCollection func(context.Context) (*protocol.FeedStatus, error)
+	GetClusterID      func() uint64
 
 	mu       sync.Mutex
 	location string         // Guarded by mu.
@@ -66,10 +68,14 @@ type epochView struct {
 
 func (v epochView) getIdentity() Identity { return Identity{v.ClusterID, v.Epoch} }
 
-// openEpoch waits until the archive has a segment, and all commits up to timestamp.
-func (s *Source) openEpoch(ctx context.Context, timestamp hlc.Timestamp) (epochView, error) {
-	for startTime := time.Now(); ; {
-		status, err := s.readStatus(ctx, statusTimeout)
+// openEpoch waits until the archive has a segment, and all commits up to timestamp. isUrgent shortens that wait.
+func (s *Source) openEpoch(ctx context.Context, timestamp hlc.Timestamp, isUrgent bool) (epochView, error) {
+	getStatus := s.GetStatus
+	if isUrgent {
+		getStatus = s.TriggerCollection
+	}
+	for startTime := time.Now(); ; getStatus = s.GetStatus {
+		status, err := readStatus(ctx, getStatus, statusTimeout)
 		switch position := status.GetRecord().GetPosition(); {
 		case err != nil:
 			return epochView{}, err
@@ -81,16 +87,16 @@ func (s *Source) openEpoch(ctx context.Context, timestamp hlc.Timestamp) (epochV
 		case time.Since(startTime) > positionTimeout:
 			return epochView{}, sqlerror.New(sqlerror.Retryable, "the change feed has not reached the present within %v; see hotsplit status, and retry", positionTimeout)
 		}
-		if err := wait.Sleep(ctx, pollInterval); err != nil {
+		if err := wait.Sleep(ctx, min(time.Millisecond+time.Since(startTime)/4, pollInterval)); err != nil {
 			return epochView{}, err
 		}
 	}
 }
 
-func (s *Source) readStatus(ctx context.Context, timeout time.Duration) (*protocol.FeedStatus, error) {
+func readStatus(ctx context.Context, getStatus func(context.Context) (*protocol.FeedStatus, error), timeout time.Duration) (*protocol.FeedStatus, error) {
 	callCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	status, err := s.GetStatus(callCtx)
+	status, err := getStatus(callCtx)
 	if err != nil && ctx.Err() == nil {
 		return nil, sqlerror.New(sqlerror.Retryable, "the controller has not reported the state of the change feed: %v; retry", err)
 	}
@@ -121,7 +127,7 @@ func (v epochView) findFirstSegment(ctx context.Context) (*protocol.SegmentHeade
 
 // GetPurgedGTIDs returns @@gtid_purged.
 func (s *Source) GetPurgedGTIDs(ctx context.Context) (string, error) {
-	view, err := s.openEpoch(ctx, 0)
+	view, err := s.openEpoch(ctx, 0, false)
 	if err != nil {
 		return "", err
 	}
@@ -140,7 +146,7 @@ type Position struct {
 
 // FindPosition returns the position after the commits up to timestamp or, unless isExact, any later one.
 func (s *Source) FindPosition(ctx context.Context, timestamp hlc.Timestamp, isExact bool) (Position, error) {
-	view, err := s.openEpoch(ctx, timestamp)
+	view, err := s.openEpoch(ctx, timestamp, isExact) // mysqldump asks while its global read lock holds all writes.
 	if err != nil {
 		return Position{}, err
 	}

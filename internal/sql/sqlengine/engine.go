@@ -108,7 +108,9 @@ func New(ctx context.Context, config Config) (*Engine, error) {
 	e.statementMemoryBytes = cmp.Or(config.StatementMemoryBytes, DefaultStatementMemoryBytes)
 	e.address, e.slowLogLimiter = config.Address, rate.NewLimiter(slowLogLinesPerSecond, slowLogBurst)
 	e.connections.initialize()
-	e.feed = &binlog.Source{GetStatus: config.Controller.GetFeedStatus, GetClusterID: config.KV.Config.Pool.GetClusterID}
+	e.feed = &binlog.Source{
+		GetStatus: config.Controller.GetFeedStatus, TriggerCollection: config.Controller.TriggerCollection, GetClusterID: config.KV.Config.Pool.GetClusterID,
+	}
 	e.requiresRootPassword = config.RequiresRootPassword
 	if err := e.initializeAccounts(ctx, config); err != nil {
 		return nil, err
