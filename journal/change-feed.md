@@ -40,6 +40,25 @@ The quota is the controller's decision, not a store's, so a gap is always a new 
 
 A segment is one binlog file. Its offsets follow from encoding it, so the collector needs no MySQL code for rows, and a snapshot's position is found by encoding up to its timestamp.
 
+## Cost
+
+`scripts/run-sale.sh` at 12,000 requests/s for 20 s, with three stores on three CPUs of a busy machine, alternately without and with `--archive`. CPU seconds of three runs each:
+
+| Load | Stores without | Stores with | Collector |
+|---|---|---|---|
+| The default mix | 20.9, 20.4, 21.5 | 20.4, 22.3, 20.6 | 0.5 to 0.6 |
+| Half orders, half reads | 24.4, 21.9, 22.8 | 24.4, 25.0, 24.2 | 0.7 to 0.9 |
+
+The gates held in three of the six runs without the archive and in one with it. The machine was too noisy to tell whether the archive caused that, so the held rate needs an idle one.
+
+| Change | Before | After |
+|---|---|---|
+| A snapshot's position wakes the collector, because `mysqldump` asks for it under a global read lock. Median and maximum of 30 | 328 and 408 ms | 6 and 17 ms |
+| Blocks: the router's peak memory while it streams a `DELETE` with 171 MiB of old rows | Not measured; it reserved four times that | 30 MiB |
+
+Each partition gets a read of its own, five times a second. From 2,000 idle partitions, 60,000 would take three of the collector's CPUs; one request for each store would avoid that.
+There is one stream. Several would divide the commits by a hash of each row's hash vector.
+
 ## Planted omissions
 
 The simulation compares the archive with every change that a store has applied. Each of these omissions ran with 4 seeds, the first with 8.
