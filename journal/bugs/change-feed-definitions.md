@@ -2,7 +2,7 @@
 
 A MySQL 8.4 replica followed a cluster of four stores through about 80 scripts of odd types and definitions, 13 schema changes beside six writers,
 batched loads, a restore, ten dumps beside writes and DDL, and 39,000 transactions beside paused and killed nodes, splits, merges and moves.
-No row was lost, repeated or wrong. The faults were where hotsplit accepts more than MySQL.
+No row was lost, repeated or wrong. Most faults were where hotsplit accepts more than MySQL.
 
 | Input | Result | Fix |
 |---|---|---|
@@ -11,6 +11,10 @@ No row was lost, repeated or wrong. The faults were where hotsplit accepts more 
 | `RENAME COLUMN a TO z, ADD a INT FIRST` | MySQL matches index columns by name in the new order, so it moved the index to the added column | The column first gets a temporary name |
 | Partition columns of about 3,072 bytes | MySQL refused `PARTITION BY KEY`, also in a dump | The clause moves to the extension comment |
 | A damaged segment header (found by reading) | The binary search failed for consumers that were past it | The next segment's start decides the direction |
+
+A cluster that restarted from copies of all its disks continued its feed after the archive's newer segments, so consumers silently kept rows that it had lost.
+A collector now reports the archive's end before it publishes, so the archive is at most one segment ahead of the controller, and a larger distance starts a new epoch.
+The loss of exactly one segment looks like a collector that died before its report, and is not detected. Nor is a new epoch whose number the lost history had used for exactly one segment.
 
 `mysqldump --single-transaction` reads `@@gtid_executed` under `FLUSH TABLES WITH READ LOCK`, and that waits for the collector. The slowest write of one client took 323 and 296 ms
 during two dumps, and 2 ms with `--set-gtid-purged=OFF`. Releasing the lock once the session has a snapshot would break parallel dumps, whose other

@@ -143,6 +143,10 @@ func (s *session) open(ctx context.Context, status *protocol.FeedStatus) error {
 	if s.position, err = s.feed.FindEnd(ctx, status.Record.Position); err != nil {
 		return err
 	}
+	// Invariant: the controller has a segment's position before the next segment is published.
+	if _, err := s.syncFeed(ctx, &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Position: s.position}); err != nil {
+		return err
+	}
 	definition, err := s.feed.ReadCatalog(ctx, s.position.CatalogVersion)
 	if err == nil {
 		s.catalog, err = catalog.NewSnapshot(definition, nil)

@@ -99,6 +99,12 @@ func (u *update) beginEpoch(location string) {
 	u.putFeed(&protocol.FeedRecord{Epoch: definition.Version, Location: location, Position: &protocol.FeedPosition{Timestamp: u.state.advanceClock()}})
 }
 
+// restartFeed begins an epoch at the same location, and reports the gap.
+func (u *update) restartFeed(reason string) {
+	u.beginEpoch(u.state.feed.record.Location)
+	u.addEvent(&protocol.ClusterEvent{Kind: "feed", Description: "the change feed has a gap, and starts again with a new UUID", Reason: reason})
+}
+
 // addFeedWrites adds what the update's settings and catalog imply for the feed.
 func (u *update) addFeedWrites() {
 	feed := &u.state.feed
@@ -132,6 +138,9 @@ func (s *clusterState) syncFeed(ctx context.Context, request *protocol.SyncFeedR
 		}
 		record := feed.record.CloneVT()
 		switch position := request.Position; {
+		case position.GetSequence() > record.Position.Sequence+1: // Collectors report every segment, so this controller has lost reports.
+			u.restartFeed(fmt.Sprintf("the archive ends at segment %d, expected %d; the cluster has started from old disks, or a copy of it uses the archive",
+				position.Sequence, record.Position.Sequence))
 		case request.Starts && !feed.isStarted():
 			record.StartTimestamp = s.advanceClock()
 			record.Position.Timestamp = record.StartTimestamp
@@ -191,12 +200,8 @@ func (s *clusterState) superviseFeed() {
 				compliantTime = time.Now()
 			}
 			if time.Since(compliantTime) > maxFeedLag {
-				u.beginEpoch(s.feed.record.Location)
-				u.addEvent(&protocol.ClusterEvent{
-					Kind: "feed", Description: "the change feed has a gap, and starts again with a new UUID",
-					Reason: fmt.Sprintf("store %d has no space for more than %s of changes that are not archived",
-						overQuota.record.StoreId, humanize.IBytes(overQuota.statistics.ChangeRecordBytes)),
-				})
+				u.restartFeed(fmt.Sprintf("store %d has no space for more than %s of changes that are not archived",
+					overQuota.record.StoreId, humanize.IBytes(overQuota.statistics.ChangeRecordBytes)))
 			} else if hasRecords && s.feed.record != nil && !s.feed.isStarted() {
 				record := s.feed.record.CloneVT()
 				record.Position.Timestamp = s.advanceClock()
