@@ -26,6 +26,7 @@ Uniform orders for 5 s, one run each. Cells are the CPU µs a request of stores 
 
 - **The sync thread** stays inside one system call as far as the runtime knows, and exchanges requests and results with the log writer through two eventfds.
 - **AIO** moves most of its gain to kernel workers, which process accounting omits. And `io_submit` can wait for the file system's journal, with the only processor.
+- **A minimum interval between log writes** saves CPU time only while it is plentiful, and doubles the latency of writes. It stays as `store --min-log-interval`.
 - **Polling** saves the most, but doubles the read p99, which is the gate that fails first.
 - The read that tries the page cache stays an ordinary system call. It starts the disk read, and so can wait for a full device queue.
 - A process takes a second processor above 0.9 CPUs, or after about 4 ms of a scan, a flush or a copy. The former rule of one for each 0.45 CPUs fed itself: a router that

@@ -25,6 +25,8 @@ import (
 const (
 	defaultStoreAddress = "127.0.0.1:7100"
 	minStoreMemory      = 64 << 20
+	// maxMinLogInterval keeps two intervals, a leader's and a follower's, far below a router's timeout for an attempt.
+	maxMinLogInterval = 20 * time.Millisecond
 	// controllerWarningInterval spaces the warnings about an unreachable controller.
 	controllerWarningInterval = 10 * time.Second
 )
@@ -37,6 +39,7 @@ type storeFlags struct {
 	allowsDiskFaults bool
 	leaseReads       bool
 	copyRate         byteSize
+	minLogInterval   time.Duration
 }
 
 func newStoreCommand() *cobra.Command {
@@ -59,6 +62,7 @@ new store, and any earlier store at its address counts as lost.`,
 	flags.Var(&f.memoryBytes, "memory", "memory budget of the process; one below 256MiB can be exceeded")
 	flags.Var(&f.copyRate, "copy-rate", "bytes per second at which the store receives routine moves (default 64MiB)")
 	flags.BoolVar(&f.leaseReads, "lease-reads", false, "serve reads under a lease, which trusts clock rates; set it on all stores or on none")
+	flags.DurationVar(&f.minLogInterval, "min-log-interval", 0, "collect concurrent writes for this long even with idle CPUs, which saves CPU time and delays them")
 	flags.BoolVar(&f.allowsDiskFaults, chaos.DiskFaultFlag, false, `let "hotsplit chaos" throttle the disk`)
 	flags.Lookup(chaos.DiskFaultFlag).Hidden = true
 	command.AddCommand(newStoreAdminCommands()...)
@@ -74,6 +78,9 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 		if f.machine, err = os.Hostname(); err != nil {
 			return fmt.Errorf("%w; set --machine", err)
 		}
+	}
+	if f.minLogInterval < 0 || f.minLogInterval > maxMinLogInterval {
+		return fmt.Errorf("invalid --min-log-interval %v: expected 0 to %v", f.minLogInterval, maxMinLogInterval)
 	}
 	if f.memoryBytes < minStoreMemory {
 		return fmt.Errorf("invalid --memory %s: expected at least 64MiB", &f.memoryBytes)
@@ -122,7 +129,7 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	link.client.BindCluster(identity)
 	running, err := store.Open(store.Config{
 		Directory: f.dataDirectory, Network: n.network, Server: server, Identity: identity, Controller: link,
-		GetWitnesses: link.client.GetWitnesses, MarkerLocation: markerLocation, FS: fileSystem, KeepsBallast: true,
+		GetWitnesses: link.client.GetWitnesses, MarkerLocation: markerLocation, FS: fileSystem, KeepsBallast: true, MinLogWriteInterval: f.minLogInterval,
 		Zone: f.zone, Machine: f.machine, MemoryBytes: heapBudget, CPUCount: cpuCount, CPULimit: getCPUQuota(), Logger: n.logger, Metrics: n.metrics,
 		SnapshotBytesPerSecond: int(f.copyRate), GetCPUUtilization: newUtilizationSampler(), Yield: sizer.newYield(), LeaseReads: f.leaseReads,
 		YieldToNetwork: osutil.NewNetworkYield(), AllocatesMemTables: true,

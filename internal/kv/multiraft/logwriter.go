@@ -104,7 +104,7 @@ func (n *Node) runLogWriter() {
 		}
 		n.finishLogWrites(queue)
 		queue.batch.Clear()
-		if delay := n.pacer.scale(maxLogWriteInterval) - time.Since(start); delay > 0 && queue.requestCount > 1 {
+		if delay := max(n.pacer.scale(maxLogWriteInterval), n.config.MinLogWriteInterval) - time.Since(start); delay > 0 && queue.requestCount > 1 {
 			pacingTimer.Reset(delay)
 			select {
 			case <-pacingTimer.C:

@@ -84,6 +84,10 @@ type Config struct {
 	// a stale read. Turn it on, on all stores, where clocks are trusted and reads
 	// dominate the cost. See journal/reads.md.
 	LeaseReads bool
+	// MinLogWriteInterval spaces the log writes of concurrent requests even while the CPUs are idle. 3 ms saves a lightly
+	// loaded store over a fifth of its CPU time. It is zero by default because writes then take about that much longer, which
+	// closed-loop clients pay in throughput. Set it where CPU time is billed or shared. See journal/single-processor.md.
+	MinLogWriteInterval time.Duration
 }
 
 // Node drives the Raft groups of one store.

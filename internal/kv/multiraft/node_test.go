@@ -55,7 +55,7 @@ func TestNode(t *testing.T) {
 	})
 }
 
-func startNodeScript(t *testing.T) *nodeScript {
+func startNodeScript(t *testing.T, options ...func(*Config)) *nodeScript {
 	s := &nodeScript{network: simnet.New(), readOutcome: make(chan string, 1)}
 	log, err := raftlog.Open(raftlog.Options{
 		FS: simdisk.New(), Directory: "/log", SegmentBytes: 64 << 10,
@@ -63,10 +63,14 @@ func startNodeScript(t *testing.T) *nodeScript {
 	})
 	require.NoError(t, err)
 	host, server := s.startServer(t, localID)
-	s.node = NewNode(Config{
+	config := Config{
 		Identity: &protocol.StoreIdentity{StoreId: localID}, Log: log, Marker: newBegunMarker(), Network: host, Host: s,
 		Now: time.Now, Logger: slog.New(slog.DiscardHandler), LeaseReads: true, EntryCacheBytes: 1 << 20,
-	})
+	}
+	for _, option := range options {
+		option(&config)
+	}
+	s.node = NewNode(config)
 	s.node.Start(server)
 	s.pool = transport.NewPool(s.network.NewHost("peers"))
 	t.Cleanup(func() {

@@ -80,6 +80,8 @@ type Config struct {
 	YieldToNetwork func()
 	// LeaseReads is off by default; see multiraft.Config.LeaseReads.
 	LeaseReads bool
+	// MinLogWriteInterval is zero by default; see multiraft.Config.MinLogWriteInterval.
+	MinLogWriteInterval time.Duration
 	// SnapshotChunkBytes is the size of the first and smallest chunk of a snapshot.
 	SnapshotChunkBytes int
 	// SnapshotBytesPerSecond limits the routine snapshots that the store receives.
