@@ -53,6 +53,9 @@ With 200 carts they went from 7,803, 9,814, 9,308 to 8,785, 9,341, 8,600.
 | While log writes are paced, appends leave with the acknowledgements of the same write | 153, 156, 153 | 154, 151, 150 | Dropped: 2% fewer packets, and a write p50 up to 1 ms higher |
 | A clock frame does not count as a second frame, which had ended inline writes | 154, 153, 151 | 154, 151, 150 | Kept: the p50 of reads is 0.1 to 0.2 ms lower, for 7% more packets |
 
+A busy router still pays for its further processors: at 30,000/s it takes 157 µs, against 110 on one. Keeping processors until they are 90% used was tried on a shared machine,
+with the data in memory. In three runs at 60,000/s the routers took 46, 49 and 67 µs instead of 69, 73 and 70, but the read p99 was 8.2, 2.6 and 1.5 ms instead of 1.4, 1.6 and 2.2. It was dropped.
+
 ## Distance from the roofline
 
 The targets of 150 µs, and of 300 µs with 48 routers, are missed. A sparse request of the order mix is about eight messages, each of which costs its sender the wake-up of
