@@ -5,11 +5,11 @@
 At 30,000 requests/s on twelve stores, a request took 8.5 context switches and 30 system calls, of which 5.7 sent data. The stores made 2.6 `futex`
 and 1.5 `nanosleep` calls for each. Go wakes a second thread whenever a goroutine becomes runnable and a processor is idle, and each ordinary system call wakes the
 runtime's monitor, which then polls every 20 µs. On a virtual machine both are expensive only while the CPUs are idle: the same load cost 225 µs a request on a busy
-machine and 460 µs on an idle one. So a busy machine hides this cost, and all figures below are from an idle one with 32 virtual AMD EPYC CPUs.
+machine and 460 µs on an idle one. So a busy machine hides this cost, and unless stated the figures below are from an idle one with 32 virtual AMD EPYC CPUs.
 
 ## Options
 
-Uniform orders for 5 s, one run each. Cells are the CPU µs a request of stores + routers + kernel workers, then the p50 of writes and the p99 of reads in ms.
+The order mix without a sale for 5 s, one run each; the 48 routers and their stores had 24 CPUs. Cells are the CPU µs a request of stores + routers + kernel workers, then the p50 of writes and the p99 of reads in ms.
 
 | | 3 stores, 12,600/s, 80% reads | 48 routers, 6 stores, 10,000/s | 12 one-CPU stores, 30,000/s |
 |---|---|---|---|
@@ -36,7 +36,7 @@ Uniform orders for 5 s, one run each. Cells are the CPU µs a request of stores 
 
 ## Result
 
-Three alternating runs of 5 s, before and after, with the adaptive number of processors. "After" includes both changes of the next table. In the third row all servers share eight CPUs.
+Three alternating runs of 5 s, before and after, with the adaptive number of processors. "After" includes both changes of the last table. In the first three rows all servers share eight CPUs.
 
 | Load | CPU µs a request, before | After | Write p50 ms, before | After | Read p99 ms, before | After |
 |---|---|---|---|---|---|---|
@@ -47,6 +47,14 @@ Three alternating runs of 5 s, before and after, with the adaptive number of pro
 
 Closed-loop checkouts a second went from 299, 380, 366 to 436, 476, 390 with one client, and from 484, 596, 510 to 595, 698, 673 with 50 clients and `FOR UPDATE`.
 With 200 carts they went from 7,803, 9,814, 9,308 to 8,785, 9,341, 8,600.
+
+Disk reads do not stall the only processor. Three one-CPU stores with `--memory 128MiB` and 600 MiB of tables each made 1.1 to 1.2 disk reads a request (`scripts/measure-cold.sh`, 6 s).
+The machine was shared, and "after" also has the [shorter slices](store-scheduling.md) of apply and flushes.
+
+| Requests/s a store | CPU µs, before | After | Read p99 ms, before | After |
+|---|---|---|---|---|
+| 1,000 | 474, 508, 511 | 418, 437, 439 | 6.7, 6.3, 6.5 | 6.3, 7.0, 6.2 |
+| 2,500 | 342, 316 | 265, 332 | 8.4, 7.7 | 6.3, 9.7 |
 
 | Change, on 12 one-CPU stores at 50,000/s | Store µs without | With | Outcome |
 |---|---|---|---|
