@@ -153,4 +153,8 @@ Their constants differ, so no result can be shared.
 `BenchmarkFilteredList`, the newest 50 of a filter that accepts 2%, took 1,079 µs without the column and 105 µs with it, in one run each.
 The first version gained nothing in a real sale: it took the filter's first comparison, which for a later page is the bound on the key. It now skips the index's own columns.
 In one profile the examination of cached keys then fell from 36 to 19%. What remains is the returned rows, and deep pages, whose cells a list fills only 256 at a time.
-Strings and `ENUM` values are not cached, so `status = 'paid'` gains nothing; a dictionary for each run would cover them.
+A short string or `ENUM` value is cached as the hash of its collation key, which serves only `=`; that was tested but not timed.
+
+Three stores on four shared CPUs, 6,000 requests/s for 11 s with 95% on one seller and 10% lists; alternating runs with seeds 1 to 3. The leader's CPU seconds were 9.8, 9.9 and 8.6
+without the column, and 8.3, 8.3 and 7.7 with it. Those builds also differed in the [changes for contended locks](lock-handoff.md). That is far from what a step at 45,000 requests/s needs:
+until the seller is spread, its leader is offered about twice its CPU time.

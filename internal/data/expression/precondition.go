@@ -4,11 +4,16 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
-// Precondition is the comparison of an integer, decimal or date column with a constant, among the comparisons of
-// columns with constants that start a conjunction. If it is false for a row, the filter is false without an error.
+// maxHashedStringBytes keeps ReadNumber about as cheap as the comparison.
+const maxHashedStringBytes = 32
+
+// Precondition is the comparison of an integer, decimal or date column with a constant, or the equality of a string column with one,
+// among the comparisons of columns with constants that start a conjunction. If it is false for a row, the filter is false without an error.
 type Precondition struct {
 	ColumnIndex int
 
@@ -31,7 +36,7 @@ func FindPrecondition(schema *rowcodec.Schema, filter []byte, skippedColumns []i
 		default:
 			return nil
 		}
-		_, operands := e.readCall(&filter)
+		collationIndex, operands := e.readCall(&filter)
 		if len(operands) == 0 || Operator(operands[0]) != opColumn {
 			return nil
 		}
@@ -41,7 +46,11 @@ func FindPrecondition(schema *rowcodec.Schema, filter []byte, skippedColumns []i
 			return nil
 		}
 		p, isNumber := Precondition{ColumnIndex: int(columnIndex), schema: schema}, false
-		if p.constant, isNumber = p.convertValue(e.evaluate(&operands, 0)); isNumber && !slices.Contains(skippedColumns, p.ColumnIndex) {
+		p.constant, isNumber = p.convertValue(e.evaluate(&operands, 0))
+		if column := schema.Columns[columnIndex]; column.ValueKind.IsString() { // A hash has no order, and can collide.
+			isNumber = isNumber && operator == Equal && slices.Index(rowcodec.ListCollations(), column.Collation) == collationIndex
+		}
+		if isNumber && !slices.Contains(skippedColumns, p.ColumnIndex) {
 			for index := range p.isAccepted {
 				p.isAccepted[index] = compare(operator, rowcodec.NewInt(int64(index)), rowcodec.NewInt(1), nil).IsTrue()
 			}
@@ -52,18 +61,21 @@ func FindPrecondition(schema *rowcodec.Schema, filter []byte, skippedColumns []i
 }
 
 // convertValue maps the values that are comparable with the column to numbers of the same order, if it can do so exactly.
+// Equal strings get equal numbers.
 func (p *Precondition) convertValue(value rowcodec.Value) (number int64, ok bool) {
 	switch column := p.schema.Columns[p.ColumnIndex]; {
 	case column.ValueKind.HasDate() && value.Kind().HasDate():
 		return value.Int(), true
 	case column.ValueKind.IsExact() && value.Kind().IsExact() && value.Scale() <= column.Scale:
 		return value.Rescale(column.Scale).GetSmallCoefficient()
+	case column.ValueKind.IsString() && value.Kind().IsString() && column.Collation != nil && len(value.Text()) <= maxHashedStringBytes:
+		return int64(xxh3.Hash(column.Collation.AppendKey(make([]byte, 0, 4*maxHashedStringBytes), value.Text()))), true
 	}
 	return 0, false
 }
 
 // ReadNumber returns the column of an encoded row. It depends only on the schema and the column.
-// ok is false for NULL and for a value beyond 64 bits.
+// ok is false for NULL, a number beyond 64 bits and a long string.
 func (p *Precondition) ReadNumber(row []byte) (number int64, ok bool) {
 	value, _ := p.schema.DecodeColumn(row, p.ColumnIndex) // NULL after an error, which the filter reports.
 	return p.convertValue(value)

@@ -9,7 +9,7 @@ import (
 
 // A precondition must reject exactly the rows for which its comparison is false.
 func TestPreconditionAgreesWithFilter(t *testing.T) {
-	schema, comparedCount := newTestSchema(t, ""), 0
+	schema, comparedCounts := newTestSchema(t, ""), map[int]int{}
 	var literals []string
 	for _, column := range testColumns {
 		literals = append(literals, strings.Split(column.literals, "|")...)
@@ -32,12 +32,12 @@ func TestPreconditionAgreesWithFilter(t *testing.T) {
 						require.NoError(t, err)
 						if number, isNumber := precondition.ReadNumber(row); isNumber {
 							require.Equal(t, !isMatch, precondition.Rejects(number), "%s of %s, operator %v, constant %s", literal, column.sql, operator, constant)
-							comparedCount++
+							comparedCounts[columnIndex]++
 						}
 					}
 				}
 			}
 		}
 	}
-	require.Greater(t, comparedCount, 1000)
+	require.Len(t, comparedCounts, len(testColumns)-2, "expected all columns but the skipped one and the DOUBLE")
 }
