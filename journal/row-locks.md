@@ -61,6 +61,8 @@ In the first run the default was slower but cheaper, probably because other work
 
 ## Distance from the roofline
 
+[Later changes](lock-handoff.md) have removed the split, and found that TPC-C was limited by its deliveries before its CPU time.
+
 ### FOR UPDATE
 
 One holder runs at a time, so the profile is the time for which it has the lock. These are the reciprocals of median rates on the idle machine.
