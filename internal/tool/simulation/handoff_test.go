@@ -117,9 +117,20 @@ func TestLockingScanOfRangesSharesRoundTrips(t *testing.T) {
 			}
 			return rows, time.Since(start)
 		}
-		_, oneDuration := measureScan(ranges[:1])
-		if rows, duration := measureScan(ranges); !maps.Equal(rows, expected) || duration > 6*oneDuration {
-			failf("the ranges had %v after %v, expected %v; one range took %v", rows, duration, expected, oneDuration)
+		// A single round trip is too random to compare with.
+		var separateDuration, groupedDuration time.Duration
+		for range 10 {
+			for index := range ranges {
+				_, duration := measureScan(ranges[index : index+1])
+				separateDuration += duration
+			}
+			rows, duration := measureScan(ranges)
+			if groupedDuration += duration; !maps.Equal(rows, expected) {
+				failf("the ranges had %v, expected %v", rows, expected)
+			}
+		}
+		if groupedDuration > separateDuration/3 {
+			failf("the ranges took %v in groups, expected at most a third of the %v that they took separately", groupedDuration, separateDuration)
 		}
 	})
 }
