@@ -9,6 +9,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [The load model](load-model.md)
 - [When to split a hot value, and how many ways](hot-split.md)
 - [Answering a step with one plan](one-plan.md)
+- [Reacting to a step before its stores saturate](step-reaction.md)
 - [Spreading large values before they are hot](large-values.md)
 - [Moving a hot seller's pieces from saturated stores](stop-and-stream.md)
 - [Snapshots and merges](snapshots-and-merges.md)

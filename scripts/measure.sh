@@ -41,6 +41,7 @@ small-seller) use_step --hot-preload 1000 ;;
 large-seller) use_step --hot-preload 450000 --note-bytes 2000 ;;
 flat) use_short_step --hot-share 0 --hot-preload 0 ;;
 step-1mib) use_short_step --hot-preload 4000 ;;
+step-15mib) use_short_step --hot-preload 60000 ;;
 step-60mib) use_short_step --hot-preload 240000 ;;
 step-1gib) use_short_step --hot-preload 4200000 ;;
 fivefold) use_short_step --surge 5 ;;

@@ -67,7 +67,7 @@ func addSplitFlags(command *cobra.Command, maxPartitionBytes *int64, disableAuto
 
 // addSpreadFlag leaves *spreadValueBytes nil unless the flag is given.
 func addSpreadFlag(command *cobra.Command, spreadValueBytes **uint64) {
-	const usage = "spread a first-column value of this `size` before it is hot; 0 turns it off (default 64MiB)"
+	const usage = "spread a first-column value of this `size` before it is hot; 0 turns it off (default 16MiB)"
 	command.Flags().Func("spread-size", usage, func(text string) error {
 		byteCount, err := humanize.ParseBytes(text)
 		if err != nil {

@@ -19,7 +19,7 @@ import (
 // Defaults of protocol.ClusterSettings.
 const (
 	DefaultReplicationFactor = 3
-	DefaultSpreadValueBytes  = 64 << 20
+	DefaultSpreadValueBytes  = 16 << 20
 	DefaultStoreDeadTimeout  = 30 * time.Second
 	DefaultZoneDeadTimeout   = 6 * time.Hour
 	DefaultArchiveRetention  = 7 * 24 * time.Hour
