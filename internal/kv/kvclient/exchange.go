@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -53,7 +54,7 @@ type exchange struct {
 	// isAmbiguous is set if an attempt other than the answered one may have
 	// reached a log, now or in the future.
 	isAmbiguous bool
-	// ambiguity describes the latest such attempt. Later attempts may have been refused.
+	// ambiguity describes the first such attempt. Later ones may have been refused, or sent just before the deadline.
 	ambiguity string
 
 	entry        *partitionmap.Entry
@@ -320,7 +321,9 @@ func (e *exchange) skipFollowers(follower *partitionmap.Store, failure *protocol
 	}
 }
 
-func (e *exchange) markAmbiguous(cause string) { e.isAmbiguous, e.ambiguity = true, cause }
+func (e *exchange) markAmbiguous(cause string) {
+	e.isAmbiguous, e.ambiguity = true, cmp.Or(e.ambiguity, cause)
+}
 
 func (e *exchange) recordFailure(store *partitionmap.Store, message string) {
 	e.tried = append(e.tried, store)
