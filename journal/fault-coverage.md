@@ -70,5 +70,8 @@ any split, took 3.6 s. Latency counts from the scheduled time.
   first, so a slow learner never finished. A throttled disk could not drive this test: the learner reported a stalled log, counted as
   dead, and the throttle never started. The test therefore rewrites the learner's reports of its applied index. It also showed that raising the limit
   whenever the lag shrinks kept pushing a nearly finished learner back, once for over two minutes. The limit now stays near the end.
+  Far from the end it still cycled, and undid most of each gain. The test failed once in 22 seeds; 90 further seeds passed, but their moves took up to
+  108 s of the 120 s allowed, which is the likely cause. The limit now also stays while the writes take 60% to 86% of the learner's rate: at most 74 s in 70 seeds.
+  Aiming at 75% in every period was rejected unmeasured, because it would lower the limit while the lag shrinks.
 - **The old test of a resumed copy** counted requests for a snapshot, of which a follower that has not applied the new membership
   refuses one. That is the likely cause of its one failure in 48. It now counts sessions, and fails without the log retention.

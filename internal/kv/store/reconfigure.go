@@ -46,6 +46,7 @@ type catchUp struct {
 	// of work: their size changes with the load.
 	lagBytes uint64
 	lagTime  time.Time
+	lagIndex uint64 // The commit index at lagTime.
 	// settleDuration is how much longer it must stay caught up.
 	settleDuration time.Duration
 }
@@ -309,15 +310,18 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 		if s.catchUp == nil {
 			s.catchUp = map[uint64]*catchUp{}
 		}
-		state = &catchUp{startTime: now, targetIndex: s.commitIndex, targetTime: now, lagBytes: lagBytes, lagTime: now}
+		state = &catchUp{startTime: now, targetIndex: s.commitIndex, targetTime: now, lagBytes: lagBytes, lagTime: now, lagIndex: s.commitIndex}
 		s.catchUp[member.ReplicaId] = state
 	}
 	if now.Sub(state.lagTime) >= throttlePeriod {
 		if now.Sub(state.lagTime) < 2*throttlePeriod {
-			isCaughtUp, isShrinking := member.AppliedIndex >= state.targetIndex, lagBytes < state.lagBytes
-			s.adjustThrottle(now, isShrinking, isCaughtUp || isShrinking && lagBytes <= finalPeriodCount*(state.lagBytes-lagBytes))
+			gainedBytes, writtenBytes := state.lagBytes-min(lagBytes, state.lagBytes), s.store.log.GetBytesAfter(s.id, state.lagIndex)
+			isNearEnd := lagBytes <= finalPeriodCount*gainedBytes
+			// The writes take 60% to 86% of the member's apply rate.
+			isSteady := gainedBytes >= writtenBytes/6 && gainedBytes <= writtenBytes*2/3
+			s.adjustThrottle(now, gainedBytes > 0, member.AppliedIndex >= state.targetIndex || gainedBytes > 0 && (isNearEnd || isSteady))
 		}
-		state.lagBytes, state.lagTime = lagBytes, now
+		state.lagBytes, state.lagTime, state.lagIndex = lagBytes, now, s.commitIndex
 	}
 	allowedLag := caughtUpLag
 	if s.target.Urgent {
@@ -356,16 +360,16 @@ func (s *reconfigureStep) getCatchUpTarget(member multiraft.MemberProgress, lagB
 }
 
 // adjustThrottle halves the admission limit of writes after a period in which the
-// lag grew, and otherwise raises it by a quarter. The lag thus shrinks in three of
-// four periods, and one slow period of a member that keeps up delays no write.
-// Near the end the limit is kept, since a rise would make the lag grow once more.
-func (r *replica) adjustThrottle(now time.Time, isLagShrinking, isNearEnd bool) {
+// lag grew, and otherwise raises it by a quarter, so one slow period of a member that
+// keeps up delays no write. keepsLimit is set near the end and while the lag
+// shrinks steadily, since rises would make the lag grow once more.
+func (r *replica) adjustThrottle(now time.Time, isLagShrinking, keepsLimit bool) {
 	elapsed, percent := now.Sub(r.store.start), int64(100)
 	if int64(elapsed) < r.throttledUntil.Load() {
 		percent = r.throttlePercent.Load()
 	}
 	switch {
-	case isNearEnd:
+	case keepsLimit:
 	case isLagShrinking:
 		percent = min(percent+percent/4+1, 100)
 	default:
