@@ -35,6 +35,20 @@ and 274 to 286. The three changes were not run apart; the last row separates two
 
 On a shared machine, with one run each, most sweeps were 3 to 5 ms without a poll, and with the change 88% of their pieces were 1 or 2 ms. The polls cost under 0.1% of the CPU time.
 
+With all changes, and with the faster reaction to a step that was built at the same time, 60,000 requests/s held in two of three runs on the idle machine, without `perf`.
+Two variants ran alternately with it. All three missed in the first round, in which the host also took the most time from the vCPUs.
+
+| Build | Read p99 of the worst window, ms | Store CPU µs a request | Resident MiB |
+|---|---|---|---|
+| Chosen | 14.7, 8.7, 7.3 | 153, 149, 146 | 324 |
+| Apply slices of 250 µs that grow later, and 0.5 ms between confirmations | 16.9, 8.6, 7.5 | 153, 153, 150 | 327 |
+| `GOGC=50` instead of 25 | 12.0, 7.0, 9.3 | 148, 145, 146 | 384 |
+
+Neither variant is outside the noise. In each run the second of the step is the worst one after the warm-up, with a p99 of 13 to 50 ms.
+
+Two alternate runs of a shortened `data-5x` on a shared machine, with several CPUs for each store, had a read p99 of 6.5 and 8.8 ms before, and 10.5 and 8.4 ms after,
+and the same resident memory.
+
 ## Options that were not taken
 
 - **Flushes and compactions as background tasks with a share.** A store that batches adaptively has little idle time, so they would get the minimum of an eighth, and need
