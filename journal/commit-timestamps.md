@@ -37,3 +37,6 @@ Once real time had caught up, a time within that interval showed the state befor
 | Partitions raise their horizon | That ends all snapshots, whose order is correct |
 | The controller records every lead over its own clock | A slow controller would change the catalog every second |
 | It records a lead during which the clock stalls (`Catalog.ClockJumpEnd`) | Chosen. It also refuses the times before the jump, whose start is unknown. It misses a jump that passes between its samples or without a leader: `unnoticed_clock_jump_hides_writes` |
+
+**Open.** In a rolling upgrade, `AS OF` a time just after the tables' stamp showed a write that began 25 ms later. The likely cause is that a store commits with timestamp zero until it learns
+the version. A margin on the upgrade's stamps would narrow that; closing it needs a barrier through all partitions before the stamp.
