@@ -9,7 +9,6 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [The load model](load-model.md)
 - [When to split a hot value, and how many ways](hot-split.md)
 - [Answering a step with one plan](one-plan.md)
-- [Reacting to a step before its stores saturate](step-reaction.md)
 - [Spreading large values before they are hot](large-values.md)
 - [Moving a hot seller's pieces from saturated stores](stop-and-stream.md)
 - [Snapshots and merges](snapshots-and-merges.md)
@@ -38,7 +37,6 @@ Each file gives a problem, the options that were tried, and the reason for the c
 
 - [Transactions across partitions](two-phase-commit.md)
 - [Row locks](row-locks.md)
-- [The time for which a transaction holds a contended lock](lock-handoff.md)
 - [Prepared increments](prepared-increments.md)
 - [Backoff after a conflict](conflict-backoff.md)
 - [Shortcuts that skip a validation or a lock](validation-shortcuts.md)
@@ -71,15 +69,12 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Applying entries when rows are on disk](parallel-apply.md)
 - [Store and router CPU](store-cpu.md)
 - [From the client's socket to the store's handler](router-cpu.md)
-- [One Go processor for a lightly loaded process](single-processor.md)
-- [Stalls of a store on one CPU](store-scheduling.md)
 - [What an idle store costs](idle-cost.md)
 - [Disk reads for a key that is not cached](table-layout.md)
 - [Proving a hot seller's new orders absent](key-ceilings.md)
 - [The order mix on data that is on disk](cold-data.md)
 - [Reads during moves, flushes and compactions](background-work.md)
 - [Overload](overload.md)
-- [Scheduling classes](scheduling-classes.md)
 
 ## Measurements
 
@@ -109,15 +104,22 @@ Each file gives a problem, the options that were tried, and the reason for the c
 
 ## Cluster version 4
 
+- [Account limits and SET GLOBAL](account-limits.md)
 - [The barrier](barrier.md)
+- [The change feed](change-feed.md)
 - [Commit timestamps](commit-timestamps.md)
 - [Zones, reboots and crash loops](fleet-liveness.md)
 - [Lossy stores, and majorities beside missing stores](gray-failures.md)
-- [The change feed](change-feed.md)
+- [The held rate of a step, against the last release](held-rate.md)
 - [History on demand](history-on-demand.md)
+- [The time for which a transaction holds a contended lock](lock-handoff.md)
 - [Ending rolling upgrades from cluster versions 1 and 2](old-cluster-versions.md)
 - [AUTO_INCREMENT values that ascend across routers](ordered-auto-increment.md)
+- [Scheduling classes](scheduling-classes.md)
+- [One Go processor for a lightly loaded process](single-processor.md)
 - [Snapshot transactions](snapshot-transactions.md)
 - [Statement summaries of all routers](statement-summaries.md)
+- [Reacting to a step before its stores saturate](step-reaction.md)
+- [Stalls of a store on one CPU](store-scheduling.md)
 - [Table locks](table-locks.md)
 - [Types of placeholders](type-resolution.md)

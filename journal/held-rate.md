@@ -1,0 +1,26 @@
+# The held rate of a step, against the last release
+
+Commit a396ffc8 and the release eff73624 alternated for three rounds on an otherwise idle virtual machine with 32 AMD EPYC CPUs. Each run was
+`scripts/measure.sh SCENARIO RATE --seed SEED --no-full-scan --timeout 3s` with a random seed. A rate is held if two of three runs hold it. No run was dropped.
+
+The default `--spread-size` had just fallen from 64 to 16 MiB, which spreads the 50 MiB seller of `step` before its sale. So that the gain does not rest on that
+default, the new commit also ran with `CLUSTER_FLAGS="--spread-size 64MiB"`.
+
+## Runs
+
+Each cell has the three rounds in order. Latencies are those of the worst window, in ms; the gates are 10 for reads and 50 for writes.
+
+| Commit | Scenario and rate | Seeds | Read p99 | Write p99 | Longest request | CPU µs a request | Runs held |
+|---|---|---|---|---|---|---|---|
+| eff73624 | `step 45000` | 21608, 15290, 29974 | 282.6, 32.3, 22.0 | 340, 65.5, 35.8 | 877, 236, 219 | 368, 366, 364 | 0 |
+| eff73624 | `step 60000` | 13770, 6654, 9462 | 13.7, 13.4, 20.0 | 27.9, 27.1, 52.2 | 221, 193, 623 | 299, 297, 297 | 0 |
+| a396ffc8 | `step 45000` | 32112, 5889, 6196 | 4.5, 4.5, 4.9 | 12.7, 12.4, 43.0 | 45, 37, 115 | 326, 323, 324 | 3 |
+| a396ffc8 | `step 60000` | 7129, 2939, 11796 | 6.5, 6.3, 6.3 | 15.4, 15.9, 16.0 | 59, 49, 72 | 273, 277, 274 | 3 |
+| a396ffc8 | The same with `--spread-size 64MiB` | 12829, 10622, 9990 | 7.8, 7.7, 9.2 | 17.7, 17.2, 19.7 | 121, 98, 104 | 279, 276, 282 | 3 |
+
+The virtual CPUs waited for the host for 34.9, 6.6 and 3.2 s in the release's rounds of 95 to 99 s, and for 11.0, 6.4 and 8.6 s in the new commit's rounds of 135 to 137 s.
+The release's first round therefore had the most contended host, at 0.35 CPUs on average.
+
+With the seller unspread, the busiest store was within 1.25 times the mean load 1.4, 1.2 and 1.5 s after the step to 60,000/s. The release took 1.5, 1.3 and 1.8 s.
+
+The changes between the commits were not run apart here: see [store stalls](store-scheduling.md), [the reaction to a step](step-reaction.md) and [the single processor](single-processor.md).
