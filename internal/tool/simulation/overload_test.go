@@ -16,8 +16,11 @@ const overloadDuration = 3 * time.Second
 
 // runOverloadedSeller calls offerLoad with the hot seller in its own partition, on slow disks.
 // Meanwhile the other sellers must be served, and the partition must keep its leader.
-func runOverloadedSeller(t *testing.T, offerLoad func(*scenario)) {
-	runScenario(t, 1, func(o *clusterOptions) { o.storeConfig.LogSegmentBytes = 1 << 20 }, func(s *scenario) {
+func runOverloadedSeller(t *testing.T, configure func(*clusterOptions), offerLoad func(*scenario)) {
+	runScenario(t, 1, func(o *clusterOptions) {
+		o.storeConfig.LogSegmentBytes = 1 << 20
+		configure(o)
+	}, func(s *scenario) {
 		s.workloads.stop()
 		prefix := s.schema.AppendHashPrefix(nil, []rowcodec.Value{rowcodec.NewInt(hotSeller)})
 		hotID := s.split(prefix, hashvector.GetPrefixEnd(prefix))[0]
@@ -34,21 +37,49 @@ func runOverloadedSeller(t *testing.T, offerLoad func(*scenario)) {
 	})
 }
 
-// One seller has more clients than its partition admits, and each waits for its answer.
+// runClosedLoopClients gives one seller more clients than its partition admits. Each waits for its answer.
+// It calls checkOutcome after each order, which must report whether the outcome is valid.
+func (s *scenario) runClosedLoopClients(checkOutcome func(outcome) bool) {
+	var clients sync.WaitGroup
+	for end, index := time.Now().Add(overloadDuration), 0; index < 1500; index++ {
+		clients.Go(func() {
+			for time.Now().Before(end) {
+				o := s.workloads.orders.insertOrder(s.router, hotSeller)
+				if !checkOutcome(o.insertion) {
+					failf("the insertion of %v has outcome %v, expected an acknowledgement: %v", o.id, o.insertion, s.workloads.lastError)
+				} else if o.insertion != acknowledged {
+					return
+				}
+			}
+		})
+	}
+	clients.Wait()
+}
+
 // The excess fits in a short queue, so no write may fail.
 func TestOverloadedSellerStarvesNoOther(t *testing.T) {
-	runOverloadedSeller(t, func(s *scenario) {
-		var clients sync.WaitGroup
-		for end, index := time.Now().Add(overloadDuration), 0; index < 1500; index++ {
-			clients.Go(func() {
-				for time.Now().Before(end) {
-					if o := s.workloads.orders.insertOrder(s.router, hotSeller); o.insertion != acknowledged {
-						failf("the insertion of %v has outcome %v, expected an acknowledgement: %v", o.id, o.insertion, s.workloads.lastError)
-					}
-				}
-			})
-		}
-		clients.Wait()
+	// With the default memtables, flushes can halve the rate, and the queue then stands.
+	runOverloadedSeller(t, func(o *clusterOptions) { o.storeConfig.MemoryBytes = 64 << 20 }, func(s *scenario) {
+		s.runClosedLoopClients(func(result outcome) bool { return result == acknowledged })
+	})
+}
+
+// A queue may be shed only after it has stood for a second in which the partition did not pause.
+func TestPausesOfAnOverloadedSellerRefuseNoWrite(t *testing.T) {
+	const minPause, minStandingDuration = 250 * time.Millisecond, time.Second
+	runOverloadedSeller(t, func(*clusterOptions) {}, func(s *scenario) {
+		lastAnswer, pauseEnd, isShedding := time.Now(), time.Now(), false
+		s.runClosedLoopClients(func(result outcome) bool {
+			if result != acknowledged {
+				isShedding = isShedding || time.Since(pauseEnd) >= minStandingDuration
+				return result == refused && isShedding
+			}
+			if time.Since(lastAnswer) >= minPause {
+				pauseEnd = time.Now()
+			}
+			lastAnswer = time.Now()
+			return true
+		})
 	})
 }
 
@@ -56,7 +87,7 @@ func TestOverloadedSellerStarvesNoOther(t *testing.T) {
 func TestSustainedOverloadIsRefusedEarly(t *testing.T) {
 	const ordersPerMillisecond, onsetDuration = 24, 1500 * time.Millisecond
 	maxLatencies := map[outcome]time.Duration{acknowledged: time.Second, refused: 10 * time.Millisecond}
-	runOverloadedSeller(t, func(s *scenario) {
+	runOverloadedSeller(t, func(*clusterOptions) {}, func(s *scenario) {
 		var clients sync.WaitGroup
 		counts := map[outcome]int{}
 		for loadStart := time.Now(); time.Since(loadStart) < overloadDuration; time.Sleep(time.Millisecond) {
