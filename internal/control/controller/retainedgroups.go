@@ -17,6 +17,8 @@ import (
 const (
 	readerPollInterval = 5 * time.Second
 	readerPollTimeout  = 500 * time.Millisecond
+	// upgradeStampMargin covers the heartbeats that tell the stores of cluster version 4. Their commits have no timestamps until then.
+	upgradeStampMargin = hlc.Timestamp(10 * time.Second)
 )
 
 // deleteRetainedGroups deletes the job's dropped groups once the feed has their changes, and no snapshot that
@@ -94,8 +96,10 @@ func (u *update) stampTableVersions() {
 		previous, stamp := u.state.catalog.GetTableByID(table.Id), u.catalog.VersionTimestamps[table.Id]
 		if previous != nil && previous.Table.Version == table.Version && stamp != 0 {
 			stamps[table.Id] = stamp
+		} else if previous != nil && stamp == 0 {
+			stamps[table.Id] = uint64(u.state.getTimestamp() + upgradeStampMargin)
 		} else {
-			stamps[table.Id] = uint64(u.state.getTimestamp())
+			stamps[table.Id] = max(stamp, uint64(u.state.getTimestamp()))
 		}
 	}
 	u.catalog.VersionTimestamps = stamps
