@@ -2,6 +2,7 @@ package cpushare
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -81,9 +82,8 @@ func TestShareFollowsTheRequests(t *testing.T) {
 		p := runProcess(t, requestShare, func(p *simulatedProcess) { stepCounts = p.startTasks(Bulk, 16, p.compute) })
 		require.InDelta(t, expected, getShare(stepCounts...), 0.04, "request share %v", requestShare)
 		require.EqualValues(t, 1, p.maxRunningCount.Load())
-		for _, count := range stepCounts {
-			require.InEpsilon(t, stepCounts[0], count, 0.1)
-		}
+		// The run ends inside a round, and a turn ends inside a slice.
+		require.LessOrEqual(t, slices.Max(stepCounts)-slices.Min(stepCounts), int(2*turnDuration/stepDuration), stepCounts)
 	}
 }
 
