@@ -24,3 +24,16 @@ The release's first round therefore had the most contended host, at 0.35 CPUs on
 With the seller unspread, the busiest store was within 1.25 times the mean load 1.4, 1.2 and 1.5 s after the step to 60,000/s. The release took 1.5, 1.3 and 1.8 s.
 
 The changes between the commits were not run apart here: see [store stalls](store-scheduling.md), [the reaction to a step](step-reaction.md) and [the single processor](single-processor.md).
+
+## A second series, on a disturbed host
+
+The next series got another virtual machine, whose CPUs waited for the host for 10.7, 6.8 and 3.4 s a second in the release's rounds, and for 8.3, 7.4 and 4.1 in the new
+commit's. Every run missed, even the release's at 30,000/s, so the series decides nothing about these rates.
+
+| Commit | Scenario and rate | Seeds | Read p99 | Write p99 | Longest request | Writes/s | Runs held |
+|---|---|---|---|---|---|---|---|
+| eff73624 | `step 30000` | 17441, 1508, 27617 | 3,080, 836, 582 | 3,539, 1,147, 606 | 4,162, 1,622, 1,024 | 10,615, 14,773, 15,009 | 0 |
+| a396ffc8 | `step 75000` | 6986, 4586, 24941 | 3,113, 3,080, 369 | 3,211, 3,179, 373 | 3,506, 3,539, 512 | 18,320, 24,564, 37,430 | 0 |
+| a396ffc8 | `step-15mib 60000`, whose seller is too small to be spread | 22583, 31304, 22298 | 2,916, 1,655, 393 | 3,146, 2,015, 414 | 3,310, 2,081, 606 | 20,443, 28,231, 28,751 | 0 |
+
+`sale 90000 --ramp 60s` has no result: two runs (seeds 5593 and 32098) were stopped by their round's limit of 240 s, and the third was not started.
