@@ -131,6 +131,8 @@ const (
 	ColumnCheck_NOT_NEGATIVE ColumnCheck_Kind = 0
 	// json_valid(column).
 	ColumnCheck_VALID_JSON ColumnCheck_Kind = 1
+	// sql, which routers evaluate.
+	ColumnCheck_EXPRESSION ColumnCheck_Kind = 2
 )
 
 // Enum value maps for ColumnCheck_Kind.
@@ -138,10 +140,12 @@ var (
 	ColumnCheck_Kind_name = map[int32]string{
 		0: "NOT_NEGATIVE",
 		1: "VALID_JSON",
+		2: "EXPRESSION",
 	}
 	ColumnCheck_Kind_value = map[string]int32{
 		"NOT_NEGATIVE": 0,
 		"VALID_JSON":   1,
+		"EXPRESSION":   2,
 	}
 )
 
@@ -169,7 +173,59 @@ func (x ColumnCheck_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ColumnCheck_Kind.Descriptor instead.
 func (ColumnCheck_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{3, 0}
+}
+
+type ForeignKey_Action int32
+
+const (
+	ForeignKey_NO_ACTION ForeignKey_Action = 0
+	ForeignKey_RESTRICT  ForeignKey_Action = 1
+	ForeignKey_CASCADE   ForeignKey_Action = 2
+	ForeignKey_SET_NULL  ForeignKey_Action = 3
+)
+
+// Enum value maps for ForeignKey_Action.
+var (
+	ForeignKey_Action_name = map[int32]string{
+		0: "NO_ACTION",
+		1: "RESTRICT",
+		2: "CASCADE",
+		3: "SET_NULL",
+	}
+	ForeignKey_Action_value = map[string]int32{
+		"NO_ACTION": 0,
+		"RESTRICT":  1,
+		"CASCADE":   2,
+		"SET_NULL":  3,
+	}
+)
+
+func (x ForeignKey_Action) Enum() *ForeignKey_Action {
+	p := new(ForeignKey_Action)
+	*p = x
+	return p
+}
+
+func (x ForeignKey_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ForeignKey_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_catalog_proto_enumTypes[2].Descriptor()
+}
+
+func (ForeignKey_Action) Type() protoreflect.EnumType {
+	return &file_catalog_proto_enumTypes[2]
+}
+
+func (x ForeignKey_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ForeignKey_Action.Descriptor instead.
+func (ForeignKey_Action) EnumDescriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type ColumnType struct {
@@ -291,7 +347,9 @@ type Column struct {
 	Checks []*ColumnCheck `protobuf:"bytes,15,rep,name=checks,proto3" json:"checks,omitempty"`
 	// Set by DROP DEFAULT on a nullable column, which then does not default to
 	// NULL. Requires cluster version 3.
-	HasNoDefault  bool `protobuf:"varint,16,opt,name=has_no_default,json=hasNoDefault,proto3" json:"has_no_default,omitempty"`
+	HasNoDefault bool `protobuf:"varint,16,opt,name=has_no_default,json=hasNoDefault,proto3" json:"has_no_default,omitempty"`
+	// Requires cluster version 4.
+	Generation    *Generation `protobuf:"bytes,60,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,18 +496,94 @@ func (x *Column) GetHasNoDefault() bool {
 	return false
 }
 
-// ColumnCheck is a CHECK constraint on one column.
+func (x *Column) GetGeneration() *Generation {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
+}
+
+// Generation computes a column from others of its row. Routers evaluate it, and rows store the result.
+type Generation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Sql   string                 `protobuf:"bytes,1,opt,name=sql,proto3" json:"sql,omitempty"`
+	// The columns that sql reads.
+	ColumnIds []uint32 `protobuf:"varint,2,rep,packed,name=column_ids,json=columnIds,proto3" json:"column_ids,omitempty"`
+	// Affects only how the column is shown.
+	IsVirtual     bool `protobuf:"varint,3,opt,name=is_virtual,json=isVirtual,proto3" json:"is_virtual,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Generation) Reset() {
+	*x = Generation{}
+	mi := &file_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Generation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Generation) ProtoMessage() {}
+
+func (x *Generation) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Generation.ProtoReflect.Descriptor instead.
+func (*Generation) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Generation) GetSql() string {
+	if x != nil {
+		return x.Sql
+	}
+	return ""
+}
+
+func (x *Generation) GetColumnIds() []uint32 {
+	if x != nil {
+		return x.ColumnIds
+	}
+	return nil
+}
+
+func (x *Generation) GetIsVirtual() bool {
+	if x != nil {
+		return x.IsVirtual
+	}
+	return false
+}
+
+// ColumnCheck is a CHECK constraint of a column or, with the kind EXPRESSION, of a table.
 type ColumnCheck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Kind          ColumnCheck_Kind       `protobuf:"varint,2,opt,name=kind,proto3,enum=hotsplit.ColumnCheck_Kind" json:"kind,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Kind  ColumnCheck_Kind       `protobuf:"varint,2,opt,name=kind,proto3,enum=hotsplit.ColumnCheck_Kind" json:"kind,omitempty"`
+	Sql   string                 `protobuf:"bytes,3,opt,name=sql,proto3" json:"sql,omitempty"`
+	// The columns that sql reads.
+	ColumnIds     []uint32 `protobuf:"varint,4,rep,packed,name=column_ids,json=columnIds,proto3" json:"column_ids,omitempty"`
+	IsNotEnforced bool     `protobuf:"varint,5,opt,name=is_not_enforced,json=isNotEnforced,proto3" json:"is_not_enforced,omitempty"`
+	// Set while ALTER TABLE validates the rows. Writes must satisfy the constraint, but SQL does not show it.
+	IsPending     bool `protobuf:"varint,6,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ColumnCheck) Reset() {
 	*x = ColumnCheck{}
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +595,7 @@ func (x *ColumnCheck) String() string {
 func (*ColumnCheck) ProtoMessage() {}
 
 func (x *ColumnCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +608,7 @@ func (x *ColumnCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnCheck.ProtoReflect.Descriptor instead.
 func (*ColumnCheck) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2}
+	return file_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ColumnCheck) GetName() string {
@@ -491,6 +625,146 @@ func (x *ColumnCheck) GetKind() ColumnCheck_Kind {
 	return ColumnCheck_NOT_NEGATIVE
 }
 
+func (x *ColumnCheck) GetSql() string {
+	if x != nil {
+		return x.Sql
+	}
+	return ""
+}
+
+func (x *ColumnCheck) GetColumnIds() []uint32 {
+	if x != nil {
+		return x.ColumnIds
+	}
+	return nil
+}
+
+func (x *ColumnCheck) GetIsNotEnforced() bool {
+	if x != nil {
+		return x.IsNotEnforced
+	}
+	return false
+}
+
+func (x *ColumnCheck) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
+// ForeignKey is a constraint of the child table. It names its parent, which need not exist.
+type ForeignKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Assigned by the controller, from the same sequence as table ids.
+	Id        uint32   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name      string   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	ColumnIds []uint32 `protobuf:"varint,3,rep,packed,name=column_ids,json=columnIds,proto3" json:"column_ids,omitempty"`
+	// The controller updates these names when the parent's change.
+	ParentDatabase string            `protobuf:"bytes,4,opt,name=parent_database,json=parentDatabase,proto3" json:"parent_database,omitempty"`
+	ParentTable    string            `protobuf:"bytes,5,opt,name=parent_table,json=parentTable,proto3" json:"parent_table,omitempty"`
+	ParentColumns  []string          `protobuf:"bytes,6,rep,name=parent_columns,json=parentColumns,proto3" json:"parent_columns,omitempty"`
+	OnDelete       ForeignKey_Action `protobuf:"varint,7,opt,name=on_delete,json=onDelete,proto3,enum=hotsplit.ForeignKey_Action" json:"on_delete,omitempty"`
+	OnUpdate       ForeignKey_Action `protobuf:"varint,8,opt,name=on_update,json=onUpdate,proto3,enum=hotsplit.ForeignKey_Action" json:"on_update,omitempty"`
+	// As in ColumnCheck.
+	IsPending     bool `protobuf:"varint,9,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForeignKey) Reset() {
+	*x = ForeignKey{}
+	mi := &file_catalog_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForeignKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForeignKey) ProtoMessage() {}
+
+func (x *ForeignKey) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForeignKey.ProtoReflect.Descriptor instead.
+func (*ForeignKey) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ForeignKey) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ForeignKey) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ForeignKey) GetColumnIds() []uint32 {
+	if x != nil {
+		return x.ColumnIds
+	}
+	return nil
+}
+
+func (x *ForeignKey) GetParentDatabase() string {
+	if x != nil {
+		return x.ParentDatabase
+	}
+	return ""
+}
+
+func (x *ForeignKey) GetParentTable() string {
+	if x != nil {
+		return x.ParentTable
+	}
+	return ""
+}
+
+func (x *ForeignKey) GetParentColumns() []string {
+	if x != nil {
+		return x.ParentColumns
+	}
+	return nil
+}
+
+func (x *ForeignKey) GetOnDelete() ForeignKey_Action {
+	if x != nil {
+		return x.OnDelete
+	}
+	return ForeignKey_NO_ACTION
+}
+
+func (x *ForeignKey) GetOnUpdate() ForeignKey_Action {
+	if x != nil {
+		return x.OnUpdate
+	}
+	return ForeignKey_NO_ACTION
+}
+
+func (x *ForeignKey) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
 // Index is a secondary index. Writes maintain it as soon as it is in their
 // version of the schema; routers read it only once it is public.
 type Index struct {
@@ -505,14 +779,16 @@ type Index struct {
 	Global *GlobalIndex `protobuf:"bytes,6,opt,name=global,proto3" json:"global,omitempty"`
 	// Set instead of public on a global index that an unfinished ALTER TABLE
 	// drops. It is complete, and still part of the table's definition.
-	IsRetiring    bool `protobuf:"varint,7,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
+	IsRetiring bool `protobuf:"varint,7,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
+	// The index was added for a foreign key, and goes once another one can serve that.
+	IsImplicit    bool `protobuf:"varint,60,opt,name=is_implicit,json=isImplicit,proto3" json:"is_implicit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +800,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +813,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Index) GetId() uint32 {
@@ -589,6 +865,13 @@ func (x *Index) GetIsRetiring() bool {
 	return false
 }
 
+func (x *Index) GetIsImplicit() bool {
+	if x != nil {
+		return x.IsImplicit
+	}
+	return false
+}
+
 // GlobalIndex places the entries of an index in a table group of their own.
 // It requires cluster version 2.
 type GlobalIndex struct {
@@ -602,7 +885,7 @@ type GlobalIndex struct {
 
 func (x *GlobalIndex) Reset() {
 	*x = GlobalIndex{}
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +897,7 @@ func (x *GlobalIndex) String() string {
 func (*GlobalIndex) ProtoMessage() {}
 
 func (x *GlobalIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +910,7 @@ func (x *GlobalIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GlobalIndex.ProtoReflect.Descriptor instead.
 func (*GlobalIndex) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GlobalIndex) GetGroupId() uint32 {
@@ -685,13 +968,16 @@ type Table struct {
 	// Set by the controller in a table that is created while the change feed runs. A partition that installs
 	// the table starts to record changes, as after a RecordingStep of this epoch. Requires cluster version 4.
 	RecordingEpoch uint64 `protobuf:"varint,120,opt,name=recording_epoch,json=recordingEpoch,proto3" json:"recording_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Both require cluster version 4.
+	ForeignKeys   []*ForeignKey  `protobuf:"bytes,60,rep,name=foreign_keys,json=foreignKeys,proto3" json:"foreign_keys,omitempty"`
+	Checks        []*ColumnCheck `protobuf:"bytes,61,rep,name=checks,proto3" json:"checks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +989,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +1002,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Table) GetId() uint32 {
@@ -873,6 +1159,20 @@ func (x *Table) GetRecordingEpoch() uint64 {
 	return 0
 }
 
+func (x *Table) GetForeignKeys() []*ForeignKey {
+	if x != nil {
+		return x.ForeignKeys
+	}
+	return nil
+}
+
+func (x *Table) GetChecks() []*ColumnCheck {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
+}
+
 type TableGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -890,7 +1190,7 @@ type TableGroup struct {
 
 func (x *TableGroup) Reset() {
 	*x = TableGroup{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +1202,7 @@ func (x *TableGroup) String() string {
 func (*TableGroup) ProtoMessage() {}
 
 func (x *TableGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1215,7 @@ func (x *TableGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableGroup.ProtoReflect.Descriptor instead.
 func (*TableGroup) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TableGroup) GetId() uint32 {
@@ -961,16 +1261,18 @@ func (x *TableGroup) GetRequestedLastHashBits() uint32 {
 }
 
 type Database struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Collation     string                 `protobuf:"bytes,2,opt,name=collation,proto3" json:"collation,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Collation string                 `protobuf:"bytes,2,opt,name=collation,proto3" json:"collation,omitempty"`
+	// Requires cluster version 4.
+	Views         []*View `protobuf:"bytes,3,rep,name=views,proto3" json:"views,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Database) Reset() {
 	*x = Database{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1284,7 @@ func (x *Database) String() string {
 func (*Database) ProtoMessage() {}
 
 func (x *Database) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1297,7 @@ func (x *Database) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Database.ProtoReflect.Descriptor instead.
 func (*Database) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Database) GetName() string {
@@ -1006,6 +1308,125 @@ func (x *Database) GetName() string {
 }
 
 func (x *Database) GetCollation() string {
+	if x != nil {
+		return x.Collation
+	}
+	return ""
+}
+
+func (x *Database) GetViews() []*View {
+	if x != nil {
+		return x.Views
+	}
+	return nil
+}
+
+type View struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A query for the default sql_mode. Its unqualified tables are in the view's database.
+	Sql string `protobuf:"bytes,2,opt,name=sql,proto3" json:"sql,omitempty"`
+	// The declared column list, if any.
+	ColumnNames       []string `protobuf:"bytes,3,rep,name=column_names,json=columnNames,proto3" json:"column_names,omitempty"`
+	DefinerUser       string   `protobuf:"bytes,4,opt,name=definer_user,json=definerUser,proto3" json:"definer_user,omitempty"`
+	DefinerHost       string   `protobuf:"bytes,5,opt,name=definer_host,json=definerHost,proto3" json:"definer_host,omitempty"`
+	IsInvokerSecurity bool     `protobuf:"varint,6,opt,name=is_invoker_security,json=isInvokerSecurity,proto3" json:"is_invoker_security,omitempty"`
+	// In upper case. They affect only how the view is shown.
+	Algorithm   string `protobuf:"bytes,7,opt,name=algorithm,proto3" json:"algorithm,omitempty"`
+	CheckOption string `protobuf:"bytes,8,opt,name=check_option,json=checkOption,proto3" json:"check_option,omitempty"`
+	// Of the string literals in sql.
+	Collation     string `protobuf:"bytes,9,opt,name=collation,proto3" json:"collation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *View) Reset() {
+	*x = View{}
+	mi := &file_catalog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *View) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*View) ProtoMessage() {}
+
+func (x *View) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use View.ProtoReflect.Descriptor instead.
+func (*View) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *View) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *View) GetSql() string {
+	if x != nil {
+		return x.Sql
+	}
+	return ""
+}
+
+func (x *View) GetColumnNames() []string {
+	if x != nil {
+		return x.ColumnNames
+	}
+	return nil
+}
+
+func (x *View) GetDefinerUser() string {
+	if x != nil {
+		return x.DefinerUser
+	}
+	return ""
+}
+
+func (x *View) GetDefinerHost() string {
+	if x != nil {
+		return x.DefinerHost
+	}
+	return ""
+}
+
+func (x *View) GetIsInvokerSecurity() bool {
+	if x != nil {
+		return x.IsInvokerSecurity
+	}
+	return false
+}
+
+func (x *View) GetAlgorithm() string {
+	if x != nil {
+		return x.Algorithm
+	}
+	return ""
+}
+
+func (x *View) GetCheckOption() string {
+	if x != nil {
+		return x.CheckOption
+	}
+	return ""
+}
+
+func (x *View) GetCollation() string {
 	if x != nil {
 		return x.Collation
 	}
@@ -1040,7 +1461,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1473,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1486,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -1165,7 +1586,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05scale\x18\x04 \x01(\rR\x05scale\x12\x1c\n" +
 	"\tcollation\x18\x05 \x01(\tR\tcollation\x12\x1f\n" +
 	"\venum_values\x18\x06 \x03(\tR\n" +
-	"enumValues\"\xb3\x04\n" +
+	"enumValues\"\xe9\x04\n" +
 	"\x06Column\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -1185,14 +1606,50 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"is_pending\x18\x0e \x01(\bR\tisPending\x12-\n" +
 	"\x06checks\x18\x0f \x03(\v2\x15.hotsplit.ColumnCheckR\x06checks\x12$\n" +
-	"\x0ehas_no_default\x18\x10 \x01(\bR\fhasNoDefault\"{\n" +
+	"\x0ehas_no_default\x18\x10 \x01(\bR\fhasNoDefault\x124\n" +
+	"\n" +
+	"generation\x18< \x01(\v2\x14.hotsplit.GenerationR\n" +
+	"generation\"\\\n" +
+	"\n" +
+	"Generation\x12\x10\n" +
+	"\x03sql\x18\x01 \x01(\tR\x03sql\x12\x1d\n" +
+	"\n" +
+	"column_ids\x18\x02 \x03(\rR\tcolumnIds\x12\x1d\n" +
+	"\n" +
+	"is_virtual\x18\x03 \x01(\bR\tisVirtual\"\x83\x02\n" +
 	"\vColumnCheck\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
-	"\x04kind\x18\x02 \x01(\x0e2\x1a.hotsplit.ColumnCheck.KindR\x04kind\"(\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x1a.hotsplit.ColumnCheck.KindR\x04kind\x12\x10\n" +
+	"\x03sql\x18\x03 \x01(\tR\x03sql\x12\x1d\n" +
+	"\n" +
+	"column_ids\x18\x04 \x03(\rR\tcolumnIds\x12&\n" +
+	"\x0fis_not_enforced\x18\x05 \x01(\bR\risNotEnforced\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x06 \x01(\bR\tisPending\"8\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fNOT_NEGATIVE\x10\x00\x12\x0e\n" +
 	"\n" +
-	"VALID_JSON\x10\x01\"\xca\x01\n" +
+	"VALID_JSON\x10\x01\x12\x0e\n" +
+	"\n" +
+	"EXPRESSION\x10\x02\"\x97\x03\n" +
+	"\n" +
+	"ForeignKey\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"column_ids\x18\x03 \x03(\rR\tcolumnIds\x12'\n" +
+	"\x0fparent_database\x18\x04 \x01(\tR\x0eparentDatabase\x12!\n" +
+	"\fparent_table\x18\x05 \x01(\tR\vparentTable\x12%\n" +
+	"\x0eparent_columns\x18\x06 \x03(\tR\rparentColumns\x128\n" +
+	"\ton_delete\x18\a \x01(\x0e2\x1b.hotsplit.ForeignKey.ActionR\bonDelete\x128\n" +
+	"\ton_update\x18\b \x01(\x0e2\x1b.hotsplit.ForeignKey.ActionR\bonUpdate\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\t \x01(\bR\tisPending\"@\n" +
+	"\x06Action\x12\r\n" +
+	"\tNO_ACTION\x10\x00\x12\f\n" +
+	"\bRESTRICT\x10\x01\x12\v\n" +
+	"\aCASCADE\x10\x02\x12\f\n" +
+	"\bSET_NULL\x10\x03\"\xeb\x01\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1202,10 +1659,12 @@ const file_catalog_proto_rawDesc = "" +
 	"\x06public\x18\x05 \x01(\bR\x06public\x12-\n" +
 	"\x06global\x18\x06 \x01(\v2\x15.hotsplit.GlobalIndexR\x06global\x12\x1f\n" +
 	"\vis_retiring\x18\a \x01(\bR\n" +
-	"isRetiring\"X\n" +
+	"isRetiring\x12\x1f\n" +
+	"\vis_implicit\x18< \x01(\bR\n" +
+	"isImplicit\"X\n" +
 	"\vGlobalIndex\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12.\n" +
-	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xd1\x06\n" +
+	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xb9\a\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1229,7 +1688,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\x14has_unknown_key_name\x18  \x01(\bR\x11hasUnknownKeyName\x12\"\n" +
 	"\rauto_id_cache\x18\x1e \x01(\rR\vautoIdCache\x12,\n" +
 	"\x12has_ordered_values\x18\x1f \x01(\bR\x10hasOrderedValues\x12'\n" +
-	"\x0frecording_epoch\x18x \x01(\x04R\x0erecordingEpoch\"\xfe\x01\n" +
+	"\x0frecording_epoch\x18x \x01(\x04R\x0erecordingEpoch\x127\n" +
+	"\fforeign_keys\x18< \x03(\v2\x14.hotsplit.ForeignKeyR\vforeignKeys\x12-\n" +
+	"\x06checks\x18= \x03(\v2\x15.hotsplit.ColumnCheckR\x06checks\"\xfe\x01\n" +
 	"\n" +
 	"TableGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -1237,10 +1698,21 @@ const file_catalog_proto_rawDesc = "" +
 	"\x06layout\x18\x03 \x01(\v2\x13.hotsplit.KeyLayoutR\x06layout\x12J\n" +
 	"\x16partition_column_types\x18\x04 \x03(\v2\x14.hotsplit.ColumnTypeR\x14partitionColumnTypes\x12\x1a\n" +
 	"\bimplicit\x18\x05 \x01(\bR\bimplicit\x127\n" +
-	"\x18requested_last_hash_bits\x18\x06 \x01(\rR\x15requestedLastHashBits\"<\n" +
+	"\x18requested_last_hash_bits\x18\x06 \x01(\rR\x15requestedLastHashBits\"b\n" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
-	"\tcollation\x18\x02 \x01(\tR\tcollation\"\xee\x04\n" +
+	"\tcollation\x18\x02 \x01(\tR\tcollation\x12$\n" +
+	"\x05views\x18\x03 \x03(\v2\x0e.hotsplit.ViewR\x05views\"\xa4\x02\n" +
+	"\x04View\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03sql\x18\x02 \x01(\tR\x03sql\x12!\n" +
+	"\fcolumn_names\x18\x03 \x03(\tR\vcolumnNames\x12!\n" +
+	"\fdefiner_user\x18\x04 \x01(\tR\vdefinerUser\x12!\n" +
+	"\fdefiner_host\x18\x05 \x01(\tR\vdefinerHost\x12.\n" +
+	"\x13is_invoker_security\x18\x06 \x01(\bR\x11isInvokerSecurity\x12\x1c\n" +
+	"\talgorithm\x18\a \x01(\tR\talgorithm\x12!\n" +
+	"\fcheck_option\x18\b \x01(\tR\vcheckOption\x12\x1c\n" +
+	"\tcollation\x18\t \x01(\tR\tcollation\"\xee\x04\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x120\n" +
@@ -1297,43 +1769,53 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_catalog_proto_goTypes = []any{
-	(TypeKind)(0),         // 0: hotsplit.TypeKind
-	(ColumnCheck_Kind)(0), // 1: hotsplit.ColumnCheck.Kind
-	(*ColumnType)(nil),    // 2: hotsplit.ColumnType
-	(*Column)(nil),        // 3: hotsplit.Column
-	(*ColumnCheck)(nil),   // 4: hotsplit.ColumnCheck
-	(*Index)(nil),         // 5: hotsplit.Index
-	(*GlobalIndex)(nil),   // 6: hotsplit.GlobalIndex
-	(*Table)(nil),         // 7: hotsplit.Table
-	(*TableGroup)(nil),    // 8: hotsplit.TableGroup
-	(*Database)(nil),      // 9: hotsplit.Database
-	(*Catalog)(nil),       // 10: hotsplit.Catalog
-	nil,                   // 11: hotsplit.Catalog.VersionTimestampsEntry
-	(*KeyLayout)(nil),     // 12: hotsplit.KeyLayout
+	(TypeKind)(0),          // 0: hotsplit.TypeKind
+	(ColumnCheck_Kind)(0),  // 1: hotsplit.ColumnCheck.Kind
+	(ForeignKey_Action)(0), // 2: hotsplit.ForeignKey.Action
+	(*ColumnType)(nil),     // 3: hotsplit.ColumnType
+	(*Column)(nil),         // 4: hotsplit.Column
+	(*Generation)(nil),     // 5: hotsplit.Generation
+	(*ColumnCheck)(nil),    // 6: hotsplit.ColumnCheck
+	(*ForeignKey)(nil),     // 7: hotsplit.ForeignKey
+	(*Index)(nil),          // 8: hotsplit.Index
+	(*GlobalIndex)(nil),    // 9: hotsplit.GlobalIndex
+	(*Table)(nil),          // 10: hotsplit.Table
+	(*TableGroup)(nil),     // 11: hotsplit.TableGroup
+	(*Database)(nil),       // 12: hotsplit.Database
+	(*View)(nil),           // 13: hotsplit.View
+	(*Catalog)(nil),        // 14: hotsplit.Catalog
+	nil,                    // 15: hotsplit.Catalog.VersionTimestampsEntry
+	(*KeyLayout)(nil),      // 16: hotsplit.KeyLayout
 }
 var file_catalog_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.ColumnType.kind:type_name -> hotsplit.TypeKind
-	2,  // 1: hotsplit.Column.type:type_name -> hotsplit.ColumnType
-	4,  // 2: hotsplit.Column.checks:type_name -> hotsplit.ColumnCheck
-	1,  // 3: hotsplit.ColumnCheck.kind:type_name -> hotsplit.ColumnCheck.Kind
-	6,  // 4: hotsplit.Index.global:type_name -> hotsplit.GlobalIndex
-	12, // 5: hotsplit.Table.layout:type_name -> hotsplit.KeyLayout
-	3,  // 6: hotsplit.Table.columns:type_name -> hotsplit.Column
-	5,  // 7: hotsplit.Table.indexes:type_name -> hotsplit.Index
-	12, // 8: hotsplit.TableGroup.layout:type_name -> hotsplit.KeyLayout
-	2,  // 9: hotsplit.TableGroup.partition_column_types:type_name -> hotsplit.ColumnType
-	9,  // 10: hotsplit.Catalog.databases:type_name -> hotsplit.Database
-	8,  // 11: hotsplit.Catalog.groups:type_name -> hotsplit.TableGroup
-	7,  // 12: hotsplit.Catalog.tables:type_name -> hotsplit.Table
-	11, // 13: hotsplit.Catalog.version_timestamps:type_name -> hotsplit.Catalog.VersionTimestampsEntry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 1: hotsplit.Column.type:type_name -> hotsplit.ColumnType
+	6,  // 2: hotsplit.Column.checks:type_name -> hotsplit.ColumnCheck
+	5,  // 3: hotsplit.Column.generation:type_name -> hotsplit.Generation
+	1,  // 4: hotsplit.ColumnCheck.kind:type_name -> hotsplit.ColumnCheck.Kind
+	2,  // 5: hotsplit.ForeignKey.on_delete:type_name -> hotsplit.ForeignKey.Action
+	2,  // 6: hotsplit.ForeignKey.on_update:type_name -> hotsplit.ForeignKey.Action
+	9,  // 7: hotsplit.Index.global:type_name -> hotsplit.GlobalIndex
+	16, // 8: hotsplit.Table.layout:type_name -> hotsplit.KeyLayout
+	4,  // 9: hotsplit.Table.columns:type_name -> hotsplit.Column
+	8,  // 10: hotsplit.Table.indexes:type_name -> hotsplit.Index
+	7,  // 11: hotsplit.Table.foreign_keys:type_name -> hotsplit.ForeignKey
+	6,  // 12: hotsplit.Table.checks:type_name -> hotsplit.ColumnCheck
+	16, // 13: hotsplit.TableGroup.layout:type_name -> hotsplit.KeyLayout
+	3,  // 14: hotsplit.TableGroup.partition_column_types:type_name -> hotsplit.ColumnType
+	13, // 15: hotsplit.Database.views:type_name -> hotsplit.View
+	12, // 16: hotsplit.Catalog.databases:type_name -> hotsplit.Database
+	11, // 17: hotsplit.Catalog.groups:type_name -> hotsplit.TableGroup
+	10, // 18: hotsplit.Catalog.tables:type_name -> hotsplit.Table
+	15, // 19: hotsplit.Catalog.version_timestamps:type_name -> hotsplit.Catalog.VersionTimestampsEntry
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -1347,8 +1829,8 @@ func file_catalog_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   10,
+			NumEnums:      3,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1168,11 +1168,14 @@ type ChangeSchemaRequest struct {
 	//	*ChangeSchemaRequest_AlterTable
 	//	*ChangeSchemaRequest_CheckFreeName
 	//	*ChangeSchemaRequest_DropTables
+	//	*ChangeSchemaRequest_ChangeViews
 	Operation isChangeSchemaRequest_Operation `protobuf_oneof:"operation"`
 	// If set, the change is refused with error 1146 unless this table still has this name.
-	ExpectedName  *RenameTable `protobuf:"bytes,30,opt,name=expected_name,json=expectedName,proto3" json:"expected_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpectedName *RenameTable `protobuf:"bytes,30,opt,name=expected_name,json=expectedName,proto3" json:"expected_name,omitempty"`
+	// Permits a foreign key without a parent table, as @@foreign_key_checks = 0 does.
+	SkipsForeignKeyChecks bool `protobuf:"varint,61,opt,name=skips_foreign_key_checks,json=skipsForeignKeyChecks,proto3" json:"skips_foreign_key_checks,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ChangeSchemaRequest) Reset() {
@@ -1363,11 +1366,27 @@ func (x *ChangeSchemaRequest) GetDropTables() *DropTables {
 	return nil
 }
 
+func (x *ChangeSchemaRequest) GetChangeViews() *ChangeViews {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeSchemaRequest_ChangeViews); ok {
+			return x.ChangeViews
+		}
+	}
+	return nil
+}
+
 func (x *ChangeSchemaRequest) GetExpectedName() *RenameTable {
 	if x != nil {
 		return x.ExpectedName
 	}
 	return nil
+}
+
+func (x *ChangeSchemaRequest) GetSkipsForeignKeyChecks() bool {
+	if x != nil {
+		return x.SkipsForeignKeyChecks
+	}
+	return false
 }
 
 type isChangeSchemaRequest_Operation interface {
@@ -1447,6 +1466,11 @@ type ChangeSchemaRequest_DropTables struct {
 	DropTables *DropTables `protobuf:"bytes,17,opt,name=drop_tables,json=dropTables,proto3,oneof"`
 }
 
+type ChangeSchemaRequest_ChangeViews struct {
+	// Requires cluster version 4.
+	ChangeViews *ChangeViews `protobuf:"bytes,60,opt,name=change_views,json=changeViews,proto3,oneof"`
+}
+
 func (*ChangeSchemaRequest_CreateDatabase) isChangeSchemaRequest_Operation() {}
 
 func (*ChangeSchemaRequest_DropDatabase) isChangeSchemaRequest_Operation() {}
@@ -1479,6 +1503,70 @@ func (*ChangeSchemaRequest_CheckFreeName) isChangeSchemaRequest_Operation() {}
 
 func (*ChangeSchemaRequest_DropTables) isChangeSchemaRequest_Operation() {}
 
+func (*ChangeSchemaRequest_ChangeViews) isChangeSchemaRequest_Operation() {}
+
+// ChangeViews drops views, and then creates one. It is refused with error 1146 if a dropped one does not exist.
+type ChangeViews struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only database and name are read.
+	Dropped       []*RenameTable `protobuf:"bytes,1,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	Database      string         `protobuf:"bytes,2,opt,name=database,proto3" json:"database,omitempty"`
+	Created       *View          `protobuf:"bytes,3,opt,name=created,proto3" json:"created,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeViews) Reset() {
+	*x = ChangeViews{}
+	mi := &file_controller_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeViews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeViews) ProtoMessage() {}
+
+func (x *ChangeViews) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeViews.ProtoReflect.Descriptor instead.
+func (*ChangeViews) Descriptor() ([]byte, []int) {
+	return file_controller_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ChangeViews) GetDropped() []*RenameTable {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+func (x *ChangeViews) GetDatabase() string {
+	if x != nil {
+		return x.Database
+	}
+	return ""
+}
+
+func (x *ChangeViews) GetCreated() *View {
+	if x != nil {
+		return x.Created
+	}
+	return nil
+}
+
 // DropTables drops all of its tables or none. Each is checked like expected_name.
 type DropTables struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1489,7 +1577,7 @@ type DropTables struct {
 
 func (x *DropTables) Reset() {
 	*x = DropTables{}
-	mi := &file_controller_proto_msgTypes[15]
+	mi := &file_controller_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1589,7 @@ func (x *DropTables) String() string {
 func (*DropTables) ProtoMessage() {}
 
 func (x *DropTables) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[15]
+	mi := &file_controller_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1602,7 @@ func (x *DropTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTables.ProtoReflect.Descriptor instead.
 func (*DropTables) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{15}
+	return file_controller_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DropTables) GetTables() []*RenameTable {
@@ -1536,7 +1624,7 @@ type RevokeBlocks struct {
 
 func (x *RevokeBlocks) Reset() {
 	*x = RevokeBlocks{}
-	mi := &file_controller_proto_msgTypes[16]
+	mi := &file_controller_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1636,7 @@ func (x *RevokeBlocks) String() string {
 func (*RevokeBlocks) ProtoMessage() {}
 
 func (x *RevokeBlocks) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[16]
+	mi := &file_controller_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1649,7 @@ func (x *RevokeBlocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeBlocks.ProtoReflect.Descriptor instead.
 func (*RevokeBlocks) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{16}
+	return file_controller_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RevokeBlocks) GetTableId() uint32 {
@@ -1595,7 +1683,7 @@ type CreateTable struct {
 
 func (x *CreateTable) Reset() {
 	*x = CreateTable{}
-	mi := &file_controller_proto_msgTypes[17]
+	mi := &file_controller_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1695,7 @@ func (x *CreateTable) String() string {
 func (*CreateTable) ProtoMessage() {}
 
 func (x *CreateTable) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[17]
+	mi := &file_controller_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1708,7 @@ func (x *CreateTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTable.ProtoReflect.Descriptor instead.
 func (*CreateTable) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{17}
+	return file_controller_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateTable) GetTable() *Table {
@@ -1659,13 +1747,15 @@ type AlterTable struct {
 	Table *Table `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// The next AUTO_INCREMENT value is raised to this one.
 	MinAutoIncrement uint64 `protobuf:"varint,2,opt,name=min_auto_increment,json=minAutoIncrement,proto3" json:"min_auto_increment,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The existing rows need not satisfy the new foreign keys.
+	SkipsForeignKeyValidation bool `protobuf:"varint,60,opt,name=skips_foreign_key_validation,json=skipsForeignKeyValidation,proto3" json:"skips_foreign_key_validation,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *AlterTable) Reset() {
 	*x = AlterTable{}
-	mi := &file_controller_proto_msgTypes[18]
+	mi := &file_controller_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1767,7 @@ func (x *AlterTable) String() string {
 func (*AlterTable) ProtoMessage() {}
 
 func (x *AlterTable) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[18]
+	mi := &file_controller_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1780,7 @@ func (x *AlterTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterTable.ProtoReflect.Descriptor instead.
 func (*AlterTable) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{18}
+	return file_controller_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AlterTable) GetTable() *Table {
@@ -1707,6 +1797,13 @@ func (x *AlterTable) GetMinAutoIncrement() uint64 {
 	return 0
 }
 
+func (x *AlterTable) GetSkipsForeignKeyValidation() bool {
+	if x != nil {
+		return x.SkipsForeignKeyValidation
+	}
+	return false
+}
+
 type RenameTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TableId       uint32                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
@@ -1718,7 +1815,7 @@ type RenameTable struct {
 
 func (x *RenameTable) Reset() {
 	*x = RenameTable{}
-	mi := &file_controller_proto_msgTypes[19]
+	mi := &file_controller_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1827,7 @@ func (x *RenameTable) String() string {
 func (*RenameTable) ProtoMessage() {}
 
 func (x *RenameTable) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[19]
+	mi := &file_controller_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1840,7 @@ func (x *RenameTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameTable.ProtoReflect.Descriptor instead.
 func (*RenameTable) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{19}
+	return file_controller_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RenameTable) GetTableId() uint32 {
@@ -1781,7 +1878,7 @@ type AddColumn struct {
 
 func (x *AddColumn) Reset() {
 	*x = AddColumn{}
-	mi := &file_controller_proto_msgTypes[20]
+	mi := &file_controller_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1890,7 @@ func (x *AddColumn) String() string {
 func (*AddColumn) ProtoMessage() {}
 
 func (x *AddColumn) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[20]
+	mi := &file_controller_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1903,7 @@ func (x *AddColumn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddColumn.ProtoReflect.Descriptor instead.
 func (*AddColumn) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{20}
+	return file_controller_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AddColumn) GetTableId() uint32 {
@@ -1848,7 +1945,7 @@ type CreateIndex struct {
 
 func (x *CreateIndex) Reset() {
 	*x = CreateIndex{}
-	mi := &file_controller_proto_msgTypes[21]
+	mi := &file_controller_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1957,7 @@ func (x *CreateIndex) String() string {
 func (*CreateIndex) ProtoMessage() {}
 
 func (x *CreateIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[21]
+	mi := &file_controller_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1970,7 @@ func (x *CreateIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndex.ProtoReflect.Descriptor instead.
 func (*CreateIndex) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{21}
+	return file_controller_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreateIndex) GetTableId() uint32 {
@@ -1900,7 +1997,7 @@ type DropIndex struct {
 
 func (x *DropIndex) Reset() {
 	*x = DropIndex{}
-	mi := &file_controller_proto_msgTypes[22]
+	mi := &file_controller_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2009,7 @@ func (x *DropIndex) String() string {
 func (*DropIndex) ProtoMessage() {}
 
 func (x *DropIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[22]
+	mi := &file_controller_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2022,7 @@ func (x *DropIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndex.ProtoReflect.Descriptor instead.
 func (*DropIndex) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{22}
+	return file_controller_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DropIndex) GetTableId() uint32 {
@@ -1953,7 +2050,7 @@ type JobResponse struct {
 
 func (x *JobResponse) Reset() {
 	*x = JobResponse{}
-	mi := &file_controller_proto_msgTypes[23]
+	mi := &file_controller_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2062,7 @@ func (x *JobResponse) String() string {
 func (*JobResponse) ProtoMessage() {}
 
 func (x *JobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[23]
+	mi := &file_controller_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2075,7 @@ func (x *JobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResponse.ProtoReflect.Descriptor instead.
 func (*JobResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{23}
+	return file_controller_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *JobResponse) GetDone() bool {
@@ -2006,7 +2103,7 @@ type ChangePartitionsRequest struct {
 
 func (x *ChangePartitionsRequest) Reset() {
 	*x = ChangePartitionsRequest{}
-	mi := &file_controller_proto_msgTypes[24]
+	mi := &file_controller_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2115,7 @@ func (x *ChangePartitionsRequest) String() string {
 func (*ChangePartitionsRequest) ProtoMessage() {}
 
 func (x *ChangePartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[24]
+	mi := &file_controller_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2128,7 @@ func (x *ChangePartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ChangePartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{24}
+	return file_controller_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangePartitionsRequest) GetRequestId() uint64 {
@@ -2137,7 +2234,7 @@ type SplitHotValue struct {
 
 func (x *SplitHotValue) Reset() {
 	*x = SplitHotValue{}
-	mi := &file_controller_proto_msgTypes[25]
+	mi := &file_controller_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2246,7 @@ func (x *SplitHotValue) String() string {
 func (*SplitHotValue) ProtoMessage() {}
 
 func (x *SplitHotValue) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[25]
+	mi := &file_controller_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2259,7 @@ func (x *SplitHotValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHotValue.ProtoReflect.Descriptor instead.
 func (*SplitHotValue) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{25}
+	return file_controller_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SplitHotValue) GetPrefix() []byte {
@@ -2203,7 +2300,7 @@ type MergePartitions struct {
 
 func (x *MergePartitions) Reset() {
 	*x = MergePartitions{}
-	mi := &file_controller_proto_msgTypes[26]
+	mi := &file_controller_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2312,7 @@ func (x *MergePartitions) String() string {
 func (*MergePartitions) ProtoMessage() {}
 
 func (x *MergePartitions) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[26]
+	mi := &file_controller_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2325,7 @@ func (x *MergePartitions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergePartitions.ProtoReflect.Descriptor instead.
 func (*MergePartitions) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{26}
+	return file_controller_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MergePartitions) GetPartitionIds() []uint64 {
@@ -2250,7 +2347,7 @@ type MovePartitions struct {
 
 func (x *MovePartitions) Reset() {
 	*x = MovePartitions{}
-	mi := &file_controller_proto_msgTypes[27]
+	mi := &file_controller_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2359,7 @@ func (x *MovePartitions) String() string {
 func (*MovePartitions) ProtoMessage() {}
 
 func (x *MovePartitions) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[27]
+	mi := &file_controller_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2372,7 @@ func (x *MovePartitions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePartitions.ProtoReflect.Descriptor instead.
 func (*MovePartitions) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{27}
+	return file_controller_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MovePartitions) GetPartitionIds() []uint64 {
@@ -2303,7 +2400,7 @@ type ChangeStoreRequest struct {
 
 func (x *ChangeStoreRequest) Reset() {
 	*x = ChangeStoreRequest{}
-	mi := &file_controller_proto_msgTypes[28]
+	mi := &file_controller_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2412,7 @@ func (x *ChangeStoreRequest) String() string {
 func (*ChangeStoreRequest) ProtoMessage() {}
 
 func (x *ChangeStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[28]
+	mi := &file_controller_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2425,7 @@ func (x *ChangeStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeStoreRequest.ProtoReflect.Descriptor instead.
 func (*ChangeStoreRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{28}
+	return file_controller_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeStoreRequest) GetStore() string {
@@ -2363,7 +2460,7 @@ type ZoneStatus struct {
 
 func (x *ZoneStatus) Reset() {
 	*x = ZoneStatus{}
-	mi := &file_controller_proto_msgTypes[29]
+	mi := &file_controller_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2472,7 @@ func (x *ZoneStatus) String() string {
 func (*ZoneStatus) ProtoMessage() {}
 
 func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[29]
+	mi := &file_controller_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2485,7 @@ func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
 func (*ZoneStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{29}
+	return file_controller_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ZoneStatus) GetName() string {
@@ -2447,7 +2544,7 @@ type StopCheck struct {
 
 func (x *StopCheck) Reset() {
 	*x = StopCheck{}
-	mi := &file_controller_proto_msgTypes[30]
+	mi := &file_controller_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2556,7 @@ func (x *StopCheck) String() string {
 func (*StopCheck) ProtoMessage() {}
 
 func (x *StopCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[30]
+	mi := &file_controller_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2569,7 @@ func (x *StopCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopCheck.ProtoReflect.Descriptor instead.
 func (*StopCheck) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{30}
+	return file_controller_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StopCheck) GetStoreIds() []uint64 {
@@ -2531,7 +2628,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_controller_proto_msgTypes[31]
+	mi := &file_controller_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2640,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[31]
+	mi := &file_controller_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2653,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{31}
+	return file_controller_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StoreStatus) GetStoreId() uint64 {
@@ -2697,7 +2794,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_controller_proto_msgTypes[32]
+	mi := &file_controller_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2806,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[32]
+	mi := &file_controller_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2819,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{32}
+	return file_controller_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ControllerStatus) GetControllerId() uint64 {
@@ -2774,7 +2871,7 @@ type OperatorStatus struct {
 
 func (x *OperatorStatus) Reset() {
 	*x = OperatorStatus{}
-	mi := &file_controller_proto_msgTypes[33]
+	mi := &file_controller_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2883,7 @@ func (x *OperatorStatus) String() string {
 func (*OperatorStatus) ProtoMessage() {}
 
 func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[33]
+	mi := &file_controller_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2896,7 @@ func (x *OperatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorStatus.ProtoReflect.Descriptor instead.
 func (*OperatorStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{33}
+	return file_controller_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *OperatorStatus) GetOperatorId() uint64 {
@@ -2885,7 +2982,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_controller_proto_msgTypes[34]
+	mi := &file_controller_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +2994,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[34]
+	mi := &file_controller_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +3007,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{34}
+	return file_controller_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetStatusRequest) GetIsFresh() bool {
@@ -2976,7 +3073,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_controller_proto_msgTypes[35]
+	mi := &file_controller_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2988,7 +3085,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[35]
+	mi := &file_controller_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +3098,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{35}
+	return file_controller_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -3166,7 +3263,7 @@ type NodeLiveness struct {
 
 func (x *NodeLiveness) Reset() {
 	*x = NodeLiveness{}
-	mi := &file_controller_proto_msgTypes[36]
+	mi := &file_controller_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3275,7 @@ func (x *NodeLiveness) String() string {
 func (*NodeLiveness) ProtoMessage() {}
 
 func (x *NodeLiveness) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[36]
+	mi := &file_controller_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3288,7 @@ func (x *NodeLiveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeLiveness.ProtoReflect.Descriptor instead.
 func (*NodeLiveness) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{36}
+	return file_controller_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NodeLiveness) GetKind() string {
@@ -3235,7 +3332,7 @@ type UnavailablePartition struct {
 
 func (x *UnavailablePartition) Reset() {
 	*x = UnavailablePartition{}
-	mi := &file_controller_proto_msgTypes[37]
+	mi := &file_controller_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3344,7 @@ func (x *UnavailablePartition) String() string {
 func (*UnavailablePartition) ProtoMessage() {}
 
 func (x *UnavailablePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[37]
+	mi := &file_controller_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3357,7 @@ func (x *UnavailablePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailablePartition.ProtoReflect.Descriptor instead.
 func (*UnavailablePartition) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{37}
+	return file_controller_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *UnavailablePartition) GetPartitionId() uint64 {
@@ -3303,7 +3400,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_controller_proto_msgTypes[38]
+	mi := &file_controller_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3315,7 +3412,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[38]
+	mi := &file_controller_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3328,7 +3425,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{38}
+	return file_controller_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListPartitionsRequest) GetStart() []byte {
@@ -3366,7 +3463,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_controller_proto_msgTypes[39]
+	mi := &file_controller_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3475,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[39]
+	mi := &file_controller_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3488,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{39}
+	return file_controller_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -3431,7 +3528,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_controller_proto_msgTypes[40]
+	mi := &file_controller_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3540,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[40]
+	mi := &file_controller_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3553,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{40}
+	return file_controller_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListPartitionsResponse) GetPartitions() []*PartitionStatus {
@@ -3478,7 +3575,7 @@ type ListHotValuesRequest struct {
 
 func (x *ListHotValuesRequest) Reset() {
 	*x = ListHotValuesRequest{}
-	mi := &file_controller_proto_msgTypes[41]
+	mi := &file_controller_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3490,7 +3587,7 @@ func (x *ListHotValuesRequest) String() string {
 func (*ListHotValuesRequest) ProtoMessage() {}
 
 func (x *ListHotValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[41]
+	mi := &file_controller_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3503,7 +3600,7 @@ func (x *ListHotValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHotValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListHotValuesRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{41}
+	return file_controller_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListHotValuesRequest) GetGroupId() uint32 {
@@ -3545,7 +3642,7 @@ type HotValue struct {
 
 func (x *HotValue) Reset() {
 	*x = HotValue{}
-	mi := &file_controller_proto_msgTypes[42]
+	mi := &file_controller_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3654,7 @@ func (x *HotValue) String() string {
 func (*HotValue) ProtoMessage() {}
 
 func (x *HotValue) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[42]
+	mi := &file_controller_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3667,7 @@ func (x *HotValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotValue.ProtoReflect.Descriptor instead.
 func (*HotValue) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{42}
+	return file_controller_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HotValue) GetGroupId() uint32 {
@@ -3653,7 +3750,7 @@ type ListHotValuesResponse struct {
 
 func (x *ListHotValuesResponse) Reset() {
 	*x = ListHotValuesResponse{}
-	mi := &file_controller_proto_msgTypes[43]
+	mi := &file_controller_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3762,7 @@ func (x *ListHotValuesResponse) String() string {
 func (*ListHotValuesResponse) ProtoMessage() {}
 
 func (x *ListHotValuesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[43]
+	mi := &file_controller_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3775,7 @@ func (x *ListHotValuesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHotValuesResponse.ProtoReflect.Descriptor instead.
 func (*ListHotValuesResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{43}
+	return file_controller_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListHotValuesResponse) GetValues() []*HotValue {
@@ -3712,7 +3809,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_controller_proto_msgTypes[44]
+	mi := &file_controller_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3724,7 +3821,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[44]
+	mi := &file_controller_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3737,7 +3834,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{44}
+	return file_controller_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ClusterEvent) GetEventId() uint64 {
@@ -3826,7 +3923,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_controller_proto_msgTypes[45]
+	mi := &file_controller_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3838,7 +3935,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[45]
+	mi := &file_controller_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3851,7 +3948,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{45}
+	return file_controller_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListEventsRequest) GetAfterId() uint64 {
@@ -3891,7 +3988,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_controller_proto_msgTypes[46]
+	mi := &file_controller_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3903,7 +4000,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[46]
+	mi := &file_controller_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3916,7 +4013,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{46}
+	return file_controller_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListEventsResponse) GetEvents() []*ClusterEvent {
@@ -3944,7 +4041,7 @@ type ProbeControllerRequest struct {
 
 func (x *ProbeControllerRequest) Reset() {
 	*x = ProbeControllerRequest{}
-	mi := &file_controller_proto_msgTypes[47]
+	mi := &file_controller_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4053,7 @@ func (x *ProbeControllerRequest) String() string {
 func (*ProbeControllerRequest) ProtoMessage() {}
 
 func (x *ProbeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[47]
+	mi := &file_controller_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4066,7 @@ func (x *ProbeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ProbeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{47}
+	return file_controller_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ProbeControllerRequest) GetForgetAddresses() []string {
@@ -4025,7 +4122,7 @@ type ProbeControllerResponse struct {
 
 func (x *ProbeControllerResponse) Reset() {
 	*x = ProbeControllerResponse{}
-	mi := &file_controller_proto_msgTypes[48]
+	mi := &file_controller_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4037,7 +4134,7 @@ func (x *ProbeControllerResponse) String() string {
 func (*ProbeControllerResponse) ProtoMessage() {}
 
 func (x *ProbeControllerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[48]
+	mi := &file_controller_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4050,7 +4147,7 @@ func (x *ProbeControllerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeControllerResponse.ProtoReflect.Descriptor instead.
 func (*ProbeControllerResponse) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{48}
+	return file_controller_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ProbeControllerResponse) GetIdentity() *StoreIdentity {
@@ -4107,7 +4204,7 @@ type JoinControllerRequest struct {
 
 func (x *JoinControllerRequest) Reset() {
 	*x = JoinControllerRequest{}
-	mi := &file_controller_proto_msgTypes[49]
+	mi := &file_controller_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4119,7 +4216,7 @@ func (x *JoinControllerRequest) String() string {
 func (*JoinControllerRequest) ProtoMessage() {}
 
 func (x *JoinControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[49]
+	mi := &file_controller_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4132,7 +4229,7 @@ func (x *JoinControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinControllerRequest.ProtoReflect.Descriptor instead.
 func (*JoinControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{49}
+	return file_controller_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *JoinControllerRequest) GetIdentity() *StoreIdentity {
@@ -4151,7 +4248,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_controller_proto_msgTypes[50]
+	mi := &file_controller_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4163,7 +4260,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_proto_msgTypes[50]
+	mi := &file_controller_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4176,7 +4273,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_proto_rawDescGZIP(), []int{50}
+	return file_controller_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RemoveControllerRequest) GetAddress() string {
@@ -4271,7 +4368,7 @@ const file_controller_proto_rawDesc = "" +
 	"\x1dAllocateAutoIncrementResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12!\n" +
 	"\fblocks_start\x18\x02 \x01(\x04R\vblocksStart\x12#\n" +
-	"\rskipped_count\x18\x03 \x01(\x04R\fskippedCount\"\xf1\a\n" +
+	"\rskipped_count\x18\x03 \x01(\x04R\fskippedCount\"\xe6\b\n" +
 	"\x13ChangeSchemaRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12=\n" +
@@ -4296,8 +4393,14 @@ const file_controller_proto_rawDesc = "" +
 	"\x0fcheck_free_name\x18\x10 \x01(\v2\x15.hotsplit.RenameTableH\x00R\rcheckFreeName\x127\n" +
 	"\vdrop_tables\x18\x11 \x01(\v2\x14.hotsplit.DropTablesH\x00R\n" +
 	"dropTables\x12:\n" +
-	"\rexpected_name\x18\x1e \x01(\v2\x15.hotsplit.RenameTableR\fexpectedNameB\v\n" +
-	"\toperation\";\n" +
+	"\fchange_views\x18< \x01(\v2\x15.hotsplit.ChangeViewsH\x00R\vchangeViews\x12:\n" +
+	"\rexpected_name\x18\x1e \x01(\v2\x15.hotsplit.RenameTableR\fexpectedName\x127\n" +
+	"\x18skips_foreign_key_checks\x18= \x01(\bR\x15skipsForeignKeyChecksB\v\n" +
+	"\toperation\"\x84\x01\n" +
+	"\vChangeViews\x12/\n" +
+	"\adropped\x18\x01 \x03(\v2\x15.hotsplit.RenameTableR\adropped\x12\x1a\n" +
+	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12(\n" +
+	"\acreated\x18\x03 \x01(\v2\x0e.hotsplit.ViewR\acreated\";\n" +
 	"\n" +
 	"DropTables\x12-\n" +
 	"\x06tables\x18\x01 \x03(\v2\x15.hotsplit.RenameTableR\x06tables\"?\n" +
@@ -4309,11 +4412,12 @@ const file_controller_proto_rawDesc = "" +
 	"\n" +
 	"group_name\x18\x02 \x01(\tR\tgroupName\x12'\n" +
 	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x120\n" +
-	"\x14auto_increment_start\x18\x04 \x01(\x04R\x12autoIncrementStart\"a\n" +
+	"\x14auto_increment_start\x18\x04 \x01(\x04R\x12autoIncrementStart\"\xa2\x01\n" +
 	"\n" +
 	"AlterTable\x12%\n" +
 	"\x05table\x18\x01 \x01(\v2\x0f.hotsplit.TableR\x05table\x12,\n" +
-	"\x12min_auto_increment\x18\x02 \x01(\x04R\x10minAutoIncrement\"X\n" +
+	"\x12min_auto_increment\x18\x02 \x01(\x04R\x10minAutoIncrement\x12?\n" +
+	"\x1cskips_foreign_key_validation\x18< \x01(\bR\x19skipsForeignKeyValidation\"X\n" +
 	"\vRenameTable\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -4550,7 +4654,7 @@ func file_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_controller_proto_goTypes = []any{
 	(StoreState)(0),                       // 0: hotsplit.StoreState
 	(StoreAction)(0),                      // 1: hotsplit.StoreAction
@@ -4569,113 +4673,118 @@ var file_controller_proto_goTypes = []any{
 	(*AllocateAutoIncrementRequest)(nil),  // 14: hotsplit.AllocateAutoIncrementRequest
 	(*AllocateAutoIncrementResponse)(nil), // 15: hotsplit.AllocateAutoIncrementResponse
 	(*ChangeSchemaRequest)(nil),           // 16: hotsplit.ChangeSchemaRequest
-	(*DropTables)(nil),                    // 17: hotsplit.DropTables
-	(*RevokeBlocks)(nil),                  // 18: hotsplit.RevokeBlocks
-	(*CreateTable)(nil),                   // 19: hotsplit.CreateTable
-	(*AlterTable)(nil),                    // 20: hotsplit.AlterTable
-	(*RenameTable)(nil),                   // 21: hotsplit.RenameTable
-	(*AddColumn)(nil),                     // 22: hotsplit.AddColumn
-	(*CreateIndex)(nil),                   // 23: hotsplit.CreateIndex
-	(*DropIndex)(nil),                     // 24: hotsplit.DropIndex
-	(*JobResponse)(nil),                   // 25: hotsplit.JobResponse
-	(*ChangePartitionsRequest)(nil),       // 26: hotsplit.ChangePartitionsRequest
-	(*SplitHotValue)(nil),                 // 27: hotsplit.SplitHotValue
-	(*MergePartitions)(nil),               // 28: hotsplit.MergePartitions
-	(*MovePartitions)(nil),                // 29: hotsplit.MovePartitions
-	(*ChangeStoreRequest)(nil),            // 30: hotsplit.ChangeStoreRequest
-	(*ZoneStatus)(nil),                    // 31: hotsplit.ZoneStatus
-	(*StopCheck)(nil),                     // 32: hotsplit.StopCheck
-	(*StoreStatus)(nil),                   // 33: hotsplit.StoreStatus
-	(*ControllerStatus)(nil),              // 34: hotsplit.ControllerStatus
-	(*OperatorStatus)(nil),                // 35: hotsplit.OperatorStatus
-	(*GetStatusRequest)(nil),              // 36: hotsplit.GetStatusRequest
-	(*ClusterStatus)(nil),                 // 37: hotsplit.ClusterStatus
-	(*NodeLiveness)(nil),                  // 38: hotsplit.NodeLiveness
-	(*UnavailablePartition)(nil),          // 39: hotsplit.UnavailablePartition
-	(*ListPartitionsRequest)(nil),         // 40: hotsplit.ListPartitionsRequest
-	(*PartitionStatus)(nil),               // 41: hotsplit.PartitionStatus
-	(*ListPartitionsResponse)(nil),        // 42: hotsplit.ListPartitionsResponse
-	(*ListHotValuesRequest)(nil),          // 43: hotsplit.ListHotValuesRequest
-	(*HotValue)(nil),                      // 44: hotsplit.HotValue
-	(*ListHotValuesResponse)(nil),         // 45: hotsplit.ListHotValuesResponse
-	(*ClusterEvent)(nil),                  // 46: hotsplit.ClusterEvent
-	(*ListEventsRequest)(nil),             // 47: hotsplit.ListEventsRequest
-	(*ListEventsResponse)(nil),            // 48: hotsplit.ListEventsResponse
-	(*ProbeControllerRequest)(nil),        // 49: hotsplit.ProbeControllerRequest
-	(*ProbeControllerResponse)(nil),       // 50: hotsplit.ProbeControllerResponse
-	(*JoinControllerRequest)(nil),         // 51: hotsplit.JoinControllerRequest
-	(*RemoveControllerRequest)(nil),       // 52: hotsplit.RemoveControllerRequest
-	(*Route)(nil),                         // 53: hotsplit.Route
-	(*Replica)(nil),                       // 54: hotsplit.Replica
-	(*Catalog)(nil),                       // 55: hotsplit.Catalog
-	(*Database)(nil),                      // 56: hotsplit.Database
-	(*TableGroup)(nil),                    // 57: hotsplit.TableGroup
-	(*Table)(nil),                         // 58: hotsplit.Table
-	(*Column)(nil),                        // 59: hotsplit.Column
-	(*Index)(nil),                         // 60: hotsplit.Index
-	(*StoreStatistics)(nil),               // 61: hotsplit.StoreStatistics
-	(*CopyProgress)(nil),                  // 62: hotsplit.CopyProgress
-	(*FeedStatus)(nil),                    // 63: hotsplit.FeedStatus
-	(*PartitionLoad)(nil),                 // 64: hotsplit.PartitionLoad
-	(*NodeAddress)(nil),                   // 65: hotsplit.NodeAddress
-	(*StoreIdentity)(nil),                 // 66: hotsplit.StoreIdentity
+	(*ChangeViews)(nil),                   // 17: hotsplit.ChangeViews
+	(*DropTables)(nil),                    // 18: hotsplit.DropTables
+	(*RevokeBlocks)(nil),                  // 19: hotsplit.RevokeBlocks
+	(*CreateTable)(nil),                   // 20: hotsplit.CreateTable
+	(*AlterTable)(nil),                    // 21: hotsplit.AlterTable
+	(*RenameTable)(nil),                   // 22: hotsplit.RenameTable
+	(*AddColumn)(nil),                     // 23: hotsplit.AddColumn
+	(*CreateIndex)(nil),                   // 24: hotsplit.CreateIndex
+	(*DropIndex)(nil),                     // 25: hotsplit.DropIndex
+	(*JobResponse)(nil),                   // 26: hotsplit.JobResponse
+	(*ChangePartitionsRequest)(nil),       // 27: hotsplit.ChangePartitionsRequest
+	(*SplitHotValue)(nil),                 // 28: hotsplit.SplitHotValue
+	(*MergePartitions)(nil),               // 29: hotsplit.MergePartitions
+	(*MovePartitions)(nil),                // 30: hotsplit.MovePartitions
+	(*ChangeStoreRequest)(nil),            // 31: hotsplit.ChangeStoreRequest
+	(*ZoneStatus)(nil),                    // 32: hotsplit.ZoneStatus
+	(*StopCheck)(nil),                     // 33: hotsplit.StopCheck
+	(*StoreStatus)(nil),                   // 34: hotsplit.StoreStatus
+	(*ControllerStatus)(nil),              // 35: hotsplit.ControllerStatus
+	(*OperatorStatus)(nil),                // 36: hotsplit.OperatorStatus
+	(*GetStatusRequest)(nil),              // 37: hotsplit.GetStatusRequest
+	(*ClusterStatus)(nil),                 // 38: hotsplit.ClusterStatus
+	(*NodeLiveness)(nil),                  // 39: hotsplit.NodeLiveness
+	(*UnavailablePartition)(nil),          // 40: hotsplit.UnavailablePartition
+	(*ListPartitionsRequest)(nil),         // 41: hotsplit.ListPartitionsRequest
+	(*PartitionStatus)(nil),               // 42: hotsplit.PartitionStatus
+	(*ListPartitionsResponse)(nil),        // 43: hotsplit.ListPartitionsResponse
+	(*ListHotValuesRequest)(nil),          // 44: hotsplit.ListHotValuesRequest
+	(*HotValue)(nil),                      // 45: hotsplit.HotValue
+	(*ListHotValuesResponse)(nil),         // 46: hotsplit.ListHotValuesResponse
+	(*ClusterEvent)(nil),                  // 47: hotsplit.ClusterEvent
+	(*ListEventsRequest)(nil),             // 48: hotsplit.ListEventsRequest
+	(*ListEventsResponse)(nil),            // 49: hotsplit.ListEventsResponse
+	(*ProbeControllerRequest)(nil),        // 50: hotsplit.ProbeControllerRequest
+	(*ProbeControllerResponse)(nil),       // 51: hotsplit.ProbeControllerResponse
+	(*JoinControllerRequest)(nil),         // 52: hotsplit.JoinControllerRequest
+	(*RemoveControllerRequest)(nil),       // 53: hotsplit.RemoveControllerRequest
+	(*Route)(nil),                         // 54: hotsplit.Route
+	(*Replica)(nil),                       // 55: hotsplit.Replica
+	(*Catalog)(nil),                       // 56: hotsplit.Catalog
+	(*Database)(nil),                      // 57: hotsplit.Database
+	(*TableGroup)(nil),                    // 58: hotsplit.TableGroup
+	(*Table)(nil),                         // 59: hotsplit.Table
+	(*View)(nil),                          // 60: hotsplit.View
+	(*Column)(nil),                        // 61: hotsplit.Column
+	(*Index)(nil),                         // 62: hotsplit.Index
+	(*StoreStatistics)(nil),               // 63: hotsplit.StoreStatistics
+	(*CopyProgress)(nil),                  // 64: hotsplit.CopyProgress
+	(*FeedStatus)(nil),                    // 65: hotsplit.FeedStatus
+	(*PartitionLoad)(nil),                 // 66: hotsplit.PartitionLoad
+	(*NodeAddress)(nil),                   // 67: hotsplit.NodeAddress
+	(*StoreIdentity)(nil),                 // 68: hotsplit.StoreIdentity
 }
 var file_controller_proto_depIdxs = []int32{
-	53, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
+	54, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
 	7,  // 1: hotsplit.ListRoutesResponse.page:type_name -> hotsplit.RoutePage
-	54, // 2: hotsplit.RoutePage.stores:type_name -> hotsplit.Replica
-	55, // 3: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
-	55, // 4: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
-	53, // 5: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
-	56, // 6: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
-	57, // 7: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
-	19, // 8: hotsplit.ChangeSchemaRequest.create_table:type_name -> hotsplit.CreateTable
-	21, // 9: hotsplit.ChangeSchemaRequest.rename_table:type_name -> hotsplit.RenameTable
-	22, // 10: hotsplit.ChangeSchemaRequest.add_column:type_name -> hotsplit.AddColumn
-	23, // 11: hotsplit.ChangeSchemaRequest.create_index:type_name -> hotsplit.CreateIndex
-	24, // 12: hotsplit.ChangeSchemaRequest.drop_index:type_name -> hotsplit.DropIndex
-	58, // 13: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
-	18, // 14: hotsplit.ChangeSchemaRequest.revoke_blocks:type_name -> hotsplit.RevokeBlocks
-	20, // 15: hotsplit.ChangeSchemaRequest.alter_table:type_name -> hotsplit.AlterTable
-	21, // 16: hotsplit.ChangeSchemaRequest.check_free_name:type_name -> hotsplit.RenameTable
-	17, // 17: hotsplit.ChangeSchemaRequest.drop_tables:type_name -> hotsplit.DropTables
-	21, // 18: hotsplit.ChangeSchemaRequest.expected_name:type_name -> hotsplit.RenameTable
-	21, // 19: hotsplit.DropTables.tables:type_name -> hotsplit.RenameTable
-	58, // 20: hotsplit.CreateTable.table:type_name -> hotsplit.Table
-	58, // 21: hotsplit.AlterTable.table:type_name -> hotsplit.Table
-	59, // 22: hotsplit.AddColumn.column:type_name -> hotsplit.Column
-	60, // 23: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
-	27, // 24: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
-	28, // 25: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
-	29, // 26: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
-	1,  // 27: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
-	39, // 28: hotsplit.StopCheck.blocking_partitions:type_name -> hotsplit.UnavailablePartition
-	0,  // 29: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
-	61, // 30: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
-	62, // 31: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
-	4,  // 32: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
-	34, // 33: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
-	33, // 34: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
-	35, // 35: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
-	39, // 36: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
-	38, // 37: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
-	31, // 38: hotsplit.ClusterStatus.zones:type_name -> hotsplit.ZoneStatus
-	32, // 39: hotsplit.ClusterStatus.stop_check:type_name -> hotsplit.StopCheck
-	63, // 40: hotsplit.ClusterStatus.feed:type_name -> hotsplit.FeedStatus
-	53, // 41: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
-	64, // 42: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
-	41, // 43: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
-	44, // 44: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
-	46, // 45: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
-	65, // 46: hotsplit.ProbeControllerRequest.surveyed_stores:type_name -> hotsplit.NodeAddress
-	66, // 47: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
-	53, // 48: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
-	66, // 49: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	55, // 2: hotsplit.RoutePage.stores:type_name -> hotsplit.Replica
+	56, // 3: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
+	56, // 4: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
+	54, // 5: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
+	57, // 6: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
+	58, // 7: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
+	20, // 8: hotsplit.ChangeSchemaRequest.create_table:type_name -> hotsplit.CreateTable
+	22, // 9: hotsplit.ChangeSchemaRequest.rename_table:type_name -> hotsplit.RenameTable
+	23, // 10: hotsplit.ChangeSchemaRequest.add_column:type_name -> hotsplit.AddColumn
+	24, // 11: hotsplit.ChangeSchemaRequest.create_index:type_name -> hotsplit.CreateIndex
+	25, // 12: hotsplit.ChangeSchemaRequest.drop_index:type_name -> hotsplit.DropIndex
+	59, // 13: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
+	19, // 14: hotsplit.ChangeSchemaRequest.revoke_blocks:type_name -> hotsplit.RevokeBlocks
+	21, // 15: hotsplit.ChangeSchemaRequest.alter_table:type_name -> hotsplit.AlterTable
+	22, // 16: hotsplit.ChangeSchemaRequest.check_free_name:type_name -> hotsplit.RenameTable
+	18, // 17: hotsplit.ChangeSchemaRequest.drop_tables:type_name -> hotsplit.DropTables
+	17, // 18: hotsplit.ChangeSchemaRequest.change_views:type_name -> hotsplit.ChangeViews
+	22, // 19: hotsplit.ChangeSchemaRequest.expected_name:type_name -> hotsplit.RenameTable
+	22, // 20: hotsplit.ChangeViews.dropped:type_name -> hotsplit.RenameTable
+	60, // 21: hotsplit.ChangeViews.created:type_name -> hotsplit.View
+	22, // 22: hotsplit.DropTables.tables:type_name -> hotsplit.RenameTable
+	59, // 23: hotsplit.CreateTable.table:type_name -> hotsplit.Table
+	59, // 24: hotsplit.AlterTable.table:type_name -> hotsplit.Table
+	61, // 25: hotsplit.AddColumn.column:type_name -> hotsplit.Column
+	62, // 26: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
+	28, // 27: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
+	29, // 28: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
+	30, // 29: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
+	1,  // 30: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
+	40, // 31: hotsplit.StopCheck.blocking_partitions:type_name -> hotsplit.UnavailablePartition
+	0,  // 32: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
+	63, // 33: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
+	64, // 34: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
+	4,  // 35: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
+	35, // 36: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
+	34, // 37: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
+	36, // 38: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
+	40, // 39: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
+	39, // 40: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
+	32, // 41: hotsplit.ClusterStatus.zones:type_name -> hotsplit.ZoneStatus
+	33, // 42: hotsplit.ClusterStatus.stop_check:type_name -> hotsplit.StopCheck
+	65, // 43: hotsplit.ClusterStatus.feed:type_name -> hotsplit.FeedStatus
+	54, // 44: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
+	66, // 45: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
+	42, // 46: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
+	45, // 47: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
+	47, // 48: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
+	67, // 49: hotsplit.ProbeControllerRequest.surveyed_stores:type_name -> hotsplit.NodeAddress
+	68, // 50: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
+	54, // 51: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
+	68, // 52: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_controller_proto_init() }
@@ -4707,9 +4816,10 @@ func file_controller_proto_init() {
 		(*ChangeSchemaRequest_AlterTable)(nil),
 		(*ChangeSchemaRequest_CheckFreeName)(nil),
 		(*ChangeSchemaRequest_DropTables)(nil),
+		(*ChangeSchemaRequest_ChangeViews)(nil),
 	}
-	file_controller_proto_msgTypes[20].OneofWrappers = []any{}
-	file_controller_proto_msgTypes[24].OneofWrappers = []any{
+	file_controller_proto_msgTypes[21].OneofWrappers = []any{}
+	file_controller_proto_msgTypes[25].OneofWrappers = []any{
 		(*ChangePartitionsRequest_SplitHotValue)(nil),
 		(*ChangePartitionsRequest_SplitPartitionId)(nil),
 		(*ChangePartitionsRequest_MergePartitions)(nil),
@@ -4721,7 +4831,7 @@ func file_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_proto_rawDesc), len(file_controller_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
