@@ -24,6 +24,8 @@ var (
 	requestRate   = flag.Int("rate", 1000, "requests per second in the sale")
 	moveCount     = flag.Int("moves", 0, "random moves before the idle measurement, which give the stores more peers")
 	cutDuration   = flag.Duration("cut", time.Minute, "how long all nodes are cut from the controllers")
+	host          = flag.String("host", "", "loopback address of all nodes (default 127.0.0.1)")
+	storeMemory   = flag.Int64("store-memory", 0, "--memory of each store in bytes (default: that of all process tests)")
 	basePort      = flag.Int("base-port", 0, "as for hotsplit cluster start")
 	sqlPort       = flag.Int("sql-port", 0, "as for hotsplit cluster start")
 	dataDirectory = flag.String("directory", "", "new directory that keeps the data and logs (default: a temporary one)")
@@ -51,14 +53,14 @@ func TestDeployment(t *testing.T) {
 	if os.Getenv("HOTSPLIT_FULL_SIZE") == "" {
 		t.Skip("takes minutes; set HOTSPLIT_FULL_SIZE=1")
 	}
-	isCrowded := *routerCount > 100
+	isCrowded := *routerCount+*storeCount > 100
 	if isCrowded {
 		t.Setenv("GOMAXPROCS", "2") // Keeps all threads within the default kernel.pid_max of 32,768.
 	}
 	d := &deployment{proxy: newControllerProxy(t)}
 	d.Cluster = clustertest.Start(t, cluster.Options{
 		Directory: *dataDirectory, StoreCount: *storeCount, RouterCount: *routerCount + steadyRouterCount, ZoneCount: zoneCount,
-		BasePort: *basePort, SQLPort: *sqlPort,
+		Host: *host, StoreMemoryBytes: *storeMemory, BasePort: *basePort, SQLPort: *sqlPort,
 		Advertise: d.proxy.advertiseAddress, ExtraArguments: map[cluster.Role][]string{cluster.RoleRouter: {"--log-level", "debug"}},
 	})
 	d.routers, d.steadyRouters = d.Routers[:*routerCount], d.Routers[*routerCount:]
@@ -75,16 +77,15 @@ func TestDeployment(t *testing.T) {
 	d.measurePhase(t, "restart all routers", func() { d.Restart(d.Routers...) })
 	t.Run("idle", d.measureIdleCost)
 	t.Run("map", d.measureMapChanges)
+	t.Run("barrier", d.measureBarriers)
+	t.Run("lists", d.measureLists)
 	t.Run("sale", d.runSale)
+	t.Run("statements", d.measureStatementSummaries)
+	t.Run("zone", d.loseZone)
 	t.Run("restart", d.restartRoutersUnderLoad)
 	t.Run("outage", d.restartRoutersDuringOutage)
-	t.Run("check", func(t *testing.T) {
-		d.measurePhase(t, "hotsplit check", func() {
-			output, err := clustertest.RunCommand(t, "check", "--dir", d.Directory)
-			require.NoError(t, err, output)
-			t.Log(output)
-		})
-	})
+	t.Run("check", func(t *testing.T) { t.Log(d.runCommand(t, "check")) })
+	t.Run("feed", d.measureFeed)
 }
 
 func (d *deployment) queryRecords(t *testing.T, statement string) []map[string]string {

@@ -19,7 +19,7 @@ import (
 )
 
 // maxLoadCount is the number of shards: each load has order ids of its own.
-const maxLoadCount = 4
+const maxLoadCount = 16
 
 // load is one run of the benchmark against some of the routers.
 type load struct {

@@ -21,35 +21,52 @@ func lowerPriority(t *testing.T, nodes []*cluster.Node, niceValue int) {
 	}
 }
 
-// readUsage returns zero for a process that has ended.
-func readUsage(pid int) (cpuSeconds float64, residentBytes int) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0, 0
-	}
-	statistics, _ := process.Stat()
-	return statistics.CPUTime(), statistics.ResidentMemory()
+// usage omits the memory of the executable, which all nodes share.
+type usage struct {
+	cpuSeconds                                   float64
+	anonymousBytes, descriptorCount, threadCount int
 }
 
-// measurePhase logs the duration of run, and the CPU time and memory of each role.
+// readUsage returns zero for a process that has ended.
+func readUsage(pid int) usage {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return usage{}
+	}
+	statistics, _ := process.Stat()
+	status, _ := process.NewStatus()
+	descriptorCount, _ := process.FileDescriptorsLen()
+	return usage{statistics.CPUTime(), int(status.RssAnon), descriptorCount, statistics.NumThreads}
+}
+
+// measurePhase logs the duration of run, and the CPU time, memory and file descriptors of each role.
 // It omits the processes that end meanwhile.
 func (d *deployment) measurePhase(t *testing.T, name string, run func()) {
 	initialCPUSeconds := map[int]float64{}
 	for _, node := range d.ListNodes() {
-		initialCPUSeconds[node.GetPID()], _ = readUsage(node.GetPID())
+		initialCPUSeconds[node.GetPID()] = readUsage(node.GetPID()).cpuSeconds
 	}
 	startTime := time.Now()
 	run()
 	elapsed := time.Since(startTime)
 	text := fmt.Sprintf("%s: %v", name, elapsed.Round(time.Millisecond))
-	for _, nodes := range [][]*cluster.Node{d.Controllers, d.Stores, d.Routers} {
-		coreCount, totalBytes := 0.0, 0
-		for _, node := range nodes {
-			cpuSeconds, residentBytes := readUsage(node.GetPID())
-			coreCount += max(0, cpuSeconds-initialCPUSeconds[node.GetPID()]) / elapsed.Seconds()
-			totalBytes += residentBytes
+	for _, nodes := range [][]*cluster.Node{d.Controllers, d.Stores, d.Routers, d.Collectors} {
+		if len(nodes) == 0 {
+			continue
 		}
-		text += fmt.Sprintf("; %ss %.2f cores (each %.2f%%, %d MiB)", nodes[0].Role, coreCount, 100*coreCount/float64(len(nodes)), totalBytes/len(nodes)>>20)
+		var total, highest usage
+		for _, node := range nodes {
+			current := readUsage(node.GetPID())
+			current.cpuSeconds = max(0, current.cpuSeconds-initialCPUSeconds[node.GetPID()])
+			total = usage{total.cpuSeconds + current.cpuSeconds, total.anonymousBytes + current.anonymousBytes,
+				total.descriptorCount + current.descriptorCount, total.threadCount + current.threadCount}
+			highest = usage{cpuSeconds: max(highest.cpuSeconds, current.cpuSeconds), anonymousBytes: max(highest.anonymousBytes, current.anonymousBytes),
+				descriptorCount: max(highest.descriptorCount, current.descriptorCount)}
+		}
+		coreCount := total.cpuSeconds / elapsed.Seconds()
+		text += fmt.Sprintf("\n%ss: %.2f cores, %d threads; mean and highest: %.2f%% and %.1f%% of a core, %d and %d MiB, %d and %d descriptors",
+			nodes[0].Role, coreCount, total.threadCount, 100*coreCount/float64(len(nodes)), 100*highest.cpuSeconds/elapsed.Seconds(),
+			total.anonymousBytes/len(nodes)>>20, highest.anonymousBytes>>20, total.descriptorCount/len(nodes), highest.descriptorCount)
 	}
 	t.Log(text)
 }

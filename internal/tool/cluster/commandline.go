@@ -73,11 +73,11 @@ func (c *Cluster) defineStore(index int) (*Node, error) {
 
 func (c *Cluster) newNode(role Role, index, port, httpPort int) (*Node, error) {
 	name := fmt.Sprintf("%s-%d", role, index)
-	node := &Node{cluster: c, listenAddress: formatLoopbackAddress(port), NodeInfo: NodeInfo{
+	node := &Node{cluster: c, listenAddress: c.formatAddress(port), NodeInfo: NodeInfo{
 		Name:        name,
 		Role:        role,
-		Address:     formatLoopbackAddress(port),
-		HTTPAddress: formatLoopbackAddress(httpPort),
+		Address:     c.formatAddress(port),
+		HTTPAddress: c.formatAddress(httpPort),
 		LogPath:     filepath.Join(c.Directory, "logs", name+".log"),
 	}}
 	for _, address := range []string{node.Address, node.HTTPAddress} {

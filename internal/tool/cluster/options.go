@@ -29,6 +29,8 @@ type Options struct {
 	ReplicationFactor int // Default 3.
 	ZoneCount         int // Default 1.
 
+	// Host is the loopback address of all nodes. Default 127.0.0.1.
+	Host string
 	// SQLPort and BasePort start two port ranges. Zero selects a free range.
 	SQLPort  int
 	BasePort int

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -50,8 +51,8 @@ func readEphemeralPorts() (first, last int) {
 	return first, last
 }
 
-func formatLoopbackAddress(port int) string {
-	return net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
+func (c *Cluster) formatAddress(port int) string {
+	return net.JoinHostPort(cmp.Or(c.options.Host, "127.0.0.1"), strconv.Itoa(port))
 }
 
 func (c *Cluster) assignPorts() error {
@@ -95,12 +96,12 @@ func (c *Cluster) reservePorts(portCount int) (int, error) {
 }
 
 func (c *Cluster) reserveRange(start, portCount int) bool {
-	reservation, err := net.Listen("tcp", formatLoopbackAddress(start))
+	reservation, err := net.Listen("tcp", c.formatAddress(start))
 	if err != nil {
 		return false
 	}
 	for port := start + 1; port <= start+portCount; port++ {
-		if checkAddressFree(formatLoopbackAddress(port)) != nil {
+		if checkAddressFree(c.formatAddress(port)) != nil {
 			reservation.Close()
 			return false
 		}

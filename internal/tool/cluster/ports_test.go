@@ -22,7 +22,7 @@ func TestCheckedAddressStaysFreeWhileProcessesStart(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux can shut down a listener")
 	}
-	address, finished := formatLoopbackAddress(reserveTestPorts(t, 1)), make(chan error, 1)
+	address, finished := new(Cluster).formatAddress(reserveTestPorts(t, 1)), make(chan error, 1)
 	go func() {
 		var err error
 		for count := 0; count < 100 && err == nil; count++ {

@@ -35,6 +35,7 @@ const (
 	readyTimeout       = 2 * time.Minute
 	defaultStoreMemory = 256 << 20
 	logTailLineCount   = 30
+	maxLoggedNodeCount = 40
 )
 
 // Cluster is a running cluster that reports errors to its test.
@@ -139,7 +140,8 @@ func Start(t testing.TB, options cluster.Options) *Cluster {
 	t.Cleanup(func() {
 		started.Kill()
 		if t.Failed() {
-			for _, node := range started.ListNodes() {
+			nodes := started.ListNodes()
+			for _, node := range nodes[:min(len(nodes), maxLoggedNodeCount)] {
 				t.Logf("end of the log of %s:\n%s", node.Name, node.ReadLogTail(logTailLineCount))
 			}
 		}
