@@ -297,8 +297,13 @@ type ClusterSettings struct {
 	ArchiveLocation string `protobuf:"bytes,120,opt,name=archive_location,json=archiveLocation,proto3" json:"archive_location,omitempty"`
 	// Zero means the default.
 	ArchiveRetentionNanoseconds int64 `protobuf:"varint,121,opt,name=archive_retention_nanoseconds,json=archiveRetentionNanoseconds,proto3" json:"archive_retention_nanoseconds,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// Gives each partition of replication factor 3 two voters without rows, so that it serves unattended after a power
+	// loss from which one store does not return. It is off by default, because two old disks beside a missing store then
+	// lose writes where three voters wait. Set it on five or more stores whose disks are never restored together from
+	// snapshots; see journal/log-only-voters.md.
+	LogVoterMode  LogVoterMode `protobuf:"varint,140,opt,name=log_voter_mode,json=logVoterMode,proto3,enum=hotsplit.LogVoterMode" json:"log_voter_mode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -392,6 +397,13 @@ func (x *ClusterSettings) GetArchiveRetentionNanoseconds() int64 {
 		return x.ArchiveRetentionNanoseconds
 	}
 	return 0
+}
+
+func (x *ClusterSettings) GetLogVoterMode() LogVoterMode {
+	if x != nil {
+		return x.LogVoterMode
+	}
+	return LogVoterMode_LOG_VOTER_NONE
 }
 
 // ListRoutesRequest returns the routes that overlap [start, end), in key order.
@@ -4297,7 +4309,7 @@ const file_controller_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x05 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x06 \x01(\tR\ferrorMessage\"\x0f\n" +
-	"\rControllerAck\"\xa5\x04\n" +
+	"\rControllerAck\"\xe4\x04\n" +
 	"\x0fClusterSettings\x12-\n" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\x12.\n" +
 	"\x13max_partition_bytes\x18\x02 \x01(\x04R\x11maxPartitionBytes\x12.\n" +
@@ -4308,7 +4320,8 @@ const file_controller_proto_rawDesc = "" +
 	"\x1dzone_dead_timeout_nanoseconds\x18\x14 \x01(\x03R\x1azoneDeadTimeoutNanoseconds\x12B\n" +
 	"\x1dhistory_retention_nanoseconds\x18\x1e \x01(\x03R\x1bhistoryRetentionNanoseconds\x12)\n" +
 	"\x10archive_location\x18x \x01(\tR\x0farchiveLocation\x12B\n" +
-	"\x1darchive_retention_nanoseconds\x18y \x01(\x03R\x1barchiveRetentionNanosecondsB\x15\n" +
+	"\x1darchive_retention_nanoseconds\x18y \x01(\x03R\x1barchiveRetentionNanoseconds\x12=\n" +
+	"\x0elog_voter_mode\x18\x8c\x01 \x01(\x0e2\x16.hotsplit.LogVoterModeR\flogVoterModeB\x15\n" +
 	"\x13_spread_value_bytes\"k\n" +
 	"\x11ListRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -4710,81 +4723,83 @@ var file_controller_proto_goTypes = []any{
 	(*ProbeControllerResponse)(nil),       // 51: hotsplit.ProbeControllerResponse
 	(*JoinControllerRequest)(nil),         // 52: hotsplit.JoinControllerRequest
 	(*RemoveControllerRequest)(nil),       // 53: hotsplit.RemoveControllerRequest
-	(*Route)(nil),                         // 54: hotsplit.Route
-	(*Replica)(nil),                       // 55: hotsplit.Replica
-	(*Catalog)(nil),                       // 56: hotsplit.Catalog
-	(*Database)(nil),                      // 57: hotsplit.Database
-	(*TableGroup)(nil),                    // 58: hotsplit.TableGroup
-	(*Table)(nil),                         // 59: hotsplit.Table
-	(*View)(nil),                          // 60: hotsplit.View
-	(*Column)(nil),                        // 61: hotsplit.Column
-	(*Index)(nil),                         // 62: hotsplit.Index
-	(*StoreStatistics)(nil),               // 63: hotsplit.StoreStatistics
-	(*CopyProgress)(nil),                  // 64: hotsplit.CopyProgress
-	(*FeedStatus)(nil),                    // 65: hotsplit.FeedStatus
-	(*PartitionLoad)(nil),                 // 66: hotsplit.PartitionLoad
-	(*NodeAddress)(nil),                   // 67: hotsplit.NodeAddress
-	(*StoreIdentity)(nil),                 // 68: hotsplit.StoreIdentity
+	(LogVoterMode)(0),                     // 54: hotsplit.LogVoterMode
+	(*Route)(nil),                         // 55: hotsplit.Route
+	(*Replica)(nil),                       // 56: hotsplit.Replica
+	(*Catalog)(nil),                       // 57: hotsplit.Catalog
+	(*Database)(nil),                      // 58: hotsplit.Database
+	(*TableGroup)(nil),                    // 59: hotsplit.TableGroup
+	(*Table)(nil),                         // 60: hotsplit.Table
+	(*View)(nil),                          // 61: hotsplit.View
+	(*Column)(nil),                        // 62: hotsplit.Column
+	(*Index)(nil),                         // 63: hotsplit.Index
+	(*StoreStatistics)(nil),               // 64: hotsplit.StoreStatistics
+	(*CopyProgress)(nil),                  // 65: hotsplit.CopyProgress
+	(*FeedStatus)(nil),                    // 66: hotsplit.FeedStatus
+	(*PartitionLoad)(nil),                 // 67: hotsplit.PartitionLoad
+	(*NodeAddress)(nil),                   // 68: hotsplit.NodeAddress
+	(*StoreIdentity)(nil),                 // 69: hotsplit.StoreIdentity
 }
 var file_controller_proto_depIdxs = []int32{
-	54, // 0: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
-	7,  // 1: hotsplit.ListRoutesResponse.page:type_name -> hotsplit.RoutePage
-	55, // 2: hotsplit.RoutePage.stores:type_name -> hotsplit.Replica
-	56, // 3: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
-	56, // 4: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
-	54, // 5: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
-	57, // 6: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
-	58, // 7: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
-	20, // 8: hotsplit.ChangeSchemaRequest.create_table:type_name -> hotsplit.CreateTable
-	22, // 9: hotsplit.ChangeSchemaRequest.rename_table:type_name -> hotsplit.RenameTable
-	23, // 10: hotsplit.ChangeSchemaRequest.add_column:type_name -> hotsplit.AddColumn
-	24, // 11: hotsplit.ChangeSchemaRequest.create_index:type_name -> hotsplit.CreateIndex
-	25, // 12: hotsplit.ChangeSchemaRequest.drop_index:type_name -> hotsplit.DropIndex
-	59, // 13: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
-	19, // 14: hotsplit.ChangeSchemaRequest.revoke_blocks:type_name -> hotsplit.RevokeBlocks
-	21, // 15: hotsplit.ChangeSchemaRequest.alter_table:type_name -> hotsplit.AlterTable
-	22, // 16: hotsplit.ChangeSchemaRequest.check_free_name:type_name -> hotsplit.RenameTable
-	18, // 17: hotsplit.ChangeSchemaRequest.drop_tables:type_name -> hotsplit.DropTables
-	17, // 18: hotsplit.ChangeSchemaRequest.change_views:type_name -> hotsplit.ChangeViews
-	22, // 19: hotsplit.ChangeSchemaRequest.expected_name:type_name -> hotsplit.RenameTable
-	22, // 20: hotsplit.ChangeViews.dropped:type_name -> hotsplit.RenameTable
-	60, // 21: hotsplit.ChangeViews.created:type_name -> hotsplit.View
-	22, // 22: hotsplit.DropTables.tables:type_name -> hotsplit.RenameTable
-	59, // 23: hotsplit.CreateTable.table:type_name -> hotsplit.Table
-	59, // 24: hotsplit.AlterTable.table:type_name -> hotsplit.Table
-	61, // 25: hotsplit.AddColumn.column:type_name -> hotsplit.Column
-	62, // 26: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
-	28, // 27: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
-	29, // 28: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
-	30, // 29: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
-	1,  // 30: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
-	40, // 31: hotsplit.StopCheck.blocking_partitions:type_name -> hotsplit.UnavailablePartition
-	0,  // 32: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
-	63, // 33: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
-	64, // 34: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
-	4,  // 35: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
-	35, // 36: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
-	34, // 37: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
-	36, // 38: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
-	40, // 39: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
-	39, // 40: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
-	32, // 41: hotsplit.ClusterStatus.zones:type_name -> hotsplit.ZoneStatus
-	33, // 42: hotsplit.ClusterStatus.stop_check:type_name -> hotsplit.StopCheck
-	65, // 43: hotsplit.ClusterStatus.feed:type_name -> hotsplit.FeedStatus
-	54, // 44: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
-	66, // 45: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
-	42, // 46: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
-	45, // 47: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
-	47, // 48: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
-	67, // 49: hotsplit.ProbeControllerRequest.surveyed_stores:type_name -> hotsplit.NodeAddress
-	68, // 50: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
-	54, // 51: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
-	68, // 52: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	54, // 0: hotsplit.ClusterSettings.log_voter_mode:type_name -> hotsplit.LogVoterMode
+	55, // 1: hotsplit.ListRoutesResponse.routes:type_name -> hotsplit.Route
+	7,  // 2: hotsplit.ListRoutesResponse.page:type_name -> hotsplit.RoutePage
+	56, // 3: hotsplit.RoutePage.stores:type_name -> hotsplit.Replica
+	57, // 4: hotsplit.GetCatalogResponse.catalog:type_name -> hotsplit.Catalog
+	57, // 5: hotsplit.WatchResponse.catalog:type_name -> hotsplit.Catalog
+	55, // 6: hotsplit.WatchResponse.routes:type_name -> hotsplit.Route
+	58, // 7: hotsplit.ChangeSchemaRequest.create_database:type_name -> hotsplit.Database
+	59, // 8: hotsplit.ChangeSchemaRequest.create_table_group:type_name -> hotsplit.TableGroup
+	20, // 9: hotsplit.ChangeSchemaRequest.create_table:type_name -> hotsplit.CreateTable
+	22, // 10: hotsplit.ChangeSchemaRequest.rename_table:type_name -> hotsplit.RenameTable
+	23, // 11: hotsplit.ChangeSchemaRequest.add_column:type_name -> hotsplit.AddColumn
+	24, // 12: hotsplit.ChangeSchemaRequest.create_index:type_name -> hotsplit.CreateIndex
+	25, // 13: hotsplit.ChangeSchemaRequest.drop_index:type_name -> hotsplit.DropIndex
+	60, // 14: hotsplit.ChangeSchemaRequest.update_table:type_name -> hotsplit.Table
+	19, // 15: hotsplit.ChangeSchemaRequest.revoke_blocks:type_name -> hotsplit.RevokeBlocks
+	21, // 16: hotsplit.ChangeSchemaRequest.alter_table:type_name -> hotsplit.AlterTable
+	22, // 17: hotsplit.ChangeSchemaRequest.check_free_name:type_name -> hotsplit.RenameTable
+	18, // 18: hotsplit.ChangeSchemaRequest.drop_tables:type_name -> hotsplit.DropTables
+	17, // 19: hotsplit.ChangeSchemaRequest.change_views:type_name -> hotsplit.ChangeViews
+	22, // 20: hotsplit.ChangeSchemaRequest.expected_name:type_name -> hotsplit.RenameTable
+	22, // 21: hotsplit.ChangeViews.dropped:type_name -> hotsplit.RenameTable
+	61, // 22: hotsplit.ChangeViews.created:type_name -> hotsplit.View
+	22, // 23: hotsplit.DropTables.tables:type_name -> hotsplit.RenameTable
+	60, // 24: hotsplit.CreateTable.table:type_name -> hotsplit.Table
+	60, // 25: hotsplit.AlterTable.table:type_name -> hotsplit.Table
+	62, // 26: hotsplit.AddColumn.column:type_name -> hotsplit.Column
+	63, // 27: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
+	28, // 28: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
+	29, // 29: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
+	30, // 30: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
+	1,  // 31: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
+	40, // 32: hotsplit.StopCheck.blocking_partitions:type_name -> hotsplit.UnavailablePartition
+	0,  // 33: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
+	64, // 34: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
+	65, // 35: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
+	4,  // 36: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
+	35, // 37: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
+	34, // 38: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
+	36, // 39: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
+	40, // 40: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
+	39, // 41: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
+	32, // 42: hotsplit.ClusterStatus.zones:type_name -> hotsplit.ZoneStatus
+	33, // 43: hotsplit.ClusterStatus.stop_check:type_name -> hotsplit.StopCheck
+	66, // 44: hotsplit.ClusterStatus.feed:type_name -> hotsplit.FeedStatus
+	55, // 45: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
+	67, // 46: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
+	42, // 47: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
+	45, // 48: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
+	47, // 49: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
+	68, // 50: hotsplit.ProbeControllerRequest.surveyed_stores:type_name -> hotsplit.NodeAddress
+	69, // 51: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
+	55, // 52: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
+	69, // 53: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_controller_proto_init() }

@@ -158,6 +158,13 @@ func (m *ClusterSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LogVoterMode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogVoterMode))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ArchiveRetentionNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveRetentionNanoseconds))
 		i--
@@ -4059,6 +4066,9 @@ func (m *ClusterSettings) SizeVT() (n int) {
 	if m.ArchiveRetentionNanoseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveRetentionNanoseconds))
 	}
+	if m.LogVoterMode != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogVoterMode))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6118,6 +6128,25 @@ func (m *ClusterSettings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ArchiveRetentionNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogVoterMode", wireType)
+			}
+			m.LogVoterMode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogVoterMode |= LogVoterMode(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -408,7 +408,10 @@ type OperatorRecord struct {
 	Right                *Descriptor            `protobuf:"bytes,13,opt,name=right,proto3" json:"right,omitempty"`
 	StartUnixNanoseconds int64                  `protobuf:"varint,14,opt,name=start_unix_nanoseconds,json=startUnixNanoseconds,proto3" json:"start_unix_nanoseconds,omitempty"`
 	// The children of a split at split_keys have consecutive ids from this one.
-	FirstChildId  uint64 `protobuf:"varint,15,opt,name=first_child_id,json=firstChildId,proto3" json:"first_child_id,omitempty"`
+	FirstChildId uint64 `protobuf:"varint,15,opt,name=first_child_id,json=firstChildId,proto3" json:"first_child_id,omitempty"`
+	// The stores of the target's log-only voters. voters and learners have rows.
+	LogVoters     []uint64     `protobuf:"varint,40,rep,packed,name=log_voters,json=logVoters,proto3" json:"log_voters,omitempty"`
+	LogVoterMode  LogVoterMode `protobuf:"varint,41,opt,name=log_voter_mode,json=logVoterMode,proto3,enum=hotsplit.LogVoterMode" json:"log_voter_mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +549,20 @@ func (x *OperatorRecord) GetFirstChildId() uint64 {
 		return x.FirstChildId
 	}
 	return 0
+}
+
+func (x *OperatorRecord) GetLogVoters() []uint64 {
+	if x != nil {
+		return x.LogVoters
+	}
+	return nil
+}
+
+func (x *OperatorRecord) GetLogVoterMode() LogVoterMode {
+	if x != nil {
+		return x.LogVoterMode
+	}
+	return LogVoterMode_LOG_VOTER_NONE
 }
 
 // JobRecord is a schema or partition change. Each of its steps can be
@@ -997,7 +1014,7 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\fblocks_start\x18\x03 \x01(\x04R\vblocksStart\x12#\n" +
 	"\rskipped_count\x18\x04 \x01(\x04R\fskippedCount\x12&\n" +
 	"\x0fis_in_partition\x18\n" +
-	" \x01(\bR\risInPartition\"\x96\x04\n" +
+	" \x01(\bR\risInPartition\"\xf3\x04\n" +
 	"\x0eOperatorRecord\x12\x1f\n" +
 	"\voperator_id\x18\x01 \x01(\x04R\n" +
 	"operatorId\x12\x12\n" +
@@ -1017,7 +1034,10 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\x0fleader_store_id\x18\f \x01(\x04R\rleaderStoreId\x12*\n" +
 	"\x05right\x18\r \x01(\v2\x14.hotsplit.DescriptorR\x05right\x124\n" +
 	"\x16start_unix_nanoseconds\x18\x0e \x01(\x03R\x14startUnixNanoseconds\x12$\n" +
-	"\x0efirst_child_id\x18\x0f \x01(\x04R\ffirstChildIdJ\x04\b\x10\x10\x11\"\xd9\b\n" +
+	"\x0efirst_child_id\x18\x0f \x01(\x04R\ffirstChildId\x12\x1d\n" +
+	"\n" +
+	"log_voters\x18( \x03(\x04R\tlogVoters\x12<\n" +
+	"\x0elog_voter_mode\x18) \x01(\x0e2\x16.hotsplit.LogVoterModeR\flogVoterModeJ\x04\b\x10\x10\x11\"\xd9\b\n" +
 	"\tJobRecord\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x15\n" +
@@ -1089,30 +1109,32 @@ var file_controllerstate_proto_goTypes = []any{
 	(*StoreDowntime)(nil),       // 7: hotsplit.StoreDowntime
 	(*ClusterSettings)(nil),     // 8: hotsplit.ClusterSettings
 	(*Descriptor)(nil),          // 9: hotsplit.Descriptor
-	(*Table)(nil),               // 10: hotsplit.Table
-	(*KeySpan)(nil),             // 11: hotsplit.KeySpan
-	(*ChangeSchemaRequest)(nil), // 12: hotsplit.ChangeSchemaRequest
-	(*RenameTable)(nil),         // 13: hotsplit.RenameTable
-	(*AlterTable)(nil),          // 14: hotsplit.AlterTable
+	(LogVoterMode)(0),           // 10: hotsplit.LogVoterMode
+	(*Table)(nil),               // 11: hotsplit.Table
+	(*KeySpan)(nil),             // 12: hotsplit.KeySpan
+	(*ChangeSchemaRequest)(nil), // 13: hotsplit.ChangeSchemaRequest
+	(*RenameTable)(nil),         // 14: hotsplit.RenameTable
+	(*AlterTable)(nil),          // 15: hotsplit.AlterTable
 }
 var file_controllerstate_proto_depIdxs = []int32{
 	8,  // 0: hotsplit.ClusterRecord.settings:type_name -> hotsplit.ClusterSettings
 	9,  // 1: hotsplit.OperatorRecord.partition:type_name -> hotsplit.Descriptor
 	9,  // 2: hotsplit.OperatorRecord.right:type_name -> hotsplit.Descriptor
-	10, // 3: hotsplit.JobRecord.dropped_tables:type_name -> hotsplit.Table
-	6,  // 4: hotsplit.JobRecord.purges:type_name -> hotsplit.PurgeRecord
-	11, // 5: hotsplit.JobRecord.merge_span:type_name -> hotsplit.KeySpan
-	9,  // 6: hotsplit.JobRecord.moved_partitions:type_name -> hotsplit.Descriptor
-	12, // 7: hotsplit.JobRecord.pending_change:type_name -> hotsplit.ChangeSchemaRequest
-	10, // 8: hotsplit.JobRecord.renamed_tables:type_name -> hotsplit.Table
-	13, // 9: hotsplit.JobRecord.previous_name:type_name -> hotsplit.RenameTable
-	14, // 10: hotsplit.JobRecord.pending_alter:type_name -> hotsplit.AlterTable
-	10, // 11: hotsplit.PurgeRecord.table:type_name -> hotsplit.Table
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 3: hotsplit.OperatorRecord.log_voter_mode:type_name -> hotsplit.LogVoterMode
+	11, // 4: hotsplit.JobRecord.dropped_tables:type_name -> hotsplit.Table
+	6,  // 5: hotsplit.JobRecord.purges:type_name -> hotsplit.PurgeRecord
+	12, // 6: hotsplit.JobRecord.merge_span:type_name -> hotsplit.KeySpan
+	9,  // 7: hotsplit.JobRecord.moved_partitions:type_name -> hotsplit.Descriptor
+	13, // 8: hotsplit.JobRecord.pending_change:type_name -> hotsplit.ChangeSchemaRequest
+	11, // 9: hotsplit.JobRecord.renamed_tables:type_name -> hotsplit.Table
+	14, // 10: hotsplit.JobRecord.previous_name:type_name -> hotsplit.RenameTable
+	15, // 11: hotsplit.JobRecord.pending_alter:type_name -> hotsplit.AlterTable
+	11, // 12: hotsplit.PurgeRecord.table:type_name -> hotsplit.Table
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_controllerstate_proto_init() }

@@ -35,11 +35,11 @@ func (d *Descriptor) FindReplica(replicaID uint64) *Replica {
 	return nil
 }
 
-// ListVoterStoreIDs returns the stores that vote once any joint configuration
+// ListVoterStoreIDs returns the stores that have rows and vote once any joint configuration
 // ends, in the order of Replicas. A nil descriptor has none.
 func (d *Descriptor) ListVoterStoreIDs() (storeIDs []uint64) {
 	for _, replica := range d.GetReplicas() {
-		if replica.IsNewVoter() {
+		if replica.IsNewVoter() && replica.HasRows() {
 			storeIDs = append(storeIDs, replica.StoreId)
 		}
 	}

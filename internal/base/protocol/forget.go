@@ -18,9 +18,10 @@ func (d *Descriptor) CanProxy(member *Replica, isForgotten func(storeID uint64) 
 func (d *Descriptor) HasQuorumWithProxies(isRunning, isForgotten func(storeID uint64) bool) bool {
 	isWorking := func(replica *Replica) bool { return isRunning(replica.StoreId) && !isForgotten(replica.StoreId) }
 	hasMajority := func(isVoter func(*Replica) bool, canCountProxies bool) bool {
-		return d.countReplicas(isVoter) < 2*d.countReplicas(func(replica *Replica) bool {
-			return isVoter(replica) && (isWorking(replica) || canCountProxies && d.CanProxy(replica, isForgotten))
-		})
+		isCounted := func(replica *Replica) bool {
+			return isWorking(replica) || canCountProxies && d.CanProxy(replica, isForgotten)
+		}
+		return IsQuorumOfHalf(d.GetReplicas(), isVoter, isCounted)
 	}
 	return hasMajority((*Replica).IsOldVoter, true) &&
 		hasMajority((*Replica).IsNewVoter, d.countReplicas((*Replica).IsNewVoter) == 2)

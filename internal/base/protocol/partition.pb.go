@@ -75,6 +75,59 @@ func (ReplicaRole) EnumDescriptor() ([]byte, []int) {
 	return file_partition_proto_rawDescGZIP(), []int{0}
 }
 
+// LogVoterMode tells which entries a replica without rows receives.
+type LogVoterMode int32
+
+const (
+	// The replica has rows.
+	LogVoterMode_LOG_VOTER_NONE LogVoterMode = 0
+	// Entries without their writes, after a data quorum has them. It never leads.
+	LogVoterMode_LOG_VOTER_LAZY LogVoterMode = 1
+	// Whole entries, at once. It leads only until a replica with rows has its log.
+	LogVoterMode_LOG_VOTER_EAGER LogVoterMode = 2
+)
+
+// Enum value maps for LogVoterMode.
+var (
+	LogVoterMode_name = map[int32]string{
+		0: "LOG_VOTER_NONE",
+		1: "LOG_VOTER_LAZY",
+		2: "LOG_VOTER_EAGER",
+	}
+	LogVoterMode_value = map[string]int32{
+		"LOG_VOTER_NONE":  0,
+		"LOG_VOTER_LAZY":  1,
+		"LOG_VOTER_EAGER": 2,
+	}
+)
+
+func (x LogVoterMode) Enum() *LogVoterMode {
+	p := new(LogVoterMode)
+	*p = x
+	return p
+}
+
+func (x LogVoterMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LogVoterMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_partition_proto_enumTypes[1].Descriptor()
+}
+
+func (LogVoterMode) Type() protoreflect.EnumType {
+	return &file_partition_proto_enumTypes[1]
+}
+
+func (x LogVoterMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LogVoterMode.Descriptor instead.
+func (LogVoterMode) EnumDescriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{1}
+}
+
 type FailureCode int32
 
 const (
@@ -187,11 +240,11 @@ func (x FailureCode) String() string {
 }
 
 func (FailureCode) Descriptor() protoreflect.EnumDescriptor {
-	return file_partition_proto_enumTypes[1].Descriptor()
+	return file_partition_proto_enumTypes[2].Descriptor()
 }
 
 func (FailureCode) Type() protoreflect.EnumType {
-	return &file_partition_proto_enumTypes[1]
+	return &file_partition_proto_enumTypes[2]
 }
 
 func (x FailureCode) Number() protoreflect.EnumNumber {
@@ -200,7 +253,7 @@ func (x FailureCode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FailureCode.Descriptor instead.
 func (FailureCode) EnumDescriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{1}
+	return file_partition_proto_rawDescGZIP(), []int{2}
 }
 
 // KeyLayout describes the hash vector at the start of a table group's keys.
@@ -261,11 +314,13 @@ func (x *KeyLayout) GetLastHashBits() uint32 {
 // Replica is one member of a partition's Raft group. A store keeps its
 // address for life, so a descriptor is sufficient to reach its replicas.
 type Replica struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	StoreId       uint64                 `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	Role          ReplicaRole            `protobuf:"varint,4,opt,name=role,proto3,enum=hotsplit.ReplicaRole" json:"role,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	StoreId   uint64                 `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Address   string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Role      ReplicaRole            `protobuf:"varint,4,opt,name=role,proto3,enum=hotsplit.ReplicaRole" json:"role,omitempty"`
+	// Fixed for a replica id. Requires cluster version 4.
+	LogVoterMode  LogVoterMode `protobuf:"varint,5,opt,name=log_voter_mode,json=logVoterMode,proto3,enum=hotsplit.LogVoterMode" json:"log_voter_mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +381,13 @@ func (x *Replica) GetRole() ReplicaRole {
 		return x.Role
 	}
 	return ReplicaRole_ROLE_VOTER
+}
+
+func (x *Replica) GetLogVoterMode() LogVoterMode {
+	if x != nil {
+		return x.LogVoterMode
+	}
+	return LogVoterMode_LOG_VOTER_NONE
 }
 
 // Descriptor states which keys a partition owns and where its replicas are.
@@ -637,13 +699,14 @@ const file_partition_proto_rawDesc = "" +
 	"\x0fpartition.proto\x12\bhotsplit\"T\n" +
 	"\tKeyLayout\x12!\n" +
 	"\fcolumn_count\x18\x01 \x01(\rR\vcolumnCount\x12$\n" +
-	"\x0elast_hash_bits\x18\x02 \x01(\rR\flastHashBits\"\x88\x01\n" +
+	"\x0elast_hash_bits\x18\x02 \x01(\rR\flastHashBits\"\xc6\x01\n" +
 	"\aReplica\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12)\n" +
-	"\x04role\x18\x04 \x01(\x0e2\x15.hotsplit.ReplicaRoleR\x04role\"\xfb\x01\n" +
+	"\x04role\x18\x04 \x01(\x0e2\x15.hotsplit.ReplicaRoleR\x04role\x12<\n" +
+	"\x0elog_voter_mode\x18\x05 \x01(\x0e2\x16.hotsplit.LogVoterModeR\flogVoterMode\"\xfb\x01\n" +
 	"\n" +
 	"Descriptor\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1e\n" +
@@ -678,7 +741,11 @@ const file_partition_proto_rawDesc = "" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
 	"\fROLE_LEARNER\x10\x01\x12\x11\n" +
 	"\rROLE_INCOMING\x10\x02\x12\x11\n" +
-	"\rROLE_DEMOTING\x10\x04\"\x04\b\x03\x10\x03*\x92\x03\n" +
+	"\rROLE_DEMOTING\x10\x04\"\x04\b\x03\x10\x03*K\n" +
+	"\fLogVoterMode\x12\x12\n" +
+	"\x0eLOG_VOTER_NONE\x10\x00\x12\x12\n" +
+	"\x0eLOG_VOTER_LAZY\x10\x01\x12\x13\n" +
+	"\x0fLOG_VOTER_EAGER\x10\x02*\x92\x03\n" +
 	"\vFailureCode\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0e\n" +
@@ -719,30 +786,32 @@ func file_partition_proto_rawDescGZIP() []byte {
 	return file_partition_proto_rawDescData
 }
 
-var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_partition_proto_goTypes = []any{
 	(ReplicaRole)(0),   // 0: hotsplit.ReplicaRole
-	(FailureCode)(0),   // 1: hotsplit.FailureCode
-	(*KeyLayout)(nil),  // 2: hotsplit.KeyLayout
-	(*Replica)(nil),    // 3: hotsplit.Replica
-	(*Descriptor)(nil), // 4: hotsplit.Descriptor
-	(*Route)(nil),      // 5: hotsplit.Route
-	(*Failure)(nil),    // 6: hotsplit.Failure
-	(*TermReport)(nil), // 7: hotsplit.TermReport
+	(LogVoterMode)(0),  // 1: hotsplit.LogVoterMode
+	(FailureCode)(0),   // 2: hotsplit.FailureCode
+	(*KeyLayout)(nil),  // 3: hotsplit.KeyLayout
+	(*Replica)(nil),    // 4: hotsplit.Replica
+	(*Descriptor)(nil), // 5: hotsplit.Descriptor
+	(*Route)(nil),      // 6: hotsplit.Route
+	(*Failure)(nil),    // 7: hotsplit.Failure
+	(*TermReport)(nil), // 8: hotsplit.TermReport
 }
 var file_partition_proto_depIdxs = []int32{
 	0, // 0: hotsplit.Replica.role:type_name -> hotsplit.ReplicaRole
-	2, // 1: hotsplit.Descriptor.layout:type_name -> hotsplit.KeyLayout
-	3, // 2: hotsplit.Descriptor.replicas:type_name -> hotsplit.Replica
-	4, // 3: hotsplit.Route.partition:type_name -> hotsplit.Descriptor
-	1, // 4: hotsplit.Failure.code:type_name -> hotsplit.FailureCode
-	5, // 5: hotsplit.Failure.routes:type_name -> hotsplit.Route
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1, // 1: hotsplit.Replica.log_voter_mode:type_name -> hotsplit.LogVoterMode
+	3, // 2: hotsplit.Descriptor.layout:type_name -> hotsplit.KeyLayout
+	4, // 3: hotsplit.Descriptor.replicas:type_name -> hotsplit.Replica
+	5, // 4: hotsplit.Route.partition:type_name -> hotsplit.Descriptor
+	2, // 5: hotsplit.Failure.code:type_name -> hotsplit.FailureCode
+	6, // 6: hotsplit.Failure.routes:type_name -> hotsplit.Route
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -755,7 +824,7 @@ func file_partition_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -48,6 +48,7 @@ func (m *Replica) CloneVT() *Replica {
 	r.StoreId = m.StoreId
 	r.Address = m.Address
 	r.Role = m.Role
+	r.LogVoterMode = m.LogVoterMode
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -199,6 +200,9 @@ func (this *Replica) EqualVT(that *Replica) bool {
 		return false
 	}
 	if this.Role != that.Role {
+		return false
+	}
+	if this.LogVoterMode != that.LogVoterMode {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -429,6 +433,11 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogVoterMode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogVoterMode))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Role != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Role))
@@ -748,6 +757,9 @@ func (m *Replica) SizeVT() (n int) {
 	if m.Role != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Role))
 	}
+	if m.LogVoterMode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogVoterMode))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1060,6 +1072,25 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Role |= ReplicaRole(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogVoterMode", wireType)
+			}
+			m.LogVoterMode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogVoterMode |= LogVoterMode(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1938,6 +1969,25 @@ func (m *Replica) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Role |= ReplicaRole(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogVoterMode", wireType)
+			}
+			m.LogVoterMode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogVoterMode |= LogVoterMode(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

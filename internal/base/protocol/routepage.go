@@ -28,7 +28,8 @@ func NewRoutePage(routes []*Route) *RoutePage {
 			addRow(partition.Start, 0, 0, 0, 0)
 		}
 		firstIndex, leaderTerm := len(page.StoreIndexes), uint64(0)
-		for _, replica := range partition.Replicas {
+		replicas := partition.ListDataReplicas()
+		for _, replica := range replicas {
 			storeIndex, isListed := storeIndexes[replica.StoreId]
 			if !isListed {
 				storeIndex = uint32(len(page.Stores))
@@ -41,7 +42,7 @@ func NewRoutePage(routes []*Route) *RoutePage {
 				page.StoreIndexes = append(page.StoreIndexes, storeIndex)
 			}
 		}
-		addRow(partition.End, partition.PartitionId, partition.Generation, leaderTerm, len(partition.Replicas))
+		addRow(partition.End, partition.PartitionId, partition.Generation, leaderTerm, len(replicas))
 	}
 	return page
 }

@@ -179,8 +179,7 @@ func listUnconfirmedStores(routes []*protocol.Route, responses map[uint64]*proto
 			report := reports[replicaKey{partitionID, storeID}]
 			return report != nil && report.LeaderStoreId == route.LeaderStoreId && report.LeaderTerm == route.LeaderTerm
 		}
-		if isFollower(route.LeaderStoreId) && hasMajority(route.Partition, (*protocol.Replica).IsOldVoter, isFollower) &&
-			hasMajority(route.Partition, (*protocol.Replica).IsNewVoter, isFollower) {
+		if isFollower(route.LeaderStoreId) && route.Partition.HasDataQuorum(isFollower) {
 			continue
 		}
 		for _, replica := range route.Partition.Replicas {
@@ -190,16 +189,4 @@ func listUnconfirmedStores(routes []*protocol.Route, responses map[uint64]*proto
 		}
 	}
 	return slices.Sorted(maps.Keys(unconfirmed))
-}
-
-func hasMajority(partition *protocol.Descriptor, isVoter func(*protocol.Replica) bool, isCounted func(storeID uint64) bool) bool {
-	margin := 0
-	for _, replica := range partition.Replicas {
-		if isVoter(replica) && isCounted(replica.StoreId) {
-			margin++
-		} else if isVoter(replica) {
-			margin--
-		}
-	}
-	return margin > 0
 }

@@ -185,7 +185,7 @@ func (s *clusterState) resolveInDoubt(ctx context.Context, transactions map[stri
 	_ = kvclient.RunUntilError(len(ids), func(index int) error {
 		inDoubt, record := transactions[ids[index]], records[ids[index]]
 		if record == nil { // A replica of the lost partition may have it.
-			for _, replica := range s.FindLostPartition(inDoubt.transaction.PrimaryKey).GetReplicas() {
+			for _, replica := range s.FindLostPartition(inDoubt.transaction.PrimaryKey).ListDataReplicas() {
 				errs[index] = cmp.Or(errs[index], storeErrs[replica.StoreId])
 			}
 		}

@@ -170,7 +170,7 @@ func recordStores(stores []*protocol.StoreLoad, partitions []Partition, highligh
 			continue
 		}
 		hotShare := getHotShare(partition, highlighted)
-		for _, replica := range partition.Route.Partition.Replicas {
+		for _, replica := range partition.Route.Partition.ListDataReplicas() {
 			if store := runningStores[replica.StoreId]; store != nil && replica.IsOldVoter() {
 				load := hotspot.GetWriteLoad(partition.Load)
 				if replica.StoreId == partition.Route.LeaderStoreId {

@@ -162,7 +162,7 @@ func (r *round) describeValue(v *value) HotValue {
 			description.WritesPerSecond += p.Load.GetWritesPerSecond() * v.loads[index].getTotal() / total
 			description.ReadsPerSecond += p.Load.GetReadsPerSecond() * v.loads[index].getTotal() / total
 		}
-		for _, replica := range p.descriptor.Replicas {
+		for _, replica := range p.descriptor.ListDataReplicas() {
 			if replica.IsNewVoter() {
 				storeIDs[replica.StoreId] = true
 			}

@@ -213,7 +213,7 @@ func (m *Map) insert(routes []*protocol.Route, addsUnknown bool) {
 	var overlapping, replacements []*Entry
 	for _, route := range routes {
 		partition := route.GetPartition()
-		if len(partition.GetReplicas()) == 0 || string(partition.Start) >= string(partition.End) {
+		if len(partition.ListDataReplicas()) == 0 || string(partition.Start) >= string(partition.End) {
 			continue
 		}
 		first := len(entries)
@@ -288,7 +288,7 @@ func (m *Map) newEntry(route *protocol.Route, start string, overlapping []*Entry
 	partition := route.Partition
 	entry := &Entry{
 		Start: start, End: string(partition.End), PartitionID: partition.PartitionId,
-		Generation: partition.Generation, Stores: m.internStores(partition.Replicas),
+		Generation: partition.Generation, Stores: m.internStores(partition.ListDataReplicas()),
 	}
 	entry.leader.Store(entry.Stores[0])
 	if len(overlapping) > 0 {

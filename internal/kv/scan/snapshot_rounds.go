@@ -232,7 +232,7 @@ type partitionPin struct {
 
 func newPartitionPin(response *protocol.ReadResponse) *partitionPin {
 	pin := &partitionPin{PinResult: response.Pin.CloneVT(), changeIndex: response.AppliedIndex, cursor: response.ChangeCursor.CloneVT()}
-	for _, replica := range pin.Partition.Replicas {
+	for _, replica := range pin.Partition.ListDataReplicas() {
 		if replica.StoreId == pin.StoreId {
 			pin.stores = slices.Insert(pin.stores, 0, transport.NewTarget(replica))
 		} else {

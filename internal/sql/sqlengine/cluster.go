@@ -163,7 +163,7 @@ func (x *execution) showTopology(ctx context.Context, node *syntax.ShowTopology)
 	for _, status := range partitions {
 		partition := status.Route.Partition
 		var voters []uint64
-		for _, replica := range partition.Replicas {
+		for _, replica := range partition.ListDataReplicas() {
 			if replica.Role != protocol.ReplicaRole_ROLE_LEARNER {
 				voters = append(voters, replica.StoreId)
 			}

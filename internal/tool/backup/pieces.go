@@ -109,7 +109,7 @@ func (p *snapshot) findStore(storeID uint64) *pinnedStore {
 func (p *snapshot) addPiece(newest *protocol.PinnedReplica) error {
 	partition, added := newest.Partition, &piece{PinnedReplica: newest}
 	var oldMargin, newMargin int // Of the two configurations of a joint one.
-	for _, member := range partition.Replicas {
+	for _, member := range partition.ListDataReplicas() {
 		store, vote := p.findStore(member.StoreId), -1
 		replica := findReplica(store.replicas, partition.Start)
 		if replica.GetHasAppliedLog() && !store.isUnverified[replica.Partition.PartitionId] {

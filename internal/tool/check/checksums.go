@@ -80,7 +80,7 @@ func (c *checker) comparePartition(ctx context.Context, route *protocol.Route) e
 		return err
 	}
 	replicaCount := 1
-	for _, replica := range partition.Replicas {
+	for _, replica := range partition.ListDataReplicas() {
 		if replica == leader || !replica.IsNewVoter() {
 			continue
 		}
