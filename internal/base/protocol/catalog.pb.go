@@ -1449,10 +1449,8 @@ type Catalog struct {
 	TableIdsWithOldBlocks []uint32 `protobuf:"varint,30,rep,packed,name=table_ids_with_old_blocks,json=tableIdsWithOldBlocks,proto3" json:"table_ids_with_old_blocks,omitempty"`
 	// The cluster version rose from 1 to a later one than 2.
 	SkippedVersion_2 bool `protobuf:"varint,7,opt,name=skipped_version_2,json=skippedVersion2,proto3" json:"skipped_version_2,omitempty"`
-	// By table id: the hlc.Timestamp since which the table has had its version, if that followed cluster version 4.
+	// By table id: the hlc.Timestamp since which the table has had its version, and all its writes have had timestamps.
 	VersionTimestamps map[uint32]uint64 `protobuf:"bytes,50,rep,name=version_timestamps,json=versionTimestamps,proto3" json:"version_timestamps,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// The hlc.Timestamp at which the last forward clock jump ends, or zero. Lower ones may be later than their commits.
-	ClockJumpEnd uint64 `protobuf:"fixed64,51,opt,name=clock_jump_end,json=clockJumpEnd,proto3" json:"clock_jump_end,omitempty"`
 	// FeedRecord.epoch, or zero while the change feed is off.
 	FeedEpoch     uint64 `protobuf:"varint,120,opt,name=feed_epoch,json=feedEpoch,proto3" json:"feed_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1557,13 +1555,6 @@ func (x *Catalog) GetVersionTimestamps() map[uint32]uint64 {
 		return x.VersionTimestamps
 	}
 	return nil
-}
-
-func (x *Catalog) GetClockJumpEnd() uint64 {
-	if x != nil {
-		return x.ClockJumpEnd
-	}
-	return 0
 }
 
 func (x *Catalog) GetFeedEpoch() uint64 {
@@ -1712,7 +1703,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x13is_invoker_security\x18\x06 \x01(\bR\x11isInvokerSecurity\x12\x1c\n" +
 	"\talgorithm\x18\a \x01(\tR\talgorithm\x12!\n" +
 	"\fcheck_option\x18\b \x01(\tR\vcheckOption\x12\x1c\n" +
-	"\tcollation\x18\t \x01(\tR\tcollation\"\xee\x04\n" +
+	"\tcollation\x18\t \x01(\tR\tcollation\"\xce\x04\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x120\n" +
@@ -1725,13 +1716,12 @@ const file_catalog_proto_rawDesc = "" +
 	"\x12privileges_version\x18\x06 \x01(\x04R\x11privilegesVersion\x128\n" +
 	"\x19table_ids_with_old_blocks\x18\x1e \x03(\rR\x15tableIdsWithOldBlocks\x12*\n" +
 	"\x11skipped_version_2\x18\a \x01(\bR\x0fskippedVersion2\x12W\n" +
-	"\x12version_timestamps\x182 \x03(\v2(.hotsplit.Catalog.VersionTimestampsEntryR\x11versionTimestamps\x12$\n" +
-	"\x0eclock_jump_end\x183 \x01(\x06R\fclockJumpEnd\x12\x1d\n" +
+	"\x12version_timestamps\x182 \x03(\v2(.hotsplit.Catalog.VersionTimestampsEntryR\x11versionTimestamps\x12\x1d\n" +
 	"\n" +
 	"feed_epoch\x18x \x01(\x04R\tfeedEpoch\x1aD\n" +
 	"\x16VersionTimestampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01*\xf2\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b3\x104*\xf2\x02\n" +
 	"\bTypeKind\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTYPE_TINYINT\x10\x01\x12\x11\n" +

@@ -385,7 +385,6 @@ func (m *Catalog) CloneVT() *Catalog {
 	r.ClusterVersion = m.ClusterVersion
 	r.PrivilegesVersion = m.PrivilegesVersion
 	r.SkippedVersion_2 = m.SkippedVersion_2
-	r.ClockJumpEnd = m.ClockJumpEnd
 	r.FeedEpoch = m.FeedEpoch
 	if rhs := m.Databases; rhs != nil {
 		tmpContainer := make([]*Database, len(rhs))
@@ -1141,9 +1140,6 @@ func (this *Catalog) EqualVT(that *Catalog) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.ClockJumpEnd != that.ClockJumpEnd {
-		return false
 	}
 	if this.FeedEpoch != that.FeedEpoch {
 		return false
@@ -2414,14 +2410,6 @@ func (m *Catalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.ClockJumpEnd != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClockJumpEnd))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x99
-	}
 	if len(m.VersionTimestamps) > 0 {
 		for k := range m.VersionTimestamps {
 			v := m.VersionTimestamps[k]
@@ -3067,9 +3055,6 @@ func (m *Catalog) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + 8
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
-	}
-	if m.ClockJumpEnd != 0 {
-		n += 10
 	}
 	if m.FeedEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedEpoch))
@@ -6832,16 +6817,6 @@ func (m *Catalog) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VersionTimestamps[mapkey] = mapvalue
 			iNdEx = postIndex
-		case 51:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockJumpEnd", wireType)
-			}
-			m.ClockJumpEnd = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ClockJumpEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FeedEpoch", wireType)
@@ -10751,16 +10726,6 @@ func (m *Catalog) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.VersionTimestamps[mapkey] = mapvalue
 			iNdEx = postIndex
-		case 51:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockJumpEnd", wireType)
-			}
-			m.ClockJumpEnd = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ClockJumpEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FeedEpoch", wireType)

@@ -2845,6 +2845,8 @@ type ReadResponse struct {
 	ChangePage *ChangePage `protobuf:"bytes,120,opt,name=change_page,json=changePage,proto3" json:"change_page,omitempty"`
 	// The latest clock of a router that may have written the rows, in UnixNano. Zero unless it is ahead of the store's.
 	RouterTime int64 `protobuf:"fixed64,51,opt,name=router_time,json=routerTime,proto3" json:"router_time,omitempty"`
+	// With ReadRequest.read_timestamp: the store's RaftBatch.clock_jump_end.
+	ClockJumpEnd uint64 `protobuf:"fixed64,121,opt,name=clock_jump_end,json=clockJumpEnd,proto3" json:"clock_jump_end,omitempty"`
 	// For PreparedQuery. Each write is text that names an operation, a table and a primary key.
 	PreparedTransactions []*TransactionRef `protobuf:"bytes,110,rep,name=prepared_transactions,json=preparedTransactions,proto3" json:"prepared_transactions,omitempty"`
 	PreparedWrites       []string          `protobuf:"bytes,111,rep,name=prepared_writes,json=preparedWrites,proto3" json:"prepared_writes,omitempty"`
@@ -3020,6 +3022,13 @@ func (x *ReadResponse) GetChangePage() *ChangePage {
 func (x *ReadResponse) GetRouterTime() int64 {
 	if x != nil {
 		return x.RouterTime
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetClockJumpEnd() uint64 {
+	if x != nil {
+		return x.ClockJumpEnd
 	}
 	return 0
 }
@@ -3712,7 +3721,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x123\n" +
 	"\n" +
 	"selections\x18\x02 \x03(\v2\x13.hotsplit.SelectionR\n" +
-	"selectionsJ\x04\b\x03\x10\x04\"\xf9\a\n" +
+	"selectionsJ\x04\b\x03\x10\x04\"\x9f\b\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
@@ -3738,7 +3747,8 @@ const file_command_proto_rawDesc = "" +
 	"\vchange_page\x18x \x01(\v2\x14.hotsplit.ChangePageR\n" +
 	"changePage\x12\x1f\n" +
 	"\vrouter_time\x183 \x01(\x10R\n" +
-	"routerTime\x12M\n" +
+	"routerTime\x12$\n" +
+	"\x0eclock_jump_end\x18y \x01(\x06R\fclockJumpEnd\x12M\n" +
 	"\x15prepared_transactions\x18n \x03(\v2\x18.hotsplit.TransactionRefR\x14preparedTransactions\x12'\n" +
 	"\x0fprepared_writes\x18o \x03(\tR\x0epreparedWrites\x12D\n" +
 	"\x11table_lock_checks\x18Z \x03(\v2\x18.hotsplit.TableLockCheckR\x0ftableLockChecks\"\xf9\x02\n" +

@@ -920,6 +920,7 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	r.Pin = m.Pin.CloneVT()
 	r.ChangePage = m.ChangePage.CloneVT()
 	r.RouterTime = m.RouterTime
+	r.ClockJumpEnd = m.ClockJumpEnd
 	if rhs := m.Rows; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2615,6 +2616,9 @@ func (this *ReadResponse) EqualVT(that *ReadResponse) bool {
 		}
 	}
 	if !this.ChangePage.EqualVT(that.ChangePage) {
+		return false
+	}
+	if this.ClockJumpEnd != that.ClockJumpEnd {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5320,6 +5324,14 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockJumpEnd != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClockJumpEnd))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc9
+	}
 	if m.ChangePage != nil {
 		size, err := m.ChangePage.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7047,6 +7059,9 @@ func (m *ReadResponse) SizeVT() (n int) {
 	if m.ChangePage != nil {
 		l = m.ChangePage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClockJumpEnd != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13591,6 +13606,16 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 121:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockJumpEnd", wireType)
+			}
+			m.ClockJumpEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockJumpEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20946,6 +20971,16 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 121:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockJumpEnd", wireType)
+			}
+			m.ClockJumpEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockJumpEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -129,6 +129,10 @@ type RaftBatch struct {
 	BinaryVersion uint32 `protobuf:"varint,13,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
 	// The sender's wall clock in Unix nanoseconds.
 	WallTime int64 `protobuf:"fixed64,40,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	// The sender's hybrid logical clock leads wall_time by more than a minority of wrong clocks can cause.
+	IsWallClockBehind bool `protobuf:"varint,41,opt,name=is_wall_clock_behind,json=isWallClockBehind,proto3" json:"is_wall_clock_behind,omitempty"`
+	// The hlc.Timestamp at which the last jump of most wall clocks ends, or zero.
+	ClockJumpEnd uint64 `protobuf:"fixed64,42,opt,name=clock_jump_end,json=clockJumpEnd,proto3" json:"clock_jump_end,omitempty"`
 	// Set while a reader of the whole cluster needs history: the hlc.Timestamp of its last renewal, and the remaining time.
 	HistoryLeaseVersion     uint64 `protobuf:"fixed64,50,opt,name=history_lease_version,json=historyLeaseVersion,proto3" json:"history_lease_version,omitempty"`
 	HistoryLeaseNanoseconds int64  `protobuf:"varint,51,opt,name=history_lease_nanoseconds,json=historyLeaseNanoseconds,proto3" json:"history_lease_nanoseconds,omitempty"`
@@ -281,6 +285,20 @@ func (x *RaftBatch) GetBinaryVersion() uint32 {
 func (x *RaftBatch) GetWallTime() int64 {
 	if x != nil {
 		return x.WallTime
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetIsWallClockBehind() bool {
+	if x != nil {
+		return x.IsWallClockBehind
+	}
+	return false
+}
+
+func (x *RaftBatch) GetClockJumpEnd() uint64 {
+	if x != nil {
+		return x.ClockJumpEnd
 	}
 	return 0
 }
@@ -961,7 +979,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\x94\x06\n" +
+	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\xeb\x06\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -982,7 +1000,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x10echoed_timestamp\x18\x0f \x01(\x03R\x0fechoedTimestamp\x12=\n" +
 	"\vperformance\x18\x10 \x01(\v2\x1b.hotsplit.PerformanceReportR\vperformance\x12%\n" +
 	"\x0ebinary_version\x18\r \x01(\rR\rbinaryVersion\x12\x1b\n" +
-	"\twall_time\x18( \x01(\x10R\bwallTime\x122\n" +
+	"\twall_time\x18( \x01(\x10R\bwallTime\x12/\n" +
+	"\x14is_wall_clock_behind\x18) \x01(\bR\x11isWallClockBehind\x12$\n" +
+	"\x0eclock_jump_end\x18* \x01(\x06R\fclockJumpEnd\x122\n" +
 	"\x15history_lease_version\x182 \x01(\x06R\x13historyLeaseVersion\x12:\n" +
 	"\x19history_lease_nanoseconds\x183 \x01(\x03R\x17historyLeaseNanoseconds\"\xf1\x03\n" +
 	"\vRaftMessage\x12!\n" +

@@ -41,6 +41,8 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.Performance = m.Performance.CloneVT()
 	r.BinaryVersion = m.BinaryVersion
 	r.WallTime = m.WallTime
+	r.IsWallClockBehind = m.IsWallClockBehind
+	r.ClockJumpEnd = m.ClockJumpEnd
 	r.HistoryLeaseVersion = m.HistoryLeaseVersion
 	r.HistoryLeaseNanoseconds = m.HistoryLeaseNanoseconds
 	if rhs := m.Messages; rhs != nil {
@@ -343,6 +345,12 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 		return false
 	}
 	if this.WallTime != that.WallTime {
+		return false
+	}
+	if this.IsWallClockBehind != that.IsWallClockBehind {
+		return false
+	}
+	if this.ClockJumpEnd != that.ClockJumpEnd {
 		return false
 	}
 	if this.HistoryLeaseVersion != that.HistoryLeaseVersion {
@@ -715,6 +723,26 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x91
+	}
+	if m.ClockJumpEnd != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClockJumpEnd))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd1
+	}
+	if m.IsWallClockBehind {
+		i--
+		if m.IsWallClockBehind {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.WallTime != 0 {
 		i -= 8
@@ -1516,6 +1544,12 @@ func (m *RaftBatch) SizeVT() (n int) {
 	if m.WallTime != 0 {
 		n += 10
 	}
+	if m.IsWallClockBehind {
+		n += 3
+	}
+	if m.ClockJumpEnd != 0 {
+		n += 10
+	}
 	if m.HistoryLeaseVersion != 0 {
 		n += 10
 	}
@@ -2126,6 +2160,36 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.WallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWallClockBehind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWallClockBehind = bool(v != 0)
+		case 42:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockJumpEnd", wireType)
+			}
+			m.ClockJumpEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockJumpEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 50:
 			if wireType != 1 {
@@ -4127,6 +4191,36 @@ func (m *RaftBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.WallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWallClockBehind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWallClockBehind = bool(v != 0)
+		case 42:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockJumpEnd", wireType)
+			}
+			m.ClockJumpEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockJumpEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 50:
 			if wireType != 1 {

@@ -17,8 +17,6 @@ import (
 const (
 	readerPollInterval = 5 * time.Second
 	readerPollTimeout  = 500 * time.Millisecond
-	// upgradeStampMargin covers the heartbeats that tell the stores of cluster version 4. Their commits have no timestamps until then.
-	upgradeStampMargin = hlc.Timestamp(10 * time.Second)
 )
 
 // deleteRetainedGroups deletes the job's dropped groups once the feed has their changes, and no snapshot that
@@ -83,24 +81,4 @@ func (s *clusterState) listRetainingStores(groupIDs []uint32) map[uint64]transpo
 		}
 	}
 	return targets
-}
-
-// stampTableVersions sets Catalog.VersionTimestamps, below which AS OF TIMESTAMP refuses a table.
-func (u *update) stampTableVersions() {
-	if u.state.catalog == nil || clusterversion.Decode(u.catalog.ClusterVersion) < clusterversion.V4 {
-		return
-	}
-	stamps := make(map[uint32]uint64, len(u.catalog.Tables))
-	for _, table := range u.catalog.Tables {
-		// A table of cluster version 3 has no stamp, and its rows have no timestamps.
-		previous, stamp := u.state.catalog.GetTableByID(table.Id), u.catalog.VersionTimestamps[table.Id]
-		if previous != nil && previous.Table.Version == table.Version && stamp != 0 {
-			stamps[table.Id] = stamp
-		} else if previous != nil && stamp == 0 {
-			stamps[table.Id] = uint64(u.state.getTimestamp() + upgradeStampMargin)
-		} else {
-			stamps[table.Id] = max(stamp, uint64(u.state.getTimestamp()))
-		}
-	}
-	u.catalog.VersionTimestamps = stamps
 }

@@ -88,7 +88,7 @@ func (s *service) startServing() {
 	s.state.startGoroutine(s.jobs.superviseAutoIncrementModes)
 	s.state.startGoroutine(s.state.runInDoubtResolver)
 	s.state.startGoroutine(s.state.superviseFeed)
-	s.state.startGoroutine(s.state.superviseClock)
+	s.state.startGoroutine(s.state.stampUpgradedTables)
 	s.state.startGoroutine(s.namedLocks.expireLocks)
 	s.monitor.start()
 	if !s.copier.isMinPrivilegesVersionSaved { // The accounts have not changed under cluster version 3.

@@ -25,9 +25,11 @@ type storeClock struct {
 	// Invariant: ceiling is durable, and at least every timestamp that the store has logged or confirmed.
 	// The clock restarts there. Otherwise a restarted voter could elect a leader that commits below a finished read.
 	ceiling atomic.Uint64
+	jumpEnd hlc.Clock // See GetClockJumpEnd. It is raised under Node.mu.
 
 	// The remaining fields are guarded by Node.mu.
-	waiters []ceilingWaiter
+	waiters      []ceilingWaiter
+	savedJumpEnd hlc.Timestamp // That of the last log write.
 	// medianOrigin is the median of the wall times of the Node's start, as the store's and its
 	// peers' clocks imply them, in Unix nanoseconds. It is zero while no peer has reported a time.
 	medianOrigin int64
@@ -41,12 +43,14 @@ type ceilingWaiter struct {
 // restoreClock starts the clock at the saved ceiling. It waits for the wall time to reach that,
 // because all commits of the cluster would otherwise have timestamps in the future.
 func (n *Node) restoreClock() {
-	ceiling := n.config.Log.GetClockCeiling()
+	ceiling, jumpEnd := n.config.Log.GetClockCeiling()
 	if lead := ceiling.ToTime().Sub(n.config.Now()); lead > 0 && lead <= time.Duration(ceilingMargin)+maxClockOffset {
 		time.Sleep(lead)
 	}
 	n.clock.Raise(ceiling)
 	n.clock.ceiling.Store(uint64(ceiling))
+	n.clock.jumpEnd.Raise(jumpEnd)
+	n.clock.savedJumpEnd = jumpEnd
 }
 
 // advanceClock reserves count consecutive timestamps and returns the first, or zero before cluster version 4.
@@ -125,12 +129,12 @@ func (n *Node) awaitCeiling(timestamp hlc.Timestamp, done func(isDurable bool)) 
 	n.requestLogWrite()
 }
 
-// renewCeiling adds a higher ceiling to the log write that is about to start, if the clock is near the current one.
+// renewCeiling adds a higher ceiling to the log write that is about to start, if the clock is near the current one or jumpEnd has risen.
 func (n *Node) renewCeiling(queue *logQueue) {
 	queue.ceiling = hlc.Timestamp(n.clock.ceiling.Load())
-	if clock := n.clock.Get(); clock != 0 && clock+ceilingMargin/2 > queue.ceiling {
-		queue.ceiling = clock + ceilingMargin
-		queue.batch.SetClockCeiling(queue.ceiling)
+	if clock, jumpEnd := n.clock.Get(), n.clock.jumpEnd.Get(); clock != 0 && clock+ceilingMargin/2 > queue.ceiling || jumpEnd != n.clock.savedJumpEnd {
+		queue.ceiling, n.clock.savedJumpEnd = clock+ceilingMargin, jumpEnd
+		queue.batch.SetClockCeiling(queue.ceiling, jumpEnd)
 	}
 }
 

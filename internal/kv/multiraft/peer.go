@@ -46,8 +46,9 @@ type peer struct {
 	live bool
 
 	// clockOrigin is Node.getOrigin of the wall time that it reported at clockOriginTime, or zero.
-	clockOrigin     int64
-	clockOriginTime time.Time
+	clockOrigin       int64
+	clockOriginTime   time.Time
+	isWallClockBehind bool // Of its last batch.
 
 	lineage peerLineage
 	dirty   bool
@@ -148,7 +149,8 @@ func (n *Node) sendBatch(p *peer) {
 	batch.ClusterId, batch.FromStoreId, batch.FromAddress = identity.ClusterId, identity.StoreId, identity.Address
 	batch.FromBootId, batch.ToStoreId, batch.BinaryVersion = n.bootID, p.storeID, uint32(clusterversion.Latest)
 	batch.Healthy = n.lastTick.Sub(p.lastHeard) < peerTimeout && !n.stalled.Load()
-	batch.HeartbeatsRequired, batch.WallTime = p.groupCount > 0, n.config.Now().UnixNano()
+	batch.HeartbeatsRequired = p.groupCount > 0
+	n.completeClockReport(batch)
 	n.lineage.completeBatch(&p.lineage, batch)
 	n.config.HistoryLease.completeBatch(batch)
 	n.stampBatch(p)
@@ -190,6 +192,7 @@ func (n *Node) sendHeartbeats() {
 	n.endPerformancePeriod(peers)
 	n.updateMedianOrigin()
 	n.advanceClock(1, n.getPhysicalTime()) // The clock of an idle store stays near the wall time.
+	n.detectClockJump()
 	for _, p := range peers {
 		n.markPeerDirty(p)
 	}
@@ -207,7 +210,7 @@ func (n *Node) hearPeer(p *peer, batch *protocol.RaftBatch) {
 	p.lastHeard = now
 	n.measureBatch(p, batch, now)
 	n.config.HistoryLease.receiveBatch(batch)
-	n.recordWallTime(p, batch.WallTime, now)
+	n.receiveClockReport(p, batch, now)
 	n.logReader.wakeIfWaiting(&p.pages)
 	n.logReader.wakeIfWaiting(&p.pacedPages)
 	if batch.HeartbeatsRequired {

@@ -20,11 +20,6 @@ const (
 
 // RunPastQuery is RunQuery as of timestamp. The tables that body reads must have had their versions since then. It delays no write.
 func (c *Reader) RunPastQuery(ctx context.Context, timestamp hlc.Timestamp, body func(context.Context, *ReadSet) error) error {
-	if lead := time.Until(c.Config.Pool.GetClock().Get().ToTime()); lead > maxClockLead {
-		return sqlerror.New(sqlerror.WrongArguments,
-			"AS OF TIMESTAMP: commit timestamps are %v ahead of this router's clock; correct that clock, or wait that long if the stores' clocks were wrong",
-			lead.Round(time.Second))
-	}
 	op := kvclient.Operation{Ctx: ctx, Deadline: time.Now().Add(maxClockLag)}
 	for timestamp > c.Config.Pool.GetClock().Get() {
 		c.IsAnyStoreReachable() // Its answer raises the clock.
@@ -33,6 +28,7 @@ func (c *Reader) RunPastQuery(ctx context.Context, timestamp hlc.Timestamp, body
 		}
 	}
 	source := c.newClusterSource(timestamp)
+	source.isWallTime = true
 	defer source.close()
 	allKeys := spanSet{{End: kvclient.NewGroupSpan(math.MaxUint32).Start}}
 	_, err := c.runAttempt(ctx, &Snapshot{spanSet: allKeys, source: source}, true, new(sentRows), body)
@@ -42,4 +38,16 @@ func (c *Reader) RunPastQuery(ctx context.Context, timestamp hlc.Timestamp, body
 			timestamp.ToTime().UTC().Format(time.DateTime))
 	}
 	return err
+}
+
+// checkWallTime follows each response, which has raised the clock. The lead covers a jump that the stores have yet to record.
+func (c *Reader) checkWallTime(timestamp, clockJumpEnd hlc.Timestamp) error {
+	if _, err := hlc.ResolveWallTime(timestamp.ToTime(), clockJumpEnd); err != nil {
+		return sqlerror.New(sqlerror.WrongArguments, "AS OF TIMESTAMP: %v", err)
+	} else if lead := time.Until(c.Config.Pool.GetClock().Get().ToTime()); lead > maxClockLead {
+		return sqlerror.New(sqlerror.WrongArguments,
+			"AS OF TIMESTAMP: commit timestamps are %v ahead of this router's clock; correct that clock, or wait that long if the stores' clocks were wrong",
+			lead.Round(time.Second))
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -30,6 +31,7 @@ const (
 type timestampSource struct {
 	client      *Reader
 	timestamp   hlc.Timestamp
+	isWallTime  bool // timestamp is that of AS OF TIMESTAMP.
 	stopRenewal func()
 	// wasCurrent reports whether no partition can have had a later version of table at timestamp. It may block.
 	wasCurrent func(ctx context.Context, table *protocol.Table) bool
@@ -246,6 +248,8 @@ func (s *timestampSource) read(op kvclient.Operation, schema *rowcodec.Schema, r
 	}
 	if response.Failure.GetCode() == protocol.FailureCode_BELOW_HORIZON {
 		return errSnapshotLost
+	} else if s.isWallTime {
+		return cmp.Or(s.client.checkWallTime(s.timestamp, hlc.Timestamp(response.ClockJumpEnd)), err)
 	}
 	return err
 }

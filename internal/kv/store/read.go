@@ -208,6 +208,9 @@ func (q *read) refuse(failure *protocol.Failure) { q.finish(&protocol.ReadRespon
 
 func (q *read) finish(response *protocol.ReadResponse) {
 	response.RequiredReport, response.RouterTime = q.requiredReport, q.store.getLeadingRouterTime()
+	if q.request.ReadTimestamp != 0 {
+		response.ClockJumpEnd = uint64(q.store.node.GetClockJumpEnd())
+	}
 	if response.Failure != nil {
 		q.store.completeFailure(response.Failure, q.request.Key)
 		if span := q.request.Scan.GetSelection(); span != nil && response.Failure.Code == protocol.FailureCode_SPANS_PARTITIONS {

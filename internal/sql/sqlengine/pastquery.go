@@ -12,8 +12,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
-const timestampLayout = "2006-01-02 15:04:05.000000"
-
 var errMixedTimes = sqlerror.New(sqlerror.NotSupported,
 	"AS OF TIMESTAMP requires a SELECT without a locking clause, in which every table has that clause with the same time")
 
@@ -64,18 +62,16 @@ func (x *execution) convertPastTime(value rowcodec.Value) (hlc.Timestamp, error)
 
 // checkPastTable refuses a table that a statement with AS OF TIMESTAMP cannot read with its current definition.
 func (x *execution) checkPastTable(name ast.TableName, table *protocol.Table) error {
-	jumpEnd := hlc.Timestamp(x.snapshot.Catalog.ClockJumpEnd)
 	switch since := hlc.Timestamp(x.snapshot.Catalog.VersionTimestamps[table.Id]); {
 	case !x.isPastQuery():
 	case slices.Contains(x.parsed.CurrentTables, name):
 		return errMixedTimes
-	case x.pastTimestamp < jumpEnd:
-		return sqlerror.New(sqlerror.WrongArguments,
-			"AS OF TIMESTAMP: after a forward jump of the stores' clocks, commits before %s UTC cannot be dated; choose a later time",
-			jumpEnd.ToTime().UTC().Format(timestampLayout))
+	case since == 0:
+		return sqlerror.New(sqlerror.TableDefinitionChanged,
+			"AS OF TIMESTAMP: table %s has no history until all partitions have had a leader at cluster version 4; retry with a later time", table.FormatName())
 	case x.pastTimestamp < since:
 		return sqlerror.New(sqlerror.TableDefinitionChanged, "AS OF TIMESTAMP: table %s was created or changed at %s UTC; choose a later time",
-			table.FormatName(), since.ToTime().UTC().Format(timestampLayout))
+			table.FormatName(), since.ToTime().UTC().Format(hlc.TimeLayout))
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -151,8 +152,9 @@ func TestPastQueries(t *testing.T) {
 	c.engine.kv.Config.Pool.GetClock().Raise(hlc.FromTime(time.Now().Add(time.Hour)))
 	c.mustRun("DELETE FROM t")
 	c.expect(query, "error 1210", getTime())
-	// The catalog keeps the refusal for when the wall time has reached the timestamps.
-	require.Eventually(t, func() bool { return c.engine.watcher.Get().Catalog.ClockJumpEnd != 0 }, time.Minute, 10*time.Millisecond)
-	_, err := c.run(query, getTime())
-	require.ErrorContains(t, err, "after a forward jump")
+	// The stores keep the refusal for when the wall time has reached the timestamps.
+	require.Eventually(t, func() bool {
+		_, err := c.run(query, getTime())
+		return err != nil && strings.Contains(err.Error(), "after a jump of the stores' clocks")
+	}, time.Minute, 10*time.Millisecond)
 }

@@ -1,83 +1,120 @@
 package simulation
 
 import (
+	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 )
 
-const unrecordedJumpSymptom = "the catalog lacks the clock jump"
+var datedRow = rowID{table: "shifts", seller: hotSeller}
 
-// jumpStoreClocks moves all stores' clocks forward and back, and waits for the jump to pass.
-// It returns the timestamp at the correction.
-func (c *cluster) jumpStoreClocks() hlc.Timestamp {
-	const offset = 15 * time.Second
+func startClusterWithHistory() *cluster {
+	options := newDefaultOptions()
+	options.settings.HistoryRetentionNanoseconds = int64(time.Hour)
+	c := startCluster(options)
 	c.hadWrongClock = true
-	for _, step := range []time.Duration{offset, -offset} {
-		time.Sleep(time.Second)
-		for _, n := range c.stores {
-			n.clockOffset += step
-		}
-	}
-	end := hlc.FromTime(time.Now().Add(offset))
-	time.Sleep(offset)
-	return end
+	time.Sleep(2 * time.Second)
+	return c
 }
 
-func (c *cluster) getClockJumpEnd() (end hlc.Timestamp) {
-	waitUntil("load the catalog", recoveryTimeout, func() error {
-		snapshot, err := c.loadCatalog()
-		if err == nil {
-			end = hlc.Timestamp(snapshot.Catalog.ClockJumpEnd)
+// writeDatedRow returns a wall time after the write.
+func (c *cluster) writeDatedRow(value int64) time.Time {
+	r := c.routers[1].current.router
+	waitUntil("write the row", recoveryTimeout, func() error {
+		_, err := r.client.Mutate(context.Background(), r.newMutation(kvclient.Replace, datedRow, value))
+		return err
+	})
+	time.Sleep(300 * time.Millisecond) // A fast minority may have advanced the timestamp by 250 ms.
+	return time.Now()
+}
+
+// readDatedRow returns the value at wallTime, or the refusal for a clock jump.
+func (c *cluster) readDatedRow(wallTime time.Time) (value int64, refusal error) {
+	r := c.routers[1].current.router
+	waitUntil("read the past", recoveryTimeout, func() error {
+		err := r.client.RunPastQuery(context.Background(), hlc.FromTime(wallTime), func(ctx context.Context, _ *scan.ReadSet) (err error) {
+			value, err = r.readValue(queryExecutor{r.client, ctx}, datedRow)
+			return err
+		})
+		if err != nil && strings.Contains(err.Error(), "a jump of the stores' clocks") {
+			refusal, err = err, nil
 		}
 		return err
 	})
-	return end
+	return value, refusal
 }
 
-func (c *cluster) requireRecordedJump(expected hlc.Timestamp) {
-	if actual := c.getClockJumpEnd(); actual.ToTime().Sub(expected.ToTime()).Abs() > time.Second {
-		failf("%s: it ends at %v, expected about %v", unrecordedJumpSymptom, actual, expected)
+func (c *cluster) requireDatedRow(wallTime time.Time, expected int64) {
+	if actual, refusal := c.readDatedRow(wallTime); refusal != nil || actual != expected {
+		failf("the read as of %v returned %d and error %v, expected %d", wallTime, actual, refusal, expected)
 	}
 }
 
-func TestOnlyAClockJumpOfTheStoresIsRecorded(t *testing.T) {
+func stepClocks(nodes []*node, step time.Duration) {
+	for _, n := range nodes {
+		n.clockOffset += step
+	}
+}
+
+func TestWrongClockOfMinorityIsNoJump(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, 1, func() {
-		c := startCluster(newDefaultOptions())
-		for _, step := range []time.Duration{-time.Minute, time.Minute} {
-			time.Sleep(5 * time.Second)
-			for _, n := range c.controllers {
-				n.clockOffset += step
-			}
+		c := startClusterWithHistory()
+		wallTime := c.writeDatedRow(1)
+		stepClocks(c.controllers, -time.Minute)
+		for _, step := range []time.Duration{time.Minute, -2 * time.Minute} {
+			stepClocks(c.stores[:1], step)
+			time.Sleep(time.Second)
+			heal := c.isolate(c.stores[0])
+			time.Sleep(3 * time.Second)
+			heal()
+			c.stores[0].kill()
+			c.stores[0].start()
+			c.writeDatedRow(2)
 		}
-		if end := c.getClockJumpEnd(); end != 0 {
-			failf("slow controller clocks gave a jump that ends at %v, expected none", end)
-		}
-		c.requireRecordedJump(c.jumpStoreClocks())
+		time.Sleep(time.Second)
+		c.requireDatedRow(wallTime, 1)
 	})
 }
 
-func TestClockJumpWithoutControllersIsRecorded(t *testing.T) {
+// No controller runs during the jump, and all stores lose power before the wall time reaches its end.
+func TestPastQueryInsideClockJumpIsRefused(t *testing.T) {
 	t.Parallel()
-	output, err := runSeed(t, *firstSeed, func() {
-		c := startCluster(newDefaultOptions())
-		for _, n := range c.controllers {
-			n.kill()
-		}
-		end := c.jumpStoreClocks()
-		for _, n := range c.controllers {
-			n.start()
-		}
-		c.requireRecordedJump(end)
-	})
-	knownissue.Expect(t, "unnoticed_clock_jump_hides_writes", func() error {
-		if strings.Contains(output, unrecordedJumpSymptom) {
-			return knownissue.NewViolation(unrecordedJumpSymptom)
-		}
-		return err
-	})
+	for _, offset := range []time.Duration{1500 * time.Millisecond, 15 * time.Second} {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			runSeeds(t, 1, func() {
+				c := startClusterWithHistory()
+				c.writeDatedRow(1)
+				for _, n := range c.controllers {
+					n.kill()
+				}
+				jumped := c.stores[:chooseOne(2, 3)]
+				stepClocks(jumped, offset)
+				time.Sleep(500 * time.Millisecond)
+				wallTime := c.writeDatedRow(2)
+				stepClocks(jumped, -offset)
+				time.Sleep(500 * time.Millisecond)
+				var restores []func()
+				for _, n := range c.stores {
+					restores = append(restores, n.cutPowerKeeping(0))
+				}
+				time.Sleep(offset + time.Second)
+				for _, n := range c.controllers {
+					n.start()
+				}
+				combineFunctions(restores...)()
+				laterTime := c.writeDatedRow(3)
+				if value, refusal := c.readDatedRow(wallTime); refusal == nil {
+					failf("the read inside the jump returned %d after the write of 2, expected an error", value)
+				}
+				c.requireDatedRow(laterTime, 3)
+			})
+		})
+	}
 }
