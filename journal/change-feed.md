@@ -33,6 +33,8 @@ The collector reads all partitions at one timestamp, as a snapshot does: each le
 | A paused collector reads records that were deleted meanwhile | It asks the controller after the read and before it publishes. A segment is created only if it is absent |
 | A catalog change commits below a finished interval | That same call raises the controllers' clocks, and waits for the update in progress |
 | A dropped table's partitions are deleted first | The controller keeps them until the feed has passed the drop |
+| The whole cluster starts from disks that lack the last segment's commits | The controller saves a segment's random id before it is published, at one more commit for each segment. Comparing sequence numbers missed this, because a collector that dies before its report leaves the same difference of one |
+| Those disks lack a catalog version that was archived without its segment | The collector compares an existing catalog with its own, and a difference ends the epoch |
 | A consumer without any GTID resumes after a gap | Every epoch starts with an empty transaction, so a position always names its epoch |
 
 A segment is its own manifest: a separate one would double the requests and add nothing while there is one stream. An idle cluster writes no object, only the controller's position.

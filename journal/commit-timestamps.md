@@ -33,10 +33,19 @@ Once real time had caught up, a time within that interval showed the state befor
 
 | Way to refuse it | Verdict |
 |---|---|
-| Routers or stores remember the lead | A restart forgets it |
+| Routers or stores remember the lead in memory | A restart forgets it |
 | Partitions raise their horizon | That ends all snapshots, whose order is correct |
 | The controller records every lead over its own clock | A slow controller would change the catalog every second |
-| It records a lead during which the clock stalls (`Catalog.ClockJumpEnd`) | Chosen. It also refuses the times before the jump, whose start is unknown. It misses a jump that passes between its samples or without a leader: `unnoticed_clock_jump_hides_writes` |
+| It records a lead during which the clock stalls | Used at first. It missed a jump that passed between its samples or without a leader |
+| Each log entry's lead, in the partition's state | A partition that is written only while the clocks are ahead has no evidence |
+| A store compares the clock with the median of its peers' times | That median follows a step back of under 10 s only after 10 s, and delayed reports lower it |
+| Each store reports whether the clock leads its own wall clock by 750 ms, and one that sees a majority records the clock | Chosen. No delay affects it. The record is saved with the ceiling, travels in every batch, and returns with each read at a timestamp and each archive segment |
 
-**Open.** In a rolling upgrade, `AS OF` a time just after the tables' stamp showed a write that began 25 ms later. The likely cause is that a store commits with timestamp zero until it learns
-the version. A margin on the upgrade's stamps would narrow that; closing it needs a barrier through all partitions before the stamp.
+The start of a jump is unknown, so all earlier times are refused too. Clocks that are wrong at a commit, and are corrected only while their stores are stopped until the lead has passed, leave no evidence
+for any method. A time is therefore defined by the stores' clocks.
+
+## The upgrade
+
+In a rolling upgrade, `AS OF` a time just after the tables' stamp showed a write that began 25 ms later, because a store commits with timestamp zero until it learns the version.
+A margin of 10 s on the stamp hid that, but a store that is cut off from the controllers outlasts any margin. Such tables now have no stamp until the controller has taken a barrier,
+which gives every leader and a quorum of its voters a clock. The price is that one unavailable partition delays `AS OF` for all tables from before the upgrade.

@@ -3,6 +3,7 @@ package changefeed
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,13 @@ import (
 )
 
 func TestClusterFromOldDisksStartsNewFeed(t *testing.T) {
+	t.Parallel()
+	for _, lostSegmentCount := range []int{1, 2} {
+		t.Run(strconv.Itoa(lostSegmentCount), func(t *testing.T) { verifyRollbackStartsNewFeed(t, lostSegmentCount) })
+	}
+}
+
+func verifyRollbackStartsNewFeed(t *testing.T, lostSegmentCount int) {
 	t.Parallel()
 	markerDirectory, err := os.MkdirTemp("/dev/shm", "hotsplit-test-") //nolint:usetesting // It must be on tmpfs.
 	require.NoError(t, err)
@@ -27,7 +35,7 @@ func TestClusterFromOldDisksStartsNewFeed(t *testing.T) {
 		require.NoError(t, os.CopyFS(filepath.Join(copyDirectory, node.Name), os.DirFS(node.DataDirectory)))
 	}
 	f.Restart(f.ListNodes()...)
-	lost := f.insertInSegments(2)[2]
+	lost := f.insertInSegments(lostSegmentCount)[lostSegmentCount]
 
 	cluster.KillNodes(f.ListNodes()...)
 	require.NoError(t, os.RemoveAll(markerDirectory)) // As after a reboot.

@@ -32,8 +32,12 @@ type FeedPosition struct {
 	CatalogVersion uint64 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// The last GTID. Each commit and each statement has one.
 	TransactionCount uint64 `protobuf:"varint,4,opt,name=transaction_count,json=transactionCount,proto3" json:"transaction_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Of the last segment. It is random, and tells that segment from one of another history of the cluster.
+	SegmentId uint64 `protobuf:"fixed64,5,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
+	// The highest RaftBatch.clock_jump_end of the stores so far. A wall time needs that of the newest segment.
+	ClockJumpEnd  uint64 `protobuf:"fixed64,6,opt,name=clock_jump_end,json=clockJumpEnd,proto3" json:"clock_jump_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedPosition) Reset() {
@@ -94,6 +98,20 @@ func (x *FeedPosition) GetTransactionCount() uint64 {
 	return 0
 }
 
+func (x *FeedPosition) GetSegmentId() uint64 {
+	if x != nil {
+		return x.SegmentId
+	}
+	return 0
+}
+
+func (x *FeedPosition) GetClockJumpEnd() uint64 {
+	if x != nil {
+		return x.ClockJumpEnd
+	}
+	return 0
+}
+
 // FeedRecord is the controller's state of the feed. An epoch is one sequence of segments without a gap.
 type FeedRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -104,9 +122,11 @@ type FeedRecord struct {
 	// The epoch has the commits above this hlc.Timestamp. Zero until every partition records.
 	StartTimestamp uint64 `protobuf:"fixed64,3,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
 	// Stores delete their records up to its timestamp.
-	Position      *FeedPosition `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Position *FeedPosition `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
+	// The segment after position has one of these ids, unless it has commits that this cluster lacks.
+	ReservedSegmentIds []uint64 `protobuf:"fixed64,5,rep,packed,name=reserved_segment_ids,json=reservedSegmentIds,proto3" json:"reserved_segment_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FeedRecord) Reset() {
@@ -163,6 +183,13 @@ func (x *FeedRecord) GetStartTimestamp() uint64 {
 func (x *FeedRecord) GetPosition() *FeedPosition {
 	if x != nil {
 		return x.Position
+	}
+	return nil
+}
+
+func (x *FeedRecord) GetReservedSegmentIds() []uint64 {
+	if x != nil {
+		return x.ReservedSegmentIds
 	}
 	return nil
 }
@@ -352,9 +379,13 @@ type SyncFeedRequest struct {
 	// The response waits this long, or until a router waits for a timestamp above position.
 	WaitNanoseconds int64 `protobuf:"varint,9,opt,name=wait_nanoseconds,json=waitNanoseconds,proto3" json:"wait_nanoseconds,omitempty"`
 	// From a router, in any epoch: the collector should reach the controller's clock at once.
-	IsUrgent      bool `protobuf:"varint,10,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUrgent bool `protobuf:"varint,10,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// The collector has read the segment after position, and publishes it once the record has this id.
+	ReservedSegmentId uint64 `protobuf:"fixed64,11,opt,name=reserved_segment_id,json=reservedSegmentId,proto3" json:"reserved_segment_id,omitempty"`
+	// The archive has another catalog of a version that the collector was about to store.
+	HasCatalogConflict bool `protobuf:"varint,12,opt,name=has_catalog_conflict,json=hasCatalogConflict,proto3" json:"has_catalog_conflict,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SyncFeedRequest) Reset() {
@@ -453,6 +484,20 @@ func (x *SyncFeedRequest) GetWaitNanoseconds() int64 {
 func (x *SyncFeedRequest) GetIsUrgent() bool {
 	if x != nil {
 		return x.IsUrgent
+	}
+	return false
+}
+
+func (x *SyncFeedRequest) GetReservedSegmentId() uint64 {
+	if x != nil {
+		return x.ReservedSegmentId
+	}
+	return 0
+}
+
+func (x *SyncFeedRequest) GetHasCatalogConflict() bool {
+	if x != nil {
+		return x.HasCatalogConflict
 	}
 	return false
 }
@@ -726,18 +771,22 @@ var File_feed_proto protoreflect.FileDescriptor
 const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"feed.proto\x12\bhotsplit\x1a\rcatalog.proto\"\x9e\x01\n" +
+	"feed.proto\x12\bhotsplit\x1a\rcatalog.proto\"\xe3\x01\n" +
 	"\fFeedPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12'\n" +
 	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\x12+\n" +
-	"\x11transaction_count\x18\x04 \x01(\x04R\x10transactionCount\"\x9b\x01\n" +
+	"\x11transaction_count\x18\x04 \x01(\x04R\x10transactionCount\x12\x1d\n" +
+	"\n" +
+	"segment_id\x18\x05 \x01(\x06R\tsegmentId\x12$\n" +
+	"\x0eclock_jump_end\x18\x06 \x01(\x06R\fclockJumpEnd\"\xcd\x01\n" +
 	"\n" +
 	"FeedRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\blocation\x18\x02 \x01(\tR\blocation\x12'\n" +
 	"\x0fstart_timestamp\x18\x03 \x01(\x06R\x0estartTimestamp\x122\n" +
-	"\bposition\x18\x04 \x01(\v2\x16.hotsplit.FeedPositionR\bposition\"\x84\x02\n" +
+	"\bposition\x18\x04 \x01(\v2\x16.hotsplit.FeedPositionR\bposition\x120\n" +
+	"\x14reserved_segment_ids\x18\x05 \x03(\x06R\x12reservedSegmentIds\"\x84\x02\n" +
 	"\n" +
 	"FeedStatus\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.hotsplit.FeedRecordR\x06record\x123\n" +
@@ -751,7 +800,7 @@ const file_feed_proto_rawDesc = "" +
 	"\achanged\x18\x02 \x01(\v2\x11.hotsplit.CatalogR\achanged\x12*\n" +
 	"\x11dropped_table_ids\x18\x03 \x03(\rR\x0fdroppedTableIds\x12*\n" +
 	"\x11dropped_group_ids\x18\x04 \x03(\rR\x0fdroppedGroupIds\x12)\n" +
-	"\x10unix_nanoseconds\x18\x05 \x01(\x06R\x0funixNanoseconds\"\xe4\x02\n" +
+	"\x10unix_nanoseconds\x18\x05 \x01(\x06R\x0funixNanoseconds\"\xc6\x03\n" +
 	"\x0fSyncFeedRequest\x12!\n" +
 	"\fcollector_id\x18\x01 \x01(\x06R\vcollectorId\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12\x14\n" +
@@ -763,7 +812,9 @@ const file_feed_proto_rawDesc = "" +
 	"\x0fcatalog_version\x18\b \x01(\x04R\x0ecatalogVersion\x12)\n" +
 	"\x10wait_nanoseconds\x18\t \x01(\x03R\x0fwaitNanoseconds\x12\x1b\n" +
 	"\tis_urgent\x18\n" +
-	" \x01(\bR\bisUrgent\"\x8e\x01\n" +
+	" \x01(\bR\bisUrgent\x12.\n" +
+	"\x13reserved_segment_id\x18\v \x01(\x06R\x11reservedSegmentId\x120\n" +
+	"\x14has_catalog_conflict\x18\f \x01(\bR\x12hasCatalogConflict\"\x8e\x01\n" +
 	"\x10SyncFeedResponse\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.hotsplit.FeedStatusR\x06status\x12\x1b\n" +
 	"\thas_lease\x18\x02 \x01(\bR\bhasLease\x12/\n" +

@@ -30,6 +30,8 @@ func (m *FeedPosition) CloneVT() *FeedPosition {
 	r.Timestamp = m.Timestamp
 	r.CatalogVersion = m.CatalogVersion
 	r.TransactionCount = m.TransactionCount
+	r.SegmentId = m.SegmentId
+	r.ClockJumpEnd = m.ClockJumpEnd
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -50,6 +52,11 @@ func (m *FeedRecord) CloneVT() *FeedRecord {
 	r.Location = m.Location
 	r.StartTimestamp = m.StartTimestamp
 	r.Position = m.Position.CloneVT()
+	if rhs := m.ReservedSegmentIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReservedSegmentIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -127,6 +134,8 @@ func (m *SyncFeedRequest) CloneVT() *SyncFeedRequest {
 	r.CatalogVersion = m.CatalogVersion
 	r.WaitNanoseconds = m.WaitNanoseconds
 	r.IsUrgent = m.IsUrgent
+	r.ReservedSegmentId = m.ReservedSegmentId
+	r.HasCatalogConflict = m.HasCatalogConflict
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -246,6 +255,12 @@ func (this *FeedPosition) EqualVT(that *FeedPosition) bool {
 	if this.TransactionCount != that.TransactionCount {
 		return false
 	}
+	if this.SegmentId != that.SegmentId {
+		return false
+	}
+	if this.ClockJumpEnd != that.ClockJumpEnd {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -273,6 +288,15 @@ func (this *FeedRecord) EqualVT(that *FeedRecord) bool {
 	}
 	if !this.Position.EqualVT(that.Position) {
 		return false
+	}
+	if len(this.ReservedSegmentIds) != len(that.ReservedSegmentIds) {
+		return false
+	}
+	for i, vx := range this.ReservedSegmentIds {
+		vy := that.ReservedSegmentIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -395,6 +419,12 @@ func (this *SyncFeedRequest) EqualVT(that *SyncFeedRequest) bool {
 		return false
 	}
 	if this.IsUrgent != that.IsUrgent {
+		return false
+	}
+	if this.ReservedSegmentId != that.ReservedSegmentId {
+		return false
+	}
+	if this.HasCatalogConflict != that.HasCatalogConflict {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -571,6 +601,18 @@ func (m *FeedPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockJumpEnd != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClockJumpEnd))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.SegmentId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SegmentId))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.TransactionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransactionCount))
 		i--
@@ -624,6 +666,15 @@ func (m *FeedRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReservedSegmentIds) > 0 {
+		for iNdEx := len(m.ReservedSegmentIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReservedSegmentIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReservedSegmentIds)*8))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.Position != nil {
 		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
@@ -852,6 +903,22 @@ func (m *SyncFeedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasCatalogConflict {
+		i--
+		if m.HasCatalogConflict {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.ReservedSegmentId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReservedSegmentId))
+		i--
+		dAtA[i] = 0x59
 	}
 	if m.IsUrgent {
 		i--
@@ -1193,6 +1260,12 @@ func (m *FeedPosition) SizeVT() (n int) {
 	if m.TransactionCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransactionCount))
 	}
+	if m.SegmentId != 0 {
+		n += 9
+	}
+	if m.ClockJumpEnd != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1216,6 +1289,9 @@ func (m *FeedRecord) SizeVT() (n int) {
 	if m.Position != nil {
 		l = m.Position.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ReservedSegmentIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ReservedSegmentIds)*8)) + len(m.ReservedSegmentIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1323,6 +1399,12 @@ func (m *SyncFeedRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitNanoseconds))
 	}
 	if m.IsUrgent {
+		n += 2
+	}
+	if m.ReservedSegmentId != 0 {
+		n += 9
+	}
+	if m.HasCatalogConflict {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1519,6 +1601,26 @@ func (m *FeedPosition) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SegmentId", wireType)
+			}
+			m.SegmentId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SegmentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockJumpEnd", wireType)
+			}
+			m.ClockJumpEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockJumpEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1667,6 +1769,58 @@ func (m *FeedRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ReservedSegmentIds = append(m.ReservedSegmentIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ReservedSegmentIds) == 0 {
+					m.ReservedSegmentIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ReservedSegmentIds = append(m.ReservedSegmentIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedSegmentIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2402,6 +2556,36 @@ func (m *SyncFeedRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUrgent = bool(v != 0)
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedSegmentId", wireType)
+			}
+			m.ReservedSegmentId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReservedSegmentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCatalogConflict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCatalogConflict = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3088,6 +3272,26 @@ func (m *FeedPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SegmentId", wireType)
+			}
+			m.SegmentId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SegmentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockJumpEnd", wireType)
+			}
+			m.ClockJumpEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockJumpEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3240,6 +3444,58 @@ func (m *FeedRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ReservedSegmentIds = append(m.ReservedSegmentIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ReservedSegmentIds) == 0 {
+					m.ReservedSegmentIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ReservedSegmentIds = append(m.ReservedSegmentIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedSegmentIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3991,6 +4247,36 @@ func (m *SyncFeedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUrgent = bool(v != 0)
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedSegmentId", wireType)
+			}
+			m.ReservedSegmentId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReservedSegmentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCatalogConflict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCatalogConflict = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

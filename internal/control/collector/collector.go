@@ -6,12 +6,14 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -218,12 +220,13 @@ func (s *session) archiveInterval(ctx context.Context) error {
 	return nil
 }
 
-// publish advances the position to change or, if that is nil, to the end of read. An empty interval needs no segment.
+// publish advances the position to change or, if that is nil, to the end of read. An empty interval needs no segment, unless it shows a clock jump.
 func (s *session) publish(ctx context.Context, read *intervalRead, change *protocol.CatalogChange) (err error) {
 	header, nextCatalog := &protocol.SegmentHeader{Start: s.position, End: s.position.CloneVT()}, s.catalog
 	end := header.End
+	end.ClockJumpEnd = max(end.ClockJumpEnd, read.clockJumpEnd)
 	if end.Timestamp = uint64(read.until); change != nil {
-		if nextCatalog, err = s.addChange(ctx, header, change); err != nil {
+		if nextCatalog, err = s.addChange(header, change); err != nil {
 			return err
 		}
 	}
@@ -236,8 +239,14 @@ func (s *session) publish(ctx context.Context, read *intervalRead, change *proto
 	if err != nil {
 		return err
 	}
-	if builder.CommitCount > 0 || change != nil {
+	if builder.CommitCount > 0 || change != nil || end.ClockJumpEnd > s.position.ClockJumpEnd {
 		end.Sequence, end.TransactionCount = end.Sequence+1, end.TransactionCount+builder.CommitCount+uint64(len(header.Statements))
+		if end.SegmentId, err = s.reserveSegment(ctx); err == nil && change != nil {
+			err = s.archiveCatalog(ctx, nextCatalog.Catalog)
+		}
+		if err != nil {
+			return err
+		}
 		byteCount, err := s.feed.CreateSegment(ctx, header, builder)
 		if errors.Is(err, fs.ErrExist) {
 			return errSuperseded
@@ -251,8 +260,28 @@ func (s *session) publish(ctx context.Context, read *intervalRead, change *proto
 	return nil
 }
 
-// addChange ends header with change, and archives and returns the resulting catalog.
-func (s *session) addChange(ctx context.Context, header *protocol.SegmentHeader, change *protocol.CatalogChange) (*catalog.Snapshot, error) {
+// reserveSegment returns an id that the controller has saved for the segment after the position.
+func (s *session) reserveSegment(ctx context.Context) (uint64, error) {
+	id := rand.Uint64() | 1
+	response, err := s.syncFeed(ctx, &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Position: s.position, ReservedSegmentId: id})
+	if err == nil && !slices.Contains(response.Status.Record.ReservedSegmentIds, id) {
+		err = errSuperseded
+	}
+	return id, err
+}
+
+// archiveCatalog ends the epoch if a lost history of the cluster has left another catalog of that version.
+func (s *session) archiveCatalog(ctx context.Context, definition *protocol.Catalog) error {
+	err := s.feed.CreateCatalog(ctx, definition)
+	if errors.Is(err, archive.ErrCatalogConflict) {
+		_, syncErr := s.syncFeed(ctx, &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, HasCatalogConflict: true})
+		return cmp.Or(syncErr, err)
+	}
+	return err
+}
+
+// addChange ends header with change, and returns the resulting catalog.
+func (s *session) addChange(header *protocol.SegmentHeader, change *protocol.CatalogChange) (*catalog.Snapshot, error) {
 	next, err := catalog.NewSnapshot(catalog.ApplyChange(s.catalog.Catalog, change), s.catalog)
 	if err != nil {
 		return nil, err
@@ -263,7 +292,7 @@ func (s *session) addChange(ctx context.Context, header *protocol.SegmentHeader,
 	} else { // With this empty transaction, every consumer's GTID set names its epoch.
 		header.Statements = []*protocol.SchemaStatement{{}}
 	}
-	return next, s.feed.CreateCatalog(ctx, next.Catalog)
+	return next, nil
 }
 
 // runRetention starts at once, because a full archive ends each session soon.

@@ -30,6 +30,7 @@ type intervalRead struct {
 	pages         [][]byte
 	byteCount     int
 	hasOtherEpoch bool
+	clockJumpEnd  uint64
 	// mergedGroupIDs are the table groups in which a merge is above until.
 	mergedGroupIDs map[uint32]bool
 }
@@ -73,7 +74,7 @@ func (r *intervalRead) readSpan(ctx context.Context, span *protocol.KeySpan) (er
 	for err == nil && bytes.Compare(request.Key, span.End) < 0 {
 		response := &protocol.ReadResponse{}
 		if err = r.stores.SendRead(r.stores.NewOperation(ctx), nil, request, response); err == nil {
-			err = r.addPage(hashvector.GetGroupID(span.Start), response.ChangePage)
+			err = r.addPage(hashvector.GetGroupID(span.Start), response)
 		}
 		if query.Cursor = response.ChangePage.GetCursor(); err == nil && len(query.Cursor) == 0 {
 			request.Key, err = kvclient.GetResumeKey(request.Key, response.ResumeKey)
@@ -82,7 +83,8 @@ func (r *intervalRead) readSpan(ctx context.Context, span *protocol.KeySpan) (er
 	return err
 }
 
-func (r *intervalRead) addPage(groupID uint32, page *protocol.ChangePage) error {
+func (r *intervalRead) addPage(groupID uint32, response *protocol.ReadResponse) error {
+	page := response.ChangePage
 	if page == nil {
 		return errors.New("a store has answered without a page")
 	}
@@ -91,7 +93,7 @@ func (r *intervalRead) addPage(groupID uint32, page *protocol.ChangePage) error 
 	if r.byteCount += len(page.Commits); r.byteCount > r.maxBytes && r.until > r.after+1 {
 		return errTooLarge
 	}
-	r.pages = append(r.pages, page.Commits)
+	r.pages, r.clockJumpEnd = append(r.pages, page.Commits), max(r.clockJumpEnd, response.ClockJumpEnd)
 	r.hasOtherEpoch = r.hasOtherEpoch || page.Recording.GetEpoch() != r.epoch
 	if hlc.Timestamp(page.Recording.GetMergeTimestamp()) > r.until {
 		r.mergedGroupIDs[groupID] = true

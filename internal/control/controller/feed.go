@@ -22,6 +22,8 @@ const (
 	// change records of a store take 1/recordQuotaDivisor of its disk, or that disk is full.
 	maxFeedLag         = 30 * time.Second
 	recordQuotaDivisor = 10
+	// Each failed upload leaves a reservation. One that completes after maxReservedSegments later ones ends the epoch.
+	maxReservedSegments = 256
 )
 
 // feedState is the controller's part of the change feed. See journal/change-feed.md.
@@ -118,6 +120,49 @@ func (u *update) addFeedWrites() {
 	}
 }
 
+// isForeignPosition reports whether a segment up to position has commits that the cluster may lack.
+//
+// Invariant: the record has a segment's id before the segment is published, and after the stores had its commits.
+// So disks from before those commits lack the id.
+func (f *feedState) isForeignPosition(position *protocol.FeedPosition) bool {
+	switch known := f.record.Position; {
+	case position == nil || position.Sequence < known.Sequence:
+		return false
+	case position.Sequence == known.Sequence:
+		return position.SegmentId != known.SegmentId
+	default:
+		return position.Sequence > known.Sequence+1 || !slices.Contains(f.record.ReservedSegmentIds, position.SegmentId)
+	}
+}
+
+// applyCollectorRequest takes a request of the current epoch.
+func (u *update) applyCollectorRequest(request *protocol.SyncFeedRequest) {
+	feed, position := &u.state.feed, request.Position
+	record := feed.record.CloneVT()
+	switch {
+	case request.HasCatalogConflict || feed.isForeignPosition(position):
+		u.restartFeed(fmt.Sprintf("the archive has changes after segment %d that the cluster lacks; it has started from old disks, or a copy of it uses the archive",
+			record.Position.Sequence))
+	case request.Starts && !feed.isStarted():
+		record.StartTimestamp = u.state.advanceClock()
+		record.Position.Timestamp = record.StartTimestamp
+		u.putFeed(record)
+		u.putCatalogChange(catalog.GetChange(nil, u.state.catalog.Catalog), record.StartTimestamp)
+	case position != nil && feed.isStarted() && position.Sequence >= record.Position.Sequence:
+		if position.Sequence > record.Position.Sequence {
+			record.Position, record.ReservedSegmentIds = position.CloneVT(), nil
+		}
+		// Another collector may have passed a segment without commits.
+		record.Position.Timestamp = max(position.Timestamp, feed.record.Position.Timestamp)
+		if id := request.ReservedSegmentId; id != 0 && !slices.Contains(record.ReservedSegmentIds, id) {
+			record.ReservedSegmentIds = append(record.ReservedSegmentIds[max(len(record.ReservedSegmentIds)+1-maxReservedSegments, 0):], id)
+		}
+		if !record.EqualVT(feed.record) {
+			u.putFeed(record)
+		}
+	}
+}
+
 func (s *clusterState) syncFeed(ctx context.Context, request *protocol.SyncFeedRequest) (*protocol.SyncFeedResponse, error) {
 	response, feed := &protocol.SyncFeedResponse{}, &s.feed
 	// This also raises the clocks of all later leaders above UntilTimestamp.
@@ -136,21 +181,7 @@ func (s *clusterState) syncFeed(ctx context.Context, request *protocol.SyncFeedR
 		if request.Epoch == 0 || request.Epoch != feed.getRecordingEpoch() {
 			return nil
 		}
-		record := feed.record.CloneVT()
-		switch position := request.Position; {
-		case position.GetSequence() > record.Position.Sequence+1: // Collectors report every segment, so this controller has lost reports.
-			u.restartFeed(fmt.Sprintf("the archive ends at segment %d, expected %d; the cluster has started from old disks, or a copy of it uses the archive",
-				position.Sequence, record.Position.Sequence))
-		case request.Starts && !feed.isStarted():
-			record.StartTimestamp = s.advanceClock()
-			record.Position.Timestamp = record.StartTimestamp
-			u.putFeed(record)
-			u.putCatalogChange(catalog.GetChange(nil, s.catalog.Catalog), record.StartTimestamp)
-		case position != nil && feed.isStarted() && position.Timestamp >= record.Position.Timestamp &&
-			position.Sequence >= record.Position.Sequence && !position.EqualVT(record.Position):
-			record.Position = position
-			u.putFeed(record)
-		}
+		u.applyCollectorRequest(request)
 		return nil
 	})
 	s.mu.Lock()

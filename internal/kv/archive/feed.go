@@ -32,6 +32,9 @@ const (
 // ErrDamaged reports an object that is truncated, fails its checksum or belongs elsewhere.
 var ErrDamaged = errors.New("the file is damaged")
 
+// ErrCatalogConflict reports that the archive has a different catalog of the same version.
+var ErrCatalogConflict = errors.New("the archive has another catalog of that version")
+
 var getEncoder = sync.OnceValue(func() *zstd.Encoder {
 	// The options are valid.
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
@@ -121,14 +124,18 @@ func (f Feed) CheckWritable(ctx context.Context) error {
 	return errors.New("the archive has overwritten an object; it must support conditional writes (If-None-Match)")
 }
 
-// CreateCatalog stores definition, unless the archive has its version.
+// CreateCatalog stores definition, unless the archive has it. It can return ErrCatalogConflict.
 func (f Feed) CreateCatalog(ctx context.Context, definition *protocol.Catalog) error {
 	encoded, err := definition.MarshalVT()
 	if err == nil {
 		err = f.createObject(ctx, f.getCatalogName(definition.Version), getEncoder().EncodeAll(encoded, nil), nil)
 	}
-	if errors.Is(err, fs.ErrExist) {
-		return nil
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	stored, err := f.ReadCatalog(ctx, definition.Version)
+	if err == nil && !stored.EqualVT(definition) {
+		return ErrCatalogConflict
 	}
 	return err
 }

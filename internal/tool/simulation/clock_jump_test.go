@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
 )
@@ -90,6 +91,8 @@ func TestPastQueryInsideClockJumpIsRefused(t *testing.T) {
 		t.Run(fmt.Sprint(offset), func(t *testing.T) {
 			runSeeds(t, 1, func() {
 				c := startClusterWithHistory()
+				f := c.startFeed(1)
+				f.waitForStart()
 				c.writeDatedRow(1)
 				for _, n := range c.controllers {
 					n.kill()
@@ -114,6 +117,10 @@ func TestPastQueryInsideClockJumpIsRefused(t *testing.T) {
 					failf("the read inside the jump returned %d after the write of 2, expected an error", value)
 				}
 				c.requireDatedRow(laterTime, 3)
+				f.waitForFeed("archive the end of the jump", func(status *protocol.FeedStatus) bool {
+					_, err := hlc.ResolveWallTime(wallTime, hlc.Timestamp(status.Record.Position.ClockJumpEnd))
+					return err != nil
+				})
 			})
 		})
 	}

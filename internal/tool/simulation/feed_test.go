@@ -327,6 +327,23 @@ func TestChangeFeedFindsCommitResolvedAfterMerge(t *testing.T) {
 	})
 }
 
+// A lost history of the cluster has archived the next version of the catalog, but no segment that names it.
+func TestChangeFeedReportsGapAtForeignCatalog(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		c := startCluster(newDefaultOptions())
+		f := c.startFeed(1)
+		record := f.waitForStart().Record
+		feed := archive.Feed{Bucket: f.bucket, ClusterID: c.pool.GetClusterID(), Epoch: record.Epoch}
+		for offset := range uint64(20) {
+			requireSuccess("store a catalog", feed.CreateCatalog(context.Background(), &protocol.Catalog{Version: record.Position.CatalogVersion + 1 + offset}))
+		}
+		create := &protocol.ChangeSchemaRequest_CreateDatabase{CreateDatabase: &protocol.Database{Name: "later"}}
+		requireSuccess("create a database", c.control.ChangeSchema(context.Background(), &protocol.ChangeSchemaRequest{Operation: create}))
+		f.waitForFeed("end the epoch", func(status *protocol.FeedStatus) bool { return status.Record.Epoch > record.Epoch })
+	})
+}
+
 func TestChangeFeedReportsGapWhenStoresRunOutOfSpace(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, 1, func() {
