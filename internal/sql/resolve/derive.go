@@ -306,6 +306,8 @@ func (p Pass) resolveCall(node *ast.Call, genericOperands []ast.Expr) {
 		for index := 2; index < len(arguments); index += 2 {
 			p.propagateType(arguments[index], Type{Kind: rowcodec.KindString, IsJSON: true, keepsBytes: true})
 		}
+	case name == "nth_value":
+		p.ResolveRowCount(arguments[1])
 	case name == "lag" || name == "lead":
 		p.ResolveRowCount(arguments[1])
 		genericOperands = slices.Concat(arguments[:1], arguments[2:])

@@ -45,6 +45,8 @@ type Select struct {
 	GroupBy                   []Expr
 	Windows                   []*Window
 	Locks                     []Lock
+	// HasRollup is WITH ROLLUP, which adds rows with NULL in the keys of GroupBy.
+	HasRollup bool
 }
 
 // SelectItem is an expression with the Name of its column, or if Expr is nil, "*" or "Table.*".
@@ -60,14 +62,38 @@ type Lock struct {
 	Tables                          []TableName
 }
 
-// Window is a window whose frame starts at the first row and ends at the current one.
+// Window is the definition of a window.
 type Window struct {
 	// Name is set in a WINDOW clause. BaseName, if set, is the window that this one extends.
 	Name, BaseName string
 	PartitionBy    []Expr
 	OrderBy        []SortItem
-	// FrameUnit is "rows", "range" or empty.
-	FrameUnit string
+	// Frame is nil without ROWS or RANGE.
+	Frame *Frame
+}
+
+// Frame is a ROWS clause, or a RANGE clause if IsRange.
+type Frame struct {
+	IsRange    bool
+	Start, End FrameBound
+}
+
+// FrameBoundKind is the form of a FrameBound. The kinds are in the order of the rows.
+type FrameBoundKind uint8
+
+// The kinds of frame bounds.
+const (
+	UnboundedPreceding FrameBoundKind = iota
+	Preceding
+	CurrentRow
+	Following
+	UnboundedFollowing
+)
+
+// FrameBound is one end of a Frame. Preceding and Following have an Offset: a literal, a parameter or an *Interval.
+type FrameBound struct {
+	Kind   FrameBoundKind
+	Offset Expr
 }
 
 // SetOperation has the Operator "union", "intersect" or "except". Without an Operator and Right,

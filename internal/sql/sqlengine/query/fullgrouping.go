@@ -75,10 +75,12 @@ func (s *scope) checkGrouping(node *ast.Select) {
 		return
 	}
 	ignoresOrder := s.isUnordered && node.Limit == nil
-	if s.grouping.isNeeded() {
+	if node.HasRollup {
+		s.checkRollupColumns(ignoresOrder)
+	} else if s.grouping.isNeeded() {
 		s.checkGroupedColumns(node.GroupBy, ignoresOrder)
 	}
-	if isSortedDistinct && !ignoresOrder && !s.selectsAllGroupKeys() {
+	if isSortedDistinct && !ignoresOrder && (node.HasRollup || !s.selectsAllGroupKeys()) {
 		s.checkDistinctOrder()
 	}
 }
@@ -124,13 +126,26 @@ func (s *scope) checkGroupedColumns(keyNodes []ast.Expr, ignoresOrder bool) {
 		switch {
 		case isInKey[index] || ignoresOrder && use.clause == orderClause || dependencies.isDetermined(use.Expression):
 		case len(keyNodes) > 0:
-			s.Fail(sqlerror.New(sqlerror.UngroupedColumn, "Column '%s' in the %s is not aggregated and not functionally "+
-				"dependent on columns in GROUP BY clause; this is incompatible with sql_mode=only_full_group_by", use.Name, use.clause))
+			s.failUngroupedColumn(use)
 			return
 		case use.clause != orderClause: // The order of one row does not matter.
 			s.Fail(sqlerror.New(sqlerror.ColumnBesideAggregate, "In aggregated query without GROUP BY, the %s contains "+
 				"nonaggregated column '%s'; this is incompatible with sql_mode=only_full_group_by", use.clause, use.Name))
 			return
+		}
+	}
+}
+
+func (s *scope) failUngroupedColumn(use columnUse) {
+	s.Fail(sqlerror.New(sqlerror.UngroupedColumn, "Column '%s' in the %s is not aggregated and not functionally "+
+		"dependent on columns in GROUP BY clause; this is incompatible with sql_mode=only_full_group_by", use.Name, use.clause))
+}
+
+// checkRollupColumns refuses each column outside the keys, since a key that is rolled up determines none.
+func (s *scope) checkRollupColumns(ignoresOrder bool) {
+	for _, use := range s.groupingCheck.uses {
+		if !ignoresOrder || use.clause != orderClause {
+			s.failUngroupedColumn(use)
 		}
 	}
 }

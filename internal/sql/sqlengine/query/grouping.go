@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -26,6 +27,8 @@ type grouping struct {
 	// their values from its first row.
 	retained []*scalar.Expression
 	atStores storeAggregation
+	// rollup is nil without WITH ROLLUP.
+	rollup *rollup
 	// isMaterialized is set while the window stage reads results. MySQL passes it those of
 	// GROUP BY through a temporary table, after HAVING.
 	isMaterialized bool
@@ -35,6 +38,10 @@ type group struct {
 	// values holds the keys, then the retained columns.
 	values       []rowcodec.Value
 	accumulators []scalar.Accumulator
+	// keyCount is the number of leading keys that the rows share. It is less than all in a group that ROLLUP adds.
+	keyCount int
+	// parent is the group of ROLLUP with one key fewer, or nil.
+	parent *group
 }
 
 func newGrouping(s *scope) *grouping {
@@ -113,7 +120,9 @@ func (g *grouping) run(emit func() error) error {
 	for position, key := range g.keys {
 		order[position] = sortKey{Expression: key, position: position}
 	}
-	compareGroups := func(left, right *group) int { return compareRows(order, left.values, right.values) }
+	compareGroups := func(left, right *group) int {
+		return cmp.Or(compareRows(order[:min(left.keyCount, right.keyCount)], left.values, right.values), right.keyCount-left.keyCount)
+	}
 	if err := scalar.SortInterruptibly(g.scope.Environment, groups, compareGroups); err != nil {
 		return err
 	}
@@ -122,7 +131,9 @@ func (g *grouping) run(emit func() error) error {
 		if err := g.scope.CheckContext(); err != nil {
 			return err
 		}
-		restoreColumns(g.retained, current.values[len(g.keys):])
+		if restoreColumns(g.retained, current.values[len(g.keys):]); g.rollup != nil {
+			g.rollup.setRow(current)
+		}
 		for index, accumulator := range current.accumulators {
 			if g.results.Row[index], err = accumulator.GetResult(); err != nil {
 				return err
@@ -139,33 +150,42 @@ func (g *grouping) collectGroups(reservation *scalar.Reservation) (groups []*gro
 	groupsByKey, keyTypes := map[string]*group{}, scalar.ListTypes(g.keys)
 	values := make([]rowcodec.Value, len(g.keys)+len(g.retained))
 	var key []byte
-	addGroup := func() (*group, error) {
-		retained, err := reservation.RetainRow(values, len(key)+accumulatorBytes*len(g.aggregates))
-		added := &group{values: retained, accumulators: make([]scalar.Accumulator, len(g.aggregates))}
-		for index, aggregate := range g.aggregates {
-			added.accumulators[index] = aggregate.NewAccumulator(reservation)
+	hasRows := false
+	var findGroup func(keyCount int) (*group, error)
+	findGroup = func(keyCount int) (found *group, err error) {
+		// The keys of groups with different keyCount differ, because no encoding of a value is empty.
+		if key, err = g.scope.AppendRowHashKey(key[:0], keyTypes[:keyCount], values); err != nil {
+			return nil, err
+		} else if found = groupsByKey[string(key)]; found != nil {
+			return found, nil
 		}
-		groups, groupsByKey[string(key)] = append(groups, added), added
-		return added, err
+		if hasRows {
+			saveColumns(g.retained, values[len(g.keys):])
+		}
+		found = &group{accumulators: make([]scalar.Accumulator, len(g.aggregates)), keyCount: keyCount}
+		found.values, err = reservation.RetainRow(values, len(key)+accumulatorBytes*len(g.aggregates))
+		for index, aggregate := range g.aggregates {
+			found.accumulators[index] = aggregate.NewAccumulator(reservation)
+		}
+		groups, groupsByKey[string(key)] = append(groups, found), found
+		if err == nil && g.rollup != nil && keyCount > 0 {
+			found.parent, err = findGroup(keyCount - 1)
+		}
+		return found, err
 	}
-	err = g.scope.from.group.run(func() (err error) {
+	err = g.scope.from.group.run(func() error {
 		if err := scalar.EvaluateAll(g.keys, values); err != nil {
 			return err
 		}
-		if key, err = g.scope.AppendRowHashKey(key[:0], keyTypes, values); err != nil {
-			return err
+		hasRows = true
+		current, err := findGroup(len(g.keys))
+		for ; current != nil && err == nil; current = current.parent {
+			err = g.atStores.accumulateRow(current.accumulators)
 		}
-		current := groupsByKey[string(key)]
-		if current == nil {
-			saveColumns(g.retained, values[len(g.keys):])
-			if current, err = addGroup(); err != nil {
-				return err
-			}
-		}
-		return g.atStores.accumulateRow(current.accumulators)
+		return err
 	})
-	if err == nil && len(groups) == 0 && len(g.keys) == 0 {
-		_, err = addGroup()
+	if err == nil && !hasRows && len(g.keys) == 0 {
+		_, err = findGroup(0)
 	}
 	return groups, err
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -82,7 +83,13 @@ func (s *scope) newChild() *scope {
 }
 
 func (s *scope) getCompiler() scalar.Compiler {
-	return scalar.Compiler{Environment: s.Environment, Scope: s}
+
+	compiler := scalar.Compiler{Environment: s.Environment, Scope: s}
+	if s.grouping != nil && s.grouping.rollup != nil {
+		compiler.Substitute = s.substituteRollupKey
+	}
+	return compiler
+
 }
 
 func (s *scope) compile(node ast.Expr) *scalar.Expression {
@@ -148,10 +155,14 @@ func (s *scope) findName(name *ast.Column, isFromSubquery bool) *scalar.Expressi
 	}
 	switch {
 	case rule == aliasesFirst && !s.insideAggregate && !isFromSubquery:
-		return s.findHavingName(name, columns)
+		found := s.findHavingName(name, columns)
+		return cmp.Or(s.findRollupColumn(found), found)
 	case len(columns) > 1:
 		return s.failAmbiguousColumn(name.Name)
 	case len(columns) == 1:
+		if key := s.findRollupColumn(columns[0]); key != nil {
+			return key
+		}
 		s.retainColumn(columns[0])
 		s.recordUse(scalar.Field{Name: name.Name, Expression: columns[0]})
 		if s.observeColumn != nil {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -53,13 +54,19 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	if s.RequiresFullGrouping {
 		s.groupingCheck = &groupingCheck{anyValueDepth: s.AnyValueDepth}
 	}
+	if node.HasRollup {
+		s.compileRollup(node)
+	}
 	s.compileSelectList(node.Items)
+	s.windows.compileDefinitions()
 	if node.IsOutsideQuery && s.grouping.isNeeded() {
 		s.Fail(sqlerror.New(sqlerror.InvalidGroupFunction, "Invalid use of group function"))
 	} else if node.IsOutsideQuery && len(s.windows.functions) > 0 {
 		s.Fail(sqlerror.New(sqlerror.InvalidWindowFunction, "You cannot use a window function in this context"))
 	}
-	s.compileGroupBy(node.GroupBy)
+	if !node.HasRollup {
+		s.compileGroupBy(node.GroupBy)
+	}
 	var having []*scalar.Expression
 	if node.Having != nil {
 		s.aliasRule = aliasesFirst
@@ -71,6 +78,7 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	}
 	isGrouped := s.grouping.isNeeded()
 	result := s.compileOutput(&node.QueryClauses)
+	s.windows.compileDefinitions()
 	if !isGrouped && s.grouping.isNeeded() {
 		s.Fail(sqlerror.New(sqlerror.AggregateOrderWithoutGroups,
 			"ORDER BY contains an aggregate function and applies to the result of a non-aggregated query"))
@@ -116,7 +124,7 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 		IsSelectListOnly: len(s.from.tables) == 0 && node.Where == nil && node.Having == nil && node.Limit == nil,
 		HasAtMostOneRow:  len(s.from.tables) == 0 || result.limit == 1 && result.offset == 0 || s.grouping.isNeeded() && !s.grouping.hasGroupBy,
 	}
-	if s.groupingCheck != nil {
+	if s.groupingCheck != nil && !node.HasRollup {
 		if s.checkedBlocks == nil {
 			s.checkedBlocks = map[*scalar.Relation]*scope{}
 		}
@@ -168,10 +176,14 @@ func (s *scope) expandStar(qualifier ast.TableName) {
 		s.ReserveColumns(len(fields))
 	}
 	for _, field := range fields {
-		s.retainColumn(field.Expression)
-		s.recordUse(field)
+		if key := s.findRollupColumn(field.Expression); key != nil {
+			field.Expression = key
+		} else {
+			s.retainColumn(field.Expression)
+			s.recordUse(field)
+		}
+		s.selectList = append(s.selectList, field)
 	}
-	s.selectList = append(s.selectList, fields...)
 }
 
 func (s *scope) compileGroupBy(nodes []ast.Expr) {
@@ -188,15 +200,19 @@ func (s *scope) compileGroupBy(nodes []ast.Expr) {
 		} else {
 			key = s.compile(node)
 		}
-		if s.isComputedFromGroups(key) {
-			s.Fail(sqlerror.New(sqlerror.CannotGroupOn, "Can't group on '%s'", ast.Format(node)))
-		}
-		if key.IsVolatile {
-			// The select list would evaluate it again.
-			s.Fail(syntax.NewUnsupportedError("GROUP BY %.60s, which is not deterministic", ast.Format(node)))
-		}
-		s.grouping.keys = append(s.grouping.keys, key)
+		s.addGroupKey(node, key)
 	}
+}
+
+func (s *scope) addGroupKey(node ast.Expr, key *scalar.Expression) {
+	if s.isComputedFromGroups(key) {
+		s.Fail(sqlerror.New(sqlerror.CannotGroupOn, "Can't group on '%s'", ast.Format(node)))
+	}
+	if key.IsVolatile {
+		// The select list would evaluate it again.
+		s.Fail(syntax.NewUnsupportedError("GROUP BY %.60s, which is not deterministic", ast.Format(node)))
+	}
+	s.grouping.keys = append(s.grouping.keys, key)
 }
 
 // countColumns returns how many columns of the tables have name, before USING merges any.
@@ -213,12 +229,21 @@ func (f *fromClause) countColumns(name string) (count int) {
 
 // bindRowCount sets *count to an operand of LIMIT in each execution, unless node is nil.
 func (s *scope) bindRowCount(count *int, node ast.Expr) {
+	s.bindCount(count, node, errInvalidRowCount)
+}
+
+var errInvalidRowCount = sqlerror.New(sqlerror.WrongArguments, "Incorrect arguments to LIMIT or a window function: expected a non-negative integer")
+
+// bindCount is bindRowCount with the error errInvalid for a value that is no count.
+func (s *scope) bindCount(count *int, node ast.Expr, errInvalid error) {
 	if s.getTypePass().ResolveRowCount(node); node == nil || s.IsPreparing {
 		return
 	}
 	if compiled := s.newScope().compile(node); s.Err() == nil {
 		s.RunOnBind(func() (err error) {
-			*count, err = evaluateRowCount(compiled)
+			if *count, err = evaluateRowCount(compiled); errors.Is(err, errInvalidRowCount) {
+				return errInvalid
+			}
 			return err
 		})
 	}
@@ -231,7 +256,7 @@ func evaluateRowCount(operand *scalar.Expression) (int, error) {
 		value, _ = rowcodec.ParseNumber(value.String())
 	}
 	if err == nil && (!value.Kind().IsInteger() || value.Kind() == rowcodec.KindInt && value.Int() < 0) {
-		err = sqlerror.New(sqlerror.WrongArguments, "Incorrect arguments to LIMIT: expected a non-negative integer")
+		err = errInvalidRowCount
 	}
 	return int(min(value.Uint(), noLimit)), err
 }

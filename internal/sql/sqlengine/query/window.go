@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -8,30 +9,20 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-// windowStage computes the window functions of one query block. It supports
-// ranks, LAG, LEAD and aggregates whose frame starts at the first row.
+// windowStage computes the window functions of one query block.
 type windowStage struct {
 	scope       *scope
 	definitions []*ast.Window
 	functions   []*windowFunction
 	results     *scalar.Source
+	// definedCount counts the functions whose windows are compiled.
+	definedCount int
 	// A buffered row holds these keys, the retained columns, the aggregates'
 	// results and the window functions' results.
 	keys []*scalar.Expression
-}
-
-type windowFunction struct {
-	name             string
-	partition, order []sortKey
-	// countsPeers is false for a ROWS frame, which ends at the current row.
-	countsPeers bool
-	aggregate   *scalar.Aggregate
-	// The arguments of LAG and LEAD.
-	value, fallback *scalar.Expression
-	offset          int
-	resultType      scalar.Type
 }
 
 func newWindowStage(s *scope, definitions []*ast.Window) *windowStage {
@@ -52,17 +43,30 @@ func (s *scope) CompileWindowFunction(node *ast.Call) *scalar.Expression {
 	if w == nil || s.insideAggregate || s.clause == "having clause" {
 		return s.Fail(sqlerror.New(sqlerror.InvalidWindowFunction, "You cannot use the window function '%s' in this context", node.Name))
 	}
-	function := &windowFunction{name: node.Name, countsPeers: true, resultType: scalar.Type{Kind: rowcodec.KindInt}}
+	function := &windowFunction{name: node.Name, definition: node.Over, resultType: scalar.Type{Kind: rowcodec.KindInt}}
 	s.windows = nil
-	w.compileDefinition(function, node.Over, 0)
-	w.compileArguments(function, node)
+	function.compileArguments(s, node)
 	s.windows = w
 	w.functions = append(w.functions, function)
 	w.results.Row = append(w.results.Row, rowcodec.Value{})
 	return scalar.NewColumn(w.results, len(w.functions)-1, function.resultType)
 }
 
-func (w *windowStage) compileDefinition(function *windowFunction, definition *ast.Window, depth int) {
+// compileDefinitions compiles the windows of the functions so far. It follows the select list, whose aliases they can use.
+func (w *windowStage) compileDefinitions() {
+	s := w.scope
+	s.windows, s.aliasRule = nil, aliasesLast
+	for _, function := range w.functions[w.definedCount:] {
+		function.frame = compileFrame(s, w.compileDefinition(function, function.definition, 0), function.order)
+		if function.isDistinct && function.frame.start.kind != ast.UnboundedPreceding {
+			s.Fail(syntax.NewUnsupportedError("DISTINCT in a window function with a moving frame"))
+		}
+	}
+	s.windows, w.definedCount = w, len(w.functions)
+}
+
+// compileDefinition adds the keys of definition to function, and returns its frame or nil.
+func (w *windowStage) compileDefinition(function *windowFunction, definition *ast.Window, depth int) (frame *ast.Frame) {
 	s := w.scope
 	if definition.BaseName != "" {
 		index := slices.IndexFunc(w.definitions, func(named *ast.Window) bool {
@@ -70,15 +74,15 @@ func (w *windowStage) compileDefinition(function *windowFunction, definition *as
 		})
 		if index < 0 || depth > len(w.definitions) {
 			s.Fail(sqlerror.New(sqlerror.InvalidWindowFunction, "Window name '%s' is not defined", definition.BaseName))
-			return
+			return nil
 		}
-		w.compileDefinition(function, w.definitions[index], depth+1)
+		frame = w.compileDefinition(function, w.definitions[index], depth+1)
 		switch {
 		case len(definition.PartitionBy) > 0:
 			s.Fail(sqlerror.New(sqlerror.WindowRedefinesPartitions, "A window which depends on another cannot define partitioning"))
 		case len(definition.OrderBy) > 0 && len(function.order) > 0:
 			s.Fail(sqlerror.New(sqlerror.WindowRedefinesOrder, "A window cannot inherit '%s', since both have an ORDER BY", definition.BaseName))
-		case w.definitions[index].FrameUnit != "" && (len(definition.OrderBy) > 0 || definition.FrameUnit != ""):
+		case frame != nil && (len(definition.OrderBy) > 0 || definition.Frame != nil):
 			s.Fail(sqlerror.New(sqlerror.WindowInheritsFrame, "Window '%s' has a frame, so another cannot extend it", definition.BaseName))
 		}
 	}
@@ -86,8 +90,14 @@ func (w *windowStage) compileDefinition(function *windowFunction, definition *as
 		if literal, ok := ast.StripParentheses(node).(*ast.Literal); ok && literal.Value.Kind().IsInteger() && !literal.IsBoolean {
 			s.Fail(sqlerror.New(sqlerror.WindowOrderByPosition, "A window cannot use the position %s; use an expression", literal.Value))
 		}
-		w.keys = append(w.keys, s.compileTerm(node))
-		return sortKey{w.keys[len(w.keys)-1], len(w.keys) - 1, isDescending}
+		key := s.compileTerm(node)
+		if slices.Contains(key.Sources, w.results) {
+			s.Fail(sqlerror.New(sqlerror.NestedWindowFunction, "You cannot nest a window function in the specification of a window"))
+		}
+		if !slices.Contains(w.keys, key) {
+			w.keys = append(w.keys, key)
+		}
+		return sortKey{key, slices.Index(w.keys, key), isDescending}
 	}
 	for _, node := range definition.PartitionBy {
 		function.partition = append(function.partition, addKey(node, false))
@@ -95,31 +105,7 @@ func (w *windowStage) compileDefinition(function *windowFunction, definition *as
 	for _, item := range definition.OrderBy {
 		function.order = append(function.order, addKey(item.Expr, item.IsDescending))
 	}
-	if definition.FrameUnit != "" {
-		function.countsPeers = definition.FrameUnit == "range"
-	}
-}
-
-func (w *windowStage) compileArguments(function *windowFunction, node *ast.Call) {
-	s := w.scope
-	switch function.name {
-	case "row_number", "rank", "dense_rank":
-		s.getCompiler().CompileArguments(node, 0, 0)
-	case "lag", "lead":
-		arguments := s.getCompiler().CompileArguments(node, 1, 3)
-		function.value, function.fallback, function.offset = arguments[0], scalar.NewNull(), 1
-		if len(arguments) > 1 {
-			s.bindRowCount(&function.offset, node.Arguments[1])
-		}
-		if len(arguments) > 2 {
-			function.fallback = arguments[2]
-		}
-		function.resultType = s.getCompiler().MergeOffsetTypes(function.value, function.fallback)
-		function.value = function.value.Materialize()
-	default:
-		function.aggregate = s.getCompiler().NewAggregate(node)
-		function.resultType = function.aggregate.Type
-	}
+	return cmp.Or(definition.Frame, frame)
 }
 
 func (w *windowStage) run(runInput func(emit func() error) error, emit func() error) error {
@@ -164,11 +150,11 @@ func (w *windowStage) run(runInput func(emit func() error) error, emit func() er
 			return err
 		}
 		for rest := rows; len(rest) > 0; {
-			partition := rest[:countEqualRows(function.partition, rest)]
-			if err := function.computePartition(partition, resultStart+index, restoreRow, reservation); err != nil {
+			partition := windowPartition{rows: rest[:countEqualRows(function.partition, rest)], restoreRow: restoreRow}
+			if err := function.computePartition(g.scope.Environment, &partition, resultStart+index, reservation); err != nil {
 				return err
 			}
-			rest = rest[len(partition):]
+			rest = rest[len(partition.rows):]
 		}
 	}
 	for _, row := range rows {
@@ -187,54 +173,4 @@ func countEqualRows(keys []sortKey, rows [][]rowcodec.Value) int {
 		count++
 	}
 	return count
-}
-
-// computePartition stores the function's value at position of each sorted row.
-func (f *windowFunction) computePartition(rows [][]rowcodec.Value, position int, restoreRow func([]rowcodec.Value), reservation *scalar.Reservation) (err error) {
-	var accumulator scalar.Accumulator
-	if f.aggregate != nil {
-		accumulator = f.aggregate.NewAccumulator(reservation)
-	}
-	for start, denseRank := 0, int64(1); start < len(rows); denseRank++ {
-		peers := rows[start : start+1]
-		if f.name == "rank" || f.name == "dense_rank" || f.aggregate != nil && f.countsPeers {
-			peers = rows[start : start+countEqualRows(f.order, rows[start:])]
-		}
-		result := rowcodec.NewInt(int64(start + 1))
-		switch {
-		case f.name == "dense_rank":
-			result = rowcodec.NewInt(denseRank)
-		case f.value != nil:
-			operand, index := f.value, start+f.offset
-			if f.name == "lag" {
-				index = start - f.offset
-			}
-			if index < 0 || index >= len(rows) {
-				operand, index = f.fallback, start
-			}
-			restoreRow(rows[index])
-			if result, err = operand.Evaluate(); err == nil {
-				result, err = f.resultType.Cast(result)
-			}
-		case accumulator != nil:
-			for _, row := range peers {
-				restoreRow(row)
-				if err := accumulator.AddRow(); err != nil {
-					return err
-				}
-			}
-			result, err = accumulator.GetResult()
-		}
-		if err == nil {
-			err = reservation.AddText(result)
-		}
-		if err != nil {
-			return err
-		}
-		for _, row := range peers {
-			row[position] = result
-		}
-		start += len(peers)
-	}
-	return nil
 }

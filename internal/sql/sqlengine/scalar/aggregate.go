@@ -27,7 +27,8 @@ type Aggregate struct {
 
 	// name is in lower case, and empty for GROUP_CONCAT.
 	name string
-	// operands holds argumentCount arguments, then the sort keys of GROUP_CONCAT.
+	// operands holds argumentCount arguments, whose NULL skips the row, then the sort keys of GROUP_CONCAT
+	// or the arguments of a JSON aggregate.
 	operands      []*Expression
 	argumentCount int
 	isDistinct    bool
@@ -39,6 +40,8 @@ type Aggregate struct {
 	// add receives the operands of a row that has no NULL argument.
 	add    func(state *accumulator, values []Value) error
 	finish func(state *accumulator) (Value, error)
+	// merge, unless nil, adds the rows of later to state, whose rowCount excludes them. Otherwise add takes later.value.
+	merge func(state, later *accumulator) error
 }
 
 // Accumulator computes an aggregate for one group.
@@ -60,9 +63,12 @@ type accumulator struct {
 	// mean and squares are the running sums of Welford's variance algorithm.
 	mean, squares float64
 	rows          [][]Value
+	// memberIndexes holds the index in rows of each member name of JSON_OBJECTAGG.
+	memberIndexes map[string]int
 }
 
-var aggregateNames = strings.Fields("count sum avg min max bit_and bit_or bit_xor std stddev stddev_pop stddev_samp variance var_pop var_samp")
+var aggregateNames = strings.Fields("count sum avg min max bit_and bit_or bit_xor std stddev stddev_pop stddev_samp variance var_pop var_samp " +
+	"json_arrayagg json_objectagg")
 
 func isAggregate(name string) bool { return slices.Contains(aggregateNames, name) }
 
@@ -71,13 +77,15 @@ func (c Compiler) NewAggregate(node *ast.Call) *Aggregate {
 	a := &Aggregate{}
 	if node.Name == "group_concat" && node.Over == nil {
 		c.compileGroupConcat(a, node)
+	} else if node.Name == "json_arrayagg" || node.Name == "json_objectagg" {
+		c.compileJSONAggregate(a, node)
 	} else {
 		c.compileAggregateCall(a, node)
 	}
 	for _, operand := range a.operands {
 		a.Sources = MergeSources(a.Sources, operand.Sources)
 	}
-	a.values = make([]Value, len(a.operands))
+	a.values = make([]Value, len(a.operands), len(a.operands)+1) // merge passes one value, even to COUNT(*).
 	return a
 }
 
@@ -227,6 +235,7 @@ func (a *Aggregate) defineVariance(isSample, takesRoot bool) {
 		}
 		return nil
 	}
+	a.merge = a.mergeVariances
 	a.finish = func(state *accumulator) (Value, error) {
 		divisor := state.rowCount
 		if isSample {
@@ -273,11 +282,7 @@ func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.Call) {
 			}
 		}
 	}
-	a.add = func(state *accumulator, values []Value) error {
-		row, err := state.reservation.RetainRow(values, 0)
-		state.rows = append(state.rows, row)
-		return err
-	}
+	a.add = retainOperands
 	a.finish = func(state *accumulator) (_ Value, err error) {
 		if len(state.rows) == 0 {
 			return Value{}, nil

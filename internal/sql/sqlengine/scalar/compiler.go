@@ -39,6 +39,8 @@ type Scope interface {
 type Compiler struct {
 	*Environment
 	Scope Scope
+	// Substitute, unless nil, returns the compiled form of a node that the block has computed already, or nil.
+	Substitute func(ast.Expr) *Expression
 	// comparisonResets, which is nil outside a comparison, holds what runs before each of its evaluations.
 	comparisonResets *[]func()
 }
@@ -134,6 +136,12 @@ func (c Compiler) compileNode(node ast.Expr) *Expression {
 func (c Compiler) compileByNodeType(node ast.Expr) *Expression {
 	if c.err != nil {
 		return NewFailure(c.err)
+	}
+	if c.Substitute != nil {
+		if substitute := c.Substitute(node); substitute != nil {
+			c.nonLiteralCount++
+			return substitute
+		}
 	}
 	switch node := node.(type) {
 	case *ast.Literal:

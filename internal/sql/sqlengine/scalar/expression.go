@@ -396,3 +396,10 @@ func (e *Expression) Translate(
 	}
 	return translate(e)
 }
+
+// NewMappedColumn returns convert of a column of source. convert is not called for NULL.
+func NewMappedColumn(source *Source, columnIndex int, resultType Type, convert func(Value) Value) *Expression {
+	return newUnaryFunction(resultType, NewColumn(source, columnIndex, resultType), func(value Value) (Value, error) {
+		return convert(value), nil
+	})
+}

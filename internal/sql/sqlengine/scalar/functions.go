@@ -96,6 +96,8 @@ func (c Compiler) compileFunction(node *ast.Call) *Expression {
 		return c.Scope.CompileWindowFunction(node)
 	case isAggregate(name) || name == "group_concat":
 		return c.Scope.CompileAggregate(node)
+	case name == "grouping": // A block with ROLLUP has substituted it.
+		return c.Fail(sqlerror.New(sqlerror.InvalidGroupFunction, "Invalid use of group function"))
 	case node.IsDistinct:
 		return c.failUnsupported(node)
 	case node.Keyword != "":

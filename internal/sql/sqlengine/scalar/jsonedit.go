@@ -27,21 +27,33 @@ func (c Compiler) convertJSONPairs(pairs []*Expression) {
 	}
 }
 
-func newJSONObject(c Compiler, arguments []*Expression) *Expression {
-	for index := 0; index < len(arguments); index += 2 {
-		if name := arguments[index]; name.Kind == rowcodec.KindDouble && !name.isColumn() {
-			return c.Fail(syntax.NewUnsupportedError("a double as the name of a JSON member; CAST it to a string"))
+// convertJSONMembers converts, in place, pairs of a name and a value.
+func (c Compiler) convertJSONMembers(pairs []*Expression) {
+	for index := 0; index < len(pairs); index += 2 {
+		if name := pairs[index]; name.Kind == rowcodec.KindDouble && !name.isColumn() {
+			c.Fail(syntax.NewUnsupportedError("a double as the name of a JSON member; CAST it to a string"))
 		}
 	}
-	c.convertJSONPairs(arguments)
+	c.convertJSONPairs(pairs)
+}
+
+func checkMemberName(name Value) error {
+	switch {
+	case name.IsNull():
+		return sqlerror.New(sqlerror.NullJSONKey, "JSON documents may not contain NULL member names")
+	case name.Kind() == rowcodec.KindBytes || !jsonType.Collation.CanRepresent(name.Text()):
+		return errBinaryJSON
+	}
+	return nil
+}
+
+func newJSONObject(c Compiler, arguments []*Expression) *Expression {
+	c.convertJSONMembers(arguments)
 	return newFunction(jsonType, arguments, c.withJSONTrees(func(values []Value) (Value, error) {
 		members := make([]jsondoc.Node, len(values)/2)
 		for index := range members {
-			switch name := values[2*index]; {
-			case name.IsNull():
-				return Value{}, sqlerror.New(sqlerror.NullJSONKey, "JSON documents may not contain NULL member names")
-			case name.Kind() == rowcodec.KindBytes || !jsonType.Collation.CanRepresent(name.Text()):
-				return Value{}, errBinaryJSON
+			if err := checkMemberName(values[2*index]); err != nil {
+				return Value{}, err
 			}
 			members[index] = getJSONNode(values[2*index+1])
 			members[index].Name = values[2*index].Text()

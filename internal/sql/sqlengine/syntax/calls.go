@@ -25,12 +25,8 @@ func (p *parser) readCall() ast.Expr {
 	p.expect("(")
 	node := p.readArguments(name)
 	p.expect(")")
-	if call, isCall := node.(*ast.Call); isCall && p.accept("OVER") {
-		if p.Is("(") {
-			call.Over = p.readWindow()
-		} else {
-			call.Over = &ast.Window{BaseName: p.readIdentifier()}
-		}
+	if call, isCall := node.(*ast.Call); isCall {
+		call.Over = p.readOver(name)
 	}
 	return node
 }
@@ -186,21 +182,4 @@ func (p *parser) readTypeSize(name string) ast.Type {
 		p.expect(")")
 	}
 	return result
-}
-
-func (p *parser) readWindow() *ast.Window {
-	window := &ast.Window{}
-	if p.expect("("); p.isIdentifier() && !p.Is("ROWS") && !p.Is("RANGE") {
-		window.BaseName = p.readIdentifier()
-	}
-	if p.accept("PARTITION BY") {
-		window.PartitionBy = readList(p, p.readExpression)
-	}
-	window.OrderBy = p.readOrderBy()
-	window.FrameUnit = p.readChoice("ROWS", "RANGE")
-	if window.FrameUnit != "" && !p.acceptAny("UNBOUNDED PRECEDING", "BETWEEN UNBOUNDED PRECEDING AND CURRENT ROW") {
-		p.fail(NewUnsupportedError("window frames other than UNBOUNDED PRECEDING to CURRENT ROW"))
-	}
-	p.expect(")")
-	return window
 }

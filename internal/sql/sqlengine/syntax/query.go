@@ -132,8 +132,13 @@ func (p *parser) readQueryBlock() ast.Query {
 		block.From = p.readTables()
 	}
 	if block.Where = p.readExpressionAfter("WHERE"); p.accept("GROUP BY") {
-		block.GroupBy = readList(p, p.readSortKey)
-		p.refuse("WITH ROLLUP", "WITH ROLLUP")
+		if block.HasRollup = p.isAt("ROLLUP ("); block.HasRollup {
+			p.skipToken()
+			block.GroupBy = readParenthesizedList(p, p.readSortKey)
+		} else {
+			block.GroupBy = readList(p, p.readSortKey)
+			block.HasRollup = p.accept("WITH ROLLUP")
+		}
 	}
 	if block.Having = p.readExpressionAfter("HAVING"); p.accept("WINDOW") {
 		block.Windows = readList(p, func() *ast.Window {

@@ -1,0 +1,144 @@
+package scalar
+
+import (
+	"cmp"
+	"math"
+	"unsafe"
+
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+// maxOrderedFrameRows is the largest frame whose floating-point numbers are added from first to last, as MySQL adds
+// those of every frame. That takes time in proportion to the frame for each row. See journal/window-frames.md.
+const maxOrderedFrameRows = 128
+
+// SlidingAccumulator computes an aggregate over a queue of rows, in amortized constant time for each row.
+// It never subtracts a row, which would keep its rounding error and is impossible for MIN.
+type SlidingAccumulator struct {
+	aggregate *Aggregate
+	// rows holds one accumulator for each row of the queue.
+	rows []accumulator
+	// suffixes[i] has merged rows[i:len(suffixes)], and tail the tailRowCount rows after those.
+	suffixes     []accumulator
+	tail         accumulator
+	tailRowCount int
+	// rowMemory is the memory of rows, mergedMemory that of suffixes and tail, and resultMemory that of the latest result.
+	rowMemory, mergedMemory, resultMemory *Reservation
+}
+
+// NewSlidingAccumulator returns an empty queue. The aggregate must not be DISTINCT.
+func (a *Aggregate) NewSlidingAccumulator(e *Environment) *SlidingAccumulator {
+	const operation = "window frame"
+	return &SlidingAccumulator{
+		aggregate: a, rowMemory: e.NewReservation(operation), mergedMemory: e.NewReservation(operation), resultMemory: e.NewReservation(operation),
+	}
+}
+
+// Reset empties the queue and releases its memory.
+func (s *SlidingAccumulator) Reset() {
+	s.rows, s.suffixes, s.tailRowCount = nil, nil, 0
+	s.rowMemory.Release()
+	s.mergedMemory.Release()
+	s.resultMemory.Release()
+}
+
+const accumulatorSize = int(unsafe.Sizeof(accumulator{}))
+
+// AddRow appends the current rows of the aggregate's sources.
+func (s *SlidingAccumulator) AddRow() error {
+	s.rows = append(s.rows, accumulator{aggregate: s.aggregate, reservation: s.rowMemory})
+	return cmp.Or(s.rows[len(s.rows)-1].AddRow(), s.rowMemory.addBytes(accumulatorSize))
+}
+
+// RemoveRow removes the oldest row.
+func (s *SlidingAccumulator) RemoveRow() {
+	removed := &s.rows[0]
+	for _, row := range removed.rows {
+		s.rowMemory.ReleaseRow(row)
+	}
+	_ = s.rowMemory.addBytes(-accumulatorSize) // A release cannot exceed the budget.
+	if s.rows = s.rows[1:]; len(s.suffixes) > 0 {
+		s.suffixes = s.suffixes[1:]
+	}
+}
+
+// GetResult returns the aggregate of the rows in the queue.
+func (s *SlidingAccumulator) GetResult() (Value, error) {
+	s.resultMemory.Release()
+	result := accumulator{aggregate: s.aggregate, reservation: s.resultMemory}
+	if s.aggregate.name == "json_arrayagg" || s.aggregate.Kind == rowcodec.KindDouble && s.aggregate.ExtremeOperand == nil &&
+		len(s.rows) <= maxOrderedFrameRows || len(s.rows) == 0 {
+		if err := result.mergeAll(s.rows); err != nil {
+			return Value{}, err
+		}
+		return result.GetResult()
+	}
+	if len(s.suffixes) == 0 {
+		if err := s.mergeSuffixes(); err != nil {
+			return Value{}, err
+		}
+	}
+	err := s.tail.mergeAll(s.rows[len(s.suffixes)+s.tailRowCount:])
+	s.tailRowCount = len(s.rows) - len(s.suffixes)
+	if err = cmp.Or(err, result.merge(&s.suffixes[0]), result.merge(&s.tail)); err != nil {
+		return Value{}, err
+	}
+	return result.GetResult()
+}
+
+// mergeSuffixes runs once all rows of its previous call have been removed, so it merges each row once.
+func (s *SlidingAccumulator) mergeSuffixes() error {
+	s.mergedMemory.Release()
+	s.tail, s.tailRowCount = accumulator{aggregate: s.aggregate, reservation: s.mergedMemory}, 0
+	if err := s.mergedMemory.addBytes(len(s.rows) * accumulatorSize); err != nil {
+		return err
+	}
+	s.suffixes = make([]accumulator, len(s.rows))
+	for index, next := len(s.rows)-1, &s.tail; index >= 0; index-- {
+		suffix := &s.suffixes[index]
+		*suffix = s.tail
+		if err := cmp.Or(suffix.merge(&s.rows[index]), suffix.merge(next)); err != nil {
+			return err
+		}
+		next = suffix
+	}
+	return nil
+}
+
+func (s *accumulator) mergeAll(later []accumulator) error {
+	for index := range later {
+		if err := s.merge(&later[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// merge adds the rows of later, which follow those of s.
+func (s *accumulator) merge(later *accumulator) (err error) {
+	a, rowCount := s.aggregate, s.rowCount+later.rowCount
+	switch {
+	case later.rowCount == 0:
+	case a.merge != nil:
+		err = a.merge(s, later)
+	default:
+		s.rowCount++
+		err = a.add(s, append(a.values[:0], later.value))
+	}
+	s.rowCount = rowCount
+	return err
+}
+
+// mergeVariances is the pairwise update of Chan, Golub and LeVeque. It adds a single row as AddRow does.
+func (a *Aggregate) mergeVariances(state, later *accumulator) error {
+	if later.rowCount == 1 {
+		state.rowCount++
+		return a.add(state, append(a.values[:0], rowcodec.NewDouble(later.mean)))
+	}
+	deviation, laterShare := later.mean-state.mean, float64(later.rowCount)/float64(state.rowCount+later.rowCount)
+	state.squares += later.squares + deviation*float64(state.rowCount)*deviation*laterShare
+	if state.mean += deviation * laterShare; math.IsNaN(state.squares) || math.IsInf(state.squares, 0) {
+		return errDoubleOverflow
+	}
+	return nil
+}
