@@ -36,6 +36,7 @@ const (
 	// Routers mark the requests of a transaction that others wait for (WriteRequest.is_urgent).
 	// It stores account limits and the values of SET GLOBAL.
 	// Partitions can record changes for the feed (RecordingStep).
+	// Bulk loads ingest table files (IngestStep, Table.load_id).
 	V4 Version = 4
 
 	// Oldest is the lowest version beside whose nodes this binary runs.

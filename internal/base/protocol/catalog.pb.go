@@ -969,8 +969,11 @@ type Table struct {
 	// the table starts to record changes, as after a RecordingStep of this epoch. Requires cluster version 4.
 	RecordingEpoch uint64 `protobuf:"varint,120,opt,name=recording_epoch,json=recordingEpoch,proto3" json:"recording_epoch,omitempty"`
 	// Both require cluster version 4.
-	ForeignKeys   []*ForeignKey  `protobuf:"bytes,60,rep,name=foreign_keys,json=foreignKeys,proto3" json:"foreign_keys,omitempty"`
-	Checks        []*ColumnCheck `protobuf:"bytes,61,rep,name=checks,proto3" json:"checks,omitempty"`
+	ForeignKeys []*ForeignKey  `protobuf:"bytes,60,rep,name=foreign_keys,json=foreignKeys,proto3" json:"foreign_keys,omitempty"`
+	Checks      []*ColumnCheck `protobuf:"bytes,61,rep,name=checks,proto3" json:"checks,omitempty"`
+	// Nonzero from the creation of a table for a bulk load until PublishTables. Until then partitions accept
+	// an IngestStep for it, and SQL can only drop it. The loader chooses the value. Requires cluster version 4.
+	LoadId        uint64 `protobuf:"fixed64,150,opt,name=load_id,json=loadId,proto3" json:"load_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1171,6 +1174,13 @@ func (x *Table) GetChecks() []*ColumnCheck {
 		return x.Checks
 	}
 	return nil
+}
+
+func (x *Table) GetLoadId() uint64 {
+	if x != nil {
+		return x.LoadId
+	}
+	return 0
 }
 
 type TableGroup struct {
@@ -1655,7 +1665,7 @@ const file_catalog_proto_rawDesc = "" +
 	"isImplicit\"X\n" +
 	"\vGlobalIndex\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12.\n" +
-	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xb9\a\n" +
+	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xd3\a\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1681,7 +1691,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x12has_ordered_values\x18\x1f \x01(\bR\x10hasOrderedValues\x12'\n" +
 	"\x0frecording_epoch\x18x \x01(\x04R\x0erecordingEpoch\x127\n" +
 	"\fforeign_keys\x18< \x03(\v2\x14.hotsplit.ForeignKeyR\vforeignKeys\x12-\n" +
-	"\x06checks\x18= \x03(\v2\x15.hotsplit.ColumnCheckR\x06checks\"\xfe\x01\n" +
+	"\x06checks\x18= \x03(\v2\x15.hotsplit.ColumnCheckR\x06checks\x12\x18\n" +
+	"\aload_id\x18\x96\x01 \x01(\x06R\x06loadId\"\xfe\x01\n" +
 	"\n" +
 	"TableGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +

@@ -245,6 +245,7 @@ func (m *Table) CloneVT() *Table {
 	r.AutoIdCache = m.AutoIdCache
 	r.HasOrderedValues = m.HasOrderedValues
 	r.RecordingEpoch = m.RecordingEpoch
+	r.LoadId = m.LoadId
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([]*Column, len(rhs))
 		for k, v := range rhs {
@@ -900,6 +901,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		}
 	}
 	if this.RecordingEpoch != that.RecordingEpoch {
+		return false
+	}
+	if this.LoadId != that.LoadId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1891,6 +1895,14 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LoadId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LoadId))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.RecordingEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordingEpoch))
@@ -2892,6 +2904,9 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.RecordingEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecordingEpoch))
+	}
+	if m.LoadId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5700,6 +5715,16 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 150:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadId", wireType)
+			}
+			m.LoadId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LoadId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9568,6 +9593,16 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 150:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadId", wireType)
+			}
+			m.LoadId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LoadId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

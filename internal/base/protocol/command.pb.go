@@ -1168,6 +1168,7 @@ type WriteRequest struct {
 	//	*WriteRequest_Purge
 	//	*WriteRequest_History
 	//	*WriteRequest_Recording
+	//	*WriteRequest_Ingest
 	//	*WriteRequest_Barrier
 	//	*WriteRequest_RaiseCeiling
 	//	*WriteRequest_TableLock
@@ -1364,6 +1365,15 @@ func (x *WriteRequest) GetRecording() *RecordingStep {
 	return nil
 }
 
+func (x *WriteRequest) GetIngest() *IngestStep {
+	if x != nil {
+		if x, ok := x.Command.(*WriteRequest_Ingest); ok {
+			return x.Ingest
+		}
+	}
+	return nil
+}
+
 func (x *WriteRequest) GetBarrier() *BarrierStep {
 	if x != nil {
 		if x, ok := x.Command.(*WriteRequest_Barrier); ok {
@@ -1495,6 +1505,10 @@ type WriteRequest_Recording struct {
 	Recording *RecordingStep `protobuf:"bytes,120,opt,name=recording,proto3,oneof"`
 }
 
+type WriteRequest_Ingest struct {
+	Ingest *IngestStep `protobuf:"bytes,150,opt,name=ingest,proto3,oneof"`
+}
+
 type WriteRequest_Barrier struct {
 	Barrier *BarrierStep `protobuf:"bytes,15,opt,name=barrier,proto3,oneof"`
 }
@@ -1521,6 +1535,8 @@ func (*WriteRequest_Purge) isWriteRequest_Command() {}
 func (*WriteRequest_History) isWriteRequest_Command() {}
 
 func (*WriteRequest_Recording) isWriteRequest_Command() {}
+
+func (*WriteRequest_Ingest) isWriteRequest_Command() {}
 
 func (*WriteRequest_Barrier) isWriteRequest_Command() {}
 
@@ -3486,7 +3502,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\bhotsplit\x1a\x13autoincrement.proto\x1a\fbackup.proto\x1a\rcatalog.proto\x1a\x12changerecord.proto\x1a\n" +
+	"\rcommand.proto\x12\bhotsplit\x1a\x13autoincrement.proto\x1a\fbackup.proto\x1a\rcatalog.proto\x1a\x12changerecord.proto\x1a\fingest.proto\x1a\n" +
 	"list.proto\x1a\x0fpartition.proto\x1a\x0equerypin.proto\x1a\rrowlock.proto\x1a\x0ftablelock.proto\"\xd3\x02\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hotsplit.MutationKindR\x04kind\x12\x19\n" +
@@ -3570,7 +3586,8 @@ const file_command_proto_rawDesc = "" +
 	"\vindex_bytes\x18\x02 \x01(\x04R\n" +
 	"indexBytes\x12\x1d\n" +
 	"\n" +
-	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\xd5\t\n" +
+	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\x86\n" +
+	"\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\rrequired_term\x18\x02 \x01(\x04R\frequiredTerm\x12\x18\n" +
@@ -3590,7 +3607,8 @@ const file_command_proto_rawDesc = "" +
 	"\bbackfill\x18\r \x01(\v2\x13.hotsplit.IndexStepH\x00R\bbackfill\x12+\n" +
 	"\x05purge\x18\x0e \x01(\v2\x13.hotsplit.IndexStepH\x00R\x05purge\x121\n" +
 	"\ahistory\x18( \x01(\v2\x15.hotsplit.HistoryStepH\x00R\ahistory\x127\n" +
-	"\trecording\x18x \x01(\v2\x17.hotsplit.RecordingStepH\x00R\trecording\x121\n" +
+	"\trecording\x18x \x01(\v2\x17.hotsplit.RecordingStepH\x00R\trecording\x12/\n" +
+	"\x06ingest\x18\x96\x01 \x01(\v2\x14.hotsplit.IngestStepH\x00R\x06ingest\x121\n" +
 	"\abarrier\x18\x0f \x01(\v2\x15.hotsplit.BarrierStepH\x00R\abarrier\x12<\n" +
 	"\rraise_ceiling\x18F \x01(\v2\x15.hotsplit.CeilingStepH\x00R\fraiseCeiling\x128\n" +
 	"\n" +
@@ -3867,19 +3885,20 @@ var file_command_proto_goTypes = []any{
 	(*ColumnIncrement)(nil),     // 38: hotsplit.ColumnIncrement
 	(*Table)(nil),               // 39: hotsplit.Table
 	(*RecordingStep)(nil),       // 40: hotsplit.RecordingStep
-	(*BarrierStep)(nil),         // 41: hotsplit.BarrierStep
-	(*CeilingStep)(nil),         // 42: hotsplit.CeilingStep
-	(*TableLockStep)(nil),       // 43: hotsplit.TableLockStep
-	(*Failure)(nil),             // 44: hotsplit.Failure
-	(*BarrierResult)(nil),       // 45: hotsplit.BarrierResult
-	(*ListStep)(nil),            // 46: hotsplit.ListStep
-	(*PinStep)(nil),             // 47: hotsplit.PinStep
-	(*TableLockCheck)(nil),      // 48: hotsplit.TableLockCheck
-	(*ChangeQuery)(nil),         // 49: hotsplit.ChangeQuery
-	(*TermReport)(nil),          // 50: hotsplit.TermReport
-	(*ListResult)(nil),          // 51: hotsplit.ListResult
-	(*ChangePage)(nil),          // 52: hotsplit.ChangePage
-	(*Descriptor)(nil),          // 53: hotsplit.Descriptor
+	(*IngestStep)(nil),          // 41: hotsplit.IngestStep
+	(*BarrierStep)(nil),         // 42: hotsplit.BarrierStep
+	(*CeilingStep)(nil),         // 43: hotsplit.CeilingStep
+	(*TableLockStep)(nil),       // 44: hotsplit.TableLockStep
+	(*Failure)(nil),             // 45: hotsplit.Failure
+	(*BarrierResult)(nil),       // 46: hotsplit.BarrierResult
+	(*ListStep)(nil),            // 47: hotsplit.ListStep
+	(*PinStep)(nil),             // 48: hotsplit.PinStep
+	(*TableLockCheck)(nil),      // 49: hotsplit.TableLockCheck
+	(*ChangeQuery)(nil),         // 50: hotsplit.ChangeQuery
+	(*TermReport)(nil),          // 51: hotsplit.TermReport
+	(*ListResult)(nil),          // 52: hotsplit.ListResult
+	(*ChangePage)(nil),          // 53: hotsplit.ChangePage
+	(*Descriptor)(nil),          // 54: hotsplit.Descriptor
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
@@ -3899,67 +3918,68 @@ var file_command_proto_depIdxs = []int32{
 	12, // 14: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
 	13, // 15: hotsplit.WriteRequest.history:type_name -> hotsplit.HistoryStep
 	40, // 16: hotsplit.WriteRequest.recording:type_name -> hotsplit.RecordingStep
-	41, // 17: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
-	42, // 18: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
-	43, // 19: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
-	14, // 20: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
-	10, // 21: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
-	16, // 22: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
-	17, // 23: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
-	10, // 24: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
-	5,  // 25: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	44, // 26: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
-	18, // 27: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
-	7,  // 28: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
-	19, // 29: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
-	16, // 30: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
-	45, // 31: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
-	14, // 32: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
-	6,  // 33: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
-	1,  // 34: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
-	22, // 35: hotsplit.ScanRequest.aggregation:type_name -> hotsplit.Aggregation
-	23, // 36: hotsplit.Aggregation.aggregates:type_name -> hotsplit.Aggregate
-	2,  // 37: hotsplit.Aggregate.function:type_name -> hotsplit.AggregateFunction
-	25, // 38: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
-	21, // 39: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
-	17, // 40: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
-	29, // 41: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
-	30, // 42: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	46, // 43: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
-	47, // 44: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
-	28, // 45: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
-	48, // 46: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
-	27, // 47: hotsplit.ReadRequest.prepared:type_name -> hotsplit.PreparedQuery
-	49, // 48: hotsplit.ReadRequest.change_query:type_name -> hotsplit.ChangeQuery
-	29, // 49: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
-	29, // 50: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
-	6,  // 51: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	44, // 52: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	18, // 53: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	7,  // 54: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	29, // 55: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	50, // 56: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	51, // 57: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
-	24, // 58: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
-	32, // 59: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
-	52, // 60: hotsplit.ReadResponse.change_page:type_name -> hotsplit.ChangePage
-	10, // 61: hotsplit.ReadResponse.prepared_transactions:type_name -> hotsplit.TransactionRef
-	48, // 62: hotsplit.ReadResponse.table_lock_checks:type_name -> hotsplit.TableLockCheck
-	53, // 63: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
-	16, // 64: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
-	37, // 65: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
-	34, // 66: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
-	4,  // 67: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	35, // 68: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
-	38, // 69: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
-	10, // 70: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	33, // 71: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	6,  // 72: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	41, // 17: hotsplit.WriteRequest.ingest:type_name -> hotsplit.IngestStep
+	42, // 18: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
+	43, // 19: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
+	44, // 20: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
+	14, // 21: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
+	10, // 22: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
+	16, // 23: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
+	17, // 24: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
+	10, // 25: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
+	5,  // 26: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
+	45, // 27: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	18, // 28: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
+	7,  // 29: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
+	19, // 30: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
+	16, // 31: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
+	46, // 32: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
+	14, // 33: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
+	6,  // 34: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
+	1,  // 35: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
+	22, // 36: hotsplit.ScanRequest.aggregation:type_name -> hotsplit.Aggregation
+	23, // 37: hotsplit.Aggregation.aggregates:type_name -> hotsplit.Aggregate
+	2,  // 38: hotsplit.Aggregate.function:type_name -> hotsplit.AggregateFunction
+	25, // 39: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
+	21, // 40: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
+	17, // 41: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
+	29, // 42: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
+	30, // 43: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
+	47, // 44: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	48, // 45: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
+	28, // 46: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
+	49, // 47: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
+	27, // 48: hotsplit.ReadRequest.prepared:type_name -> hotsplit.PreparedQuery
+	50, // 49: hotsplit.ReadRequest.change_query:type_name -> hotsplit.ChangeQuery
+	29, // 50: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
+	29, // 51: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
+	6,  // 52: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
+	45, // 53: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	18, // 54: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	7,  // 55: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	29, // 56: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
+	51, // 57: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	52, // 58: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	24, // 59: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
+	32, // 60: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
+	53, // 61: hotsplit.ReadResponse.change_page:type_name -> hotsplit.ChangePage
+	10, // 62: hotsplit.ReadResponse.prepared_transactions:type_name -> hotsplit.TransactionRef
+	49, // 63: hotsplit.ReadResponse.table_lock_checks:type_name -> hotsplit.TableLockCheck
+	54, // 64: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
+	16, // 65: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
+	37, // 66: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
+	34, // 67: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	4,  // 68: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	35, // 69: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
+	38, // 70: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
+	10, // 71: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	33, // 72: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	6,  // 73: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3971,6 +3991,7 @@ func file_command_proto_init() {
 	file_backup_proto_init()
 	file_catalog_proto_init()
 	file_changerecord_proto_init()
+	file_ingest_proto_init()
 	file_list_proto_init()
 	file_partition_proto_init()
 	file_querypin_proto_init()
@@ -3984,6 +4005,7 @@ func file_command_proto_init() {
 		(*WriteRequest_Purge)(nil),
 		(*WriteRequest_History)(nil),
 		(*WriteRequest_Recording)(nil),
+		(*WriteRequest_Ingest)(nil),
 		(*WriteRequest_Barrier)(nil),
 		(*WriteRequest_RaiseCeiling)(nil),
 		(*WriteRequest_TableLock)(nil),

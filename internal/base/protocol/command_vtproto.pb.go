@@ -449,6 +449,15 @@ func (m *WriteRequest_Recording) CloneVT() isWriteRequest_Command {
 	return r
 }
 
+func (m *WriteRequest_Ingest) CloneVT() isWriteRequest_Command {
+	if m == nil {
+		return (*WriteRequest_Ingest)(nil)
+	}
+	r := new(WriteRequest_Ingest)
+	r.Ingest = m.Ingest.CloneVT()
+	return r
+}
+
 func (m *WriteRequest_Barrier) CloneVT() isWriteRequest_Command {
 	if m == nil {
 		return (*WriteRequest_Barrier)(nil)
@@ -1868,6 +1877,31 @@ func (this *WriteRequest_Recording) EqualVT(thatIface isWriteRequest_Command) bo
 		}
 		if q == nil {
 			q = &RecordingStep{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *WriteRequest_Ingest) EqualVT(thatIface isWriteRequest_Command) bool {
+	that, ok := thatIface.(*WriteRequest_Ingest)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Ingest, that.Ingest; p != q {
+		if p == nil {
+			p = &IngestStep{}
+		}
+		if q == nil {
+			q = &IngestStep{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -4059,6 +4093,33 @@ func (m *WriteRequest_Recording) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *WriteRequest_Ingest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *WriteRequest_Ingest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Ingest != nil {
+		size, err := m.Ingest.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb2
 	}
 	return len(dAtA) - i, nil
 }
@@ -6495,6 +6556,20 @@ func (m *WriteRequest_Recording) SizeVT() (n int) {
 	_ = l
 	if m.Recording != nil {
 		l = m.Recording.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *WriteRequest_Ingest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Ingest != nil {
+		l = m.Ingest.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -9872,6 +9947,47 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Command = &WriteRequest_Recording{Recording: v}
+			}
+			iNdEx = postIndex
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ingest", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*WriteRequest_Ingest); ok {
+				if err := oneof.Ingest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &IngestStep{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &WriteRequest_Ingest{Ingest: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -17266,6 +17382,47 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Command = &WriteRequest_Recording{Recording: v}
+			}
+			iNdEx = postIndex
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ingest", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*WriteRequest_Ingest); ok {
+				if err := oneof.Ingest.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &IngestStep{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &WriteRequest_Ingest{Ingest: v}
 			}
 			iNdEx = postIndex
 		default:

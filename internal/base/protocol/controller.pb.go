@@ -1181,6 +1181,7 @@ type ChangeSchemaRequest struct {
 	//	*ChangeSchemaRequest_CheckFreeName
 	//	*ChangeSchemaRequest_DropTables
 	//	*ChangeSchemaRequest_ChangeViews
+	//	*ChangeSchemaRequest_PublishTables
 	Operation isChangeSchemaRequest_Operation `protobuf_oneof:"operation"`
 	// If set, the change is refused with error 1146 unless this table still has this name.
 	ExpectedName *RenameTable `protobuf:"bytes,30,opt,name=expected_name,json=expectedName,proto3" json:"expected_name,omitempty"`
@@ -1387,6 +1388,15 @@ func (x *ChangeSchemaRequest) GetChangeViews() *ChangeViews {
 	return nil
 }
 
+func (x *ChangeSchemaRequest) GetPublishTables() *PublishTables {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeSchemaRequest_PublishTables); ok {
+			return x.PublishTables
+		}
+	}
+	return nil
+}
+
 func (x *ChangeSchemaRequest) GetExpectedName() *RenameTable {
 	if x != nil {
 		return x.ExpectedName
@@ -1483,6 +1493,11 @@ type ChangeSchemaRequest_ChangeViews struct {
 	ChangeViews *ChangeViews `protobuf:"bytes,60,opt,name=change_views,json=changeViews,proto3,oneof"`
 }
 
+type ChangeSchemaRequest_PublishTables struct {
+	// Requires cluster version 4.
+	PublishTables *PublishTables `protobuf:"bytes,150,opt,name=publish_tables,json=publishTables,proto3,oneof"`
+}
+
 func (*ChangeSchemaRequest_CreateDatabase) isChangeSchemaRequest_Operation() {}
 
 func (*ChangeSchemaRequest_DropDatabase) isChangeSchemaRequest_Operation() {}
@@ -1516,6 +1531,8 @@ func (*ChangeSchemaRequest_CheckFreeName) isChangeSchemaRequest_Operation() {}
 func (*ChangeSchemaRequest_DropTables) isChangeSchemaRequest_Operation() {}
 
 func (*ChangeSchemaRequest_ChangeViews) isChangeSchemaRequest_Operation() {}
+
+func (*ChangeSchemaRequest_PublishTables) isChangeSchemaRequest_Operation() {}
 
 // ChangeViews drops views, and then creates one. It is refused with error 1146 if a dropped one does not exist.
 type ChangeViews struct {
@@ -4300,7 +4317,7 @@ var File_controller_proto protoreflect.FileDescriptor
 const file_controller_proto_rawDesc = "" +
 	"\n" +
 	"\x10controller.proto\x12\bhotsplit\x1a\vadmin.proto\x1a\rcatalog.proto\x1a\n" +
-	"feed.proto\x1a\x0fheartbeat.proto\x1a\x0fpartition.proto\x1a\fsurvey.proto\"\xec\x01\n" +
+	"feed.proto\x1a\x0fheartbeat.proto\x1a\fingest.proto\x1a\x0fpartition.proto\x1a\fsurvey.proto\"\xec\x01\n" +
 	"\x0fControllerReply\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12!\n" +
 	"\fretry_reason\x18\x02 \x01(\tR\vretryReason\x12%\n" +
@@ -4381,7 +4398,7 @@ const file_controller_proto_rawDesc = "" +
 	"\x1dAllocateAutoIncrementResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12!\n" +
 	"\fblocks_start\x18\x02 \x01(\x04R\vblocksStart\x12#\n" +
-	"\rskipped_count\x18\x03 \x01(\x04R\fskippedCount\"\xe6\b\n" +
+	"\rskipped_count\x18\x03 \x01(\x04R\fskippedCount\"\xa9\t\n" +
 	"\x13ChangeSchemaRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12=\n" +
@@ -4406,7 +4423,8 @@ const file_controller_proto_rawDesc = "" +
 	"\x0fcheck_free_name\x18\x10 \x01(\v2\x15.hotsplit.RenameTableH\x00R\rcheckFreeName\x127\n" +
 	"\vdrop_tables\x18\x11 \x01(\v2\x14.hotsplit.DropTablesH\x00R\n" +
 	"dropTables\x12:\n" +
-	"\fchange_views\x18< \x01(\v2\x15.hotsplit.ChangeViewsH\x00R\vchangeViews\x12:\n" +
+	"\fchange_views\x18< \x01(\v2\x15.hotsplit.ChangeViewsH\x00R\vchangeViews\x12A\n" +
+	"\x0epublish_tables\x18\x96\x01 \x01(\v2\x17.hotsplit.PublishTablesH\x00R\rpublishTables\x12:\n" +
 	"\rexpected_name\x18\x1e \x01(\v2\x15.hotsplit.RenameTableR\fexpectedName\x127\n" +
 	"\x18skips_foreign_key_checks\x18= \x01(\bR\x15skipsForeignKeyChecksB\v\n" +
 	"\toperation\"\x84\x01\n" +
@@ -4730,15 +4748,16 @@ var file_controller_proto_goTypes = []any{
 	(*Database)(nil),                      // 58: hotsplit.Database
 	(*TableGroup)(nil),                    // 59: hotsplit.TableGroup
 	(*Table)(nil),                         // 60: hotsplit.Table
-	(*View)(nil),                          // 61: hotsplit.View
-	(*Column)(nil),                        // 62: hotsplit.Column
-	(*Index)(nil),                         // 63: hotsplit.Index
-	(*StoreStatistics)(nil),               // 64: hotsplit.StoreStatistics
-	(*CopyProgress)(nil),                  // 65: hotsplit.CopyProgress
-	(*FeedStatus)(nil),                    // 66: hotsplit.FeedStatus
-	(*PartitionLoad)(nil),                 // 67: hotsplit.PartitionLoad
-	(*NodeAddress)(nil),                   // 68: hotsplit.NodeAddress
-	(*StoreIdentity)(nil),                 // 69: hotsplit.StoreIdentity
+	(*PublishTables)(nil),                 // 61: hotsplit.PublishTables
+	(*View)(nil),                          // 62: hotsplit.View
+	(*Column)(nil),                        // 63: hotsplit.Column
+	(*Index)(nil),                         // 64: hotsplit.Index
+	(*StoreStatistics)(nil),               // 65: hotsplit.StoreStatistics
+	(*CopyProgress)(nil),                  // 66: hotsplit.CopyProgress
+	(*FeedStatus)(nil),                    // 67: hotsplit.FeedStatus
+	(*PartitionLoad)(nil),                 // 68: hotsplit.PartitionLoad
+	(*NodeAddress)(nil),                   // 69: hotsplit.NodeAddress
+	(*StoreIdentity)(nil),                 // 70: hotsplit.StoreIdentity
 }
 var file_controller_proto_depIdxs = []int32{
 	54, // 0: hotsplit.ClusterSettings.log_voter_mode:type_name -> hotsplit.LogVoterMode
@@ -4761,45 +4780,46 @@ var file_controller_proto_depIdxs = []int32{
 	22, // 17: hotsplit.ChangeSchemaRequest.check_free_name:type_name -> hotsplit.RenameTable
 	18, // 18: hotsplit.ChangeSchemaRequest.drop_tables:type_name -> hotsplit.DropTables
 	17, // 19: hotsplit.ChangeSchemaRequest.change_views:type_name -> hotsplit.ChangeViews
-	22, // 20: hotsplit.ChangeSchemaRequest.expected_name:type_name -> hotsplit.RenameTable
-	22, // 21: hotsplit.ChangeViews.dropped:type_name -> hotsplit.RenameTable
-	61, // 22: hotsplit.ChangeViews.created:type_name -> hotsplit.View
-	22, // 23: hotsplit.DropTables.tables:type_name -> hotsplit.RenameTable
-	60, // 24: hotsplit.CreateTable.table:type_name -> hotsplit.Table
-	60, // 25: hotsplit.AlterTable.table:type_name -> hotsplit.Table
-	62, // 26: hotsplit.AddColumn.column:type_name -> hotsplit.Column
-	63, // 27: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
-	28, // 28: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
-	29, // 29: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
-	30, // 30: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
-	1,  // 31: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
-	40, // 32: hotsplit.StopCheck.blocking_partitions:type_name -> hotsplit.UnavailablePartition
-	0,  // 33: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
-	64, // 34: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
-	65, // 35: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
-	4,  // 36: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
-	35, // 37: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
-	34, // 38: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
-	36, // 39: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
-	40, // 40: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
-	39, // 41: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
-	32, // 42: hotsplit.ClusterStatus.zones:type_name -> hotsplit.ZoneStatus
-	33, // 43: hotsplit.ClusterStatus.stop_check:type_name -> hotsplit.StopCheck
-	66, // 44: hotsplit.ClusterStatus.feed:type_name -> hotsplit.FeedStatus
-	55, // 45: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
-	67, // 46: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
-	42, // 47: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
-	45, // 48: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
-	47, // 49: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
-	68, // 50: hotsplit.ProbeControllerRequest.surveyed_stores:type_name -> hotsplit.NodeAddress
-	69, // 51: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
-	55, // 52: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
-	69, // 53: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	61, // 20: hotsplit.ChangeSchemaRequest.publish_tables:type_name -> hotsplit.PublishTables
+	22, // 21: hotsplit.ChangeSchemaRequest.expected_name:type_name -> hotsplit.RenameTable
+	22, // 22: hotsplit.ChangeViews.dropped:type_name -> hotsplit.RenameTable
+	62, // 23: hotsplit.ChangeViews.created:type_name -> hotsplit.View
+	22, // 24: hotsplit.DropTables.tables:type_name -> hotsplit.RenameTable
+	60, // 25: hotsplit.CreateTable.table:type_name -> hotsplit.Table
+	60, // 26: hotsplit.AlterTable.table:type_name -> hotsplit.Table
+	63, // 27: hotsplit.AddColumn.column:type_name -> hotsplit.Column
+	64, // 28: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
+	28, // 29: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
+	29, // 30: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
+	30, // 31: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
+	1,  // 32: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
+	40, // 33: hotsplit.StopCheck.blocking_partitions:type_name -> hotsplit.UnavailablePartition
+	0,  // 34: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
+	65, // 35: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
+	66, // 36: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
+	4,  // 37: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
+	35, // 38: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
+	34, // 39: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
+	36, // 40: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
+	40, // 41: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
+	39, // 42: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
+	32, // 43: hotsplit.ClusterStatus.zones:type_name -> hotsplit.ZoneStatus
+	33, // 44: hotsplit.ClusterStatus.stop_check:type_name -> hotsplit.StopCheck
+	67, // 45: hotsplit.ClusterStatus.feed:type_name -> hotsplit.FeedStatus
+	55, // 46: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
+	68, // 47: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
+	42, // 48: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
+	45, // 49: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
+	47, // 50: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
+	69, // 51: hotsplit.ProbeControllerRequest.surveyed_stores:type_name -> hotsplit.NodeAddress
+	70, // 52: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
+	55, // 53: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
+	70, // 54: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_controller_proto_init() }
@@ -4811,6 +4831,7 @@ func file_controller_proto_init() {
 	file_catalog_proto_init()
 	file_feed_proto_init()
 	file_heartbeat_proto_init()
+	file_ingest_proto_init()
 	file_partition_proto_init()
 	file_survey_proto_init()
 	file_controller_proto_msgTypes[2].OneofWrappers = []any{}
@@ -4832,6 +4853,7 @@ func file_controller_proto_init() {
 		(*ChangeSchemaRequest_CheckFreeName)(nil),
 		(*ChangeSchemaRequest_DropTables)(nil),
 		(*ChangeSchemaRequest_ChangeViews)(nil),
+		(*ChangeSchemaRequest_PublishTables)(nil),
 	}
 	file_controller_proto_msgTypes[21].OneofWrappers = []any{}
 	file_controller_proto_msgTypes[25].OneofWrappers = []any{

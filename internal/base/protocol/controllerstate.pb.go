@@ -568,11 +568,13 @@ func (x *OperatorRecord) GetLogVoterMode() LogVoterMode {
 // JobRecord is a schema or partition change. Each of its steps can be
 // repeated, so a new leader runs an unfinished job from its start.
 type JobRecord struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	RequestId            uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	JobId                uint64                 `protobuf:"varint,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	Description          string                 `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
-	StartUnixNanoseconds int64                  `protobuf:"varint,4,opt,name=start_unix_nanoseconds,json=startUnixNanoseconds,proto3" json:"start_unix_nanoseconds,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The tables whose load the job has ended.
+	PublishedTableIds    []uint32 `protobuf:"varint,150,rep,packed,name=published_table_ids,json=publishedTableIds,proto3" json:"published_table_ids,omitempty"`
+	RequestId            uint64   `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	JobId                uint64   `protobuf:"varint,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Description          string   `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	StartUnixNanoseconds int64    `protobuf:"varint,4,opt,name=start_unix_nanoseconds,json=startUnixNanoseconds,proto3" json:"start_unix_nanoseconds,omitempty"`
 	// The client may be answered; only purges can remain to be done.
 	Done         bool   `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
 	ErrorCode    uint32 `protobuf:"varint,6,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
@@ -642,6 +644,13 @@ func (x *JobRecord) ProtoReflect() protoreflect.Message {
 // Deprecated: Use JobRecord.ProtoReflect.Descriptor instead.
 func (*JobRecord) Descriptor() ([]byte, []int) {
 	return file_controllerstate_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *JobRecord) GetPublishedTableIds() []uint32 {
+	if x != nil {
+		return x.PublishedTableIds
+	}
+	return nil
 }
 
 func (x *JobRecord) GetRequestId() uint64 {
@@ -1037,8 +1046,9 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\x0efirst_child_id\x18\x0f \x01(\x04R\ffirstChildId\x12\x1d\n" +
 	"\n" +
 	"log_voters\x18( \x03(\x04R\tlogVoters\x12<\n" +
-	"\x0elog_voter_mode\x18) \x01(\x0e2\x16.hotsplit.LogVoterModeR\flogVoterModeJ\x04\b\x10\x10\x11\"\xd9\b\n" +
-	"\tJobRecord\x12\x1d\n" +
+	"\x0elog_voter_mode\x18) \x01(\x0e2\x16.hotsplit.LogVoterModeR\flogVoterModeJ\x04\b\x10\x10\x11\"\x8a\t\n" +
+	"\tJobRecord\x12/\n" +
+	"\x13published_table_ids\x18\x96\x01 \x03(\rR\x11publishedTableIds\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\x04R\x05jobId\x12 \n" +

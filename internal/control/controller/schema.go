@@ -50,6 +50,8 @@ func (u *update) applyChange(record *protocol.JobRecord, request *protocol.Chang
 		return u.beginAlter(record, operation.AlterTable)
 	case *protocol.ChangeSchemaRequest_RevokeBlocks:
 		return u.revokeBlocks(record, operation.RevokeBlocks)
+	case *protocol.ChangeSchemaRequest_PublishTables:
+		return u.publishTables(record, operation.PublishTables.GetTableIds())
 	case *protocol.ChangeSchemaRequest_CheckFreeName:
 		table := &protocol.Table{Database: operation.CheckFreeName.Database, Name: operation.CheckFreeName.Name}
 		record.Description, record.Done = "wait for the name "+table.FormatName(), true

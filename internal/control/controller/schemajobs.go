@@ -61,7 +61,7 @@ func (j *schemaJob) runSteps() error {
 	}
 	record := j.state.getJobRecord(j.job)
 	if record.TableId == 0 {
-		return nil
+		return j.fenceLoads(record.PublishedTableIds)
 	}
 	for _, groupID := range append([]uint32{record.GroupId}, j.listIndexGroupIDs(record.TableId)...) {
 		if err := j.createReplicas(groupID, func() bool { return j.state.catalog.GetGroupByID(groupID) != nil }); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/control/placement"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kv/ingest"
 )
 
 const (
@@ -49,6 +50,11 @@ func (u *update) createTable(record *protocol.JobRecord, request *protocol.Creat
 	}
 	if request.PartitionCount > maxInitialPartitionCount {
 		return sqlerror.New(sqlerror.TooManyPartitions, "Too many partitions: %d, the limit is %d", request.PartitionCount, maxInitialPartitionCount)
+	}
+	if table.LoadId != 0 {
+		if err := ingest.CheckClusterVersion(s.catalog.Catalog); err != nil {
+			return sqlerror.New(sqlerror.NotSupported, "%v", err)
+		}
 	}
 	requestedLayout := table.Layout
 	table.Layout = nil

@@ -32,7 +32,7 @@ type GlobalIndex struct {
 func NewEntryTable(table *protocol.Table, index *protocol.Index) *protocol.Table {
 	entries := &protocol.Table{
 		Id: index.Id, Version: table.Version, Database: table.Database, Name: table.Name + "." + index.Name,
-		GroupId: index.Global.GroupId, Layout: hashvector.NewLayout(2), HoldsIndexEntries: true,
+		GroupId: index.Global.GroupId, Layout: hashvector.NewLayout(2), HoldsIndexEntries: true, LoadId: table.LoadId,
 		PrimaryKeyColumnIds: slices.Clone(index.ColumnIds),
 		PartitionColumnIds:  []uint32{index.ColumnIds[0], bucketColumnID},
 	}

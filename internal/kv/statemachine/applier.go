@@ -32,6 +32,8 @@ type Applier struct {
 	Timestamp hlc.Timestamp
 	// RecordsHistory makes Apply call StartHistory. The store sets it to that of the request's entry.
 	RecordsHistory bool
+	// IsFileLinked says that the database already has the keys of an IngestStep that passes State.MayLinkFile.
+	IsFileLinked bool
 	// OnChanges, if set, sees each ChangeSet, also when the log is replayed. It must not block or retain its argument.
 	OnChanges func(*ChangeSet)
 
@@ -65,6 +67,7 @@ type evaluation struct {
 	applier      *Applier
 	firstWrite   int // The index of the request's first write in writeSet.
 	writtenBytes int
+	linkedBytes  int64 // Of an IngestStep that has no writes.
 	memory       *memoryGrant
 	budget       *protocol.WriteCost // Nil in a request of cluster version 2.
 	cost         protocol.WriteCost  // Counted only against a budget.
@@ -163,7 +166,7 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 	if invariants.Enabled {
 		a.assertOldValues()
 	}
-	sizeDelta = a.buildChangeSets()
+	sizeDelta = a.buildChangeSets() + a.current.linkedBytes
 	err = a.publishChangeSets(state, timestamp)
 	if err == nil && state.recording.GetIsRecording() && request.GetBackfill() == nil && request.GetPurge() == nil {
 		err = a.recordChanges(state)
@@ -233,6 +236,8 @@ func (a *Applier) evaluate(request *protocol.WriteRequest) (response *protocol.W
 		response.ResumeKey, err = a.backfillPage(request.Key, command.Backfill)
 	case *protocol.WriteRequest_Purge:
 		response.ResumeKey, err = a.purgePage(request.Key, command.Purge)
+	case *protocol.WriteRequest_Ingest:
+		err = a.evaluateIngest(request)
 	case *protocol.WriteRequest_History:
 		err = a.evaluateHistoryStep(command.History)
 	case *protocol.WriteRequest_Recording:

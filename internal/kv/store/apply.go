@@ -72,6 +72,7 @@ func (r *replica) commitEntry(entry *multiraft.Entry, evaluate func() error) err
 			r.store.applier.StartHistory(r.machine)
 		}
 		err := evaluate()
+		r.isLinkSafe = false
 		if entry.Control.GetMembership() == nil {
 			r.changeIndex = entry.Index
 		}

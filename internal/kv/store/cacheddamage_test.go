@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 func TestCheckFindsDamageOfCachedBlocks(t *testing.T) {
@@ -40,7 +42,7 @@ func verifyEachTableFile(t *testing.T, s *Store) string {
 
 func verifyDamagedCachedBlock(t *testing.T, storeCount int) *testCluster {
 	c := startTestCluster(t, storeCount, storeCount, func(config *Config) { config.MemoryBytes = 256 << 20 })
-	s, key, value := c.stores[0], makeKey(0), make([]byte, tableBlockBytes)
+	s, key, value := c.stores[0], makeKey(0), make([]byte, storage.TableBlockBytes)
 	_, _ = rand.Read(value) // Never fails.
 	c.put(key, string(value))
 	c.expectEqualReplicas(key) // Waits until the write is applied.
@@ -58,7 +60,7 @@ func verifyDamagedCachedBlock(t *testing.T, storeCount int) *testCluster {
 // Pebble puts the older version of a key, which a snapshot retains, into a value block.
 func TestCheckFindsDamageOfValueBlocks(t *testing.T) {
 	c := startTestCluster(t, 1, 1, func(config *Config) { config.MemoryBytes = 256 << 20 })
-	s, key, value := c.stores[0], makeKey(0), make([]byte, tableBlockBytes)
+	s, key, value := c.stores[0], makeKey(0), make([]byte, storage.TableBlockBytes)
 	_, _ = rand.Read(value) // Never fails.
 	c.put(key, string(value))
 	c.expectEqualReplicas(key)

@@ -9,9 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/time/rate"
 
 	"github.com/hotsplit/hotsplit/internal/base/cpushare"
@@ -28,13 +26,8 @@ const (
 	cachePercent      = 36
 	rowCachePercent   = 8
 	entryCachePercent = 4
-	// A cold point read decompresses one whole block, while copies, compactions and the indexes
-	// pay for each block. See journal/table-layout.md.
-	tableBlockBytes = 16 << 10
 	// maxFilterDivisor relates the tables to their Bloom filters, for the narrowest rows.
-	maxFilterDivisor = 16
-	// bloomBitsPerKey gives about 1% false positives.
-	bloomBitsPerKey       = 10
+	maxFilterDivisor      = 16
 	diskFullRetryInterval = 500 * time.Millisecond
 	// Pebble always compacts a level 0 of level0CompactionThreshold sublevels.
 	level0CompactionThreshold = 4
@@ -58,7 +51,6 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 	diskFullLog := &rate.Sometimes{Interval: 10 * time.Second}
 	options := &pebble.Options{
 		FS:                          bufferedFS{observedFS{fullDiskFS{s.config.FS, s}, s}},
-		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
 		CacheSize:                   s.config.getBlockCacheBytes(),
 		MemTableSize:                uint64(memTableBytes),
@@ -107,11 +99,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 	for index, factor := range [...]int64{1, 2, 2, 2, 8, 16, 16} {
 		options.TargetFileSizes[index] = factor * max(memTableBytes/8, 64<<10)
 	}
-	for index := range options.Levels {
-		options.Levels[index].BlockSize = tableBlockBytes
-		options.Levels[index].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
-		options.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
-	}
+	storage.SetTableFormat(options)
 	if s.config.CPUCount == 1 { // Otherwise long work gets a processor of its own.
 		s.droppedKeys.install(options, s.yieldUnlessBehind)
 	}
@@ -176,7 +164,11 @@ type engine struct {
 func (e *engine) waitForShallowLevel0(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for e.db.Metrics().Levels[0].Sublevels >= level0CompactionThreshold {
+	return e.waitForSublevelsBelow(ctx, level0CompactionThreshold)
+}
+
+func (e *engine) waitForSublevelsBelow(ctx context.Context, sublevelCount int32) error {
+	for e.db.Metrics().Levels[0].Sublevels >= sublevelCount {
 		if err := wait.Sleep(ctx, level0PollPeriod); err != nil {
 			return fmt.Errorf("wait for the compaction of level 0: %w", err)
 		}

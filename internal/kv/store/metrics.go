@@ -13,15 +13,16 @@ const metricPrefix = "hotsplit_store_"
 
 // metrics holds plain counters, which Prometheus reads only when it scrapes.
 type metrics struct {
-	writeCount     atomic.Uint64
-	readCount      atomic.Uint64
-	splitCount     atomic.Uint64
-	mergeCount     atomic.Uint64
-	snapshotCount  atomic.Uint64
-	tableBytes     atomic.Uint64
-	applyMissCount atomic.Uint64
-	engine         engineCounters
-	failures       *prometheus.CounterVec
+	writeCount      atomic.Uint64
+	readCount       atomic.Uint64
+	linkedFileCount atomic.Uint64
+	splitCount      atomic.Uint64
+	mergeCount      atomic.Uint64
+	snapshotCount   atomic.Uint64
+	tableBytes      atomic.Uint64
+	applyMissCount  atomic.Uint64
+	engine          engineCounters
+	failures        *prometheus.CounterVec
 }
 
 func (m *metrics) countFailure(code protocol.FailureCode) {
@@ -55,6 +56,7 @@ func (s *Store) registerMetrics() {
 	addGauge("locked_rows", "Keys with a row lock.", s.rowLocks.countLocks)
 	addCounter("splits_total", "Splits applied.", &m.splitCount)
 	addCounter("merges_total", "Merges applied.", &m.mergeCount)
+	addCounter("linked_files_total", "Table files of bulk loads that were added without a write of their keys.", &m.linkedFileCount)
 	addCounter("snapshots_total", "Snapshots installed.", &m.snapshotCount)
 	addCounter("apply_cache_misses_total", "Keys that were not prefetched by the time of their apply.", &m.applyMissCount)
 	if s.config.Metrics != nil {

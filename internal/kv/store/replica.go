@@ -27,6 +27,9 @@ const (
 
 // replica is the store's copy of one partition.
 type replica struct {
+	// isLinkSafe is set while every applied entry that is not flushed has only IngestSteps. Owned by Apply.
+	isLinkSafe bool
+
 	store      *Store
 	id         uint64
 	replicaID  uint64

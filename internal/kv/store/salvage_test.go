@@ -18,6 +18,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 const damageKeyCount = 30
@@ -27,7 +28,7 @@ func (c *testCluster) loadPartitions() (values []string) {
 	c.split(makeKey(10), 2)
 	c.split(makeKey(20), 3)
 	for number := range damageKeyCount {
-		value := make([]byte, tableBlockBytes)
+		value := make([]byte, storage.TableBlockBytes)
 		_, _ = rand.Read(value) // Never fails.
 		values = append(values, string(value))
 		c.put(makeKey(number), values[number])

@@ -68,9 +68,13 @@ func (s *spool) startFile() error {
 	return nil
 }
 
+func (c *Config) newSpoolPath() string {
+	return c.FS.PathJoin(c.Directory, spoolDirectoryName, fmt.Sprintf("%016x.sst", rand.Uint64()))
+}
+
 func (s *spool) createFile() (vfs.File, error) {
 	config := s.store.config
-	path := config.FS.PathJoin(config.Directory, spoolDirectoryName, fmt.Sprintf("%016x.sst", rand.Uint64()))
+	path := config.newSpoolPath()
 	file, err := config.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
@@ -209,10 +213,14 @@ func (s *spool) finish(state *protocol.ReplicaState, applied *protocol.AppliedSt
 		s.endFile())
 }
 
-// discard removes the files that no ingest has taken. Open removes any that remain.
 func (s *spool) discard() {
 	_ = s.endFile()
-	for _, path := range s.paths {
-		_ = s.store.config.FS.Remove(path)
+	s.store.removeFiles(s.paths)
+}
+
+// removeFiles removes the spool files that no ingest has taken. Open removes any that remain.
+func (s *Store) removeFiles(paths []string) {
+	for _, path := range paths {
+		_ = s.config.FS.Remove(path)
 	}
 }

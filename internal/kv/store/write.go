@@ -53,6 +53,8 @@ func (w *write) start(payload []byte) {
 		w.finish(&protocol.WriteResponse{Failure: failure})
 	case w.request.GetSetSchema() != nil:
 		go w.dispatchSchemaChange() // The connection must not wait for the replica's lock.
+	case w.request.GetIngest() != nil:
+		go w.dispatchIngest()
 	default:
 		w.dispatch()
 	}
@@ -91,7 +93,10 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 	if failure != nil {
 		return failure
 	}
-	if w.request.GetSetSchema() == nil && w.request.GetHistory() == nil && w.request.GetTableLock() == nil && w.request.GetRecording() == nil { // These reach each partition once; the planner must not follow them.
+	switch w.request.Command.(type) {
+	case *protocol.WriteRequest_SetSchema, *protocol.WriteRequest_History, *protocol.WriteRequest_TableLock, *protocol.WriteRequest_Recording, *protocol.WriteRequest_Ingest:
+		// These pass each key once; the planner must not follow them.
+	default:
 		r.recordWrite(&w.request, len(payload))
 	}
 	s.recordRouterTime(w.request.IssuedAt) // A lock can pass its row on before the write is applied.

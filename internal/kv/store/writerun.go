@@ -32,10 +32,16 @@ func (run *writeRun) apply(r *replica, entries []multiraft.Entry) (count int) {
 	run.replica = r
 	r.store.cpu.RecordRequest()
 	count, err := run.prepare(entries)
+	var paths []string
+	if err == nil {
+		paths = r.stageFiles(run.requests.all[:len(entries[0].Writes)])
+		defer r.store.removeFiles(paths)
+	}
 	count = r.applyUnlessStopped(&entries[0], func() (int, error) {
 		if err != nil {
 			return 0, err
 		}
+		run.applier.IsFileLinked = r.linkFiles(run.requests.all, paths)
 		return run.commit(entries[:count])
 	})
 	responses := run.responses
@@ -67,6 +73,10 @@ func (run *writeRun) prepare(entries []multiraft.Entry) (count int, err error) {
 			}
 		}
 		requests := run.requests.all[len(run.requests.all)-len(entry.Writes):]
+		if allowsLinking(requests) { // Such an entry is a run by itself.
+			count = max(count, 1)
+			break
+		}
 		r.machine.TouchRows(requests)
 		checksDuplicates := !r.canSkipChecks(entry)
 		for _, request := range requests {
@@ -139,6 +149,7 @@ func (run *writeRun) commitPart(entry *multiraft.Entry, writeCount int) error {
 func (run *writeRun) evaluateWrite(entry *multiraft.Entry, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {
 	r := run.replica
 	r.changeIndex = entry.Index
+	r.isLinkSafe = r.isLinkSafe && request.GetIngest() != nil
 	if request.RequiredTerm != 0 && request.RequiredTerm != entry.Term {
 		return &protocol.WriteResponse{Failure: protocol.NewFailure(protocol.FailureCode_STALE_GENERATION,
 			"the write requires term %d and was proposed in term %d", request.RequiredTerm, entry.Term)}, nil

@@ -70,6 +70,8 @@ func (x *execution) ResolveTable(name ast.TableName, privilege Privilege) (*rowc
 	schema := x.snapshot.GetTable(x.qualifyName(name))
 	if schema == nil {
 		return nil, x.newUnknownTableError(name)
+	} else if schema.Table.LoadId != 0 && privilege != accounts.PrivilegeDrop {
+		return nil, sqlerror.New(sqlerror.UnknownTable, "Table '%s' is still being loaded; finish its restore, or drop it", schema.Table.FormatName())
 	} else if err := x.checkSnapshotIncludes(schema.Table.GroupId); err != nil {
 		return nil, err
 	}

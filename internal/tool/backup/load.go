@@ -1,162 +1,86 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/globalindex"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
-	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/kv/ingest"
 )
 
-const (
-	maxBatchRows  = 512
-	maxBatchBytes = 256 << 10
-	// retryTimeout is how long a restore waits for an unavailable partition.
-	retryTimeout = 2 * time.Minute
-)
+// restoredTables has the cluster's table for each table id of a backup, or nil if its rows are skipped.
+type restoredTables map[uint32]*rowcodec.Schema
 
-// processRows calls process for batches of puts that cover all rows. A file's
-// rows are in hash order, so nearly every batch falls in one partition.
-func (s *session) processRows(ctx context.Context, phase string, manifest *protocol.BackupManifest, tables map[uint32]restoredTable,
-	process func(context.Context, []kvclient.Mutation) error) error {
-	// Neighbouring files may share a partition of the new cluster.
-	files := slices.Clone(manifest.Files)
-	rand.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
-	return s.runPhase(ctx, phase, len(files), func(counter *progressCounter) error {
-		return runInParallel(ctx, files, s.Parallelism, func(ctx context.Context, file *protocol.BackupFile) error {
-			defer counter.doneFiles.Add(1)
-			return readBatches(s.Directory, file, tables, func(batch []kvclient.Mutation) error {
-				defer counter.rowCount.Add(uint64(len(batch)))
-				return retryWhileUnavailable(ctx, func() error { return process(ctx, batch) })
-			})
-		})
-	})
+// listSchemas returns the cluster's tables in the order of the backup's ids.
+func (t restoredTables) listSchemas() (schemas []*rowcodec.Schema) {
+	for _, tableID := range slices.Sorted(maps.Keys(t)) {
+		if t[tableID] != nil {
+			schemas = append(schemas, t[tableID])
+		}
+	}
+	return schemas
 }
 
-// readBatches encodes the rows of file for their new tables.
-func readBatches(directory string, file *protocol.BackupFile, tables map[uint32]restoredTable, visit func([]kvclient.Mutation) error) error {
-	var batch []kvclient.Mutation
-	var values []rowcodec.Value
-	byteCount := 0
-	err := ReadDataFile(directory, file, func(tableID uint32, row []byte) (err error) {
-		table, ok := tables[tableID]
-		if !ok {
-			return fmt.Errorf("a row belongs to table %d, which is not in the manifest", tableID)
-		}
-		if values, err = table.source.DecodeRow(values[:0], row); err != nil {
-			return err
-		}
-		// Column ids are kept, so the stored bytes are valid in the new table too.
-		batch = append(batch, kvclient.Mutation{Kind: kvclient.Put, Schema: table.target, Key: table.target.AppendKey(nil, values), Row: row})
-		if byteCount += len(row); len(batch) < maxBatchRows && byteCount < maxBatchBytes {
-			return nil
-		}
-		err, batch, byteCount = visit(batch), batch[:0], 0
-		return err
-	})
-	if err != nil || len(batch) == 0 {
-		return err
-	}
-	return visit(batch)
+// rowUnit is the rows of one key span of a backup, roughly in key order. Each call of read yields the same rows.
+type rowUnit struct {
+	name string
+	read func(ctx context.Context, visit func(tableID uint32, row []byte) error) error
 }
 
-// retryWhileUnavailable repeats attempt, which must be idempotent.
-func retryWhileUnavailable(ctx context.Context, attempt func() error) error {
-	for start := time.Now(); ; {
-		err := attempt()
-		// A leader with a full disk refuses writes until it has handed over.
-		mayPass := sqlerror.HasCode(err, sqlerror.Retryable) || sqlerror.HasCode(err, sqlerror.OutcomeUnknown) || sqlerror.HasCode(err, sqlerror.DiskFull)
-		if !mayPass || time.Since(start) > retryTimeout {
-			return err
-		}
-		if err := wait.Sleep(ctx, 100*time.Millisecond); err != nil {
-			return err
-		}
-	}
-}
-
-// loadBatch halves a batch whose index entries exceed the limits of a transaction.
-func (s *session) loadBatch(ctx context.Context, batch []kvclient.Mutation) error {
-	_, err := s.rows.Mutate(ctx, batch...)
-	if !sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {
-		return err
-	}
-	half := len(batch) / 2
-	if half == 0 {
-		return s.loadEntriesAndRow(ctx, batch[0])
-	}
-	if err := s.loadBatch(ctx, batch[:half]); err != nil {
-		return err
-	}
-	return s.loadBatch(ctx, batch[half:])
-}
-
-// loadEntriesAndRow commits each global index entry of put by itself, as the builds of the indexes did, and then
-// the row. No application uses the table during a restore, and verifyRowCount compares each index with it afterwards.
-func (s *session) loadEntriesAndRow(ctx context.Context, put kvclient.Mutation) error {
-	for _, index := range put.Schema.GlobalIndexes {
-		key, entry, err := put.Schema.DeriveEntry(index, put.Row)
-		if err == nil && key != nil {
-			_, err = s.rows.Mutate(ctx, kvclient.Mutation{Kind: kvclient.Put, Schema: index.Global.Entries, Key: key, Row: entry})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	localSchema := *put.Schema
-	localSchema.GlobalIndexes, localSchema.AllIndexes = nil, localSchema.Indexes
-	put.Schema = &localSchema
-	_, err := s.rows.Mutate(ctx, put)
-	return err
-}
-
-func (s *session) verifyBatch(ctx context.Context, batch []kvclient.Mutation) error {
-	keys, expectedRows := map[*rowcodec.Schema][][]byte{}, map[*rowcodec.Schema][][]byte{}
-	for _, m := range batch {
-		keys[m.Schema], expectedRows[m.Schema] = append(keys[m.Schema], m.Key), append(expectedRows[m.Schema], m.Row)
-	}
-	for schema := range keys {
-		rows, err := s.rows.GetMany(ctx, schema, keys[schema])
-		if err != nil {
-			return err
-		}
-		for index, row := range rows {
-			if !bytes.Equal(row, expectedRows[schema][index]) {
-				return fmt.Errorf("the row of %s at key %x is missing or differs from the backup", schema.Table.FormatName(), keys[schema][index])
+func (u rowUnit) newSource(tables restoredTables) ingest.Source {
+	return ingest.Source{Name: u.name, IsClustered: true, Read: func(ctx context.Context, add func(*rowcodec.Schema, []byte) error) error {
+		return u.read(ctx, func(tableID uint32, row []byte) error {
+			switch schema, isKnown := tables[tableID]; {
+			case !isKnown:
+				return fmt.Errorf("a row belongs to table %d, which is not in the manifest", tableID)
+			case schema == nil:
+				return nil
+			default: // Column ids are kept, so the stored bytes are valid in the new table too.
+				return add(schema, row)
 			}
-		}
-	}
-	return nil
+		})
+	}}
 }
 
-// verifyRowCount proves that the table, and each of its indexes, has no further rows.
-func (s *session) verifyRowCount(ctx context.Context, schema *rowcodec.Schema, expected uint64) error {
-	for _, index := range append([]*rowcodec.Index{schema.Primary}, schema.Indexes...) {
-		var rowCount uint64
-		err := retryWhileUnavailable(ctx, func() (err error) {
-			rowCount, err = s.rows.Count(ctx, scan.Scan{Schema: schema, Range: schema.NewRange(index, nil, rowcodec.Bound{}, rowcodec.Bound{})})
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		if rowCount != expected {
-			return fmt.Errorf("index %s of %s has %d rows and the backup has %d", index.Name, schema.Table.FormatName(), rowCount, expected)
-		}
+// loadTables loads units into tables, which target has with a load id, and counts the keys of each index.
+func (s *session) loadTables(ctx context.Context, target *catalog.Snapshot, tables restoredTables, units []rowUnit) (counts ingest.Counts, err error) {
+	var sources []ingest.Source
+	for _, unit := range units {
+		sources = append(sources, unit.newSource(tables))
 	}
-	for _, index := range schema.GlobalIndexes {
-		if err := retryWhileUnavailable(ctx, func() error { return globalindex.NewBuilder(s.rows, nil).VerifyGlobalIndex(ctx, schema, index) }); err != nil {
-			return err
+	// Neighbouring units may share a partition of the new cluster.
+	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	config := ingest.Config{Client: s.rows.Reader, Catalog: target, Parallelism: s.Parallelism}
+	var rowCount uint64
+	err = s.runPhase(ctx, "loading", len(sources), func(counter *progressCounter) (err error) {
+		config.OnProgress = func(rowCount, sourceCount uint64) {
+			counter.rowCount.Add(rowCount)
+			counter.doneFiles.Add(sourceCount)
 		}
+		counts, err = ingest.NewLoader(config).Load(ctx, sources)
+		rowCount = counter.rowCount.Load()
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	return counts, s.runPhase(ctx, "verifying", len(sources), func(counter *progressCounter) error {
+		defer counter.rowCount.Store(rowCount)
+		defer counter.doneFiles.Store(uint64(len(sources)))
+		return ingest.NewLoader(config).Verify(ctx, tables.listSchemas(), counts, sources)
+	})
+}
+
+// publishTables makes all tables usable at once.
+func (s *session) publishTables(ctx context.Context, tables restoredTables) error {
+	request := &protocol.PublishTables{}
+	for _, schema := range tables.listSchemas() {
+		request.TableIds = append(request.TableIds, schema.Table.Id)
+	}
+	return s.changeSchema(ctx, "the loaded tables", &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_PublishTables{PublishTables: request}})
 }

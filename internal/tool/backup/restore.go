@@ -7,11 +7,10 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/ingest"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 )
 
@@ -22,65 +21,82 @@ const minPresplitCount = 16
 // maxPresplitCountPerStore keeps a table within the initial replicas that the controller allows on a store.
 const maxPresplitCountPerStore = 1024
 
-// restoredTable is a table of the backup and its counterpart in the cluster, which has other ids.
-type restoredTable struct{ source, target *rowcodec.Schema }
-
 // Restore loads the backup in config.Directory into a cluster that has no
-// tables, reads every row back, and then replaces the users and grants.
+// tables, or only those of an interrupted restore of that backup, and then replaces the users and grants.
 func Restore(ctx context.Context, config Config) (Summary, error) {
 	manifest, err := Verify(ctx, config.Directory)
 	if err != nil {
 		return Summary{}, err
 	}
+	s := newSession(config)
+	defer s.rows.Close()
+	var units []rowUnit
+	for _, file := range manifest.Files {
+		units = append(units, rowUnit{name: file.Name, read: func(_ context.Context, visit func(tableID uint32, row []byte) error) error {
+			return ReadDataFile(config.Directory, file, visit)
+		}})
+	}
+	err = s.restoreCluster(ctx, manifest, units)
+	return Summarize(manifest), err
+}
+
+// restoreCluster creates the catalog of manifest, whose files give only the sizes of the groups, and loads units.
+func (s *session) restoreCluster(ctx context.Context, manifest *protocol.BackupManifest, units []rowUnit) error {
+	loadID := getLoadID(manifest)
 	for position, table := range manifest.Catalog.Tables { // The rows may violate what a running ALTER TABLE was adding.
 		manifest.Catalog.Tables[position] = catalog.RevertTransition(table)
 	}
 	source, err := catalog.NewSnapshot(manifest.Catalog, nil)
 	if err != nil {
-		return Summary{}, fmt.Errorf("compile the backup's catalog: %w", err)
+		return fmt.Errorf("compile the backup's catalog: %w", err)
 	}
-	s := newSession(config)
-	defer s.rows.Close()
 	existing, err := s.getCatalog(ctx)
 	if err != nil {
-		return Summary{}, err
+		return err
 	}
-	if len(existing.Tables) > 0 {
-		return Summary{}, fmt.Errorf("the cluster already has %s, such as %s; nothing was changed, restore into a cluster without tables",
-			english.Plural(len(existing.Tables), "table", ""), existing.Tables[0].FormatName())
+	if index := slices.IndexFunc(existing.Tables, func(table *protocol.Table) bool { return table.LoadId != loadID }); index >= 0 {
+		return fmt.Errorf("the cluster already has %s, such as %s; nothing was changed, restore into a cluster without tables",
+			english.Plural(len(existing.Tables), "table", ""), existing.Tables[index].FormatName())
 	}
-	if required, actual := clusterversion.Decode(manifest.Catalog.ClusterVersion), clusterversion.Decode(existing.ClusterVersion); actual < required {
-		return Summary{}, fmt.Errorf("the backup needs cluster version %d and the cluster has version %d; nothing was changed, finish its upgrade first", required, actual)
+	if err := ingest.CheckClusterVersion(existing); err != nil {
+		return fmt.Errorf("%w; nothing was changed", err)
 	}
-	if clusterversion.Decode(existing.ClusterVersion) >= clusterversion.V4 {
-		catalog.MarkUnknownKeyNames(manifest.Catalog)
+	catalog.MarkUnknownKeyNames(manifest.Catalog)
+	if err := s.restoreInto(ctx, manifest, source, existing, loadID, units); err != nil {
+		return fmt.Errorf("%w; the restore is incomplete: run it again, or drop its databases", err)
 	}
-	if err := s.restoreInto(ctx, manifest, source, existing); err != nil {
-		return Summary{}, fmt.Errorf("%w; the restore is incomplete: drop its databases before you try again", err)
-	}
-	return Summarize(manifest), nil
+	return nil
 }
 
-func (s *session) restoreInto(ctx context.Context, manifest *protocol.BackupManifest, source *catalog.Snapshot, existing *protocol.Catalog) error {
-	if err := s.createNamespaces(ctx, manifest.Catalog, existing); err != nil {
-		return err
-	}
-	tables, err := s.createTables(ctx, manifest, source)
-	if err != nil {
-		return err
-	}
-	if err := s.processRows(ctx, "loading", manifest, tables, s.loadBatch); err != nil {
-		return err
-	}
-	if err := s.processRows(ctx, "verifying", manifest, tables, s.verifyBatch); err != nil {
-		return err
-	}
-	for tableID, table := range tables {
-		if err := s.verifyRowCount(ctx, table.target, manifest.RowCounts[tableID]); err != nil {
+// getLoadID is the same in each restore of one backup.
+func getLoadID(manifest *protocol.BackupManifest) uint64 { return uint64(manifest.UnixNanoseconds) | 1 }
+
+func (s *session) restoreInto(
+	ctx context.Context, manifest *protocol.BackupManifest, source *catalog.Snapshot, existing *protocol.Catalog, loadID uint64, units []rowUnit,
+) error {
+	if len(existing.Tables) == 0 {
+		if err := s.createNamespaces(ctx, manifest.Catalog, existing); err != nil {
 			return err
 		}
 	}
-	return s.restorePrivileges(ctx, manifest.Catalog)
+	target, tables, err := s.createTables(ctx, manifest, source, existing, loadID)
+	if err != nil {
+		return err
+	}
+	counts, err := s.loadTables(ctx, target, tables, units)
+	if err != nil {
+		return err
+	}
+	for tableID, expected := range manifest.RowCounts {
+		if table := tables[tableID]; table != nil && counts[table.Table.Id] != expected {
+			return fmt.Errorf("the files have %d rows of %s and the manifest has %d", counts[table.Table.Id], table.Table.FormatName(), expected)
+		}
+	}
+	// The publication comes last, because only a restore whose tables are still being loaded can be repeated.
+	if err := s.restorePrivileges(ctx, manifest.Catalog); err != nil {
+		return err
+	}
+	return s.publishTables(ctx, tables)
 }
 
 // changeSchema runs a request that creates subject, and reports its wait: the controller's job waits for the stores without a timeout.
@@ -144,11 +160,14 @@ func (s *session) createNamespaces(ctx context.Context, source, existing *protoc
 	return nil
 }
 
-// createTables returns the created tables by their ids in the backup.
-func (s *session) createTables(ctx context.Context, manifest *protocol.BackupManifest, source *catalog.Snapshot) (map[uint32]restoredTable, error) {
+// createTables creates the tables that existing lacks, with loadID, and returns the catalog that has them.
+// It omits those that were being loaded at the time of the backup.
+func (s *session) createTables(
+	ctx context.Context, manifest *protocol.BackupManifest, source *catalog.Snapshot, existing *protocol.Catalog, loadID uint64,
+) (*catalog.Snapshot, restoredTables, error) {
 	status, err := s.Controller.GetStatus(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	groupBytes := map[uint32]uint64{}
 	for _, file := range manifest.Files {
@@ -156,13 +175,20 @@ func (s *session) createTables(ctx context.Context, manifest *protocol.BackupMan
 	}
 	firstTables := map[uint32]*protocol.Table{} // By the ids of the backup's groups.
 	for _, table := range manifest.Catalog.Tables {
+		if table.LoadId != 0 {
+			continue
+		}
 		request := &protocol.CreateTable{Table: table.CloneVT(), AutoIncrementStart: manifest.NextAutoIncrements[table.Id]}
+		request.Table.LoadId = loadID
 		if group := source.GetGroupByID(table.GroupId); !group.GetImplicit() {
 			request.GroupName = group.GetName()
 		} else if first := firstTables[group.Id]; first == nil {
 			firstTables[group.Id] = table
 		} else if request.GroupName, err = s.findGroupName(ctx, first); err != nil {
-			return nil, err
+			return nil, nil, err
+		}
+		if slices.ContainsFunc(existing.Tables, func(other *protocol.Table) bool { return other.FormatName() == table.FormatName() }) {
+			continue
 		}
 		halfFullCount := 2 * groupBytes[table.GroupId] / max(1, status.Settings.GetMaxPartitionBytes())
 		if halfFullCount >= max(minPresplitCount, 4*uint64(len(status.Stores))) {
@@ -170,26 +196,28 @@ func (s *session) createTables(ctx context.Context, manifest *protocol.BackupMan
 		}
 		change := &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateTable{CreateTable: request}}
 		if err := s.changeSchema(ctx, "table "+table.FormatName(), change); err != nil {
-			return nil, fmt.Errorf("create table %s: %w", table.FormatName(), err)
+			return nil, nil, fmt.Errorf("create table %s: %w", table.FormatName(), err)
 		}
 	}
 	definition, err := s.getCatalog(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	target, err := catalog.NewSnapshot(definition, nil)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	tables := map[uint32]restoredTable{}
+	tables := restoredTables{}
 	for _, table := range manifest.Catalog.Tables {
-		restored := restoredTable{source: source.GetTableByID(table.Id), target: target.GetTable(table.Database, table.Name)}
-		if restored.target == nil || len(restored.target.Columns) != len(table.Columns) {
-			return nil, fmt.Errorf("table %s was changed during the restore", table.FormatName())
+		if tables[table.Id] = nil; table.LoadId != 0 {
+			continue
 		}
-		tables[table.Id] = restored
+		restored := target.GetTable(table.Database, table.Name)
+		if tables[table.Id] = restored; restored == nil || restored.Table.LoadId != loadID {
+			return nil, nil, fmt.Errorf("table %s was changed during the restore", table.FormatName())
+		}
 	}
-	return tables, nil
+	return target, tables, nil
 }
 
 // findGroupName returns the name that the cluster has generated for the group of a restored table.

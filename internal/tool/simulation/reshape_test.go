@@ -43,10 +43,12 @@ func (c *cluster) changePartitions(request *protocol.ChangePartitionsRequest, ti
 
 // reshapeRandomly asks for one split, merge or move. The controller may refuse
 // it, because the directory changes meanwhile.
-func (c *cluster) reshapeRandomly() {
+func (c *cluster) reshapeRandomly() { c.reshapeGroup(c.schema.Table.GroupId) }
+
+func (c *cluster) reshapeGroup(groupID uint32) {
 	ctx, cancel := newCallContext()
 	defer cancel()
-	partitions, _ := c.control.ListPartitions(ctx, c.schema.Table.GroupId)
+	partitions, _ := c.control.ListPartitions(ctx, groupID)
 	if len(partitions) == 0 {
 		return
 	}

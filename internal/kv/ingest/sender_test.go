@@ -1,4 +1,4 @@
-package backup
+package ingest
 
 import (
 	"testing"
@@ -8,7 +8,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
 
-func TestRestoreWaitsForTheHandoverOfAFullLeader(t *testing.T) {
+func TestLoadWaitsForTheHandoverOfAFullLeader(t *testing.T) {
 	results := []error{sqlerror.New(sqlerror.DiskFull, "the leader's disk is full"), nil}
 	require.NoError(t, retryWhileUnavailable(t.Context(), func() (err error) {
 		err, results = results[0], results[1:]

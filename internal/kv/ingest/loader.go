@@ -1,0 +1,252 @@
+// Package ingest loads rows into tables that have a load id. It encodes the rows and their index
+// entries, sorts them in bounded memory, and sends each partition table files through its Raft log.
+//
+// A load is: create the tables with Table.LoadId, call Load in any number of processes, call Verify
+// with the sum of their Counts, and send PublishTables. Loading a source again changes nothing, so
+// any step can be repeated after a failure. See journal/bulk-load.md.
+package ingest
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+)
+
+const (
+	// defaultWorkerBytes is the default of Config.MemoryBytes for each worker.
+	defaultWorkerBytes = 64 << 20
+	defaultFileBytes   = 8 << 20
+	// spansPerWorker evens out the merges, whose spans differ in cost.
+	spansPerWorker = 4
+)
+
+// Config configures a Loader. Only Client and Catalog are required.
+type Config struct {
+	Client *scan.Reader
+	// Catalog has the tables to load.
+	Catalog *catalog.Snapshot
+	// Parallelism is the number of sources that are read at once.
+	Parallelism int
+	// MemoryBytes limits the buffers for sorting.
+	MemoryBytes int
+	// SpillDirectory gets at most MemoryBytes² / (256 KiB · Parallelism²) bytes, compressed.
+	SpillDirectory string
+	// FileBytes of keys and values end a table file.
+	FileBytes int
+	// OnProgress, if set, is called concurrently with the rows and the sources that were read since its last call.
+	OnProgress func(rowCount, sourceCount uint64)
+}
+
+// Source is a part of the input.
+type Source struct {
+	// Name identifies the source in errors.
+	Name string
+	// IsClustered says that the rows come roughly in the order of their keys, and that other sources have
+	// other key ranges. Then only the entries of global indexes are spilled. It affects only the speed.
+	IsClustered bool
+	// Read calls add for each row, from Schema.AppendRow. Each call of Read must yield the same rows.
+	Read func(ctx context.Context, add func(schema *rowcodec.Schema, row []byte) error) error
+}
+
+// Counts has the number of rows by table id, and the number of entries by index id.
+type Counts map[uint32]uint64
+
+// Add adds other to c.
+func (c Counts) Add(other Counts) {
+	for id, count := range other {
+		c[id] += count
+	}
+}
+
+// Loader loads sources into the tables of one catalog. It is safe for concurrent use.
+type Loader struct {
+	config Config
+	// schemas has the tables that are being loaded, and their entry tables, by table id and by local index id.
+	schemas map[uint32]*rowcodec.Schema
+}
+
+// NewLoader returns a Loader.
+func NewLoader(config Config) *Loader {
+	config.Parallelism = cmp.Or(config.Parallelism, runtime.GOMAXPROCS(0))
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, config.Parallelism*defaultWorkerBytes)
+	config.FileBytes = cmp.Or(config.FileBytes, defaultFileBytes)
+	l := &Loader{config: config, schemas: map[uint32]*rowcodec.Schema{}}
+	for _, table := range config.Catalog.Catalog.Tables {
+		if table.LoadId == 0 {
+			continue
+		}
+		schema := config.Catalog.GetTableByID(table.Id)
+		l.schemas[table.Id] = schema
+		for _, index := range schema.AllIndexes {
+			if l.schemas[index.ID] = schema; index.Global != nil {
+				l.schemas[index.ID] = index.Global.Entries
+			}
+		}
+	}
+	return l
+}
+
+// CheckClusterVersion returns an error unless the cluster of definition can ingest table files.
+func CheckClusterVersion(definition *protocol.Catalog) error {
+	if version := clusterversion.Decode(definition.ClusterVersion); version < clusterversion.V4 {
+		return fmt.Errorf("a bulk load needs cluster version %d and the cluster has version %d; finish its upgrade first", clusterversion.V4, version)
+	}
+	return nil
+}
+
+// load is one call of Loader.Load.
+type load struct {
+	*Loader
+	sources         []Source
+	nextSourceIndex atomic.Int64
+	sender          *sender
+
+	// spillMu is held shared to write a run, and exclusively to send and delete all runs.
+	spillMu sync.RWMutex
+	spill   spillFile
+}
+
+// Load returns once the rows of sources and their index entries are saved. It returns a *DuplicateError for
+// some duplicates; Verify finds the others.
+func (l *Loader) Load(ctx context.Context, sources []Source) (Counts, error) {
+	if err := CheckClusterVersion(l.config.Catalog.Catalog); err != nil {
+		return nil, err
+	}
+	ld := &load{Loader: l, sources: sources, sender: l.newSender(ctx), spill: spillFile{directory: l.config.SpillDirectory}}
+	workers := make([]worker, min(l.config.Parallelism, len(sources)))
+	group, workerContext := errgroup.WithContext(ld.sender.ctx)
+	for index := range workers {
+		workers[index] = worker{load: ld, ctx: workerContext, encoder: l.newRowEncoder()}
+		group.Go(workers[index].run)
+	}
+	err := group.Wait()
+	if err == nil {
+		err = ld.sendSpill(ld.sender.ctx)
+	}
+	if err = errors.Join(ld.sender.finish(err), ld.spill.close()); err != nil {
+		return nil, l.describeDuplicate(ctx, sources, err)
+	}
+	counts := Counts{}
+	for index := range workers {
+		counts.Add(workers[index].encoder.getCounts())
+	}
+	return counts, nil
+}
+
+// getBufferBytes returns the limit of each of a worker's two pairBuffers.
+func (l *Loader) getBufferBytes() int { return l.config.MemoryBytes / l.config.Parallelism / 4 }
+
+// spillBuffer empties buffer. Once a merge would need half of the memory, it sends all runs.
+func (l *load) spillBuffer(ctx context.Context, buffer *pairBuffer) error {
+	l.spillMu.RLock()
+	runCount, err := l.spill.writeRun(buffer.drain)
+	l.spillMu.RUnlock()
+	if err != nil || runCount != max(2*l.getBufferBytes()/spillBlockBytes, minRunCount) {
+		return err
+	}
+	return l.sendSpill(ctx)
+}
+
+func (l *load) sendSpill(ctx context.Context) error {
+	l.spillMu.Lock()
+	defer l.spillMu.Unlock()
+	bounds := l.spill.divideKeys(spansPerWorker * l.config.Parallelism)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(l.config.Parallelism)
+	for index := range len(bounds) - 1 {
+		group.Go(func() error {
+			return l.sender.sendPairs(func(visit func(key, value []byte) error) error {
+				return l.spill.merge(ctx, bounds[index], bounds[index+1], visit)
+			})
+		})
+	}
+	return errors.Join(group.Wait(), l.spill.close())
+}
+
+// rowsPerReport keeps Config.OnProgress and the context out of the cost of a row.
+const rowsPerReport = 1024
+
+// worker reads one source at a time.
+type worker struct {
+	*load
+	ctx     context.Context
+	encoder *rowEncoder
+	// clustered is sent as it is, and scattered is spilled.
+	clustered, scattered pairBuffer
+	lastVector           []byte // Of the last key in clustered.
+}
+
+func (w *worker) run() error {
+	for index := int(w.nextSourceIndex.Add(1) - 1); index < len(w.sources); index = int(w.nextSourceIndex.Add(1) - 1) {
+		if err := w.readSource(index); err != nil {
+			return err
+		}
+	}
+	if len(w.scattered.refs) == 0 {
+		return nil
+	}
+	return w.spillBuffer(w.ctx, &w.scattered)
+}
+
+func (w *worker) readSource(sourceIndex int) error {
+	source, position := w.sources[sourceIndex], origin{sourceIndex: sourceIndex}
+	var header []byte
+	addPair := func(schema *rowcodec.Schema, key, value []byte) error {
+		if source.IsClustered && !schema.Table.HoldsIndexEntries {
+			return w.addClustered(key[:hashvector.GetVectorLength(schema.Table.Layout)], key, header, value)
+		}
+		if w.scattered.add(key, header, value); w.scattered.getSizeBytes() < w.getBufferBytes() {
+			return nil
+		}
+		return w.spillBuffer(w.ctx, &w.scattered)
+	}
+	err := source.Read(w.ctx, func(schema *rowcodec.Schema, row []byte) error {
+		if position.rowNumber++; position.rowNumber%rowsPerReport == 0 {
+			if err := w.reportProgress(rowsPerReport, 0); err != nil {
+				return err
+			}
+		}
+		header = position.appendTo(header[:0])
+		return w.encoder.encodeRow(schema, row, addPair)
+	})
+	if err == nil {
+		err = w.sender.sendPairs(w.clustered.drain)
+	}
+	if err != nil {
+		return fmt.Errorf("load %s: %w", source.Name, err)
+	}
+	return w.reportProgress(position.rowNumber%rowsPerReport, 1)
+}
+
+func (w *worker) reportProgress(rowCount, sourceCount uint64) error {
+	if w.config.OnProgress != nil {
+		w.config.OnProgress(rowCount, sourceCount)
+	}
+	return w.ctx.Err()
+}
+
+// addClustered sends the buffer between two hash vectors if it can. Otherwise the index entries
+// in one file overlap the rows in the next, and the stores have to compact them.
+func (w *worker) addClustered(vector, key, header, value []byte) (err error) {
+	sizeBytes, maxBytes := w.clustered.getSizeBytes(), w.getBufferBytes()
+	if isNewVector := !bytes.Equal(vector, w.lastVector); sizeBytes >= maxBytes || isNewVector && sizeBytes >= min(w.config.FileBytes, maxBytes/2) {
+		err = w.sender.sendPairs(w.clustered.drain)
+	}
+	w.clustered.add(key, header, value)
+	w.lastVector = append(w.lastVector[:0], vector...)
+	return err
+}

@@ -1,0 +1,178 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/ingest"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
+)
+
+const (
+	loadSourceCount = 12
+	rowsPerSource   = 120
+)
+
+// loadRun loads one table in the group of the workloads, and one in a group of its own.
+type loadRun struct {
+	*cluster
+	client   *txn.Client
+	snapshot *catalog.Snapshot
+	tables   []*rowcodec.Schema
+	rows     map[rowID]int64
+	sources  []ingest.Source
+}
+
+func (c *cluster) startLoad() *loadRun {
+	l := &loadRun{cluster: c, rows: map[rowID]int64{}, client: txn.NewClient(kvclient.Config{Pool: c.pool, Directory: controlclient.NewDirectory(c.control)})}
+	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
+	defer cancel()
+	for _, group := range []string{groupName, ""} {
+		table := newTable("loaded" + group)
+		table.LoadId, table.Indexes = 1, []*protocol.Index{
+			{Name: "local", ColumnIds: []uint32{1, 2, 4}, Unique: true}, {Name: "global", ColumnIds: []uint32{4}, Unique: true, Global: &protocol.GlobalIndex{}},
+		}
+		create := &protocol.CreateTable{Table: table, GroupName: group, PartitionCount: 2}
+		requireSuccess("create a table", c.control.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateTable{CreateTable: create}}))
+	}
+	definition, err := c.control.GetCatalog(ctx)
+	requireSuccess("read the catalog", err)
+	// A loader that does not know the other tables has its files linked beside their writes and backfills.
+	if rand.IntN(2) == 0 {
+		definition.Tables = slices.DeleteFunc(definition.Tables, func(table *protocol.Table) bool { return table.LoadId == 0 })
+	}
+	l.snapshot, err = catalog.NewSnapshot(definition, nil)
+	requireSuccess("compile the catalog", err)
+	l.tables = []*rowcodec.Schema{l.snapshot.GetTable(databaseName, "loaded"+groupName), l.snapshot.GetTable(databaseName, "loaded")}
+	for index := range loadSourceCount {
+		l.sources = append(l.sources, l.drawSource(index))
+	}
+	return l
+}
+
+func (l *loadRun) drawSource(sourceIndex int) ingest.Source {
+	var ids []rowID
+	for range rowsPerSource {
+		id := rowID{chooseOne(l.tables...).Table.Name, drawSeller(), int64(len(l.rows)), 0}
+		ids, l.rows[id] = append(ids, id), id.id
+	}
+	read := func(ctx context.Context, add func(*rowcodec.Schema, []byte) error) error {
+		for _, id := range ids {
+			time.Sleep(rand.N(10 * time.Millisecond))
+			schema := l.snapshot.GetTable(databaseName, id.table)
+			row, err := schema.AppendRow(nil, id.buildRow(id.id))
+			requireSuccess("encode a row", err)
+			if err := errors.Join(ctx.Err(), add(schema, row)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return ingest.Source{Name: fmt.Sprint("source ", sourceIndex), IsClustered: rand.IntN(2) == 0, Read: read}
+}
+
+func (l *loadRun) newLoader() *ingest.Loader {
+	return ingest.NewLoader(ingest.Config{
+		Client: l.client.Reader, Catalog: l.snapshot, Parallelism: chooseOne(1, 2), MemoryBytes: chooseOne(16<<10, 1<<20), FileBytes: chooseOne(4<<10, 32<<10),
+	})
+}
+
+// runWorker loads sources a few at a time. Most attempts are canceled at a random time, and repeated.
+func (l *loadRun) runWorker(sources []ingest.Source, counts ingest.Counts) {
+	for batch := range slices.Chunk(sources, 2) {
+		waitUntil("load "+batch[0].Name, faultPeriod+recoveryTimeout, func() error {
+			ctx, cancel := context.WithTimeout(context.Background(), chooseOne(rand.N(2*time.Second), recoveryTimeout))
+			defer cancel()
+			added, err := l.newLoader().Load(ctx, batch)
+			if err != nil && ctx.Err() == nil {
+				failf("a load failed: %v", err)
+			}
+			counts.Add(added)
+			return err
+		})
+	}
+}
+
+// loadUnderFaults runs two workers beside injectFaults, and publishes the tables.
+func (l *loadRun) loadUnderFaults(injectFaults func()) {
+	var tasks sync.WaitGroup
+	counts := ingest.Counts{}
+	for sources := range slices.Chunk(l.sources, loadSourceCount/2) {
+		tasks.Go(func() { l.runWorker(sources, counts) })
+	}
+	tasks.Go(func() {
+		groupIDs := []uint32{l.tables[1].Table.GroupId, l.tables[1].GlobalIndexes[0].Global.Entries.Table.GroupId}
+		repeatFor(faultPeriod, map[time.Duration]func(){500 * time.Millisecond: func() { l.reshapeGroup(chooseOne(groupIDs...)) }})
+	})
+	injectFaults()
+	tasks.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), 2*recoveryTimeout)
+	defer cancel()
+	requireSuccess("verify the load", l.newLoader().Verify(ctx, l.tables, counts, l.sources))
+	publish := &protocol.PublishTables{TableIds: []uint32{l.tables[0].Table.Id, l.tables[1].Table.Id}}
+	waitUntil("publish the tables", recoveryTimeout, func() error {
+		return l.control.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_PublishTables{PublishTables: publish}})
+	})
+	if _, err := l.newLoader().Load(ctx, l.sources[:1]); err == nil {
+		failf("a load succeeded after the publication of its tables")
+	}
+}
+
+func (l *loadRun) verifyRows() {
+	r, stored := chooseOne(l.routers...).current.router, map[rowID]int64{}
+	waitUntil("refresh the catalog", recoveryTimeout, func() error {
+		ctx, cancel := newCallContext()
+		defer cancel()
+		_, err := r.watcher.Refresh(ctx)
+		return err
+	})
+	for _, schema := range l.tables {
+		maps.Copy(stored, r.scanAll(schema.Table.Name))
+	}
+	if !maps.Equal(stored, l.rows) {
+		failf("the loaded tables have the rows %v, expected %v", stored, l.rows)
+	}
+}
+
+func TestBulkLoadUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 2, func() {
+		c := startCluster(drawOptions())
+		l, j := c.startLoad(), &injector{cluster: c, isBusy: map[string]bool{}, dataLosses: map[string]*node{}}
+		c.workloads.start(100 * time.Millisecond)
+		l.loadUnderFaults(func() {
+			j.injectFaults(drawFaults(), faultPeriod)
+			j.forgetLostDisksIfBlocked()
+		})
+		c.verifyMore = l.verifyRows
+		c.verifyAndReport()
+	})
+}
+
+// The feed starts during the load. It must get each row that was not saved before its start, and only once.
+func TestChangeFeedDuringBulkLoad(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		c := startCluster(drawOptions())
+		l := c.startLoad()
+		l.loadUnderFaults(func() { runFeedUnderFaults(c, map[time.Duration]func(){}) })
+		verifyFeed := c.verifyMore
+		c.verifyMore = func() {
+			l.verifyRows()
+			verifyFeed()
+		}
+		c.verifyAndReport()
+	})
+}
