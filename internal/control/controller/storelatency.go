@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -30,6 +31,9 @@ func (s *clusterState) recordStoreLatencies(latencies []*protocol.StoreLatency) 
 	if hasNewSuspect { // This router would otherwise begin its probes a report later.
 		s.judgeStoreLatencies()
 	}
+	if s.stores.probeShare < 1 && rand.Float64() >= s.stores.probeShare {
+		return &protocol.RouterReportResponse{}
+	}
 	return s.stores.probeRequest
 }
 
@@ -45,9 +49,9 @@ func (s *clusterState) judgeStoreLatencies() {
 			views = append(views, &state.routerView)
 		}
 	}
-	routerCount := max(1, s.watchers.getRouterCount())
 	t.lateBaseline = slowness.GetBaseline(now, views)
-	t.probeRequest = &protocol.RouterReportResponse{ProbeCount: uint32((slowness.ProbesPerPeriod + routerCount - 1) / routerCount)}
+	t.probeRequest = &protocol.RouterReportResponse{}
+	t.probeRequest.ProbeCount, t.probeShare = slowness.DivideProbes(s.watchers.getRouterCount())
 	for _, state := range stores {
 		if state.routerSlowReason = state.routerView.Judge(now, t.lateBaseline); state.routerView.NeedsProbes(now) {
 			node := &protocol.NodeAddress{StoreId: state.record.StoreId, Address: state.record.Address}

@@ -71,6 +71,7 @@ type storeTable struct {
 	// See judgeStoreLatencies.
 	lateBaseline float64
 	probeRequest *protocol.RouterReportResponse
+	probeShare   float64 // The fraction of the routers' reports that receive probeRequest.
 }
 
 // getLiveness returns the state of a store, ignoring a drain.

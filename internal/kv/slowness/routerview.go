@@ -29,6 +29,14 @@ const (
 	suspicionDuration = 5 * time.Second
 )
 
+// DivideProbes returns how many probes a router sends to each suspect in one period, and after which fraction of its reports.
+// A stall can make all stores suspects, so their probes must not grow with routerCount. See journal/fleet-limits.md.
+func DivideProbes(routerCount int) (probeCount uint32, reportShare float64) {
+	routerCount = max(1, routerCount)
+	probesPerSecond := ProbesPerPeriod / ProbePeriod.Seconds() // A router that does not probe reports once a second.
+	return uint32((ProbesPerPeriod + routerCount - 1) / routerCount), min(1, probesPerSecond/float64(routerCount))
+}
+
 // Responses counts the responses of one store. Those that timed out are late.
 type Responses struct{ Count, LateCount uint64 }
 

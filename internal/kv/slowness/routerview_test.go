@@ -78,3 +78,13 @@ func TestOnlyLastingLateRequestsAreAQueue(t *testing.T) {
 		require.False(t, view.HasQueue(now.Add(windowPeriods*ProbePeriod), test.baseline))
 	}
 }
+
+func TestProbeRateDoesNotGrowWithTheRouters(t *testing.T) {
+	for _, routerCount := range []int{1, 7, 99, 100, 250, 400, 1200, 4000} {
+		probeCount, share := DivideProbes(routerCount)
+		reportInterval := share*ProbePeriod.Seconds() + (1 - share)
+		probesPerPeriod := float64(routerCount) * share * float64(probeCount) * ProbePeriod.Seconds() / reportInterval
+		require.GreaterOrEqual(t, probesPerPeriod, 0.99*ProbesPerPeriod, "%d routers", routerCount)
+		require.LessOrEqual(t, probesPerPeriod, 2.51*ProbesPerPeriod, "%d routers", routerCount)
+	}
+}
