@@ -47,6 +47,8 @@ type Coordinator struct {
 	addresses    map[uint64]string // Of the stores to probe.
 	proof        coverageProof
 	failureCount int // Consecutive attempts that left a request unanswered after their pause.
+	// slowestRoundTrip is that of a participant in the latest probe.
+	slowestRoundTrip time.Duration
 }
 
 type waiter struct {

@@ -16,6 +16,7 @@ const probeTimeout = time.Second
 // probeResult is what a probe has learned of one store.
 type probeResult struct {
 	hasReplied, hasFailed bool
+	replyDelay            time.Duration // From the start of the probe.
 	// What any of its peers has reported.
 	isActive, isInactive bool
 }
@@ -28,10 +29,11 @@ func (c *Coordinator) probeStores(ctx context.Context) (storeIDs []uint64, delay
 		return result.isInactive && !result.isActive && (c.failureCount == 0 || c.failureCount%2 == 1)
 	}
 	results, delay := c.collectProbes(ctx, isLeftOut)
+	c.slowestRoundTrip = 0
 	for _, storeID := range slices.Sorted(maps.Keys(c.addresses)) {
 		switch result := results[storeID]; {
 		case result.hasReplied && !isLeftOut(result):
-			storeIDs = append(storeIDs, storeID)
+			storeIDs, c.slowestRoundTrip = append(storeIDs, storeID), max(c.slowestRoundTrip, result.replyDelay)
 		case result.isActive:
 			return nil, 0, fmt.Errorf("barrier: store %d is live, but does not reply to the coordinator", storeID)
 		}
@@ -48,7 +50,7 @@ func (c *Coordinator) probeStores(ctx context.Context) (storeIDs []uint64, delay
 func (c *Coordinator) collectProbes(ctx context.Context, isLeftOut func(probeResult) bool) (results map[uint64]probeResult, delay time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	results, queue := map[uint64]probeResult{}, newReplyQueue()
+	results, queue, startTime := map[uint64]probeResult{}, newReplyQueue(), time.Now()
 	update := func(change func(*probeResult), storeIDs ...uint64) {
 		for _, storeID := range storeIDs {
 			result := results[storeID]
@@ -71,7 +73,9 @@ func (c *Coordinator) collectProbes(ctx context.Context, isLeftOut func(probeRes
 			break
 		}
 		for _, received := range replies {
-			update(func(r *probeResult) { r.hasReplied, r.hasFailed = received.err == nil, received.err != nil }, received.storeID)
+			update(func(r *probeResult) {
+				r.hasReplied, r.hasFailed, r.replyDelay = received.err == nil, received.err != nil, time.Since(startTime)
+			}, received.storeID)
 			update(func(r *probeResult) { r.isActive = true }, received.GetActiveStoreIds()...)
 			update(func(r *probeResult) { r.isInactive = true }, received.GetInactiveStoreIds()...)
 			delay = max(delay, time.Duration(received.GetDelayNanoseconds()))
