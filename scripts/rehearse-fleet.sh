@@ -110,3 +110,5 @@ run_shards sale --start-at $start_time
 run_fleet "$admin_host" client -- events --limit 2000 >"$directory/output/events.log"
 "$scripts/fleet-summary.py" "$directory/output" sale
 ! has_extra backup || cat "$directory/output/backup.log"
+[ -z "${LINK_RATE:-}" ] || for host in "${store_hosts[@]}"; do run_on_host "$host" tc -s class show dev eth0; done |
+	awk '$1 == "Sent" { total += $2; count++; if ($2 > max) max = $2 } END { printf "links        sent %d KiB on average, at most %d KiB\n", total / count / 1024, max / 1024 }'
