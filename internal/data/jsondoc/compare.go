@@ -93,3 +93,18 @@ func (n *Node) Contains(candidate *Node, isInterrupted func() bool) bool {
 		})
 	})
 }
+
+// Overlaps returns JSON_OVERLAPS(n, other): whether two objects share a member, or two other documents an element.
+func (n *Node) Overlaps(other *Node) bool {
+	if n.Kind == Object && other.Kind == Object {
+		return slices.ContainsFunc(other.Children, func(member Node) bool {
+			index, found := n.findMember(member.Name)
+			return found && Compare(n.Children[index], member) == 0
+		})
+	}
+	isElement := map[string]bool{}
+	for _, element := range n.listElements() {
+		isElement[string(element.AppendHashKey(nil))] = true
+	}
+	return slices.ContainsFunc(other.listElements(), func(element Node) bool { return isElement[string(element.AppendHashKey(nil))] })
+}

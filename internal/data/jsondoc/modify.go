@@ -123,3 +123,29 @@ func (n *Node) Merge(other Node) {
 	}
 	n.assign(NewObject(append(n.Children, added...)))
 }
+
+// ApplyPatch is JSON_MERGE_PATCH, which RFC 7396 defines. n takes over the children of patch.
+func (n *Node) ApplyPatch(patch Node) {
+	if patch.Kind != Object {
+		n.assign(patch)
+		return
+	} else if n.Kind != Object {
+		n.assign(Node{Kind: Object})
+	}
+	var members []Node
+	for _, member := range n.Children {
+		if _, isPatched := patch.findMember(member.Name); !isPatched {
+			members = append(members, member)
+		}
+	}
+	for _, change := range patch.Children {
+		member := Node{Name: change.Name}
+		if index, found := n.findMember(change.Name); found {
+			member = n.Children[index]
+		}
+		if member.ApplyPatch(change); change.Kind != Null {
+			members = append(members, member)
+		}
+	}
+	n.assign(NewObject(members))
+}

@@ -59,3 +59,38 @@ func appendField(text []byte, wallClock time.Time, specifier byte) []byte {
 	}
 	return append(text, specifier)
 }
+
+// FormatTime returns TIME_FORMAT(duration, format). It reports false if format has a name or a number that needs a date.
+func FormatTime(duration time.Duration, format string) (result string, ok bool) {
+	var text []byte
+	if duration < 0 {
+		text = append(text, '-')
+	}
+	hours, clock := int(duration.Abs()/time.Hour), time.Time{}.Add(duration.Abs())
+	for index := 0; index < len(format); index++ {
+		if format[index] != '%' || index == len(format)-1 {
+			text = append(text, format[index])
+			continue
+		}
+		index++
+		switch specifier := format[index]; specifier {
+		case 'M', 'b', 'W', 'a', 'D', 'j', 'U', 'u', 'V', 'v', 'X', 'x', 'w':
+			return "", false
+		case 'Y':
+			text = append(text, "0000"...)
+		case 'y', 'm', 'd':
+			text = append(text, "00"...)
+		case 'c', 'e':
+			text = append(text, '0')
+		case 'H':
+			text = fmt.Appendf(text, "%02d", hours)
+		case 'k':
+			text = strconv.AppendInt(text, int64(hours), 10)
+		case 'T':
+			text = clock.AppendFormat(fmt.Appendf(text, "%02d", hours), ":04:05")
+		default:
+			text = appendField(text, clock, specifier)
+		}
+	}
+	return string(text), true
+}

@@ -249,6 +249,10 @@ func (p Pass) resolveDateAdd(date, amount ast.Expr) {
 	if interval, ok := amount.(*ast.Interval); ok {
 		amount, unit = interval.Count, normalizeUnit(interval.Unit)
 	}
+	if _, lastField, isCompound := strings.Cut(unit, "_"); isCompound {
+		unit = lastField
+		p.propagateType(amount, textType)
+	}
 	if isClockUnit(unit) {
 		p.propagateType(date, dateTimeType)
 	}

@@ -29,7 +29,19 @@ var argumentTypes = func() map[string][]Type {
 		"datediff timestampdiff extract":      {dateTimeType, dateTimeType},
 		"week yearweek":                       {dateTimeType, integerType},
 		"time hour minute second microsecond": {timeOfDayType},
-		"time_to_sec":                         {timeType},
+		"time_to_sec time_format":             {timeType},
+		"addtime subtime":                     {timeType, timeType},
+		"sec_to_time":                         {decimalType},
+		"to_seconds":                          {dateTimeType},
+		"from_days make_set":                  {integerType},
+		"makedate period_add period_diff":     {integerType, integerType},
+		"maketime":                            {integerType, integerType, decimalType},
+		"insert":                              {textType, integerType, integerType},
+		"regexp_substr":                       {textType, textType, integerType, integerType},
+		"regexp_instr":                        {textType, textType, integerType, integerType, integerType},
+		"regexp_replace":                      {textType, textType, textType, integerType, integerType},
+
+		"json_overlaps json_merge_patch": {jsonType, jsonType},
 	} {
 		for name := range strings.FieldsSeq(names) {
 			signatures[name] = types

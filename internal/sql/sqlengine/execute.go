@@ -89,6 +89,8 @@ type execution struct {
 	idAssignmentCount int
 	// hasReadInsertID says that the statement has evaluated LAST_INSERT_ID().
 	hasReadInsertID bool
+	// replacedVariables holds the values that user variables had before the current attempt assigned them with ":=".
+	replacedVariables map[string]scalar.Variable
 }
 
 // Execute runs one statement. An error may follow rows that sink has received.
@@ -375,6 +377,7 @@ func (x *execution) discardAttempt() {
 	x.releaseMemory()
 	x.diagnostics.clear()
 	x.assignedID, x.idAssignmentCount, x.hasReadInsertID = nil, 0, false
+	x.restoreUserVariables()
 }
 
 func (x *execution) releaseMemory() {

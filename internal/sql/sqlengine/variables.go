@@ -125,3 +125,31 @@ func (s *Session) setUserVariable(name string, variable scalar.Variable) error {
 	delete(s.skippedVariables, name)
 	return nil
 }
+
+func (s expressionSession) ListAssignedVariables() []string {
+	if s.parsed == nil {
+		return nil
+	}
+	return s.parsed.AssignedVariables
+}
+
+func (s expressionSession) AssignUserVariable(name string, variable scalar.Variable) error {
+	previous := s.userVariables[name]
+	if err := s.setUserVariable(name, variable); err != nil {
+		return err
+	} else if s.replacedVariables == nil {
+		s.replacedVariables = map[string]scalar.Variable{}
+	}
+	if _, isSaved := s.replacedVariables[name]; !isSaved {
+		s.replacedVariables[name] = previous
+	}
+	return nil
+}
+
+// restoreUserVariables undoes the assignments of an attempt.
+func (x *execution) restoreUserVariables() {
+	for name, variable := range x.replacedVariables {
+		x.userVariables[name] = variable
+	}
+	x.replacedVariables = nil
+}

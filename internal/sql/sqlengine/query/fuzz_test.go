@@ -36,6 +36,10 @@ func (memorySession) RefreshTable(uint32) *rowcodec.Schema { return nil }
 
 func (memorySession) GetUserVariable(string) scalar.Variable { return scalar.Variable{} }
 
+func (memorySession) ListAssignedVariables() []string { return nil }
+
+func (memorySession) AssignUserVariable(string, scalar.Variable) error { return nil }
+
 func (memorySession) GetVariable(string, ast.VariableScope) (rowcodec.Value, error) {
 	return rowcodec.Value{}, nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // lateProjection evaluates the volatile select items only for the rows that a query returns, and in
@@ -18,7 +19,9 @@ type lateProjection struct {
 
 // splitProjections returns the projections to evaluate for every row, and nil if those are all.
 func (o *output) splitProjections() (early []*scalar.Expression, late *lateProjection) {
-	if !o.projectsAfterLimit || !o.Session.AssignsLastInsertID() {
+	// A sort key with ":=" makes MySQL evaluate all items before the sort.
+	assignsAfterSort := o.Session.ListAssignedVariables() != nil && !slices.ContainsFunc(o.order, func(key sortKey) bool { return key.IsVolatile })
+	if !o.projectsAfterLimit || !o.Session.AssignsLastInsertID() && !assignsAfterSort {
 		return o.projections, nil
 	}
 	early, late = slices.Clone(o.projections), &lateProjection{items: make([]*scalar.Expression, len(o.projections))}
@@ -59,4 +62,17 @@ func (l *lateProjection) evaluateItems(row []rowcodec.Value) (projected []rowcod
 		}
 	}
 	return projected, err
+}
+
+// CheckAssignedVariable implements scalar.Scope. Only in the select list of a block without groups, windows and
+// DISTINCT does MySQL evaluate an expression once for each row, in their order.
+func (s *scope) CheckAssignedVariable(name string) {
+	if s.usedAssignedVariable = name; s.clause != "field list" || s.parent != nil {
+		s.refuseAssignedVariable()
+	}
+}
+
+func (s *scope) refuseAssignedVariable() {
+	s.Fail(syntax.NewUnsupportedError("@%s, which the statement assigns with :=, outside a select list, in a subquery, "+
+		"or with GROUP BY, HAVING, DISTINCT or a window function", s.usedAssignedVariable))
 }

@@ -34,7 +34,9 @@ func (s *scope) compileRollup(block *ast.Select) {
 	g, r := s.grouping, &rollup{source: scalar.NewSource("", len(block.GroupBy)+1)}
 	for index, node := range block.GroupBy {
 		node = ast.StripParentheses(s.findRollupKeyNode(node, block.Items))
-		s.addGroupKey(node, s.compile(node))
+		if s.addGroupKey(node, s.compile(node)); g.keys[index].IsConstant() {
+			s.Fail(syntax.NewUnsupportedError("the constant %.60s in GROUP BY with ROLLUP", ast.Format(node)))
+		}
 		keyType := g.keys[index].Type
 		keyType.IsNullable = true
 		r.nodes, r.references = append(r.nodes, node), append(r.references, scalar.NewColumn(r.source, index, keyType))
@@ -87,8 +89,7 @@ func (s *scope) substituteRollupKey(node ast.Expr) *scalar.Expression {
 	}
 	r := s.grouping.rollup
 	for index, keyNode := range r.nodes {
-		// A constant key stands for its own select item only.
-		if !s.grouping.keys[index].IsConstant() && ast.Equal(node, keyNode, scalar.CanonicalizeSynonym, s.areOperandsEqual) || node == keyNode {
+		if node == keyNode || ast.Equal(node, keyNode, scalar.CanonicalizeSynonym, s.areOperandsEqual) {
 			if s.IsPreparing && node != keyNode { // The placeholders in node need their types.
 				s.insideAggregate = true
 				s.compile(node)

@@ -66,6 +66,8 @@ type scope struct {
 	insertSource *insertSource
 	// output is set once a block that is a plain SELECT is compiled.
 	output *output
+	// usedAssignedVariable is a variable of this block that the statement assigns with ":=", or empty.
+	usedAssignedVariable string
 	// isOutermost says that the rows of this block are those of FOUND_ROWS().
 	isOutermost bool
 	// isUnordered says that the block's consumer ignores the order of its rows, and isExistsOperand their values too.

@@ -88,6 +88,9 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 		s.Fail(sqlerror.New(sqlerror.WrongOptionPlacement, "Incorrect usage/placement of 'SQL_CALC_FOUND_ROWS'"))
 	}
 
+	if s.usedAssignedVariable != "" && (node.GroupBy != nil || node.Having != nil || node.IsDistinct || len(s.windows.functions) > 0) {
+		s.refuseAssignedVariable()
+	}
 	s.checkGrouping(node)
 
 	if s.sought != nil && s.VolatileNodeCount > previousVolatileCount && node.Limit == nil {

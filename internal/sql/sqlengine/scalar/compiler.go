@@ -28,6 +28,8 @@ type Scope interface {
 	ResolveFieldVariable(name string) *Expression
 	// IsSoughtInKey reports whether the current clause looks up a column of a stored table in a unique key.
 	IsSoughtInKey(column *Expression) bool
+	// CheckAssignedVariable precedes each use of a user variable that the statement assigns.
+	CheckAssignedVariable(name string)
 	CompileAggregate(node *ast.Call) *Expression
 	CompileWindowFunction(node *ast.Call) *Expression
 	// CompileSubquery may omit the rows that differ from sought, the left side of IN, unless that is nil.
@@ -175,6 +177,9 @@ func (c Compiler) compileByNodeType(node ast.Expr) *Expression {
 	case *ast.Case:
 		return c.compileCase(node)
 	case *ast.Binary:
+		if node.Operator == ":=" {
+			return c.compileAssignment(node.Left.(*ast.Variable).Name, node.Right)
+		}
 		return c.compileBinary(node)
 	case *ast.Unary:
 		return c.compileUnary(node)

@@ -18,6 +18,10 @@ type Session interface {
 	// GetVariable returns a system variable.
 	GetVariable(name string, scope ast.VariableScope) (Value, error)
 	GetUserVariable(name string) Variable
+	// ListAssignedVariables returns the sorted names of the user variables that the statement assigns with ":=".
+	ListAssignedVariables() []string
+	// AssignUserVariable sets one of those.
+	AssignUserVariable(name string, variable Variable) error
 	// GetInformation returns the result of a function without arguments, such
 	// as DATABASE or ROW_COUNT. name is in lower case.
 	GetInformation(name string) (value Value, found bool)

@@ -28,6 +28,7 @@ var builtins, canonicalNames = func() (map[string]builtin, map[string]string) {
 	for _, table := range []map[string]builtin{
 		controlFunctions, numberFunctions, stringFunctions, encodingFunctions, addressFunctions,
 		temporalFunctions, datePartFunctions, jsonFunctions, lockFunctions,
+		timeFunctions, calendarFunctions, textBuildingFunctions, regexpFunctions,
 	} {
 		for names, function := range table {
 			for name := range strings.FieldsSeq(names) {
@@ -151,6 +152,7 @@ func (c Compiler) compileKeywordCall(name, keyword string, arguments []*Expressi
 	case "extract":
 		return c.newExtract(keyword, arguments[0])
 	case "timestampadd":
+		c.lookupUnit(keyword) // It accepts no compound unit.
 		return c.newDateAdd(arguments[1], arguments[0], keyword, false)
 	case "timestampdiff":
 		return c.newTimestampDifference(keyword, arguments[0], arguments[1])

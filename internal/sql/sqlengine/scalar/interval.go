@@ -64,7 +64,7 @@ func (c Compiler) convertIntervalCount(
 
 // newDateAdd returns a string unless operand is a date or a time.
 func (c Compiler) newDateAdd(operand, count *Expression, unitName string, isSubtraction bool) *Expression {
-	count, step, scale := c.convertIntervalCount(count, c.lookupUnit(unitName))
+	count, step, scale := c.compileIntervalCount(count, unitName)
 	count = newUnaryFunction(integerType, count, func(value Value) (Value, error) {
 		if value.Int() == math.MaxInt64 || value.Int() == math.MinInt64 {
 			// MySQL would wrap around.
@@ -77,6 +77,8 @@ func (c Compiler) newDateAdd(operand, count *Expression, unitName string, isSubt
 	}
 	resultType := Type{Kind: rowcodec.KindDateTime, Scale: max(operand.Scale, scale)}
 	switch {
+	case operand.Kind == rowcodec.KindTime && strings.HasPrefix(unitName, "day_"):
+		return c.Fail(syntax.NewUnsupportedError("adding an INTERVAL with the unit %s to a TIME", unitName))
 	case operand.Kind == rowcodec.KindTime && !step.isWholeDays():
 		return c.newTimeAdd(operand, count, step, resultType.Scale)
 	case operand.Kind == rowcodec.KindDate && step.isWholeDays():
@@ -207,14 +209,6 @@ func newTimeDifference(c Compiler, arguments []*Expression) *Expression {
 		if values[0].Kind() != values[1].Kind() {
 			return Value{}, nil
 		}
-		microseconds, limit := subtractDates(values[0].Time(), values[1].Time()), temporal.MaxTime.Microseconds()
-		result := rowcodec.NewTime(
-			time.Duration(min(max(microseconds, -limit), limit))*time.Microsecond,
-			resultType.Scale,
-		)
-		if result.Int() != microseconds {
-			err = c.warnTruncated("time", result)
-		}
-		return result, err
+		return c.newClippedTime(subtractDates(values[0].Time(), values[1].Time()), resultType.Scale)
 	})
 }

@@ -32,6 +32,8 @@ var jsonFunctions = map[string]builtin{
 	"json_array_insert":   {"jaa*", newFallibleJSONEdit((*jsondoc.Node).InsertIntoArray)},
 	"json_remove":         {"js*", newJSONRemove},
 	"json_merge_preserve": {"jj*", newJSONMerge},
+	"json_merge_patch":    {"jj*", newJSONPatch},
+	"json_overlaps":       {"jj", newJSONOverlap},
 }
 
 // jsonTextType is the type of the text that JSON functions return.

@@ -1,6 +1,7 @@
 package scalar
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -71,7 +72,7 @@ func (c Compiler) compileFrameOffset(node ast.Expr) *Expression {
 }
 
 func (c Compiler) compileIntervalBound(keyType Type, interval *ast.Interval, isSubtraction bool) RangeBound {
-	count, step, _ := c.convertIntervalCount(c.compileFrameOffset(interval.Count), c.lookupUnit(interval.Unit))
+	count, step, _ := c.compileIntervalCount(c.compileFrameOffset(interval.Count), interval.Unit)
 	if keyType.Kind == rowcodec.KindTime && step.isWholeDays() {
 		c.Fail(syntax.NewUnsupportedError("a RANGE frame of days or longer over a TIME"))
 	}
@@ -82,8 +83,10 @@ func (c Compiler) compileIntervalBound(keyType Type, interval *ast.Interval, isS
 		amount, err := count.Evaluate()
 		limit, ok := step.addTo(key.Time(), amount.Int())
 		switch {
-		case err != nil || !ok:
-			return Value{}, err
+		case amount.IsNull():
+			return Value{}, cmp.Or[error](err, ErrIllegalFrame)
+		case !ok:
+			return Value{}, nil
 		case key.Kind() == rowcodec.KindTime:
 			return rowcodec.NewTime(limit.Sub(time.Unix(0, 0)), temporal.MaxScale), nil
 		}

@@ -117,37 +117,61 @@ func compileRegexp(source regexpSource, reservation *Reservation) (none regexpPr
 	return compiled, nil
 }
 
-func newRegexpLike(c Compiler, arguments []*Expression) *Expression {
-	if left, right := arguments[0].Collation, arguments[1].Collation; left != nil && right != nil &&
+// regexpMatcher holds the latest program of one call of a function, so that a constant pattern is compiled once.
+type regexpMatcher struct {
+	*Environment
+	collation   *rowcodec.Collation
+	source      regexpSource
+	program     regexpProgram
+	reservation *Reservation
+}
+
+// newRegexpMatcher converts the text and the pattern in operands, in place, to one collation.
+func (c Compiler) newRegexpMatcher(operands []*Expression) *regexpMatcher {
+	if left, right := operands[0].Collation, operands[1].Collation; left != nil && right != nil &&
 		(left == rowcodec.BinaryCollation) != (right == rowcodec.BinaryCollation) {
-		return c.Fail(syntax.NewUnsupportedError("REGEXP with a binary and a character string"))
+		c.Fail(syntax.NewUnsupportedError("REGEXP with a binary and a character string"))
 	}
-	collation := c.resolveCollation(arguments[:2])
-	if len(arguments) == 2 {
-		arguments = append(arguments, NewConstant(rowcodec.NewString("")))
+	m := &regexpMatcher{Environment: c.Environment, collation: c.resolveCollation(operands), reservation: c.NewReservation("the regular expression")}
+	m.source.ignoresCase = strings.HasSuffix(m.collation.Name, "_ci")
+	return m
+}
+
+// selectProgram makes m.program that of pattern, for a search in text.
+func (m *regexpMatcher) selectProgram(text, pattern, matchType string) (err error) {
+	needsExpansions := hasCaseExpansion(text)
+	if m.program.compiled == nil || m.source.pattern != pattern || m.source.matchType != matchType || needsExpansions && !m.source.matchesExpansions {
+		m.source = regexpSource{strings.Clone(pattern), strings.Clone(matchType), m.source.ignoresCase, needsExpansions}
+		if m.program, err = compileRegexp(m.source, m.reservation); err != nil {
+			return err
+		}
+		if m.reservation.GetByteCount() > maxIdleRegexpBytes {
+			m.IsReusable = false // An idle plan is charged to no session.
+		}
 	}
-	var program regexpProgram
-	reservation := c.NewReservation("the regular expression")
-	source := regexpSource{ignoresCase: strings.HasSuffix(collation.Name, "_ci")}
-	return newStrictFunction(booleanType, arguments, func(values []Value) (_ Value, err error) {
-		text, pattern, matchType := getText(values[0]), getText(values[1]), values[2].Text()
-		needsExpansions := hasCaseExpansion(text)
-		if program.compiled == nil || source.pattern != pattern || source.matchType != matchType ||
-			needsExpansions && !source.matchesExpansions {
-			source = regexpSource{strings.Clone(pattern), strings.Clone(matchType), source.ignoresCase, needsExpansions}
-			if program, err = compileRegexp(source, reservation); err != nil {
-				return Value{}, err
-			}
-			if reservation.GetByteCount() > maxIdleRegexpBytes {
-				c.IsReusable = false // An idle plan is charged to no session.
-			}
+	needsASCII := m.collation == rowcodec.BinaryCollation || strings.Contains(pattern, `\b`) || strings.Contains(pattern, `\B`)
+	if needsASCII && strings.ContainsFunc(text, func(character rune) bool { return character > unicode.MaxASCII }) {
+		return syntax.NewUnsupportedError("a word boundary or a binary pattern on text that is not ASCII")
+	}
+	return nil
+}
+
+func newRegexpLike(c Compiler, arguments []*Expression) *Expression {
+	matcher := c.newRegexpMatcher(arguments[:2])
+	return newStrictFunction(booleanType, appendDefaults(arguments, 2, rowcodec.NewString("")), func(values []Value) (Value, error) {
+		text := getText(values[0])
+		if err := matcher.selectProgram(text, getText(values[1]), values[2].Text()); err != nil {
+			return Value{}, err
 		}
-		needsASCII := collation == rowcodec.BinaryCollation || strings.Contains(pattern, `\b`) ||
-			strings.Contains(pattern, `\B`)
-		if needsASCII && strings.ContainsFunc(text, func(character rune) bool { return character > unicode.MaxASCII }) {
-			return Value{}, syntax.NewUnsupportedError("a word boundary or a binary pattern on text that is not ASCII")
-		}
-		isMatch, err := program.matchText(c.Environment, text)
+		isMatch, err := matcher.program.matchText(c.Environment, text)
 		return rowcodec.NewBoolean(isMatch), err
 	})
+}
+
+// appendDefaults adds the optional arguments that a call lacks. Those follow requiredCount others.
+func appendDefaults(arguments []*Expression, requiredCount int, defaults ...Value) []*Expression {
+	for _, value := range defaults[len(arguments)-requiredCount:] {
+		arguments = append(arguments, NewConstant(value))
+	}
+	return arguments
 }

@@ -20,6 +20,8 @@ const (
 type regexpProgram struct {
 	compiled         *regexp.Regexp
 	instructionCount int
+	// continuation is compiled by the first search that starts after the beginning of a text.
+	continuation *regexp.Regexp
 }
 
 // compileProgram reserves the memory of each step before that step.

@@ -25,7 +25,7 @@ var temporalFunctions = map[string]builtin{
 		return c.newTemporalCast(arguments[0], dateType)
 	}},
 	"time":           {"t", newTemporalValue},
-	"timestamp":      {"d?t", newTemporalValue},
+	"timestamp":      {"a?a", newTimestamp},
 	"unix_timestamp": {"?a", newUnixTimestamp},
 	"from_unixtime":  {"n?s", newFromUnixTime},
 	"convert_tz":     {"dss", newZoneConversion},
@@ -54,10 +54,14 @@ func newCurrentTime(kind rowcodec.Kind, isUTC bool) callBuilder {
 	}
 }
 
-func newTemporalValue(c Compiler, arguments []*Expression) *Expression {
+func newTimestamp(c Compiler, arguments []*Expression) *Expression {
 	if len(arguments) > 1 {
-		return c.Fail(syntax.NewUnsupportedError("TIMESTAMP with two arguments"))
+		return newTimeSum(1)(c, []*Expression{c.toDateTime(c.refuseIncompleteDate(arguments[0])), arguments[1]})
 	}
+	return newTemporalValue(c, []*Expression{c.toDateTime(arguments[0])})
+}
+
+func newTemporalValue(c Compiler, arguments []*Expression) *Expression {
 	return c.newTemporalCast(
 		arguments[0],
 		Type{Kind: max(arguments[0].Kind, rowcodec.KindDateTime), Scale: arguments[0].Scale},
@@ -164,13 +168,20 @@ func newZoneConversion(_ Compiler, arguments []*Expression) *Expression {
 }
 
 func newDateFormat(c Compiler, arguments []*Expression) *Expression {
+	return c.newFormatCall(arguments, func(value Value, format string) (string, bool) {
+		return temporal.Format(value.Time(), format), true
+	})
+}
+
+// newFormatCall builds a function of a value and a format. It is NULL for an empty format, and if formatValue reports false.
+func (c Compiler) newFormatCall(arguments []*Expression, formatValue func(value Value, format string) (string, bool)) *Expression {
 	resultType := newStringType(c.Collation, arguments[1].coercibility)
 	arguments[1] = convertCharacterSet(arguments[1], resultType)
 	return newStrictFunction(resultType, arguments, func(values []Value) (Value, error) {
-		if values[1].Text() == "" {
-			return Value{}, nil
+		if text, ok := formatValue(values[0], values[1].Text()); ok && values[1].Text() != "" {
+			return resultType.newText(text)
 		}
-		return resultType.newText(temporal.Format(values[0].Time(), values[1].Text()))
+		return Value{}, nil
 	})
 }
 

@@ -109,5 +109,9 @@ func (c Compiler) newExtract(unitName string, operand *Expression) *Expression {
 	case "hour", "minute", "second", "microsecond":
 		return c.newCall(builtin{"t", clockParts[unitName].newCall}, operand)
 	}
+	// MySQL includes the day of a string, but not that of a date.
+	if fields := listUnitFields(unitName); fields != nil && fields[0] != "day" {
+		return c.newCompoundExtract(fields, operand)
+	}
 	return c.Fail(syntax.NewUnsupportedError("EXTRACT with unit %s", unitName))
 }

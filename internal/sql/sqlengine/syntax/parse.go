@@ -7,6 +7,7 @@
 package syntax
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -61,6 +62,8 @@ type Statement struct {
 	ReadsAllColumns bool
 	// AssignsLastInsertID says that the statement calls LAST_INSERT_ID with an argument.
 	AssignsLastInsertID bool
+	// AssignedVariables holds the user variables that an expression assigns with ":=", in sorted order.
+	AssignedVariables []string
 }
 
 // FixedValue is the required value of the parameter at Index.
@@ -91,6 +94,10 @@ func Parse(text string, options Options) (*Statement, error) {
 	if p.readsInsertIDVariable && p.statement.AssignsLastInsertID { // Variables are read before the statement runs, unlike in MySQL.
 		p.fail(NewUnsupportedError("@@last_insert_id or @@identity in a statement that calls LAST_INSERT_ID(expression); write LAST_INSERT_ID()"))
 	}
+	if _, isQuery := p.statement.Node.(ast.Query); !isQuery && p.statement.AssignedVariables != nil {
+		p.fail(NewUnsupportedError(":= in an expression outside SELECT; use SET, or ROW_NUMBER()"))
+	}
+	slices.Sort(p.statement.AssignedVariables)
 	for p.Is(";") {
 		p.skipToken()
 	}

@@ -29,7 +29,10 @@ func (p *parser) readPrimary() ast.Expr {
 		return p.readLiteral()
 	case p.Kind == lexer.Variable:
 		variable := p.readVariable()
-		p.refuse("assigning a variable inside an expression; use SET or SELECT ... INTO", ":=")
+		if variable.Scope == ast.ScopeUser && p.accept(":=") {
+			p.statement.AssignedVariables = append(p.statement.AssignedVariables, variable.Name)
+			return &ast.Binary{Operator: ":=", Left: variable, Right: p.readExpression()}
+		}
 		if variable.Scope != ast.ScopeUser && (variable.Name == "last_insert_id" || variable.Name == "identity") {
 			p.readsInsertIDVariable = true
 		}
