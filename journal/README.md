@@ -107,6 +107,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Account limits and SET GLOBAL](account-limits.md)
 - [The barrier](barrier.md)
 - [The change feed](change-feed.md)
+- [Continuous backup](continuous-backup.md)
 - [Commit timestamps](commit-timestamps.md)
 - [Zones, reboots and crash loops](fleet-liveness.md)
 - [Lossy stores, and majorities beside missing stores](gray-failures.md)

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -22,6 +20,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/binlog"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
+	"github.com/hotsplit/hotsplit/internal/tool/backup"
 )
 
 func newFeedCommand() *cobra.Command {
@@ -31,7 +30,7 @@ func newFeedCommand() *cobra.Command {
 		Short: "Run a collector, which copies the changes to the archive",
 		Long: `Run a collector for the archive that "hotsplit settings --archive" names. It has no
 data of its own. Run two or more: one works, and the others stand by. An s3:// archive
-needs $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY, here and on the routers.`,
+needs $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY, here and on the routers and stores.`,
 		Example: "  hotsplit feed --cert-dir /etc/hotsplit/certs --join 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return runCollector(command.Context(), f) },
@@ -75,9 +74,7 @@ func runCollector(ctx context.Context, f *nodeFlags) error {
 func addArchiveFlag(command *cobra.Command, location **string) {
 	const usage = "turn the change feed on, with its archive at this `location`: a directory or s3://BUCKET/PREFIX; \"\" turns it off"
 	command.Flags().Func("archive", usage, func(text string) (err error) {
-		if text != "" && !strings.Contains(text, "://") {
-			text, err = filepath.Abs(text)
-		}
+		text, err = resolveArchiveLocation(text)
 		*location = &text
 		return err
 	})
@@ -90,6 +87,12 @@ type feedView struct {
 	BacklogBytes   uint64  `json:"backlog_bytes"`
 	Collector      string  `json:"collector"`
 	CollectorError string  `json:"collector_error"`
+	// The times of the oldest and the newest full backup.
+	RestorableSince  time.Time `json:"restorable_since,omitzero"`
+	LastBackupTime   time.Time `json:"last_backup_time,omitzero"`
+	BackupDoneCount  uint32    `json:"backup_done_partition_count"`
+	BackupTotalCount uint32    `json:"backup_partition_count"`
+	BackupError      string    `json:"backup_error"`
 }
 
 // newFeedView returns nil while the feed is off.
@@ -103,6 +106,8 @@ func newFeedView(status *protocol.ClusterStatus) *feedView {
 		UUID: identity.GetUUID().String(), ExecutedGTIDs: identity.FormatGTIDs(feed.Record.Position.TransactionCount),
 		LagSeconds: time.Duration(max(feed.LagNanoseconds, 0)).Seconds(), BacklogBytes: feed.BacklogBytes,
 		Collector: feed.Collector, CollectorError: feed.CollectorError,
+		RestorableSince: backup.GetRestorableTime(feed.Backups.GetFirstUnixNanoseconds()), LastBackupTime: backup.GetRestorableTime(feed.Backups.GetLastUnixNanoseconds()),
+		BackupDoneCount: feed.Backups.GetDoneSpanCount(), BackupTotalCount: feed.Backups.GetSpanCount(), BackupError: feed.Backups.GetError(),
 	}
 }
 
@@ -122,4 +127,21 @@ func printFeed(output io.Writer, view *feedView) {
 	default:
 		fmt.Fprintf(output, ", collector %s\n", view.Collector)
 	}
+	if view.Collector != "" {
+		printBackups(output, view)
+	}
+}
+
+func printBackups(output io.Writer, view *feedView) {
+	text := "nothing is restorable yet"
+	if !view.RestorableSince.IsZero() {
+		text = fmt.Sprintf("restorable from %s on, last full backup at %s", view.RestorableSince.Format(time.RFC3339), view.LastBackupTime.Format(time.RFC3339))
+	}
+	if view.BackupTotalCount > 0 {
+		text += fmt.Sprintf("; uploading, %d of %d partitions done", view.BackupDoneCount, view.BackupTotalCount)
+	}
+	if view.BackupError != "" {
+		text += "; error: " + escapeText(view.BackupError)
+	}
+	fmt.Fprintln(output, "continuous backup:", text)
 }

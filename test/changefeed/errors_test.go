@@ -127,17 +127,9 @@ func TestFeedWaitsForUnwritableArchive(t *testing.T) {
 	load.waitForCommits(t, 50)
 	load.stop()
 	f.Execute(f.db, "CREATE TABLE dropped (id INT PRIMARY KEY)", "DROP TABLE dropped")
-	waitForReport := func(text string) {
-		clustertest.WaitUntil(t, waitTimeout, func() error {
-			if output, _ := clustertest.RunCommand(t, "status", "--dir", f.Directory); !strings.Contains(output, text) {
-				return errors.New(output)
-			}
-			return nil
-		})
-	}
-	waitForReport("not a directory")
+	f.waitForStatus("not a directory")
 	require.NoError(t, os.Remove(f.archive))
-	waitForReport("lacks its last segment")
+	f.waitForStatus("lacks its last segment")
 	f.Collectors[0].Kill()
 	require.NoError(t, errors.Join(os.RemoveAll(f.archive), os.Rename(f.archive+".saved", f.archive)))
 	f.Restart(f.Collectors[0])
@@ -194,7 +186,8 @@ func TestFeedRequiresReplicationPrivileges(t *testing.T) {
 	require.ErrorContains(t, err, "REPLICATION CLIENT")
 
 	f.Execute(f.db, "GRANT REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO reader")
-	require.Equal(t, position, f.readStatus(reader))
+	require.Equal(t, f.readStatus(f.db), f.readStatus(reader))
+	require.Equal(t, position.gtids, f.readStatus(reader).gtids)
 	isRevoked := false
 	_, err = f.readUntilError("reader", position, true, func() {
 		f.Execute(f.db, "REVOKE REPLICATION SLAVE ON *.* FROM reader")

@@ -128,6 +128,14 @@ func listRows(t testing.TB, db *sql.DB, query string) (lines []string) {
 type orderLoad struct {
 	committedCount atomic.Int64
 	stop           func()
+	mu             sync.Mutex
+	attempts       []orderAttempt // Guarded by mu until stop returns.
+}
+
+type orderAttempt struct {
+	id                 int64
+	startTime, endTime time.Time
+	isCommitted        bool
 }
 
 func (f *fixture) startLoad() *orderLoad {
@@ -140,9 +148,14 @@ func (f *fixture) startLoad() *orderLoad {
 		db := f.OpenDatabase(index%len(f.Routers), "shop")
 		clients.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-				if commitOrder(db, lastID.Add(1)) == nil {
+				attempt := orderAttempt{id: lastID.Add(1), startTime: time.Now()}
+				if attempt.isCommitted = commitOrder(db, attempt.id) == nil; attempt.isCommitted {
 					load.committedCount.Add(1)
 				}
+				attempt.endTime = time.Now()
+				load.mu.Lock()
+				load.attempts = append(load.attempts, attempt)
+				load.mu.Unlock()
 			}
 		})
 	}

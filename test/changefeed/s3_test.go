@@ -63,6 +63,7 @@ func TestArchiveInS3(t *testing.T) {
 	consumer := newShopConsumer()
 	require.NoError(t, consumer.consumeUntil(f, f.readStatus(f.db)))
 	consumer.requireEqualTables(t, f)
+	testDocumentedUndo(t, f)
 	testLargeTransactions(t, f)
 
 	last := f.insertInSegments(1)[0]

@@ -35,8 +35,8 @@ const (
 	// It replicates table locks.
 	// Routers mark the requests of a transaction that others wait for (WriteRequest.is_urgent).
 	// It stores account limits and the values of SET GLOBAL.
-	// Partitions can record changes for the feed (RecordingStep).
 	// Bulk loads ingest table files (IngestStep, Table.load_id).
+	// Partitions can record changes for the feed (RecordingStep), and stores upload full backups (MethodUpload).
 	V4 Version = 4
 
 	// Oldest is the lowest version beside whose nodes this binary runs.

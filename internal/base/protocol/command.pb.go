@@ -2378,6 +2378,9 @@ type ReadRequest struct {
 	Prepared *PreparedQuery `protobuf:"bytes,110,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	// Replaces the read of key. Requires read_timestamp.
 	ChangeQuery *ChangeQuery `protobuf:"bytes,120,opt,name=change_query,json=changeQuery,proto3" json:"change_query,omitempty"`
+	// Set by the store, for a full backup. Replaces the read of key by that of a page of rows from key to export.end,
+	// whatever their schemas, and without prepared writes.
+	Export *ExportRequest `protobuf:"bytes,121,opt,name=export,proto3" json:"export,omitempty"`
 	// If nonzero, the keys or the scan are read as of this hlc.Timestamp, or refused with BELOW_HORIZON. Only writes
 	// that were prepared at or below it cause LOCKED. This and the following fields require cluster version 4.
 	ReadTimestamp uint64 `protobuf:"fixed64,70,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
@@ -2561,6 +2564,13 @@ func (x *ReadRequest) GetPrepared() *PreparedQuery {
 func (x *ReadRequest) GetChangeQuery() *ChangeQuery {
 	if x != nil {
 		return x.ChangeQuery
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetExport() *ExportRequest {
+	if x != nil {
+		return x.Export
 	}
 	return nil
 }
@@ -3695,7 +3705,7 @@ const file_command_proto_rawDesc = "" +
 	"\x10PartialAggregate\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x04R\n" +
 	"valueCount\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xba\b\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xeb\b\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -3717,7 +3727,8 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"table_lock\x18Z \x01(\v2\x18.hotsplit.TableLockCheckR\ttableLock\x123\n" +
 	"\bprepared\x18n \x01(\v2\x17.hotsplit.PreparedQueryR\bprepared\x128\n" +
-	"\fchange_query\x18x \x01(\v2\x15.hotsplit.ChangeQueryR\vchangeQuery\x12%\n" +
+	"\fchange_query\x18x \x01(\v2\x15.hotsplit.ChangeQueryR\vchangeQuery\x12/\n" +
+	"\x06export\x18y \x01(\v2\x17.hotsplit.ExportRequestR\x06export\x12%\n" +
 	"\x0eread_timestamp\x18F \x01(\x06R\rreadTimestamp\x12\x1d\n" +
 	"\n" +
 	"read_table\x18G \x01(\fR\treadTable\x12'\n" +
@@ -3895,10 +3906,11 @@ var file_command_proto_goTypes = []any{
 	(*PinStep)(nil),             // 48: hotsplit.PinStep
 	(*TableLockCheck)(nil),      // 49: hotsplit.TableLockCheck
 	(*ChangeQuery)(nil),         // 50: hotsplit.ChangeQuery
-	(*TermReport)(nil),          // 51: hotsplit.TermReport
-	(*ListResult)(nil),          // 52: hotsplit.ListResult
-	(*ChangePage)(nil),          // 53: hotsplit.ChangePage
-	(*Descriptor)(nil),          // 54: hotsplit.Descriptor
+	(*ExportRequest)(nil),       // 51: hotsplit.ExportRequest
+	(*TermReport)(nil),          // 52: hotsplit.TermReport
+	(*ListResult)(nil),          // 53: hotsplit.ListResult
+	(*ChangePage)(nil),          // 54: hotsplit.ChangePage
+	(*Descriptor)(nil),          // 55: hotsplit.Descriptor
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
@@ -3951,35 +3963,36 @@ var file_command_proto_depIdxs = []int32{
 	49, // 47: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
 	27, // 48: hotsplit.ReadRequest.prepared:type_name -> hotsplit.PreparedQuery
 	50, // 49: hotsplit.ReadRequest.change_query:type_name -> hotsplit.ChangeQuery
-	29, // 50: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
-	29, // 51: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
-	6,  // 52: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	45, // 53: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	18, // 54: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	7,  // 55: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	29, // 56: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	51, // 57: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	52, // 58: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
-	24, // 59: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
-	32, // 60: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
-	53, // 61: hotsplit.ReadResponse.change_page:type_name -> hotsplit.ChangePage
-	10, // 62: hotsplit.ReadResponse.prepared_transactions:type_name -> hotsplit.TransactionRef
-	49, // 63: hotsplit.ReadResponse.table_lock_checks:type_name -> hotsplit.TableLockCheck
-	54, // 64: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
-	16, // 65: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
-	37, // 66: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
-	34, // 67: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
-	4,  // 68: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	35, // 69: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
-	38, // 70: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
-	10, // 71: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	33, // 72: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	6,  // 73: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	51, // 50: hotsplit.ReadRequest.export:type_name -> hotsplit.ExportRequest
+	29, // 51: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
+	29, // 52: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
+	6,  // 53: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
+	45, // 54: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	18, // 55: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	7,  // 56: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	29, // 57: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
+	52, // 58: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	53, // 59: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	24, // 60: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
+	32, // 61: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
+	54, // 62: hotsplit.ReadResponse.change_page:type_name -> hotsplit.ChangePage
+	10, // 63: hotsplit.ReadResponse.prepared_transactions:type_name -> hotsplit.TransactionRef
+	49, // 64: hotsplit.ReadResponse.table_lock_checks:type_name -> hotsplit.TableLockCheck
+	55, // 65: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
+	16, // 66: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
+	37, // 67: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
+	34, // 68: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	4,  // 69: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	35, // 70: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
+	38, // 71: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
+	10, // 72: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	33, // 73: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	6,  // 74: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }

@@ -786,6 +786,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.TableLock = m.TableLock.CloneVT()
 	r.Prepared = m.Prepared.CloneVT()
 	r.ChangeQuery = m.ChangeQuery.CloneVT()
+	r.Export = m.Export.CloneVT()
 	r.ReadTimestamp = m.ReadTimestamp
 	r.RetainsHistory = m.RetainsHistory
 	r.IsBulk = m.IsBulk
@@ -2409,6 +2410,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 		return false
 	}
 	if !this.ChangeQuery.EqualVT(that.ChangeQuery) {
+		return false
+	}
+	if !this.Export.EqualVT(that.Export) {
 		return false
 	}
 	if this.AccountKey != that.AccountKey {
@@ -4916,6 +4920,18 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.Export != nil {
+		size, err := m.Export.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.ChangeQuery != nil {
 		size, err := m.ChangeQuery.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6954,6 +6970,10 @@ func (m *ReadRequest) SizeVT() (n int) {
 	}
 	if m.ChangeQuery != nil {
 		l = m.ChangeQuery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Export != nil {
+		l = m.Export.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.AccountKey)
@@ -12536,6 +12556,42 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				m.ChangeQuery = &ChangeQuery{}
 			}
 			if err := m.ChangeQuery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 121:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Export", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Export == nil {
+				m.Export = &ExportRequest{}
+			}
+			if err := m.Export.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -19946,6 +20002,42 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.ChangeQuery = &ChangeQuery{}
 			}
 			if err := m.ChangeQuery.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 121:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Export", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Export == nil {
+				m.Export = &ExportRequest{}
+			}
+			if err := m.Export.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

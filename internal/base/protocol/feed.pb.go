@@ -205,7 +205,8 @@ type FeedStatus struct {
 	Collector      string `protobuf:"bytes,4,opt,name=collector,proto3" json:"collector,omitempty"`
 	CollectorError string `protobuf:"bytes,5,opt,name=collector_error,json=collectorError,proto3" json:"collector_error,omitempty"`
 	// The disk space of the stores' change records.
-	BacklogBytes  uint64 `protobuf:"varint,6,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	BacklogBytes  uint64        `protobuf:"varint,6,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	Backups       *BackupStatus `protobuf:"bytes,20,opt,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,11 +283,97 @@ func (x *FeedStatus) GetBacklogBytes() uint64 {
 	return 0
 }
 
-// CatalogChange is the difference between two versions of the catalog, without unfinished schema changes and accounts.
+func (x *FeedStatus) GetBackups() *BackupStatus {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
+// BackupStatus is a collector's report on the full backups of the epoch.
+type BackupStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The times of the oldest and the newest complete backup, or zero.
+	FirstUnixNanoseconds int64 `protobuf:"varint,1,opt,name=first_unix_nanoseconds,json=firstUnixNanoseconds,proto3" json:"first_unix_nanoseconds,omitempty"`
+	LastUnixNanoseconds  int64 `protobuf:"varint,2,opt,name=last_unix_nanoseconds,json=lastUnixNanoseconds,proto3" json:"last_unix_nanoseconds,omitempty"`
+	// Of the backup that the collector is writing.
+	DoneSpanCount uint32 `protobuf:"varint,3,opt,name=done_span_count,json=doneSpanCount,proto3" json:"done_span_count,omitempty"`
+	SpanCount     uint32 `protobuf:"varint,4,opt,name=span_count,json=spanCount,proto3" json:"span_count,omitempty"`
+	Error         string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupStatus) Reset() {
+	*x = BackupStatus{}
+	mi := &file_feed_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupStatus) ProtoMessage() {}
+
+func (x *BackupStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
+func (*BackupStatus) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BackupStatus) GetFirstUnixNanoseconds() int64 {
+	if x != nil {
+		return x.FirstUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *BackupStatus) GetLastUnixNanoseconds() int64 {
+	if x != nil {
+		return x.LastUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *BackupStatus) GetDoneSpanCount() uint32 {
+	if x != nil {
+		return x.DoneSpanCount
+	}
+	return 0
+}
+
+func (x *BackupStatus) GetSpanCount() uint32 {
+	if x != nil {
+		return x.SpanCount
+	}
+	return 0
+}
+
+func (x *BackupStatus) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+// CatalogChange is the difference between two versions of the catalog, without unfinished schema changes.
 type CatalogChange struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// Has the version, all databases, and the new or changed table groups and tables.
+	// Has the version, all databases, views and accounts, and the new or changed table groups and tables.
 	Changed         *Catalog `protobuf:"bytes,2,opt,name=changed,proto3" json:"changed,omitempty"`
 	DroppedTableIds []uint32 `protobuf:"varint,3,rep,packed,name=dropped_table_ids,json=droppedTableIds,proto3" json:"dropped_table_ids,omitempty"`
 	DroppedGroupIds []uint32 `protobuf:"varint,4,rep,packed,name=dropped_group_ids,json=droppedGroupIds,proto3" json:"dropped_group_ids,omitempty"`
@@ -298,7 +385,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_feed_proto_msgTypes[3]
+	mi := &file_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +397,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[3]
+	mi := &file_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +410,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{3}
+	return file_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CatalogChange) GetTimestamp() uint64 {
@@ -367,6 +454,7 @@ type SyncFeedRequest struct {
 	CollectorId uint64                 `protobuf:"fixed64,1,opt,name=collector_id,json=collectorId,proto3" json:"collector_id,omitempty"`
 	Collector   string                 `protobuf:"bytes,2,opt,name=collector,proto3" json:"collector,omitempty"`
 	Error       string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Backups     *BackupStatus          `protobuf:"bytes,20,opt,name=backups,proto3" json:"backups,omitempty"`
 	// The following fields are ignored in any other epoch.
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// All partitions record, so the epoch can start.
@@ -390,7 +478,7 @@ type SyncFeedRequest struct {
 
 func (x *SyncFeedRequest) Reset() {
 	*x = SyncFeedRequest{}
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +490,7 @@ func (x *SyncFeedRequest) String() string {
 func (*SyncFeedRequest) ProtoMessage() {}
 
 func (x *SyncFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +503,7 @@ func (x *SyncFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncFeedRequest.ProtoReflect.Descriptor instead.
 func (*SyncFeedRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{4}
+	return file_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SyncFeedRequest) GetCollectorId() uint64 {
@@ -437,6 +525,13 @@ func (x *SyncFeedRequest) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *SyncFeedRequest) GetBackups() *BackupStatus {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
 }
 
 func (x *SyncFeedRequest) GetEpoch() uint64 {
@@ -514,7 +609,7 @@ type SyncFeedResponse struct {
 
 func (x *SyncFeedResponse) Reset() {
 	*x = SyncFeedResponse{}
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +621,7 @@ func (x *SyncFeedResponse) String() string {
 func (*SyncFeedResponse) ProtoMessage() {}
 
 func (x *SyncFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +634,7 @@ func (x *SyncFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncFeedResponse.ProtoReflect.Descriptor instead.
 func (*SyncFeedResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{5}
+	return file_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SyncFeedResponse) GetStatus() *FeedStatus {
@@ -582,7 +677,7 @@ type SegmentHeader struct {
 
 func (x *SegmentHeader) Reset() {
 	*x = SegmentHeader{}
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +689,7 @@ func (x *SegmentHeader) String() string {
 func (*SegmentHeader) ProtoMessage() {}
 
 func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +702,7 @@ func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentHeader.ProtoReflect.Descriptor instead.
 func (*SegmentHeader) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{6}
+	return file_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SegmentHeader) GetClusterId() uint64 {
@@ -664,14 +759,17 @@ type SegmentBlock struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SizeBytes uint32                 `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// XXH3.
-	Checksum      uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The tables of the changed rows, and a Bloom filter of their keys up to the first hash. See KeyFilter in package archive.
+	TableIds      []uint32 `protobuf:"varint,3,rep,packed,name=table_ids,json=tableIds,proto3" json:"table_ids,omitempty"`
+	PrefixFilter  []byte   `protobuf:"bytes,4,opt,name=prefix_filter,json=prefixFilter,proto3" json:"prefix_filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentBlock) Reset() {
 	*x = SegmentBlock{}
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +781,7 @@ func (x *SegmentBlock) String() string {
 func (*SegmentBlock) ProtoMessage() {}
 
 func (x *SegmentBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +794,7 @@ func (x *SegmentBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentBlock.ProtoReflect.Descriptor instead.
 func (*SegmentBlock) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{7}
+	return file_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SegmentBlock) GetSizeBytes() uint32 {
@@ -713,6 +811,20 @@ func (x *SegmentBlock) GetChecksum() uint64 {
 	return 0
 }
 
+func (x *SegmentBlock) GetTableIds() []uint32 {
+	if x != nil {
+		return x.TableIds
+	}
+	return nil
+}
+
+func (x *SegmentBlock) GetPrefixFilter() []byte {
+	if x != nil {
+		return x.PrefixFilter
+	}
+	return nil
+}
+
 type SchemaStatement struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Database string                 `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
@@ -724,7 +836,7 @@ type SchemaStatement struct {
 
 func (x *SchemaStatement) Reset() {
 	*x = SchemaStatement{}
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +848,7 @@ func (x *SchemaStatement) String() string {
 func (*SchemaStatement) ProtoMessage() {}
 
 func (x *SchemaStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +861,7 @@ func (x *SchemaStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemaStatement.ProtoReflect.Descriptor instead.
 func (*SchemaStatement) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{8}
+	return file_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SchemaStatement) GetDatabase() string {
@@ -786,7 +898,7 @@ const file_feed_proto_rawDesc = "" +
 	"\blocation\x18\x02 \x01(\tR\blocation\x12'\n" +
 	"\x0fstart_timestamp\x18\x03 \x01(\x06R\x0estartTimestamp\x122\n" +
 	"\bposition\x18\x04 \x01(\v2\x16.hotsplit.FeedPositionR\bposition\x120\n" +
-	"\x14reserved_segment_ids\x18\x05 \x03(\x06R\x12reservedSegmentIds\"\x84\x02\n" +
+	"\x14reserved_segment_ids\x18\x05 \x03(\x06R\x12reservedSegmentIds\"\xb6\x02\n" +
 	"\n" +
 	"FeedStatus\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.hotsplit.FeedRecordR\x06record\x123\n" +
@@ -794,17 +906,26 @@ const file_feed_proto_rawDesc = "" +
 	"\x0flag_nanoseconds\x18\x03 \x01(\x03R\x0elagNanoseconds\x12\x1c\n" +
 	"\tcollector\x18\x04 \x01(\tR\tcollector\x12'\n" +
 	"\x0fcollector_error\x18\x05 \x01(\tR\x0ecollectorError\x12#\n" +
-	"\rbacklog_bytes\x18\x06 \x01(\x04R\fbacklogBytes\"\xdd\x01\n" +
+	"\rbacklog_bytes\x18\x06 \x01(\x04R\fbacklogBytes\x120\n" +
+	"\abackups\x18\x14 \x01(\v2\x16.hotsplit.BackupStatusR\abackups\"\xd5\x01\n" +
+	"\fBackupStatus\x124\n" +
+	"\x16first_unix_nanoseconds\x18\x01 \x01(\x03R\x14firstUnixNanoseconds\x122\n" +
+	"\x15last_unix_nanoseconds\x18\x02 \x01(\x03R\x13lastUnixNanoseconds\x12&\n" +
+	"\x0fdone_span_count\x18\x03 \x01(\rR\rdoneSpanCount\x12\x1d\n" +
+	"\n" +
+	"span_count\x18\x04 \x01(\rR\tspanCount\x12\x14\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\"\xdd\x01\n" +
 	"\rCatalogChange\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12+\n" +
 	"\achanged\x18\x02 \x01(\v2\x11.hotsplit.CatalogR\achanged\x12*\n" +
 	"\x11dropped_table_ids\x18\x03 \x03(\rR\x0fdroppedTableIds\x12*\n" +
 	"\x11dropped_group_ids\x18\x04 \x03(\rR\x0fdroppedGroupIds\x12)\n" +
-	"\x10unix_nanoseconds\x18\x05 \x01(\x06R\x0funixNanoseconds\"\xc6\x03\n" +
+	"\x10unix_nanoseconds\x18\x05 \x01(\x06R\x0funixNanoseconds\"\xf8\x03\n" +
 	"\x0fSyncFeedRequest\x12!\n" +
 	"\fcollector_id\x18\x01 \x01(\x06R\vcollectorId\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x120\n" +
+	"\abackups\x18\x14 \x01(\v2\x16.hotsplit.BackupStatusR\abackups\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06starts\x18\x05 \x01(\bR\x06starts\x122\n" +
 	"\bposition\x18\x06 \x01(\v2\x16.hotsplit.FeedPositionR\bposition\x12'\n" +
@@ -829,11 +950,13 @@ const file_feed_proto_rawDesc = "" +
 	"statements\x18\x05 \x03(\v2\x19.hotsplit.SchemaStatementR\n" +
 	"statements\x12.\n" +
 	"\x06blocks\x18\x06 \x03(\v2\x16.hotsplit.SegmentBlockR\x06blocks\x126\n" +
-	"\x17change_unix_nanoseconds\x18\b \x01(\x06R\x15changeUnixNanoseconds\"I\n" +
+	"\x17change_unix_nanoseconds\x18\b \x01(\x06R\x15changeUnixNanoseconds\"\x8b\x01\n" +
 	"\fSegmentBlock\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\rR\tsizeBytes\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"A\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x1b\n" +
+	"\ttable_ids\x18\x03 \x03(\rR\btableIds\x12#\n" +
+	"\rprefix_filter\x18\x04 \x01(\fR\fprefixFilter\"A\n" +
 	"\x0fSchemaStatement\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04textB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
@@ -850,35 +973,38 @@ func file_feed_proto_rawDescGZIP() []byte {
 	return file_feed_proto_rawDescData
 }
 
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_feed_proto_goTypes = []any{
 	(*FeedPosition)(nil),     // 0: hotsplit.FeedPosition
 	(*FeedRecord)(nil),       // 1: hotsplit.FeedRecord
 	(*FeedStatus)(nil),       // 2: hotsplit.FeedStatus
-	(*CatalogChange)(nil),    // 3: hotsplit.CatalogChange
-	(*SyncFeedRequest)(nil),  // 4: hotsplit.SyncFeedRequest
-	(*SyncFeedResponse)(nil), // 5: hotsplit.SyncFeedResponse
-	(*SegmentHeader)(nil),    // 6: hotsplit.SegmentHeader
-	(*SegmentBlock)(nil),     // 7: hotsplit.SegmentBlock
-	(*SchemaStatement)(nil),  // 8: hotsplit.SchemaStatement
-	(*Catalog)(nil),          // 9: hotsplit.Catalog
+	(*BackupStatus)(nil),     // 3: hotsplit.BackupStatus
+	(*CatalogChange)(nil),    // 4: hotsplit.CatalogChange
+	(*SyncFeedRequest)(nil),  // 5: hotsplit.SyncFeedRequest
+	(*SyncFeedResponse)(nil), // 6: hotsplit.SyncFeedResponse
+	(*SegmentHeader)(nil),    // 7: hotsplit.SegmentHeader
+	(*SegmentBlock)(nil),     // 8: hotsplit.SegmentBlock
+	(*SchemaStatement)(nil),  // 9: hotsplit.SchemaStatement
+	(*Catalog)(nil),          // 10: hotsplit.Catalog
 }
 var file_feed_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.FeedRecord.position:type_name -> hotsplit.FeedPosition
 	1,  // 1: hotsplit.FeedStatus.record:type_name -> hotsplit.FeedRecord
-	9,  // 2: hotsplit.CatalogChange.changed:type_name -> hotsplit.Catalog
-	0,  // 3: hotsplit.SyncFeedRequest.position:type_name -> hotsplit.FeedPosition
-	2,  // 4: hotsplit.SyncFeedResponse.status:type_name -> hotsplit.FeedStatus
-	3,  // 5: hotsplit.SyncFeedResponse.change:type_name -> hotsplit.CatalogChange
-	0,  // 6: hotsplit.SegmentHeader.start:type_name -> hotsplit.FeedPosition
-	0,  // 7: hotsplit.SegmentHeader.end:type_name -> hotsplit.FeedPosition
-	8,  // 8: hotsplit.SegmentHeader.statements:type_name -> hotsplit.SchemaStatement
-	7,  // 9: hotsplit.SegmentHeader.blocks:type_name -> hotsplit.SegmentBlock
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 2: hotsplit.FeedStatus.backups:type_name -> hotsplit.BackupStatus
+	10, // 3: hotsplit.CatalogChange.changed:type_name -> hotsplit.Catalog
+	3,  // 4: hotsplit.SyncFeedRequest.backups:type_name -> hotsplit.BackupStatus
+	0,  // 5: hotsplit.SyncFeedRequest.position:type_name -> hotsplit.FeedPosition
+	2,  // 6: hotsplit.SyncFeedResponse.status:type_name -> hotsplit.FeedStatus
+	4,  // 7: hotsplit.SyncFeedResponse.change:type_name -> hotsplit.CatalogChange
+	0,  // 8: hotsplit.SegmentHeader.start:type_name -> hotsplit.FeedPosition
+	0,  // 9: hotsplit.SegmentHeader.end:type_name -> hotsplit.FeedPosition
+	9,  // 10: hotsplit.SegmentHeader.statements:type_name -> hotsplit.SchemaStatement
+	8,  // 11: hotsplit.SegmentHeader.blocks:type_name -> hotsplit.SegmentBlock
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -893,7 +1019,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -60,6 +60,8 @@ type Collector struct {
 	config    Config
 	id        uint64
 	lastError string
+	leased    atomic.Pointer[leasedFeed] // Nil while the Collector stands by.
+	backups   backupMonitor
 	// CommitCount and ByteCount count the published commits and their compressed bytes.
 	CommitCount, ByteCount atomic.Uint64
 }
@@ -69,6 +71,9 @@ func New(config Config) *Collector { return &Collector{config: config, id: rand.
 
 // Run archives, or stands by, until ctx ends. It logs errors, reports them to the controller, and retries.
 func (c *Collector) Run(ctx context.Context) {
+	var maintenance sync.WaitGroup
+	defer maintenance.Wait()
+	maintenance.Go(func() { c.runMaintenance(ctx) })
 	for ctx.Err() == nil {
 		if err := c.runSession(ctx); err != nil && !errors.Is(err, errSuperseded) && ctx.Err() == nil && err.Error() != c.lastError {
 			c.lastError = err.Error()
@@ -82,7 +87,13 @@ func (c *Collector) syncFeed(ctx context.Context, request *protocol.SyncFeedRequ
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	request.CollectorId, request.Collector, request.Error = c.id, strings.ToValidUTF8(c.config.Name, "?"), strings.ToValidUTF8(c.lastError, "?")
+	if feed := c.leased.Load(); feed != nil {
+		request.Backups = c.backups.getStatus(feed.Epoch)
+	}
 	response, err := c.config.Controller.SyncFeed(ctx, request)
+	if feed := c.leased.Load(); err == nil && feed != nil && (!response.HasLease || response.Status.GetRecord().GetEpoch() != feed.Epoch) {
+		c.leased.Store(nil)
+	}
 	if err == nil && (response.Status == nil || request.Epoch != 0 && response.Status.Record.Epoch != request.Epoch) {
 		return nil, errSuperseded
 	}
@@ -97,8 +108,6 @@ type session struct {
 	catalog  *catalog.Snapshot // Of position.
 	// maxLength limits an interval while the feed catches up.
 	maxLength hlc.Timestamp
-	// status is the controller's latest. The goroutine of the retention reads it.
-	status atomic.Pointer[protocol.FeedStatus]
 }
 
 func (c *Collector) runSession(ctx context.Context) error {
@@ -110,11 +119,6 @@ func (c *Collector) runSession(ctx context.Context) error {
 	if err := s.open(ctx, response.Status); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	var retention sync.WaitGroup
-	defer retention.Wait()
-	defer cancel()
-	retention.Go(func() { s.runRetention(ctx) })
 	for err == nil {
 		err = s.archiveInterval(ctx)
 	}
@@ -128,6 +132,7 @@ func (s *session) open(ctx context.Context, status *protocol.FeedStatus) error {
 		return err
 	}
 	s.feed = archive.Feed{Bucket: bucket, ClusterID: s.config.Stores.Config.Pool.GetClusterID(), Epoch: status.Record.Epoch}
+	s.recordLease(status)
 	if err := s.feed.CheckWritable(ctx); err != nil {
 		return err
 	}
@@ -136,7 +141,6 @@ func (s *session) open(ctx context.Context, status *protocol.FeedStatus) error {
 			return err
 		}
 	}
-	s.status.Store(status)
 	if sequence := status.Record.Position.Sequence; sequence > 0 {
 		if _, err := s.feed.ReadHeader(ctx, sequence); err != nil {
 			return fmt.Errorf("the archive lacks its last segment; restore that, or turn the archive off and on: %w", err)
@@ -216,7 +220,7 @@ func (s *session) archiveInterval(ctx context.Context) error {
 	if response, err = s.syncFeed(ctx, report); err != nil {
 		return err
 	}
-	s.status.Store(response.Status)
+	s.recordLease(response.Status)
 	return nil
 }
 
@@ -230,7 +234,7 @@ func (s *session) publish(ctx context.Context, read *intervalRead, change *proto
 			return err
 		}
 	}
-	builder, sorter := &archive.SegmentBuilder{}, changefeed.Sorter{Catalog: s.catalog}
+	builder, sorter := &archive.SegmentBuilder{Catalog: s.catalog}, changefeed.Sorter{Catalog: s.catalog}
 	err = changefeed.JoinParts(read.pages, hlc.Timestamp(end.Timestamp), func(timestamp hlc.Timestamp, id []byte, changes []changefeed.Change) error {
 		changes, err := sorter.SortChanges(changes)
 		builder.AddCommit(timestamp, id, changes)
@@ -293,18 +297,4 @@ func (s *session) addChange(header *protocol.SegmentHeader, change *protocol.Cat
 		header.Statements = []*protocol.SchemaStatement{{}}
 	}
 	return next, nil
-}
-
-// runRetention starts at once, because a full archive ends each session soon.
-func (s *session) runRetention(ctx context.Context) {
-	const maxInterval = 10 * time.Minute
-	for deletionTime := (time.Time{}); ctx.Err() == nil; _ = wait.Sleep(ctx, time.Second) {
-		status := s.status.Load()
-		if retention := time.Duration(status.RetentionNanoseconds); time.Since(deletionTime) >= min(retention/10, maxInterval) {
-			deletionTime = time.Now()
-			if err := s.feed.DeleteExpired(ctx, deletionTime.Add(-retention), status.Record.Position.Sequence); err != nil && ctx.Err() == nil {
-				s.config.Logger.Warn("expired segments were not deleted", "error", err)
-			}
-		}
-	}
 }

@@ -22,3 +22,8 @@ func (c *Client) TriggerCollection(ctx context.Context) (*protocol.FeedStatus, e
 	response, err := c.SyncFeed(ctx, &protocol.SyncFeedRequest{IsUrgent: true})
 	return response.GetStatus(), err
 }
+
+// ReadCheckpoint returns position with the AUTO_INCREMENT counters of all tables as they are now.
+func (c *Client) ReadCheckpoint(ctx context.Context, position *protocol.FeedPosition) (*protocol.FeedCheckpoint, error) {
+	return callLeader[protocol.FeedCheckpoint](ctx, c, protocol.MethodReadCounters, requestTimeout, &protocol.FeedCheckpoint{Position: position})
+}

@@ -211,7 +211,7 @@ func (s *clusterState) getFeedStatus() *protocol.FeedStatus {
 		status.LagNanoseconds = int64(s.getTimestamp()) - int64(feed.record.Position.Timestamp)
 	}
 	if feed.holder != nil && time.Since(feed.renewTime) < maxFeedLag {
-		status.Collector, status.CollectorError = feed.holder.Collector, feed.holder.Error
+		status.Collector, status.CollectorError, status.Backups = feed.holder.Collector, feed.holder.Error, feed.holder.Backups
 	}
 	for _, state := range s.stores.byID {
 		if state.isRunning() {

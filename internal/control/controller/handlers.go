@@ -61,6 +61,7 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, protocol.MethodListLoadSamples, bindPart(getMonitor, (*monitor).listLoadSamples))
 	handleOnLeader(c, protocol.MethodSetSettings, bindPart(getState, (*clusterState).setSettings))
 	handleOnLeader(c, protocol.MethodSyncFeed, bindPart(getState, (*clusterState).syncFeed))
+	handleOnLeader(c, protocol.MethodReadCounters, bindPart(getState, (*clusterState).readCounters))
 	handleOnLeader(c, protocol.MethodJoinController, bindPart(getMembers, (*membership).joinController))
 	handleOnLeader(c, protocol.MethodRemoveController, bindPart(getMembers, (*membership).removeController))
 	c.config.Server.Handle(protocol.MethodWatch, c.handleWatch)

@@ -19,7 +19,7 @@ type metrics struct {
 
 	leader, stores, partitions, routers, operators *prometheus.Desc
 	faultyStores, zoneStores, zonePartitions       *prometheus.Desc
-	feedLag, feedBacklog, feedEpoch                *prometheus.Desc
+	feedLag, feedBacklog, feedEpoch, lastBackup    *prometheus.Desc
 }
 
 func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
@@ -42,6 +42,7 @@ func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
 		feedLag:      prometheus.NewDesc(prefix+"feed_lag_seconds", "Age of the end of the change feed's archive.", nil, nil),
 		feedBacklog:  prometheus.NewDesc(prefix+"feed_backlog_bytes", "Disk space of the changes that the stores keep for the archive.", nil, nil),
 		feedEpoch:    prometheus.NewDesc(prefix+"feed_epoch", "Rises when the change feed starts again after a gap. It is 0 while the feed is off.", nil, nil),
+		lastBackup:   prometheus.NewDesc(prefix+"last_backup_timestamp_seconds", "Unix time of the newest full backup in the archive, or 0.", nil, nil),
 		zonePartitions: prometheus.NewDesc(prefix+"zone_critical_partitions",
 			"Partitions that would become unavailable without a zone.", []string{"zone"}, nil),
 	}
@@ -54,7 +55,7 @@ func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
 // Describe implements prometheus.Collector.
 func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
-		m.leader, m.stores, m.partitions, m.routers, m.operators, m.faultyStores, m.zoneStores, m.zonePartitions, m.feedLag, m.feedBacklog, m.feedEpoch,
+		m.leader, m.stores, m.partitions, m.routers, m.operators, m.faultyStores, m.zoneStores, m.zonePartitions, m.feedLag, m.feedBacklog, m.feedEpoch, m.lastBackup,
 	} {
 		descriptions <- description
 	}
@@ -75,6 +76,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	samples <- prometheus.MustNewConstMetric(m.feedLag, prometheus.GaugeValue, time.Duration(status.Feed.GetLagNanoseconds()).Seconds())
 	samples <- prometheus.MustNewConstMetric(m.feedBacklog, prometheus.GaugeValue, float64(status.Feed.GetBacklogBytes()))
 	samples <- prometheus.MustNewConstMetric(m.feedEpoch, prometheus.GaugeValue, float64(status.Feed.GetRecord().GetEpoch()))
+	samples <- prometheus.MustNewConstMetric(m.lastBackup, prometheus.GaugeValue, time.Duration(status.Feed.GetBackups().GetLastUnixNanoseconds()).Seconds())
 	if status.IsCollectingReports { // The counts would raise false alerts.
 		return
 	}

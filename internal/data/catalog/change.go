@@ -3,21 +3,37 @@ package catalog
 import (
 	"slices"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
-// GetChange returns what distinguishes the databases, table groups and finished table definitions
-// of next from those of previous, or nil if nothing does. previous may be nil.
+// GetChange returns what distinguishes next from previous, apart from unfinished schema changes,
+// or nil if nothing does. previous may be nil.
 func GetChange(previous, next *protocol.Catalog) *protocol.CatalogChange {
-	change := &protocol.CatalogChange{Changed: &protocol.Catalog{Version: next.Version, Databases: next.Databases}}
+	change := &protocol.CatalogChange{Changed: copyWholeFields(next)}
 	changed := change.Changed
 	changed.Groups, change.DroppedGroupIds = compareByID(previous.GetGroups(), next.Groups, (*protocol.TableGroup).CloneVT)
 	changed.Tables, change.DroppedTableIds = compareByID(previous.GetTables(), next.Tables, getFinishedDefinition)
 	if previous != nil && len(changed.Groups)+len(changed.Tables)+len(change.DroppedGroupIds)+len(change.DroppedTableIds) == 0 &&
-		slices.EqualFunc(previous.Databases, next.Databases, (*protocol.Database).EqualVT) {
+		copyWholeFields(previous).EqualVT(changed) {
 		return nil
 	}
+	changed.Version = next.Version
 	return change
+}
+
+// copyWholeFields returns the fields that every change repeats, such as the databases and the accounts. It shares their messages.
+// A new field of Catalog is among them unless it is listed here.
+func copyWholeFields(source *protocol.Catalog) *protocol.Catalog {
+	result := &protocol.Catalog{}
+	source.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		result.ProtoReflect().Set(field, value)
+		return true
+	})
+	result.Version, result.Groups, result.Tables = 0, nil, nil
+	result.TableIdsWithOldBlocks, result.VersionTimestamps, result.FeedEpoch = nil, nil, 0
+	return result
 }
 
 // getFinishedDefinition also clears the fields that change without a statement.
@@ -53,11 +69,11 @@ func compareByID[T identified[T]](previous, next []T, normalize func(T) T) (chan
 
 // ApplyChange returns the catalog that follows previous, with which it shares messages.
 func ApplyChange(previous *protocol.Catalog, change *protocol.CatalogChange) *protocol.Catalog {
-	return &protocol.Catalog{
-		Version: change.Changed.GetVersion(), Databases: change.Changed.GetDatabases(),
-		Groups: replaceByID(previous.GetGroups(), change.Changed.GetGroups(), change.DroppedGroupIds),
-		Tables: replaceByID(previous.GetTables(), change.Changed.GetTables(), change.DroppedTableIds),
-	}
+	next := copyWholeFields(change.Changed)
+	next.Version = change.Changed.GetVersion()
+	next.Groups = replaceByID(previous.GetGroups(), change.Changed.GetGroups(), change.DroppedGroupIds)
+	next.Tables = replaceByID(previous.GetTables(), change.Changed.GetTables(), change.DroppedTableIds)
+	return next
 }
 
 func replaceByID[T identified[T]](previous, changed []T, droppedIDs []uint32) []T {

@@ -1,7 +1,10 @@
-// Package archive keeps a cluster's changes outside the cluster, in a directory or an S3 bucket:
+// Package archive keeps a cluster's changes and full backups outside the cluster, in a directory or an S3 bucket:
 //
 //	changes/<cluster id>/<epoch>/segments/<sequence divided by segmentsPerDirectory>/<sequence>
 //	changes/<cluster id>/<epoch>/catalogs/<version>
+//	changes/<cluster id>/<epoch>/checkpoints/<hour>/<timestamp>
+//	changes/<cluster id>/<epoch>/backups/<number>/{plan, completion, spans/<index>/{index, <random>.rows}}
+//	changes/<cluster id>/<epoch>/restores/<target>/<share>
 //
 // Objects are immutable, and each is created only if it is absent. So two collectors
 // cannot publish different segments under one name. See journal/change-feed.md.

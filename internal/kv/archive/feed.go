@@ -23,6 +23,8 @@ const (
 	magic           = "hotsplit archive 1\n"
 	preambleLength  = len(magic) + 4 + 8
 	maxMessageBytes = 64 << 20
+	// RootDirectory holds all objects.
+	RootDirectory = "changes"
 	// segmentsPerDirectory bounds a listing. A busy week has three million segments.
 	segmentsPerDirectory = 10_000
 	// requestTimeout ends a request to an archive that accepts connections and does not answer.
@@ -53,14 +55,20 @@ type Feed struct {
 	ClusterID, Epoch uint64
 }
 
-func (f Feed) getClusterDirectory() string { return fmt.Sprintf("changes/%016x", f.ClusterID) }
+func (f Feed) getClusterDirectory() string {
+	return fmt.Sprintf("%s/%016x", RootDirectory, f.ClusterID)
+}
 
 func (f Feed) getDirectory(kind string) string {
 	return fmt.Sprintf("%s/%020d/%s", f.getClusterDirectory(), f.Epoch, kind)
 }
 
 func (f Feed) getSegmentName(sequence uint64) string {
-	return fmt.Sprintf("%s/%016d/%020d", f.getDirectory("segments"), sequence/segmentsPerDirectory, sequence)
+	return fmt.Sprintf("%s/%020d", f.getSegmentDirectory(sequence/segmentsPerDirectory), sequence)
+}
+
+func (f Feed) getSegmentDirectory(index uint64) string {
+	return fmt.Sprintf("%s/%016d", f.getDirectory("segments"), index)
 }
 
 func (f Feed) getCatalogName(version uint64) string {
@@ -146,14 +154,5 @@ func (f Feed) ReadCatalog(ctx context.Context, version uint64) (*protocol.Catalo
 	if version == 0 {
 		return definition, nil
 	}
-	return definition, f.readObject(ctx, f.getCatalogName(version), 0, func(object io.Reader) error {
-		message, err := readMessage(object)
-		if err != nil {
-			return err
-		}
-		if encoded, err := getDecoder().DecodeAll(message, nil); err != nil || definition.UnmarshalVT(encoded) != nil || definition.Version != version {
-			return ErrDamaged
-		}
-		return nil
-	})
+	return definition, f.loadMessage(ctx, f.getCatalogName(version), definition, func() bool { return definition.Version == version })
 }

@@ -2,29 +2,126 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"math"
 	"path"
+	"slices"
 	"strconv"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
-// DeleteExpired deletes the segments of f and of the cluster's earlier epochs that were created before limit, oldest
-// first, and then the catalogs that only they used. It keeps the segments of f from keptSequence on.
+const maxConcurrentDeletions = 16
+
+// DeleteExpired deletes what neither a restore nor a consumer needs from limit on, in f and in the cluster's earlier epochs.
+// It keeps the segments of f from keptSequence on.
+//
+// Invariant: the newest backup that was complete at limit stays, with all later backups and all segments after its start.
 func (f Feed) DeleteExpired(ctx context.Context, limit time.Time, keptSequence uint64) error {
-	for entry, err := range f.Bucket.List(ctx, f.getClusterDirectory()) {
+	epochs, err := listNumbers(ctx, f.Bucket, f.getClusterDirectory(), 10)
+	if err != nil {
+		return err
+	}
+	hasBase, err := f.deleteExpiredOfEpoch(ctx, limit, keptSequence)
+	for _, epoch := range slices.Backward(epochs) {
+		earlier := Feed{f.Bucket, f.ClusterID, epoch}
+		switch {
+		case err != nil || epoch >= f.Epoch:
+		case hasBase:
+			err = earlier.deleteEpoch(ctx, limit)
+		default:
+			hasBase, err = earlier.deleteExpiredOfEpoch(ctx, limit, math.MaxUint64)
+		}
+	}
+	return err
+}
+
+// deleteExpiredOfEpoch reports whether a backup was complete at limit.
+func (f Feed) deleteExpiredOfEpoch(ctx context.Context, limit time.Time, keptSequence uint64) (hasBase bool, _ error) {
+	states, err := f.ReadBackupStates(ctx)
+	if err != nil {
+		return false, err
+	}
+	baseIndex := 0
+	for index, state := range states {
+		if state.Completion != nil && state.Completion.UnixNanoseconds <= limit.UnixNano() {
+			baseIndex, hasBase = index, true
+		}
+	}
+	for index, state := range states {
+		if index < baseIndex {
+			if err := state.deleteFiles(ctx); err != nil {
+				return false, err
+			}
+		} else if !state.StartTime.IsZero() {
+			keptSequence = min(keptSequence, state.StartSequence+1)
+		}
+	}
+	if hasBase {
+		err = f.deleteCheckpoints(ctx, states[baseIndex].Completion.End.Position.Timestamp)
+	}
+	return hasBase, errors.Join(err, f.deleteChanges(ctx, limit, keptSequence))
+}
+
+func (f Feed) deleteEpoch(ctx context.Context, limit time.Time) error {
+	backups, err := f.ListBackups(ctx)
+	for _, backup := range backups {
+		err = errors.Join(err, backup.deleteFiles(ctx))
+	}
+	return errors.Join(err, f.deleteCheckpoints(ctx, math.MaxUint64), f.deleteChanges(ctx, limit, math.MaxUint64))
+}
+
+// deleteFiles deletes the completion first, so that no restore chooses the backup, and the plan next, so that no store adds a file.
+func (b Backup) deleteFiles(ctx context.Context) error {
+	for _, name := range []string{"completion", "plan"} {
+		if err := b.Bucket.Delete(ctx, b.getName(name)); err != nil {
+			return err
+		}
+	}
+	spanIndexes, err := listNumbers(ctx, b.Bucket, b.getName("spans"), 10)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentDeletions)
+	for _, spanIndex := range spanIndexes {
+		group.Go(func() error { return b.deleteDirectory(ctx, b.getSpanDirectory(int(spanIndex))) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return b.deleteDirectory(ctx, path.Clean(b.getName("")))
+}
+
+// deleteDirectory deletes the objects and the empty directories in directory, and then that.
+func (f Feed) deleteDirectory(ctx context.Context, directory string) error {
+	for entry, err := range f.Bucket.List(ctx, directory) {
+		if err == nil {
+			err = f.Bucket.Delete(ctx, directory+"/"+entry.Name)
+		}
 		if err != nil {
 			return err
 		}
-		if epoch, _ := strconv.ParseUint(entry.Name, 10, 64); epoch != 0 && epoch < f.Epoch {
-			if err := (Feed{f.Bucket, f.ClusterID, epoch}).deleteExpiredOfEpoch(ctx, limit, math.MaxUint64); err != nil {
-				return err
-			}
-		}
 	}
-	return f.deleteExpiredOfEpoch(ctx, limit, keptSequence)
+	return f.Bucket.Delete(ctx, directory)
 }
 
-func (f Feed) deleteExpiredOfEpoch(ctx context.Context, limit time.Time, keptSequence uint64) error {
+// deleteCheckpoints deletes those below keptTimestamp.
+func (f Feed) deleteCheckpoints(ctx context.Context, keptTimestamp uint64) error {
+	periods, err := listNumbers(ctx, f.Bucket, f.getDirectory("checkpoints"), 10)
+	for _, period := range periods {
+		if keptPeriod := keptTimestamp / checkpointDirectoryPeriod; err == nil && period < keptPeriod {
+			err = f.deleteDirectory(ctx, f.getCheckpointDirectory(period))
+		} else if err == nil && period == keptPeriod {
+			_, err = f.deleteLeadingObjects(ctx, f.getCheckpointDirectory(period), time.Now(), keptTimestamp)
+		}
+	}
+	return err
+}
+
+// deleteChanges deletes the segments that were created before limit, oldest first, and then the catalogs that only they used.
+func (f Feed) deleteChanges(ctx context.Context, limit time.Time, keptSequence uint64) error {
 	firstSequence, err := f.deleteLeadingSegments(ctx, limit, keptSequence)
 	keptVersion := uint64(0)
 	switch {

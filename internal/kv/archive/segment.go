@@ -12,6 +12,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/kv/changefeed"
 )
 
@@ -28,9 +29,12 @@ const (
 type SegmentBuilder struct {
 	// CommitCount is the number of added commits.
 	CommitCount uint64
-	blocks      []*protocol.SegmentBlock
-	body        []byte
-	pending     []byte
+	// Catalog, if it is set, has the tables of the commits, so that a KeyFilter can skip blocks.
+	Catalog *catalog.Snapshot
+	summary keySummary
+	blocks  []*protocol.SegmentBlock
+	body    []byte
+	pending []byte
 }
 
 // AddCommit adds the next commit of the serial order.
@@ -40,6 +44,7 @@ func (b *SegmentBuilder) AddCommit(timestamp hlc.Timestamp, id []byte, changes [
 		changesOffset := len(b.pending)
 		for isFull := false; !isFull && len(changes) > 0; changes = changes[1:] {
 			b.pending = changefeed.AppendChange(b.pending, changes[0])
+			b.summary.addKey(b.Catalog, changes[0].Key)
 			isFull = len(b.pending) >= fullBlockBytes
 		}
 		if changefeed.EndCommit(b.pending, changesOffset); len(b.pending) >= fullBlockBytes {
@@ -52,6 +57,7 @@ func (b *SegmentBuilder) endBlock() {
 	if start := len(b.body); len(b.pending) > 0 {
 		b.body, b.pending = getEncoder().EncodeAll(b.pending, b.body), b.pending[:0]
 		b.blocks = append(b.blocks, &protocol.SegmentBlock{SizeBytes: uint32(len(b.body) - start), Checksum: xxh3.Hash(b.body[start:])})
+		b.summary.moveTo(b.blocks[len(b.blocks)-1])
 	}
 }
 
@@ -77,16 +83,22 @@ type Segment struct {
 
 // ReadHeader returns the header of a segment, or fs.ErrNotExist.
 func (f Feed) ReadHeader(ctx context.Context, sequence uint64) (*protocol.SegmentHeader, error) {
-	segment, err := f.readSegment(ctx, sequence, false)
+	segment, err := f.readSegment(ctx, sequence, nil)
 	return segment.SegmentHeader, err
 }
 
 // ReadSegment returns a segment, or fs.ErrNotExist.
 func (f Feed) ReadSegment(ctx context.Context, sequence uint64) (Segment, error) {
-	return f.readSegment(ctx, sequence, true)
+	return f.ReadFilteredSegment(ctx, sequence, KeyFilter{})
 }
 
-func (f Feed) readSegment(ctx context.Context, sequence uint64, readsBlocks bool) (Segment, error) {
+// ReadFilteredSegment is ReadSegment without the leading and trailing blocks that filter excludes.
+func (f Feed) ReadFilteredSegment(ctx context.Context, sequence uint64, filter KeyFilter) (Segment, error) {
+	return f.readSegment(ctx, sequence, filter.isSelected)
+}
+
+// readSegment reads no block if isSelected is nil.
+func (f Feed) readSegment(ctx context.Context, sequence uint64, isSelected func(*protocol.SegmentBlock) bool) (Segment, error) {
 	segment := Segment{SegmentHeader: &protocol.SegmentHeader{}, feed: f}
 	err := f.readObject(ctx, f.getSegmentName(sequence), 0, func(object io.Reader) error {
 		message, err := readMessage(object)
@@ -95,8 +107,17 @@ func (f Feed) readSegment(ctx context.Context, sequence uint64, readsBlocks bool
 		} else if segment.UnmarshalVT(message) != nil || segment.ClusterId != f.ClusterID || segment.Epoch != f.Epoch ||
 			segment.End.GetSequence() != sequence || segment.Start == nil {
 			return ErrDamaged
-		} else if segment.bodyOffset = int64(preambleLength + len(message)); readsBlocks {
+		} else if segment.bodyOffset = int64(preambleLength + len(message)); isSelected == nil {
+			return nil
+		}
+		for len(segment.Blocks) > 0 && !isSelected(segment.Blocks[len(segment.Blocks)-1]) {
+			segment.Blocks = segment.Blocks[:len(segment.Blocks)-1]
+		}
+		if len(segment.Blocks) > 0 && isSelected(segment.Blocks[0]) {
 			segment.firstBlocks, err = readBlocks(object, segment.Blocks)
+		}
+		for len(segment.Blocks) > 0 && !isSelected(segment.Blocks[0]) {
+			segment.bodyOffset, segment.Blocks = segment.bodyOffset+int64(segment.Blocks[0].SizeBytes), segment.Blocks[1:]
 		}
 		return err
 	})

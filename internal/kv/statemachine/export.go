@@ -69,6 +69,27 @@ func (p ExportPlan) ReadPage(
 	if err != nil {
 		return nil, err
 	}
+	return readExportPage(iterator, p.partition.Layout, request, writes, onKey)
+}
+
+// exportPage answers a request with ReadRequest.Export.
+func (p ReadPlan) exportPage(database *storage.Iterator) (*protocol.ReadResponse, error) {
+	request := &protocol.ExportRequest{End: slices.MinFunc([][]byte{p.request.Export.End, p.partition.End}, bytes.Compare), TableIds: p.request.Export.TableIds}
+	if p.partition.Layout == nil || bytes.Compare(p.request.Key, request.End) >= 0 {
+		return toReadResponse(nil, newInvalidRequest("span [%x, %x) has no keys of a table", p.request.Key, request.End))
+	}
+	iterator, err := database.Clone(storage.Span{Start: p.request.Key, End: request.End})
+	if err != nil {
+		return nil, err
+	}
+	page, err := readExportPage(iterator, p.partition.Layout, request, nil, p.OnScannedKey)
+	return &protocol.ReadResponse{Rows: page.Rows, ResumeKey: page.ResumeKey}, err
+}
+
+// readExportPage merges writes into the rows of iterator, which it closes.
+func readExportPage(
+	iterator *storage.Iterator, layout *protocol.KeyLayout, request *protocol.ExportRequest, writes []*protocol.PreparedWrite, onKey func(),
+) (_ *protocol.ExportResponse, err error) {
 	response := &protocol.ExportResponse{ResumeKey: request.End}
 	for valid, byteCount := iterator.First(), 0; (valid || len(writes) > 0) && err == nil; {
 		var row protocol.PackedRow
@@ -87,7 +108,7 @@ func (p ExportPlan) ReadPage(
 		}
 		onKey()
 		byteCount += len(row.Key) + len(row.Value)
-		if id, _ := rowcodec.GetIndexID(p.partition.Layout, row.Key); row.Value != nil && slices.Contains(request.TableIds, id) {
+		if id, _ := rowcodec.GetIndexID(layout, row.Key); row.Value != nil && slices.Contains(request.TableIds, id) {
 			if len(response.Rows) > maxExportPageBytes/32 { // Growing in steps would allocate five pages.
 				response.Rows = slices.Grow(response.Rows, max(0, maxExportPageBytes*9/8-len(response.Rows)))
 			}

@@ -53,7 +53,7 @@ type cacheLookup struct {
 
 // IsPointRead reports whether request is cheap enough to run in line with others.
 func IsPointRead(request *protocol.ReadRequest) bool {
-	return request.Scan == nil && request.ChangeQuery == nil && len(request.MoreKeys) < maxPointReadKeys
+	return request.Scan == nil && request.ChangeQuery == nil && request.Export == nil && len(request.MoreKeys) < maxPointReadKeys
 }
 
 // PlanRead checks request, whose key the partition must own, against the
@@ -66,6 +66,9 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 	}
 	if request.ChangeQuery != nil {
 		return s.planChangeQuery(partition, request)
+	}
+	if request.Export != nil {
+		return ReadPlan{partition: partition, request: request}, nil
 	}
 	if request.ReadTimestamp != 0 {
 		return s.planHistoricalRead(partition, request)
@@ -209,7 +212,7 @@ func (s *State) planScan(plan *ReadPlan) (_ *protocol.ReadResponse, err error) {
 func (s *State) MayReadLastRun(request *protocol.ReadRequest) bool {
 	word, bit := s.getRunKeyBit(request.Key)
 	return *word&bit != 0 || request.Scan != nil || request.ChangeCheck != nil || len(request.MoreKeys) > 0 ||
-		request.ProbedPrefix != nil || request.ChangeQuery != nil
+		request.ProbedPrefix != nil || request.ChangeQuery != nil || request.Export != nil
 }
 
 func (s *State) getRunKeyBit(key []byte) (word *uint64, bit uint64) {
@@ -238,7 +241,7 @@ func (s *State) getSchemaForSelection(selection *protocol.Selection) (*rowcodec.
 // NewIterator returns the iterator with which the plan executes on the current state of database.
 func (p *ReadPlan) NewIterator(database *storage.Database) (*storage.Iterator, error) {
 	request := p.request
-	if request.Scan != nil || request.ChangeCheck != nil || len(request.MoreKeys) > 0 || p.records != nil {
+	if request.Scan != nil || request.ChangeCheck != nil || len(request.MoreKeys) > 0 || p.records != nil || request.Export != nil {
 		return storage.NewIterator(database)
 	}
 	return database.NewPointIterator(&blocksummary.Filter{Key: request.Key, Start: request.ProbedPrefix, SharedLength: len(p.getProbeScope())})
@@ -253,6 +256,8 @@ func (p ReadPlan) Execute(iterator *storage.Iterator) (response *protocol.ReadRe
 	switch scan := p.request.Scan; {
 	case p.records != nil:
 		return p.records.readPage(iterator)
+	case p.request.Export != nil:
+		return p.exportPage(iterator)
 	case p.prepared != nil:
 		return p.prepared.describeWrites(iterator)
 	case p.changes != nil:

@@ -13,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/osutil"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/kv/archive"
 	"github.com/hotsplit/hotsplit/internal/kv/restartmarker"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 )
@@ -95,6 +96,8 @@ type Config struct {
 	IgnoresPhysicalTime bool
 	// OnChanges is statemachine.Applier.OnChanges, for all replicas.
 	OnChanges func(*statemachine.ChangeSet)
+	// OpenBucket opens the archive for full backups.
+	OpenBucket func(location string) (archive.Bucket, error)
 	// KeepsBallast allocates the space that the store needs to start and to delete data; see diskSpace.
 	KeepsBallast bool
 }
@@ -114,6 +117,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.YieldToNetwork == nil {
 		c.YieldToNetwork = runtime.Gosched
+	}
+	if c.OpenBucket == nil {
+		c.OpenBucket = archive.OpenBucket
 	}
 	if c.Yield == nil {
 		c.Yield = runtime.Gosched

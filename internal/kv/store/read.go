@@ -223,7 +223,9 @@ func (q *read) finish(response *protocol.ReadResponse) {
 }
 
 func (q *read) reply(response *protocol.ReadResponse) {
-	if r := q.replica; r != nil {
+	if r := q.replica; r != nil && q.request.Export != nil { // A backup is no load, and sends no reply.
+		q.release()
+	} else if r != nil {
 		q.release()
 		byteCount := response.SizeVT()
 		if q.request.Pin == nil && q.request.TableLock == nil && q.request.ChangeQuery == nil { // Their key is the partition's start, which must not become a hot value.

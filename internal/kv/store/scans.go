@@ -34,7 +34,9 @@ func (q *read) submitScan(plan statemachine.ReadPlan, iterator *storage.Iterator
 	s := q.store
 	p := &plannedScan{read: q, plan: plan, iterator: iterator}
 	if q.request.IsBulk { // gates.bulkReads has admitted it.
-		p.task = s.cpu.NewTask(cpushare.Bulk)
+		if p.task = s.cpu.NewTask(cpushare.Bulk); q.request.Export != nil {
+			p.task.SetClass(cpushare.Background)
+		}
 		p.Admit()
 		return
 	}

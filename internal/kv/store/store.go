@@ -204,6 +204,7 @@ func (s *Store) registerHandlers(server *transport.Server) {
 	handleTask(s, server, protocol.MethodFindRecords, s.findRecords)
 	handleTask(s, server, protocol.MethodSurvey, s.serveSurvey)
 	handleTask(s, server, protocol.MethodExport, s.exports.serveExport)
+	handleTask(s, server, protocol.MethodUpload, newUploader(s).serveUpload)
 	handleTask(s, server, protocol.MethodPin, s.exports.servePin)
 	transport.HandleUnary(server, protocol.MethodRelayList, s.listRelay.ServeList)
 	handleTask(s, server, protocol.MethodSnapshot, s.sources.serveSnapshot)

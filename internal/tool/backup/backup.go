@@ -1,7 +1,7 @@
-// Package backup copies a running cluster's catalog, users and rows to a
-// directory as of one instant, and restores them into a cluster of any size.
+// Package backup copies a running cluster's catalog, users and rows to a directory as of one instant. It restores
+// such a directory, or any recovery point of an archive, into a cluster of any size.
 //
-// The instant comes from a pause: every store delays its writes for about two Raft
+// A directory's instant comes from a pause: every store delays its writes for about two Raft
 // rounds and pins one snapshot of all its replicas. That takes four requests to each store
 // and no log entry. The pause ends by itself, so a backup that dies blocks nothing.
 package backup
@@ -22,6 +22,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
 )
@@ -56,7 +57,8 @@ type Config struct {
 
 // Progress describes the current phase.
 type Progress struct {
-	Phase                string // "copying", "loading" or "verifying".
+	Phase                string // Such as "copying" or "loading".
+	Unit                 string // Of DoneFiles and FileCount.
 	RowCount             uint64
 	DoneFiles, FileCount int
 }
@@ -68,6 +70,8 @@ type Summary struct {
 	RowCount   uint64    `json:"row_count"`
 	FileCount  int       `json:"file_count"`
 	SizeBytes  uint64    `json:"size_bytes"` // Of the keys and rows, before compression.
+	// ReadBytes is what a restore needs of a full backup in the archive, compressed.
+	ReadBytes uint64 `json:"read_bytes,omitempty"`
 	// Pause is the time from the first hold to the last release. Only Create sets it.
 	Pause time.Duration `json:"pause_nanoseconds,omitempty"`
 }
@@ -149,6 +153,14 @@ func (s *session) getCatalog(ctx context.Context) (*protocol.Catalog, error) {
 	return s.Controller.GetCatalog(ctx)
 }
 
+func (s *session) loadSnapshot(ctx context.Context) (*catalog.Snapshot, error) {
+	definition, err := s.getCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return catalog.NewSnapshot(definition, nil)
+}
+
 // runInParallel calls task for each element, and cancels the others after an error.
 func runInParallel[T any](ctx context.Context, elements []T, parallelism int, task func(context.Context, T) error) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -183,11 +195,11 @@ func repeatUntilStopped(ctx context.Context, interval time.Duration, task func(c
 type progressCounter struct{ rowCount, doneFiles atomic.Uint64 }
 
 // runPhase reports the progress of work.
-func (s *session) runPhase(ctx context.Context, phase string, fileCount int, work func(*progressCounter) error) error {
+func (s *session) runPhase(ctx context.Context, phase, unit string, fileCount int, work func(*progressCounter) error) error {
 	counter := &progressCounter{}
 	report := func(context.Context) {
 		if s.OnProgress != nil {
-			s.OnProgress(Progress{Phase: phase, RowCount: counter.rowCount.Load(), DoneFiles: int(counter.doneFiles.Load()), FileCount: fileCount})
+			s.OnProgress(Progress{Phase: phase, Unit: unit, RowCount: counter.rowCount.Load(), DoneFiles: int(counter.doneFiles.Load()), FileCount: fileCount})
 		}
 	}
 	report(ctx)

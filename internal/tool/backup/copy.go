@@ -41,7 +41,7 @@ func (s *session) copyRows(ctx context.Context, pinned *snapshot, manifest *prot
 		return fmt.Errorf("compile the catalog: %w", err)
 	}
 	copies := planCopies(pinned, source)
-	err = s.runPhase(ctx, "copying", len(copies), func(counter *progressCounter) error {
+	err = s.runPhase(ctx, "copying", "files", len(copies), func(counter *progressCounter) error {
 		return runInParallel(ctx, copies, s.Parallelism, func(ctx context.Context, c *pieceCopy) error { return s.copyPiece(ctx, c, counter) })
 	})
 	manifest.RowCounts = map[uint32]uint64{}

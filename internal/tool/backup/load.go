@@ -10,6 +10,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/archive"
 	"github.com/hotsplit/hotsplit/internal/kv/ingest"
 )
 
@@ -47,32 +48,67 @@ func (u rowUnit) newSource(tables restoredTables) ingest.Source {
 	}}
 }
 
-// loadTables loads units into tables, which target has with a load id, and counts the keys of each index.
-func (s *session) loadTables(ctx context.Context, target *catalog.Snapshot, tables restoredTables, units []rowUnit) (counts ingest.Counts, err error) {
-	var sources []ingest.Source
-	for _, unit := range units {
-		sources = append(sources, unit.newSource(tables))
+// tableLoad is the load of a job's units into the tables that the cluster has for it.
+type tableLoad struct {
+	*session
+	job      *restoreJob
+	tables   restoredTables
+	config   ingest.Config
+	sources  []ingest.Source
+	rowCount uint64 // Set by loadRows.
+}
+
+// newTableLoad fails unless target has every table of job with its load id. It omits those that were being loaded at the time of the backup.
+func (s *session) newTableLoad(job *restoreJob, target *catalog.Snapshot) (*tableLoad, error) {
+	l := &tableLoad{session: s, job: job, tables: restoredTables{}, config: ingest.Config{Client: s.rows.Reader, Catalog: target, Parallelism: s.Parallelism}}
+	for _, table := range job.catalog.Tables {
+		if l.tables[table.Id] = nil; table.LoadId != 0 {
+			continue
+		}
+		restored := target.GetTable(table.Database, table.Name)
+		if l.tables[table.Id] = restored; restored == nil || restored.Table.LoadId != job.loadID {
+			return nil, fmt.Errorf("table %s was changed during the restore", table.FormatName())
+		}
+	}
+	for _, unit := range job.units {
+		l.sources = append(l.sources, unit.newSource(l.tables))
 	}
 	// Neighbouring units may share a partition of the new cluster.
-	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
-	config := ingest.Config{Client: s.rows.Reader, Catalog: target, Parallelism: s.Parallelism}
-	var rowCount uint64
-	err = s.runPhase(ctx, "loading", len(sources), func(counter *progressCounter) (err error) {
+	rand.Shuffle(len(l.sources), func(i, j int) { l.sources[i], l.sources[j] = l.sources[j], l.sources[i] })
+	return l, nil
+}
+
+func (l *tableLoad) getShares() archive.SharedRestore {
+	shares := l.job.shares
+	shares.TargetClusterID, shares.TargetTableID = l.Pool.GetClusterID(), l.tables.listSchemas()[0].Table.Id
+	return shares
+}
+
+func (l *tableLoad) loadRows(ctx context.Context) (counts ingest.Counts, _ error) {
+	err := l.runPhase(ctx, "loading", "parts", len(l.sources), func(counter *progressCounter) (err error) {
+		config := l.config
 		config.OnProgress = func(rowCount, sourceCount uint64) {
 			counter.rowCount.Add(rowCount)
 			counter.doneFiles.Add(sourceCount)
 		}
-		counts, err = ingest.NewLoader(config).Load(ctx, sources)
-		rowCount = counter.rowCount.Load()
+		counts, err = ingest.NewLoader(config).Load(ctx, l.sources)
+		l.rowCount = counter.rowCount.Load()
 		return err
 	})
-	if err != nil {
-		return nil, err
+	return counts, err
+}
+
+// verifyCounts counts the keys of each index.
+func (l *tableLoad) verifyCounts(ctx context.Context, counts ingest.Counts) error {
+	for tableID, expected := range l.job.rowCounts {
+		if table := l.tables[tableID]; table != nil && counts[table.Table.Id] != expected {
+			return fmt.Errorf("the files have %d rows of %s and the manifest has %d", counts[table.Table.Id], table.Table.FormatName(), expected)
+		}
 	}
-	return counts, s.runPhase(ctx, "verifying", len(sources), func(counter *progressCounter) error {
-		defer counter.rowCount.Store(rowCount)
-		defer counter.doneFiles.Store(uint64(len(sources)))
-		return ingest.NewLoader(config).Verify(ctx, tables.listSchemas(), counts, sources)
+	return l.runPhase(ctx, "verifying", "parts", len(l.sources), func(counter *progressCounter) error {
+		defer counter.rowCount.Store(l.rowCount)
+		defer counter.doneFiles.Store(uint64(len(l.sources)))
+		return ingest.NewLoader(l.config).Verify(ctx, l.tables.listSchemas(), counts, l.sources)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/kv/archive"
 	"github.com/hotsplit/hotsplit/internal/kv/ingest"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 )
@@ -30,73 +31,114 @@ func Restore(ctx context.Context, config Config) (Summary, error) {
 	}
 	s := newSession(config)
 	defer s.rows.Close()
-	var units []rowUnit
+	job := &restoreJob{
+		catalog: manifest.Catalog, nextAutoIncrements: manifest.NextAutoIncrements, rowCounts: manifest.RowCounts,
+		groupBytes: map[uint32]uint64{}, loadID: uint64(manifest.UnixNanoseconds) | 1,
+	}
+	for position, table := range job.catalog.Tables { // The rows may violate what a running ALTER TABLE was adding.
+		job.catalog.Tables[position] = catalog.RevertTransition(table)
+	}
+	catalog.MarkUnknownKeyNames(job.catalog)
 	for _, file := range manifest.Files {
-		units = append(units, rowUnit{name: file.Name, read: func(_ context.Context, visit func(tableID uint32, row []byte) error) error {
+		job.groupBytes[file.GroupId] += file.SizeBytes
+		job.units = append(job.units, rowUnit{name: file.Name, read: func(_ context.Context, visit func(tableID uint32, row []byte) error) error {
 			return ReadDataFile(config.Directory, file, visit)
 		}})
 	}
-	err = s.restoreCluster(ctx, manifest, units)
-	return Summarize(manifest), err
+	return Summarize(manifest), s.runRestore(ctx, job)
 }
 
-// restoreCluster creates the catalog of manifest, whose files give only the sizes of the groups, and loads units.
-func (s *session) restoreCluster(ctx context.Context, manifest *protocol.BackupManifest, units []rowUnit) error {
-	loadID := getLoadID(manifest)
-	for position, table := range manifest.Catalog.Tables { // The rows may violate what a running ALTER TABLE was adding.
-		manifest.Catalog.Tables[position] = catalog.RevertTransition(table)
+// restoreJob is what one process restores. Its ids are those of the backup.
+type restoreJob struct {
+	catalog            *protocol.Catalog
+	nextAutoIncrements map[uint32]uint64
+	rowCounts          map[uint32]uint64 // Nil if they are unknown.
+	groupBytes         map[uint32]uint64
+	units              []rowUnit
+	// loadID is the same in each process and each attempt of one restore.
+	loadID uint64
+	// isPartial adds the tables to a cluster in use, and keeps its databases, table groups and accounts.
+	isPartial  bool
+	shareIndex int
+	shares     archive.SharedRestore // Used only with a ShareCount above 1.
+}
+
+// checkTarget returns the cluster's catalog, or the reason why it cannot take job.
+func (s *session) checkTarget(ctx context.Context, job *restoreJob) (*catalog.Snapshot, error) {
+	existing, err := s.loadSnapshot(ctx)
+	if err != nil {
+		return nil, err
 	}
-	source, err := catalog.NewSnapshot(manifest.Catalog, nil)
+	isForeign := func(table *protocol.Table) bool { return table.LoadId != job.loadID }
+	if tables := existing.Catalog.Tables; job.isPartial {
+		table := job.catalog.Tables[0]
+		if other := existing.GetTable(table.Database, table.Name); other != nil && isForeign(other.Table) {
+			return nil, fmt.Errorf("the cluster already has the table %s; choose another name with --into", table.FormatName())
+		}
+	} else if index := slices.IndexFunc(tables, isForeign); index >= 0 {
+		return nil, fmt.Errorf("the cluster already has %s, such as %s; restore into a cluster without tables",
+			english.Plural(len(tables), "table", ""), tables[index].FormatName())
+	}
+	return existing, ingest.CheckClusterVersion(existing.Catalog)
+}
+
+func (s *session) runRestore(ctx context.Context, job *restoreJob) error {
+	source, err := catalog.NewSnapshot(job.catalog, nil)
 	if err != nil {
 		return fmt.Errorf("compile the backup's catalog: %w", err)
 	}
-	existing, err := s.getCatalog(ctx)
+	existing, err := s.checkTarget(ctx, job)
 	if err != nil {
-		return err
-	}
-	if index := slices.IndexFunc(existing.Tables, func(table *protocol.Table) bool { return table.LoadId != loadID }); index >= 0 {
-		return fmt.Errorf("the cluster already has %s, such as %s; nothing was changed, restore into a cluster without tables",
-			english.Plural(len(existing.Tables), "table", ""), existing.Tables[index].FormatName())
-	}
-	if err := ingest.CheckClusterVersion(existing); err != nil {
 		return fmt.Errorf("%w; nothing was changed", err)
 	}
-	catalog.MarkUnknownKeyNames(manifest.Catalog)
-	if err := s.restoreInto(ctx, manifest, source, existing, loadID, units); err != nil {
+	if job.shareIndex > 0 {
+		err = s.loadLaterShare(ctx, job)
+	} else {
+		err = s.restoreTables(ctx, job, source, existing)
+	}
+	if err != nil && job.isPartial {
+		return fmt.Errorf("%w; the restore is incomplete: run it again, or drop %s", err, job.catalog.Tables[0].FormatName())
+	} else if err != nil {
 		return fmt.Errorf("%w; the restore is incomplete: run it again, or drop its databases", err)
 	}
 	return nil
 }
 
-// getLoadID is the same in each restore of one backup.
-func getLoadID(manifest *protocol.BackupManifest) uint64 { return uint64(manifest.UnixNanoseconds) | 1 }
-
-func (s *session) restoreInto(
-	ctx context.Context, manifest *protocol.BackupManifest, source *catalog.Snapshot, existing *protocol.Catalog, loadID uint64, units []rowUnit,
-) error {
-	if len(existing.Tables) == 0 {
-		if err := s.createNamespaces(ctx, manifest.Catalog, existing); err != nil {
+func (s *session) restoreTables(ctx context.Context, job *restoreJob, source, existing *catalog.Snapshot) error {
+	if job.isPartial || len(existing.Catalog.Tables) == 0 {
+		if err := s.createNamespaces(ctx, job, existing); err != nil {
 			return err
 		}
 	}
-	target, tables, err := s.createTables(ctx, manifest, source, existing, loadID)
+	if err := s.createTables(ctx, job, source, existing); err != nil {
+		return err
+	}
+	target, err := s.loadSnapshot(ctx)
 	if err != nil {
 		return err
 	}
-	counts, err := s.loadTables(ctx, target, tables, units)
+	load, err := s.newTableLoad(job, target)
 	if err != nil {
 		return err
 	}
-	for tableID, expected := range manifest.RowCounts {
-		if table := tables[tableID]; table != nil && counts[table.Table.Id] != expected {
-			return fmt.Errorf("the files have %d rows of %s and the manifest has %d", counts[table.Table.Id], table.Table.FormatName(), expected)
-		}
+	counts, err := load.loadRows(ctx)
+	if err == nil {
+		err = load.addLaterShares(ctx, counts)
+	}
+	if err == nil {
+		err = load.verifyCounts(ctx, counts)
+	}
+	if err == nil {
+		err = s.restorePrivileges(ctx, job.catalog)
 	}
 	// The publication comes last, because only a restore whose tables are still being loaded can be repeated.
-	if err := s.restorePrivileges(ctx, manifest.Catalog); err != nil {
-		return err
+	if err == nil {
+		err = s.publishTables(ctx, load.tables)
 	}
-	return s.publishTables(ctx, tables)
+	if err == nil && job.shares.ShareCount > 1 && len(load.tables.listSchemas()) > 0 {
+		_ = load.getShares().DeleteResults(ctx) // No later restore has the same table ids.
+	}
+	return err
 }
 
 // changeSchema runs a request that creates subject, and reports its wait: the controller's job waits for the stores without a timeout.
@@ -124,24 +166,23 @@ func (s *session) changeSchema(ctx context.Context, subject string, request *pro
 			s.OnWait(message)
 		}
 	})()
+	request.SkipsForeignKeyChecks = true // A child may precede its parent.
 	return s.Controller.ChangeSchema(ctx, request)
 }
 
-// createNamespaces creates the databases and the named table groups, replacing empty ones.
-func (s *session) createNamespaces(ctx context.Context, source, existing *protocol.Catalog) error {
-	current, err := catalog.NewSnapshot(existing, nil)
-	if err != nil {
-		return err
-	}
+// createNamespaces creates the databases and the named table groups, replacing empty ones. A partial job creates only a missing database.
+func (s *session) createNamespaces(ctx context.Context, job *restoreJob, current *catalog.Snapshot) error {
 	var requests []*protocol.ChangeSchemaRequest
-	for _, database := range source.Databases {
-		if current.GetDatabase(database.Name) != nil {
+	for _, database := range job.catalog.Databases {
+		if exists := current.GetDatabase(database.Name) != nil; exists && job.isPartial {
+			continue
+		} else if exists {
 			requests = append(requests, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_DropDatabase{DropDatabase: database.Name}})
 		}
 		requests = append(requests, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateDatabase{CreateDatabase: database}})
 	}
-	for _, group := range source.Groups {
-		if group.Implicit {
+	for _, group := range job.catalog.Groups {
+		if group.Implicit || job.isPartial {
 			continue
 		}
 		if group.Layout == nil {
@@ -160,64 +201,39 @@ func (s *session) createNamespaces(ctx context.Context, source, existing *protoc
 	return nil
 }
 
-// createTables creates the tables that existing lacks, with loadID, and returns the catalog that has them.
-// It omits those that were being loaded at the time of the backup.
-func (s *session) createTables(
-	ctx context.Context, manifest *protocol.BackupManifest, source *catalog.Snapshot, existing *protocol.Catalog, loadID uint64,
-) (*catalog.Snapshot, restoredTables, error) {
+// createTables creates the tables that existing lacks, with the job's load id.
+func (s *session) createTables(ctx context.Context, job *restoreJob, source, existing *catalog.Snapshot) error {
 	status, err := s.Controller.GetStatus(ctx)
 	if err != nil {
-		return nil, nil, err
-	}
-	groupBytes := map[uint32]uint64{}
-	for _, file := range manifest.Files {
-		groupBytes[file.GroupId] += file.SizeBytes
+		return err
 	}
 	firstTables := map[uint32]*protocol.Table{} // By the ids of the backup's groups.
-	for _, table := range manifest.Catalog.Tables {
+	for _, table := range job.catalog.Tables {
 		if table.LoadId != 0 {
 			continue
 		}
-		request := &protocol.CreateTable{Table: table.CloneVT(), AutoIncrementStart: manifest.NextAutoIncrements[table.Id]}
-		request.Table.LoadId = loadID
+		request := &protocol.CreateTable{Table: table.CloneVT(), AutoIncrementStart: job.nextAutoIncrements[table.Id]}
+		request.Table.LoadId = job.loadID
 		if group := source.GetGroupByID(table.GroupId); !group.GetImplicit() {
 			request.GroupName = group.GetName()
 		} else if first := firstTables[group.Id]; first == nil {
 			firstTables[group.Id] = table
 		} else if request.GroupName, err = s.findGroupName(ctx, first); err != nil {
-			return nil, nil, err
+			return err
 		}
-		if slices.ContainsFunc(existing.Tables, func(other *protocol.Table) bool { return other.FormatName() == table.FormatName() }) {
+		if existing.GetTable(table.Database, table.Name) != nil {
 			continue
 		}
-		halfFullCount := 2 * groupBytes[table.GroupId] / max(1, status.Settings.GetMaxPartitionBytes())
+		halfFullCount := 2 * job.groupBytes[table.GroupId] / max(1, status.Settings.GetMaxPartitionBytes())
 		if halfFullCount >= max(minPresplitCount, 4*uint64(len(status.Stores))) {
 			request.PartitionCount = uint32(min(halfFullCount, maxPresplitCountPerStore*uint64(len(status.Stores)), 1<<16))
 		}
 		change := &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateTable{CreateTable: request}}
 		if err := s.changeSchema(ctx, "table "+table.FormatName(), change); err != nil {
-			return nil, nil, fmt.Errorf("create table %s: %w", table.FormatName(), err)
+			return fmt.Errorf("create table %s: %w", table.FormatName(), err)
 		}
 	}
-	definition, err := s.getCatalog(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	target, err := catalog.NewSnapshot(definition, nil)
-	if err != nil {
-		return nil, nil, err
-	}
-	tables := restoredTables{}
-	for _, table := range manifest.Catalog.Tables {
-		if tables[table.Id] = nil; table.LoadId != 0 {
-			continue
-		}
-		restored := target.GetTable(table.Database, table.Name)
-		if tables[table.Id] = restored; restored == nil || restored.Table.LoadId != loadID {
-			return nil, nil, fmt.Errorf("table %s was changed during the restore", table.FormatName())
-		}
-	}
-	return target, tables, nil
+	return nil
 }
 
 // findGroupName returns the name that the cluster has generated for the group of a restored table.

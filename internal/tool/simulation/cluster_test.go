@@ -61,6 +61,7 @@ type cluster struct {
 	schema                       *rowcodec.Schema // The first version of the orders table.
 	elections                    *electionMonitor
 	commits                      *commitMonitor // Nil in a run that measures its heap.
+	archiveBucket                *memoryBucket  // Set by startFeed.
 	// counts tallies what happened, so that tests can require that it did.
 	counts map[string]int
 	// hadWrongClock is set once timestamps need not match the simulated time.

@@ -33,6 +33,7 @@ var errBucketFault = errors.New("injected fault of the archive")
 // memoryBucket is an archive whose requests take time, and may fail before or after their effect.
 type memoryBucket struct {
 	objects     map[string][]byte
+	times       map[string]time.Time
 	failureRate float64
 	maxDelay    time.Duration
 }
@@ -50,7 +51,7 @@ func (b *memoryBucket) Create(_ context.Context, name string, data []byte) error
 	} else if b.objects[name] != nil {
 		return fs.ErrExist
 	}
-	b.objects[name] = data
+	b.objects[name], b.times[name] = data, time.Now()
 	return b.delayOrFail()
 }
 
@@ -63,12 +64,34 @@ func (b *memoryBucket) Open(_ context.Context, name string, offset int64) (io.Re
 	return io.NopCloser(bytes.NewReader(b.objects[name][offset:])), nil
 }
 
-// List is empty, so nothing expires.
-func (b *memoryBucket) List(context.Context, string) iter.Seq2[archive.Entry, error] {
-	return func(func(archive.Entry, error) bool) {}
+func (b *memoryBucket) List(_ context.Context, directory string) iter.Seq2[archive.Entry, error] {
+	return func(yield func(archive.Entry, error) bool) {
+		if err := b.delayOrFail(); err != nil {
+			yield(archive.Entry{}, err)
+			return
+		}
+		entries := map[string]time.Time{}
+		for name := range b.objects {
+			if rest, isInside := strings.CutPrefix(name, directory+"/"); isInside {
+				first, _, _ := strings.Cut(rest, "/")
+				entries[first] = b.times[directory+"/"+first]
+			}
+		}
+		for _, name := range slices.Sorted(maps.Keys(entries)) {
+			if !yield(archive.Entry{Name: name, CreationTime: entries[name]}, nil) {
+				return
+			}
+		}
+	}
 }
 
-func (b *memoryBucket) Delete(context.Context, string) error { return errors.ErrUnsupported }
+func (b *memoryBucket) Delete(_ context.Context, name string) error {
+	if err := b.delayOrFail(); err != nil {
+		return err
+	}
+	delete(b.objects, name)
+	return b.delayOrFail()
+}
 
 // feedRun is a cluster's archive and its collectors.
 type feedRun struct {
@@ -79,7 +102,8 @@ type feedRun struct {
 
 // startFeed sets the archive, and does not wait for the epoch to start.
 func (c *cluster) startFeed(collectorCount int) *feedRun {
-	f := &feedRun{cluster: c, bucket: &memoryBucket{objects: map[string][]byte{}, maxDelay: 5 * time.Millisecond}}
+	f := &feedRun{cluster: c, bucket: &memoryBucket{objects: map[string][]byte{}, times: map[string]time.Time{}, maxDelay: 5 * time.Millisecond}}
+	c.archiveBucket = f.bucket
 	segmentBytes := chooseOne(4<<10, collector.DefaultSegmentBytes)
 	f.collectors = c.createNodes("collector", collectorCount, func(i *instance) error {
 		pool := transport.NewPool(i.host)
@@ -103,6 +127,10 @@ func (c *cluster) startFeed(collectorCount int) *feedRun {
 }
 
 func (f *feedRun) setArchive(location string) {
+	f.changeArchiveSettings(func(settings *protocol.ClusterSettings) { settings.ArchiveLocation = location })
+}
+
+func (f *feedRun) changeArchiveSettings(change func(*protocol.ClusterSettings)) {
 	waitUntil("set the archive", recoveryTimeout, func() error {
 		ctx, cancel := newCallContext()
 		defer cancel()
@@ -110,7 +138,7 @@ func (f *feedRun) setArchive(location string) {
 		if err != nil {
 			return err
 		}
-		status.Settings.ArchiveLocation = location
+		change(status.Settings)
 		return f.control.SetSettings(ctx, status.Settings)
 	})
 }
@@ -265,11 +293,15 @@ func runFeedUnderFaults(c *cluster, actions map[time.Duration]func()) {
 	}
 	maps.Copy(actions, map[time.Duration]func(){
 		300 * time.Millisecond: c.reshapeRandomly, 400 * time.Millisecond: c.reshapeRandomly, 4 * time.Second: f.injectFeedFault,
-		2 * time.Second: func() { chooseOne(faults...).inject(j) }, 3 * time.Second: func() { chooseOne(faults...).inject(j) },
+		1500 * time.Millisecond: f.tryBackup,
+		2 * time.Second:         func() { chooseOne(faults...).inject(j) }, 3 * time.Second: func() { chooseOne(faults...).inject(j) },
 	})
 	repeatFor(faultPeriod, actions)
 	j.forgetLostDisksIfBlocked()
-	c.verifyMore = f.verifyFeed
+	c.verifyMore = func() {
+		f.verifyFeed()
+		f.verifyBackups()
+	}
 }
 
 func TestChangeFeedUnderRandomFaults(t *testing.T) {

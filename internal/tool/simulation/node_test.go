@@ -16,6 +16,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/control/controller"
+	"github.com/hotsplit/hotsplit/internal/kv/archive"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/restartmarker"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
@@ -282,6 +283,7 @@ func runStore(i *instance) (err error) {
 	config.Identity, config.Controller, config.Zone, config.Machine = i.identity, client, i.zone, i.name
 	config.GetWitnesses, config.MarkerLocation = client.GetWitnesses, i.getMarkerLocation()
 	config.Now, config.GetCPUTime, config.Logger = i.getTime, i.getCPUTime, i.logger
+	config.OpenBucket = func(string) (archive.Bucket, error) { return i.cluster.archiveBucket, nil }
 	config.OnChanges = func(set *statemachine.ChangeSet) {
 		if commits := i.cluster.commits; commits != nil {
 			commits.recordChanges(set)

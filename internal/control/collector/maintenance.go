@@ -1,0 +1,177 @@
+package collector
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/control/fullbackup"
+	"github.com/hotsplit/hotsplit/internal/kv/archive"
+)
+
+const (
+	maintenanceInterval = 100 * time.Millisecond
+	checkpointInterval  = time.Second
+	// maxBackupInterval bounds the changes that a restore replays.
+	maxBackupInterval      = 24 * time.Hour
+	maxBackupCheckInterval = time.Minute
+	backupRetryInterval    = 5 * time.Second
+	maxRetentionInterval   = 10 * time.Minute
+)
+
+// leasedFeed is an epoch whose lease the Collector had at its last call. It is immutable.
+type leasedFeed struct {
+	archive.Feed
+	status *protocol.FeedStatus
+}
+
+func (f *leasedFeed) getRetention() time.Duration {
+	return time.Duration(f.status.RetentionNanoseconds)
+}
+
+// recordLease starts the maintenance once the epoch has a segment. It does so before the session
+// writes another, so the retention also makes room in a full archive.
+func (s *session) recordLease(status *protocol.FeedStatus) {
+	if status.Record.Position.Sequence > 0 {
+		s.leased.Store(&leasedFeed{s.feed, status})
+	}
+}
+
+// runMaintenance keeps the retention restorable. It outlasts the sessions, which end at any error.
+func (c *Collector) runMaintenance(ctx context.Context) {
+	var tasks sync.WaitGroup
+	var previous *protocol.FeedCheckpoint
+	var previousEpoch uint64
+	tasks.Go(func() {
+		c.repeatWhileLeased(ctx, func(feed *leasedFeed) time.Duration {
+			start := time.Now()
+			if previousEpoch != feed.Epoch {
+				previous, previousEpoch = nil, feed.Epoch
+			}
+			// After an error, the next checkpoint replaces this one. The session reports the failures that last.
+			if next, err := c.readCheckpoint(ctx, feed); err == nil && feed.CreateCheckpoint(ctx, previous, next) == nil {
+				previous = next
+			}
+			return min(max(checkpointInterval, 10*time.Since(start)), 5*checkpointInterval)
+		})
+	})
+	tasks.Go(func() {
+		c.repeatWhileLeased(ctx, func(feed *leasedFeed) time.Duration {
+			if err := feed.DeleteExpired(ctx, time.Now().Add(-feed.getRetention()), feed.status.Record.Position.Sequence); err != nil && ctx.Err() == nil {
+				c.config.Logger.Warn("expired files of the archive were not deleted", "error", err)
+			}
+			return min(feed.getRetention()/10, maxRetentionInterval)
+		})
+	})
+	c.repeatWhileLeased(ctx, func(feed *leasedFeed) time.Duration {
+		err := c.writeBackupIfDue(ctx, feed)
+		if c.backups.setError(err); err != nil && ctx.Err() == nil {
+			c.config.Logger.Warn("the full backup is delayed", "error", err)
+			return min(feed.getRetention()/10, backupRetryInterval)
+		}
+		return min(feed.getRetention()/10, maxBackupCheckInterval)
+	})
+	tasks.Wait()
+}
+
+// repeatWhileLeased calls task again after the interval that it returns, and at once after a change of the epoch or the retention.
+func (c *Collector) repeatWhileLeased(ctx context.Context, task func(*leasedFeed) time.Duration) {
+	var last *leasedFeed
+	for dueTime := (time.Time{}); wait.Sleep(ctx, maintenanceInterval) == nil; {
+		feed := c.leased.Load()
+		if feed != nil && (time.Now().After(dueTime) || feed.Epoch != last.Epoch || feed.getRetention() != last.getRetention()) {
+			start := time.Now()
+			last, dueTime = feed, start.Add(task(feed))
+		}
+	}
+}
+
+func (c *Collector) readCheckpoint(ctx context.Context, feed *leasedFeed) (*protocol.FeedCheckpoint, error) {
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	return c.config.Controller.ReadCheckpoint(ctx, feed.status.Record.Position)
+}
+
+// writeBackupIfDue continues an incomplete backup. It starts one if the last is old, and something has changed since.
+func (c *Collector) writeBackupIfDue(ctx context.Context, feed *leasedFeed) error {
+	last, err := c.backups.refresh(ctx, feed.Feed)
+	if err != nil {
+		return err
+	}
+	if last.Completion != nil && (last.StartSequence >= feed.status.Record.Position.Sequence ||
+		time.Since(last.StartTime) < min(feed.getRetention()/2, maxBackupInterval)) {
+		return nil
+	}
+	runner := &fullbackup.Runner{
+		Controller: c.config.Controller, Stores: c.config.Stores, Feed: feed.Feed,
+		Location: feed.status.Record.Location, Parallelism: fullbackup.DefaultParallelism,
+	}
+	c.backups.setRunner(runner)
+	defer c.backups.setRunner(nil)
+	if _, err = runner.Run(ctx); err == nil {
+		_, err = c.backups.refresh(ctx, feed.Feed)
+	}
+	return err
+}
+
+// backupMonitor holds what a Collector reports about the full backups.
+type backupMonitor struct {
+	mu                  sync.Mutex // Guards the rest.
+	epoch               uint64
+	firstTime, lastTime int64 // Of the complete backups of epoch.
+	runner              *fullbackup.Runner
+	err                 error
+}
+
+// refresh returns the newest backup, or the zero value.
+func (m *backupMonitor) refresh(ctx context.Context, feed archive.Feed) (last archive.BackupState, _ error) {
+	states, err := feed.ReadBackupStates(ctx)
+	if err != nil {
+		return last, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.epoch, m.firstTime, m.lastTime = feed.Epoch, 0, 0
+	for _, last = range states {
+		if last.Completion != nil {
+			if m.lastTime = last.Completion.UnixNanoseconds; m.firstTime == 0 {
+				m.firstTime = m.lastTime
+			}
+		}
+	}
+	return last, nil
+}
+
+func (m *backupMonitor) setRunner(runner *fullbackup.Runner) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.runner = runner
+}
+
+func (m *backupMonitor) setError(err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.err = err
+}
+
+func (m *backupMonitor) getStatus(epoch uint64) *protocol.BackupStatus {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	status, err := &protocol.BackupStatus{}, m.err
+	if epoch == m.epoch {
+		status.FirstUnixNanoseconds, status.LastUnixNanoseconds = m.firstTime, m.lastTime
+	}
+	if m.runner != nil {
+		progress := m.runner.GetProgress()
+		if status.DoneSpanCount, status.SpanCount = uint32(progress.DoneSpanCount), uint32(progress.SpanCount); progress.LastError != nil {
+			err = progress.LastError
+		}
+	}
+	if err != nil {
+		status.Error = strings.ToValidUTF8(err.Error(), "?")
+	}
+	return status
+}

@@ -1,0 +1,182 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strconv"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// Backup is a full backup of an epoch. See journal/continuous-backup.md.
+type Backup struct {
+	Feed
+	// Number starts at 1, and rises with each backup of the epoch.
+	Number uint64
+}
+
+func (b Backup) getName(name string) string {
+	return fmt.Sprintf("%s/%020d/%s", b.getDirectory("backups"), b.Number, name)
+}
+
+func (b Backup) getSpanDirectory(spanIndex int) string {
+	return b.getName(fmt.Sprintf("spans/%08d", spanIndex))
+}
+
+type message interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
+// createMessage stores content, compressed, as an object without a body.
+func (f Feed) createMessage(ctx context.Context, name string, content message) error {
+	encoded, err := content.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return f.createObject(ctx, name, getEncoder().EncodeAll(encoded, nil), nil)
+}
+
+// loadMessage decodes an object of createMessage into content. isExpected then detects a file of another name.
+func (f Feed) loadMessage(ctx context.Context, name string, content message, isExpected func() bool) error {
+	return f.readObject(ctx, name, 0, func(object io.Reader) error {
+		compressed, err := readMessage(object)
+		if err != nil {
+			return err
+		}
+		if encoded, err := getDecoder().DecodeAll(compressed, nil); err != nil || content.UnmarshalVT(encoded) != nil || !isExpected() {
+			return ErrDamaged
+		}
+		return nil
+	})
+}
+
+// listNumbers returns the entries of directory whose names are numbers in base, in ascending order.
+func listNumbers(ctx context.Context, bucket Bucket, directory string, base int) (numbers []uint64, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for entry, err := range bucket.List(ctx, directory) {
+		if err != nil {
+			return nil, err
+		} else if number, err := strconv.ParseUint(entry.Name, base, 64); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, nil
+}
+
+// ListFeeds returns every epoch of every cluster in bucket, in ascending order.
+func ListFeeds(ctx context.Context, bucket Bucket) (feeds []Feed, _ error) {
+	clusterIDs, err := listNumbers(ctx, bucket, RootDirectory, 16)
+	for _, clusterID := range clusterIDs {
+		var epochs []uint64
+		if epochs, err = listNumbers(ctx, bucket, Feed{ClusterID: clusterID}.getClusterDirectory(), 10); err != nil {
+			break
+		}
+		for _, epoch := range epochs {
+			feeds = append(feeds, Feed{bucket, clusterID, epoch})
+		}
+	}
+	return feeds, err
+}
+
+// ListBackups returns the complete and incomplete backups, oldest first.
+func (f Feed) ListBackups(ctx context.Context) (backups []Backup, _ error) {
+	numbers, err := listNumbers(ctx, f.Bucket, f.getDirectory("backups"), 10)
+	for _, number := range numbers {
+		backups = append(backups, Backup{f, number})
+	}
+	return backups, err
+}
+
+// Start stores plan, unless the backup has one.
+func (b Backup) Start(ctx context.Context, plan *protocol.BackupPlan) error {
+	return ignoreExisting(b.createMessage(ctx, b.getName("plan"), plan))
+}
+
+func ignoreExisting(err error) error {
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
+}
+
+// CheckStarted returns fs.ErrNotExist if the backup has no plan.
+func (b Backup) CheckStarted(ctx context.Context) error {
+	return b.readObject(ctx, b.getName("plan"), 0, func(io.Reader) error { return nil })
+}
+
+// ReadPlan returns the plan, or fs.ErrNotExist.
+func (b Backup) ReadPlan(ctx context.Context) (*protocol.BackupPlan, error) {
+	plan := &protocol.BackupPlan{}
+	return plan, b.loadMessage(ctx, b.getName("plan"), plan, func() bool { return plan.Start != nil })
+}
+
+// CreateSpanIndex completes a span. It returns fs.ErrExist if another process was first.
+func (b Backup) CreateSpanIndex(ctx context.Context, spanIndex int, index *protocol.SpanIndex) error {
+	return b.createMessage(ctx, b.getSpanDirectory(spanIndex)+"/index", index)
+}
+
+// ReadSpanIndex returns the files of a span of plan, or fs.ErrNotExist.
+func (b Backup) ReadSpanIndex(ctx context.Context, plan *protocol.BackupPlan, spanIndex int) (*protocol.SpanIndex, error) {
+	index := &protocol.SpanIndex{}
+	return index, b.loadMessage(ctx, b.getSpanDirectory(spanIndex)+"/index", index, func() bool {
+		return index.PlanId == plan.Id && index.Span.EqualVT(plan.Spans[spanIndex])
+	})
+}
+
+// Complete stores completion, unless the backup has one.
+func (b Backup) Complete(ctx context.Context, completion *protocol.BackupCompletion) error {
+	return ignoreExisting(b.createMessage(ctx, b.getName("completion"), completion))
+}
+
+// BackupState describes a backup without its spans.
+type BackupState struct {
+	Backup
+	// StartSequence is that of BackupPlan.Start. A restore needs the segments above it.
+	StartSequence uint64
+	StartTime     time.Time
+	Completion    *protocol.BackupCompletion // Nil while the backup is incomplete.
+	// Damage is set, and Completion is nil, if the plan is missing or a file of the two is damaged.
+	Damage error
+}
+
+// ReadBackupStates returns all backups, oldest first.
+func (f Feed) ReadBackupStates(ctx context.Context) (states []BackupState, _ error) {
+	backups, err := f.ListBackups(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, backup := range backups {
+		state, err := backup.ReadState(ctx)
+		if err != nil {
+			return nil, err
+		}
+		states = append(states, state)
+	}
+	return states, nil
+}
+
+// ReadState reads the plan and the completion.
+func (b Backup) ReadState(ctx context.Context) (BackupState, error) {
+	state := BackupState{Backup: b}
+	plan, err := b.ReadPlan(ctx)
+	if err == nil {
+		state.StartSequence, state.StartTime = plan.Start.Sequence, time.Unix(0, plan.UnixNanoseconds)
+		completion := &protocol.BackupCompletion{}
+		err = b.loadMessage(ctx, b.getName("completion"), completion, func() bool { return completion.PlanId == plan.Id && completion.End.GetPosition() != nil })
+		if err == nil {
+			state.Completion = completion
+		} else if errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
+		state.Damage, err = err, nil
+	}
+	return state, err
+}

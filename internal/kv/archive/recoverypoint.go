@@ -1,0 +1,277 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/changefeed"
+)
+
+// prefetchedSegmentCount bounds the requests of VisitChanges, and its memory to that many times fullReadBytes.
+const prefetchedSegmentCount = 32
+
+// ErrNotReached reports a Target after the end of the archive's newest epoch.
+var ErrNotReached = errors.New("the archive has not reached that time")
+
+// ErrBeforeRetention reports a Target before the oldest complete backup.
+var ErrBeforeRetention = errors.New("the time is outside the retention")
+
+// Target selects a RecoveryPoint. The zero value selects the newest.
+type Target struct {
+	// At most one of Time and Timestamp is set.
+	Time      time.Time
+	Timestamp hlc.Timestamp
+	// ExcludedBackups are not used.
+	ExcludedBackups []Backup
+}
+
+// getTimestamp ignores clock jumps.
+func (t Target) getTimestamp() hlc.Timestamp {
+	switch {
+	case t.Time.IsZero() || t.Time.Year() > 2261: // UnixNano overflows in 2262.
+		return cmp.Or(t.Timestamp, math.MaxInt64)
+	case t.Time.Year() < 1970:
+		return 0
+	}
+	return hlc.FromTime(t.Time)
+}
+
+// getFirstTimestamp returns the lowest value of getTimestamp that completion restores.
+func (t Target) getFirstTimestamp(completion *protocol.BackupCompletion) hlc.Timestamp {
+	if t.Timestamp != 0 {
+		return hlc.Timestamp(completion.End.Position.Timestamp)
+	}
+	return hlc.Timestamp(completion.UnixNanoseconds)
+}
+
+// RecoveryPoint is a cluster's state at one timestamp: the rows of a backup, each replaced by its last change in VisitChanges.
+type RecoveryPoint struct {
+	Backup
+	Plan      *protocol.BackupPlan
+	Timestamp hlc.Timestamp
+	Catalog   *protocol.Catalog
+	// NextAutoIncrements has the counters of the checkpoints around Timestamp. Without a later checkpoint, the changed rows may exceed them.
+	NextAutoIncrements map[uint32]uint64
+
+	end          *protocol.FeedPosition // Of the backup.
+	lastSequence uint64
+}
+
+func formatTime(timestamp hlc.Timestamp) string {
+	return timestamp.ToTime().UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+// FindRecoveryPoint searches the epochs of one cluster, which are in ascending order. It reads neither rows nor changes.
+func FindRecoveryPoint(ctx context.Context, feeds []Feed, target Target) (*RecoveryPoint, error) {
+	var nextTimestamp hlc.Timestamp // The first restorable one after target.
+	var damage error
+	for index, feed := range slices.Backward(feeds) {
+		backups, err := feed.ListBackups(ctx)
+		for _, backup := range slices.Backward(backups) {
+			state, err := backup.ReadState(ctx)
+			if damage = cmp.Or(damage, state.Damage); err != nil {
+				return nil, err
+			} else if state.Completion == nil || slices.Contains(target.ExcludedBackups, backup) {
+				continue
+			} else if first := target.getFirstTimestamp(state.Completion); first > target.getTimestamp() {
+				nextTimestamp = first
+				continue
+			}
+			point, err := newRecoveryPoint(ctx, state, target)
+			if errors.Is(err, ErrNotReached) && index < len(feeds)-1 {
+				return nil, describeGap(err, nextTimestamp, damage)
+			}
+			return point, err
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if damage != nil {
+		return nil, damage
+	} else if nextTimestamp == 0 {
+		return nil, fmt.Errorf("%w: the archive has no complete full backup", ErrBeforeRetention)
+	}
+	return nil, fmt.Errorf("%w: the archive starts at %s", ErrBeforeRetention, formatTime(nextTimestamp+hlc.Timestamp(time.Millisecond-1)))
+}
+
+// describeGap does not wrap ErrNotReached, because the epoch has ended.
+func describeGap(notReached error, nextTimestamp hlc.Timestamp, damage error) error {
+	if damage != nil {
+		return damage
+	}
+	next := "no full backup has been completed since"
+	if nextTimestamp != 0 {
+		next = "it continues at " + formatTime(nextTimestamp+hlc.Timestamp(time.Millisecond-1))
+	}
+	return fmt.Errorf("%s, where the change feed has a gap; %s", notReached.Error(), next)
+}
+
+func newRecoveryPoint(ctx context.Context, state BackupState, target Target) (_ *RecoveryPoint, err error) {
+	p := &RecoveryPoint{Backup: state.Backup, Timestamp: target.getTimestamp(), end: state.Completion.End.Position, NextAutoIncrements: map[uint32]uint64{}}
+	if p.Plan, err = p.ReadPlan(ctx); err != nil {
+		return nil, err
+	}
+	last, err := p.findLastPosition(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !target.Time.IsZero() {
+		if _, err := hlc.ResolveWallTime(p.Timestamp.ToTime(), hlc.Timestamp(last.ClockJumpEnd)); err != nil {
+			return nil, fmt.Errorf("%w, or a commit timestamp such as %v", err, p.Timestamp)
+		}
+	} else if target.Timestamp == 0 {
+		p.Timestamp = hlc.Timestamp(last.Timestamp)
+	}
+	if p.Timestamp > hlc.Timestamp(last.Timestamp) {
+		return nil, fmt.Errorf("%w: it ends at %s", ErrNotReached, formatTime(hlc.Timestamp(last.Timestamp)))
+	}
+	before, after, err := p.FindCheckpoints(ctx, p.Timestamp)
+	if err != nil {
+		return nil, err
+	} else if after != nil {
+		last = after.Position
+	}
+	for _, checkpoint := range []*protocol.FeedCheckpoint{state.Completion.End, before, after} {
+		for tableID, next := range checkpoint.GetNextAutoIncrements() {
+			p.NextAutoIncrements[tableID] = max(p.NextAutoIncrements[tableID], next)
+		}
+	}
+	version, err := p.findLastSegment(ctx, last)
+	if err == nil && !target.Time.IsZero() {
+		version, err = p.revertLaterChanges(ctx, version)
+	}
+	if err == nil {
+		p.Catalog, err = p.ReadCatalog(ctx, version)
+	}
+	return p, err
+}
+
+// findLastPosition returns the newest checkpoint's position if that has reached p.Timestamp, and otherwise the end of the archive.
+func (p *RecoveryPoint) findLastPosition(ctx context.Context) (*protocol.FeedPosition, error) {
+	last := p.end
+	checkpoint, _, err := p.FindCheckpoints(ctx, math.MaxUint64)
+	if checkpoint.GetPosition().GetTimestamp() > last.Timestamp {
+		last = checkpoint.Position
+	}
+	if err != nil || hlc.Timestamp(last.Timestamp) >= p.Timestamp {
+		return last, err
+	}
+	directories, err := listNumbers(ctx, p.Bucket, p.getDirectory("segments"), 10)
+	var sequences []uint64
+	for index := len(directories) - 1; index >= 0 && len(sequences) == 0 && err == nil; index-- {
+		sequences, err = listNumbers(ctx, p.Bucket, p.getSegmentDirectory(directories[index]), 10)
+	}
+	if err != nil || len(sequences) == 0 || sequences[len(sequences)-1] <= last.Sequence {
+		return last, err
+	}
+	header, err := p.ReadHeader(ctx, sequences[len(sequences)-1])
+	return header.GetEnd(), err
+}
+
+// findLastSegment sets p.lastSequence, and returns the catalog version of p.Timestamp. last is at or after p.Timestamp.
+// A missing segment can mislead the search only to a later one, and VisitChanges then fails.
+func (p *RecoveryPoint) findLastSegment(ctx context.Context, last *protocol.FeedPosition) (catalogVersion uint64, _ error) {
+	header, err := p.FindSegment(ctx, last.Sequence, func(header *protocol.SegmentHeader) bool { return hlc.Timestamp(header.End.Timestamp) > p.Timestamp })
+	if p.lastSequence = last.Sequence; header == nil {
+		return last.CatalogVersion, err
+	}
+	if p.lastSequence = header.End.Sequence; hlc.Timestamp(header.Start.Timestamp) >= p.Timestamp {
+		p.lastSequence--
+	}
+	return header.Start.CatalogVersion, nil
+}
+
+// revertLaterChanges returns the catalog version before the changes that follow the last commit, and whose wall time is after
+// p.Timestamp. Their own timestamps can be far lower, because only the stores of tables mix the wall time into the clocks.
+func (p *RecoveryPoint) revertLaterChanges(ctx context.Context, catalogVersion uint64) (uint64, error) {
+	for sequence := p.lastSequence; sequence > p.end.Sequence; sequence-- {
+		segment, err := p.ReadSegment(ctx, sequence)
+		if err != nil {
+			return 0, err
+		}
+		if hlc.Timestamp(segment.End.Timestamp) <= p.Timestamp {
+			if hlc.Timestamp(segment.ChangeUnixNanoseconds) <= p.Timestamp {
+				break
+			}
+			catalogVersion = segment.Start.CatalogVersion
+		}
+		for part, err := range segment.ListParts(ctx) {
+			if err != nil || part.Timestamp <= p.Timestamp {
+				return catalogVersion, err
+			}
+			break
+		}
+	}
+	return catalogVersion, nil
+}
+
+// CountSegments returns the number of segments that VisitChanges reads.
+func (p *RecoveryPoint) CountSegments() int {
+	return int(max(p.lastSequence, p.Plan.Start.Sequence) - p.Plan.Start.Sequence)
+}
+
+// VisitChanges passes the changes from the backup's start to p.Timestamp to visit, in their serial order, and calls onSegment after
+// each segment. filter only saves work, so visit also gets other rows. visit must not retain its argument.
+func (p *RecoveryPoint) VisitChanges(ctx context.Context, filter KeyFilter, visit func(changefeed.Change) error, onSegment func()) error {
+	position := p.Plan.Start
+	for segment, err := range p.listSegments(ctx, filter) {
+		if err != nil {
+			return err
+		}
+		if segment.Start.SegmentId != position.SegmentId {
+			return fmt.Errorf("archive file %s does not continue its predecessor: %w", p.getSegmentName(segment.End.Sequence), ErrDamaged)
+		}
+		for part, err := range segment.ListParts(ctx) {
+			if err == nil && part.Timestamp > p.Timestamp {
+				break
+			}
+			for rest := part.Changes; len(rest) > 0 && err == nil; {
+				var change changefeed.Change
+				if change, rest, err = changefeed.ReadChange(rest); err == nil {
+					err = visit(change)
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+		position = segment.End
+		onSegment()
+	}
+	return nil
+}
+
+// listSegments reads ahead, because a day can have 400,000 small segments.
+func (p *RecoveryPoint) listSegments(ctx context.Context, filter KeyFilter) iter.Seq2[Segment, error] {
+	type result struct {
+		segment Segment
+		err     error
+	}
+	return func(yield func(Segment, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var pending []chan result
+		for next := p.Plan.Start.Sequence + 1; next <= p.lastSequence || len(pending) > 0; pending = pending[1:] {
+			for ; next <= p.lastSequence && len(pending) < prefetchedSegmentCount; next++ {
+				done, sequence := make(chan result, 1), next
+				pending = append(pending, done)
+				go func() {
+					segment, err := p.ReadFilteredSegment(ctx, sequence, filter)
+					done <- result{segment, err}
+				}()
+			}
+			if first := <-pending[0]; !yield(first.segment, cmp.Or(first.err, ctx.Err())) {
+				return
+			}
+		}
+	}
+}

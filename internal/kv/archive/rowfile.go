@@ -1,0 +1,131 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/zeebo/xxh3"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+)
+
+const (
+	// MaxRowFileBytes is the size from which a file gets no further page.
+	MaxRowFileBytes = 8 << 20
+	// compressionStepBytes is compressed in about 200 µs.
+	compressionStepBytes = 64 << 10
+)
+
+// rowEncoders lets the uploads of a store compress in parallel.
+var rowEncoders = sync.Pool{New: func() any {
+	// The options are valid.
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithWindowSize(compressionStepBytes), zstd.WithEncoderCRC(false))
+	return encoder
+}}
+
+// RowFileBuilder compresses pages of rows into blocks. The zero value is empty.
+type RowFileBuilder struct {
+	pages     []*protocol.RowPage
+	body      []byte
+	tableRows [][]byte // A buffer for each block of a page.
+}
+
+// GetSize returns the compressed bytes so far.
+func (b *RowFileBuilder) GetSize() int { return len(b.body) }
+
+// AddPage adds the packed rows of span. It calls checkpoint between short steps.
+func (b *RowFileBuilder) AddPage(span *protocol.KeySpan, layout *protocol.KeyLayout, rows []byte, checkpoint func()) error {
+	page := &protocol.RowPage{Span: span}
+	for checkpoint(); len(rows) > 0; {
+		row, rest, err := protocol.ReadPackedRow(rows)
+		if err != nil {
+			return err
+		}
+		tableID, _ := rowcodec.GetIndexID(layout, row.Key)
+		index := slices.IndexFunc(page.Blocks, func(block *protocol.RowBlock) bool { return block.TableId == tableID })
+		if index < 0 {
+			index, page.Blocks = len(page.Blocks), append(page.Blocks, &protocol.RowBlock{TableId: tableID})
+			if index == len(b.tableRows) {
+				b.tableRows = append(b.tableRows, nil)
+			}
+		}
+		page.Blocks[index].RowCount++
+		b.tableRows[index], rows = append(b.tableRows[index], rows[:len(rows)-len(rest)]...), rest
+	}
+	encoder := rowEncoders.Get().(*zstd.Encoder)
+	defer rowEncoders.Put(encoder)
+	for index, block := range page.Blocks {
+		start := len(b.body)
+		for step := range slices.Chunk(b.tableRows[index], compressionStepBytes) {
+			checkpoint()
+			b.body = encoder.EncodeAll(step, b.body)
+		}
+		block.SizeBytes, block.Checksum, block.RowBytes = uint32(len(b.body)-start), xxh3.Hash(b.body[start:]), uint32(len(b.tableRows[index]))
+		b.tableRows[index] = b.tableRows[index][:0]
+	}
+	if len(page.Blocks) > 0 {
+		b.pages = append(b.pages, page)
+	}
+	return nil
+}
+
+// CreateRowFile stores the pages of builder under a new name. It returns nil if there are none.
+func (b Backup) CreateRowFile(ctx context.Context, spanIndex int, builder *RowFileBuilder) (*protocol.RowFile, error) {
+	if len(builder.pages) == 0 {
+		return nil, nil
+	}
+	file := &protocol.RowFile{Name: fmt.Sprintf("%016x.rows", rand.Uint64()), Pages: builder.pages}
+	return file, b.createObject(ctx, b.getSpanDirectory(spanIndex)+"/"+file.Name, nil, builder.body)
+}
+
+// CompressedBlock is a verified block of a RowFile.
+type CompressedBlock struct {
+	*protocol.RowBlock
+	Page    *protocol.RowPage
+	content []byte
+}
+
+// AppendRows appends the block's packed rows.
+func (b CompressedBlock) AppendRows(rows []byte) ([]byte, error) {
+	return getDecoder().DecodeAll(b.content, rows)
+}
+
+// ReadRowFile returns the blocks of file that isSelected accepts, in order. It reads nothing before the first or after the last.
+func (b Backup) ReadRowFile(
+	ctx context.Context, spanIndex int, file *protocol.RowFile, isSelected func(*protocol.RowPage, *protocol.RowBlock) bool,
+) (blocks []CompressedBlock, err error) {
+	var offsets []int64
+	offset := int64(preambleLength)
+	for _, page := range file.Pages {
+		for _, block := range page.Blocks {
+			if isSelected(page, block) {
+				blocks, offsets = append(blocks, CompressedBlock{RowBlock: block, Page: page}), append(offsets, offset)
+			}
+			offset += int64(block.SizeBytes)
+		}
+	}
+	if strings.ContainsAny(file.Name, `/\`) {
+		return nil, fmt.Errorf("the index of %s names the file %q: %w", b.getSpanDirectory(spanIndex), file.Name, ErrDamaged)
+	}
+	for index := 0; index < len(blocks) && err == nil; {
+		err = b.readObject(ctx, b.getSpanDirectory(spanIndex)+"/"+file.Name, offsets[index], func(object io.Reader) (err error) {
+			// Skipping a short gap costs less than another request.
+			for offset := offsets[index]; index < len(blocks) && offsets[index]-offset < fullBlockBytes/4 && err == nil; index++ {
+				_, _ = io.CopyN(io.Discard, object, offsets[index]-offset) // After an error, the block's read fails too.
+				block := &blocks[index]
+				block.content, err = readVerified(object, block.SizeBytes, block.Checksum)
+				offset = offsets[index] + int64(block.SizeBytes)
+			}
+			return err
+		})
+	}
+	return blocks, err
+}

@@ -1,0 +1,90 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/archive"
+)
+
+const (
+	// A file ends with the page that passes fullFileBytes or maxFileDuration.
+	maxFileDuration = 5 * time.Second
+	// An upload needs up to memoryPerFileByte times the size of its file.
+	memoryPerFileByte = 3
+	// All uploads together use 1/uploadMemoryDivisor of Config.MemoryBytes.
+	uploadMemoryDivisor = 8
+)
+
+// uploader writes the files of full backups to the archive. It keeps no state of a backup. See journal/continuous-backup.md.
+type uploader struct {
+	store         *Store
+	fullFileBytes int
+	slots         *semaphore.Weighted
+
+	mu       sync.Mutex
+	location string         // Guarded by mu.
+	bucket   archive.Bucket // That of location, with its connections. Guarded by mu.
+}
+
+func newUploader(s *Store) *uploader {
+	// One upload waits for the archive while the others use the CPUs.
+	budgetBytes := s.config.MemoryBytes / uploadMemoryDivisor / memoryPerFileByte
+	slotCount := min(int64(s.config.CPUCount)+1, max(budgetBytes/(archive.MaxRowFileBytes/2), 2))
+	return &uploader{store: s, fullFileBytes: int(min(budgetBytes/slotCount, archive.MaxRowFileBytes)), slots: semaphore.NewWeighted(slotCount)}
+}
+
+func (u *uploader) openBucket(location string) (archive.Bucket, error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.bucket == nil || u.location != location {
+		bucket, err := u.store.config.OpenBucket(location)
+		if err != nil {
+			return nil, err
+		}
+		u.location, u.bucket = location, bucket
+	}
+	return u.bucket, nil
+}
+
+// serveUpload reads pages as the leader until the file is full, or until another store leads the next key.
+func (u *uploader) serveUpload(ctx context.Context, request *protocol.UploadRequest) (*protocol.UploadResponse, error) {
+	s := u.store
+	bucket, err := u.openBucket(request.Location)
+	if err != nil {
+		return nil, err
+	}
+	backup := archive.Backup{Feed: archive.Feed{Bucket: bucket, ClusterID: s.config.Identity.ClusterId, Epoch: request.Epoch}, Number: request.BackupNumber}
+	// A store whose directory is not the shared one would otherwise fill its own disk with files that nobody can read.
+	if err := backup.CheckStarted(ctx); err != nil {
+		return nil, fmt.Errorf("store %d does not find the backup in the archive, which all stores must share: %w", s.config.Identity.StoreId, err)
+	}
+	if err := u.slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer u.slots.Release(1)
+	builder, task := &archive.RowFileBuilder{}, s.cpu.NewTask(cpushare.Background)
+	key, end := request.Span.GetStart(), request.Span.GetEnd()
+	for start := time.Now(); bytes.Compare(key, end) < 0 && builder.GetSize() < u.fullFileBytes && time.Since(start) < maxFileDuration; {
+		page := s.Read(ctx, &protocol.ReadRequest{Key: key, IsBulk: true, Export: &protocol.ExportRequest{End: end, TableIds: request.TableIds}})
+		if page.Failure != nil && bytes.Equal(key, request.Span.Start) {
+			return nil, fmt.Errorf("store %d cannot read key %x: %v", s.config.Identity.StoreId, key, page.Failure.Code)
+		} else if page.Failure != nil {
+			break
+		}
+		err := builder.AddPage(&protocol.KeySpan{Start: key, End: page.ResumeKey}, request.Layout, page.Rows, task.Checkpoint)
+		if task.Pause(); err != nil {
+			return nil, err
+		}
+		key = page.ResumeKey
+	}
+	file, err := backup.CreateRowFile(ctx, int(request.SpanIndex), builder)
+	return &protocol.UploadResponse{File: file, ResumeKey: key}, err
+}

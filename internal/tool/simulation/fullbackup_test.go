@@ -1,0 +1,157 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/control/fullbackup"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/kv/archive"
+	"github.com/hotsplit/hotsplit/internal/kv/changefeed"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+)
+
+// runBackup is the command "hotsplit backup", which is killed after timeout.
+func (f *feedRun) runBackup(timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	status, err := f.control.GetFeedStatus(ctx)
+	if err != nil {
+		return err
+	}
+	stores := kvclient.New(kvclient.Config{Pool: f.pool, Directory: controlclient.NewDirectory(f.control)})
+	defer stores.Close()
+	feed := archive.Feed{Bucket: f.bucket, ClusterID: f.pool.GetClusterID(), Epoch: status.GetRecord().GetEpoch()}
+	_, err = (&fullbackup.Runner{Controller: f.control, Stores: stores, Feed: feed, Parallelism: chooseOne(1, 4)}).Run(ctx)
+	return err
+}
+
+func (f *feedRun) tryBackup() {
+	_ = f.runBackup(chooseOne(50*time.Millisecond, 200*time.Millisecond, 5*time.Second))
+}
+
+// verifyBackups restores the end of each backup, and a timestamp soon after it.
+func (f *feedRun) verifyBackups() {
+	waitUntil("complete a backup", recoveryTimeout, func() error { return f.runBackup(recoveryTimeout) })
+	feeds, err := archive.ListFeeds(context.Background(), f.bucket)
+	requireSuccess("list the epochs", err)
+	for _, feed := range feeds {
+		states, err := feed.ReadBackupStates(context.Background())
+		requireSuccess("list the backups", err)
+		for _, state := range states {
+			if state.Completion == nil {
+				continue
+			}
+			end := hlc.Timestamp(state.Completion.End.Position.Timestamp)
+			requireSuccess("restore the end of a backup", f.verifyRestore(end))
+			if err := f.verifyRestore(end + hlc.Timestamp(rand.N(2*time.Second))); len(feeds) == 1 && !errors.Is(err, archive.ErrNotReached) {
+				requireSuccess("restore a timestamp after a backup", err)
+			}
+			f.counts["full-backups"]++
+		}
+	}
+}
+
+// verifyRestore compares the archive's rows at timestamp with what the stores have applied.
+func (f *feedRun) verifyRestore(timestamp hlc.Timestamp) error {
+	ctx, rows := context.Background(), map[string][]byte{}
+	feeds, err := archive.ListFeeds(ctx, f.bucket)
+	if err != nil {
+		return err
+	}
+	point, err := archive.FindRecoveryPoint(ctx, feeds, archive.Target{Timestamp: timestamp})
+	if err == nil {
+		err = readBackupRows(point, rows)
+	}
+	if err == nil {
+		err = point.VisitChanges(ctx, archive.KeyFilter{}, func(change changefeed.Change) error {
+			rows[string(change.Key)] = bytes.Clone(change.NewRow)
+			return nil
+		}, func() {})
+	}
+	if err != nil {
+		return err
+	}
+	known, err := catalog.NewSnapshot(point.Catalog, nil)
+	requireSuccess("compile the catalog", err)
+	for _, key := range slices.Sorted(maps.Keys(f.commits.versions)) {
+		if schema, err := changefeed.FindTable(known, []byte(key)); err != nil || schema.Table.HoldsIndexEntries {
+			continue
+		}
+		var expected []byte
+		for _, version := range slices.Sorted(maps.Keys(f.commits.versions[key])) {
+			if version <= timestamp {
+				expected = f.commits.versions[key][version].NewValue
+			}
+		}
+		if !bytes.Equal(rows[key], expected) {
+			failf("backup %d restores key %x at %v as %x, expected %x", point.Number, key, timestamp, rows[key], expected)
+		}
+		f.counts["restored-rows"]++
+	}
+	return nil
+}
+
+func readBackupRows(point *archive.RecoveryPoint, rows map[string][]byte) error {
+	for spanIndex := range point.Plan.Spans {
+		index, err := point.ReadSpanIndex(context.Background(), point.Plan, spanIndex)
+		if err != nil {
+			return err
+		}
+		for _, file := range index.Files {
+			blocks, err := point.ReadRowFile(context.Background(), spanIndex, file, func(*protocol.RowPage, *protocol.RowBlock) bool { return true })
+			if err != nil {
+				return err
+			}
+			for _, block := range blocks {
+				packed, err := block.AppendRows(nil)
+				for len(packed) > 0 && err == nil {
+					var row protocol.PackedRow
+					row, packed, err = protocol.ReadPackedRow(packed)
+					rows[string(row.Key)] = row.Value
+				}
+				requireSuccess("decode a block", err)
+			}
+		}
+	}
+	return nil
+}
+
+// The collectors alone write the backups, and delete the expired files, while they and the archive fail.
+func TestRetentionKeepsEveryTimestampRestorable(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		const retention = 5 * time.Second
+		options := newDefaultOptions()
+		options.partitionCount = 4
+		c := startCluster(options)
+		c.workloads.start(100 * time.Millisecond)
+		f := c.startFeed(2)
+		f.changeArchiveSettings(func(settings *protocol.ClusterSettings) { settings.ArchiveRetentionNanoseconds = int64(retention) })
+		first := f.waitForFeed("complete the first backup", func(status *protocol.FeedStatus) bool { return status.Backups.GetFirstUnixNanoseconds() != 0 })
+		for range 4 {
+			repeatFor(2*time.Second, map[time.Duration]func(){500 * time.Millisecond: c.reshapeRandomly, time.Second: f.injectFeedFault})
+			// The restore reads a copy without delays, so that its time stays inside the retention.
+			frozen := &feedRun{cluster: c, bucket: &memoryBucket{objects: maps.Clone(f.bucket.objects), times: maps.Clone(f.bucket.times)}}
+			oldest := max(hlc.FromTime(time.Now().Add(-retention)), hlc.Timestamp(first.Backups.FirstUnixNanoseconds))
+			for _, timestamp := range []hlc.Timestamp{oldest, oldest + hlc.Timestamp(rand.N(retention))} {
+				if err := frozen.verifyRestore(timestamp); !errors.Is(err, archive.ErrNotReached) {
+					requireSuccess("restore a timestamp of the retention", err)
+				}
+			}
+		}
+		f.waitForFeed("delete the first backup", func(status *protocol.FeedStatus) bool {
+			return status.Backups.GetFirstUnixNanoseconds() > first.Backups.FirstUnixNanoseconds
+		})
+		c.verifyAndReport()
+	})
+}
