@@ -49,3 +49,16 @@ The last row is slower because the first 64 values each call the controller, so 
 
 MySQL generates values above every explicit one. Here that would revoke the blocks for each new highest explicit value while any other
 router generates. Values are unordered across routers anyway, so only equality is excluded.
+
+## The values of duplicates
+
+The counter rose before the write, so one refused row with the column's maximum ended all inserts with 1467.
+
+| Option | Judgement |
+|---|---|
+| An `ALTER TABLE` that lowers the counter | Every router's cached horizon relies on a counter that only rises, and inserts fail until an operator acts |
+| Predict duplicates with a read outside the transaction | A wrong prediction stores a value that was not observed |
+| Observe every value between the transaction's write and its commit | Each insert of an explicit value loses the single request of the blind write |
+| **Do that only if the table has a unique key without the column, and the value would skip more values than the statement has rows** | Loads of ascending values keep the blind write, and leave no larger gap than refused generated values |
+
+An explicit value that precedes a generated one in its statement is still observed first, because the generated one must be above it. So is a value that an `UPDATE` assigns.

@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -94,8 +95,27 @@ func TestQuotientOfPlaceholdersBesideBigint(t *testing.T) {
 
 func TestRefusedExplicitValueKeepsCounter(t *testing.T) {
 	c := startFixture(t).startComparison(t, "refusedvalue", `CREATE DATABASE ~; USE ~;
-		CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, code INT, UNIQUE KEY (code)); INSERT INTO t (code) VALUES (1)`)
-	c.requireEqual(c.run("INSERT INTO t VALUES (2147483647, 1)", false))
-	c.run("INSERT INTO t (code) VALUES (2)", false)
-	knownissue.Expect(t, "refused_explicit_value_raises_counter", func() error { return c.checkRows(t, "SELECT code FROM t ORDER BY code") })
+		CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, code INT, n INT DEFAULT 0, UNIQUE KEY (code));
+		CREATE TABLE keyed (id INT AUTO_INCREMENT, code INT PRIMARY KEY, n INT DEFAULT 0, KEY (id))`)
+	for _, table := range []string{"t", "keyed"} {
+		c.requireEqual(c.run("INSERT INTO "+table+" (code) VALUES (1)", false))
+		for index, statement := range []string{
+			"INSERT INTO ? (id, code) VALUES (2147483647, 1)",
+			"INSERT IGNORE INTO ? (id, code) VALUES (2147483647, 1)",
+			"INSERT INTO ? (id, code) VALUES (2147483647, 1) ON DUPLICATE KEY UPDATE n = n + 1",
+			"INSERT INTO ? (id, code) VALUES (100, 100)",
+			"INSERT IGNORE INTO ? (id, code) VALUES (200, 200), (2147483647, 1)",
+			"INSERT INTO ? (id, code) VALUES (300, 300), (2147483647, 300) ON DUPLICATE KEY UPDATE code = 301",
+			"INSERT INTO ? (id, code) VALUES (400, 400) ON DUPLICATE KEY UPDATE n = n + 1",
+			"INSERT INTO ? (id, code) VALUES (500, 400) ON DUPLICATE KEY UPDATE id = VALUES(id)",
+			"REPLACE INTO ? (id, code) VALUES (600, 400)",
+			"BEGIN; INSERT INTO ? (id, code) VALUES (2147483647, 1); INSERT INTO ? (id, code) VALUES (700, 700); COMMIT",
+		} {
+			for part := range strings.SplitSeq(strings.ReplaceAll(statement, "?", table), "; ") {
+				c.requireEqual(c.run(part, false))
+			}
+			c.requireEqual(c.run(fmt.Sprintf("INSERT INTO %s (code) VALUES (%d)", table, 2+index), false))
+			require.NoError(t, c.checkRows(t, "SELECT * FROM "+table+" ORDER BY code"), statement)
+		}
+	}
 }

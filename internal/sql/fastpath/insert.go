@@ -112,7 +112,7 @@ func (i *insertOperation) reserveIDs(ctx context.Context, e *execution) (generat
 	}
 	switch {
 	case generatedCount == 0:
-		isObserved, err := e.engine.TryObserveAutoIncrement(ctx, e.schema.Table, minID, maxID, len(i.Rows))
+		isObserved, err := e.engine.TryObserveAutoIncrement(ctx, e.schema, i.AutoIncrementColumn, minID, maxID, len(i.Rows))
 		if err == nil && !isObserved {
 			err = ErrUnsupported
 		}

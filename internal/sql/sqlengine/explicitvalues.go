@@ -64,9 +64,35 @@ func (e *Engine) raiseAboveValues(ctx context.Context, table *protocol.Table, lo
 	return e.raiseHorizon(ctx, table, minimum, use)
 }
 
-// TryObserveAutoIncrement is ObserveAutoIncrement for count values in [low, high],
-// unless another router's block may hold one. high is below the maximum uint64.
-func (e *Engine) TryObserveAutoIncrement(ctx context.Context, table *protocol.Table, low, high uint64, count int) (isObserved bool, err error) {
+// GetNearValueLimit returns a value up to which count explicit values skip no more than count generated ones.
+// high is the highest of them.
+func (e *Engine) GetNearValueLimit(ctx context.Context, table *protocol.Table, high uint64, count int) (limit uint64, err error) {
+	setLimit := func(next uint64) {
+		limit = min(max(next, table.AutoIncrementFloor, 1)-1, math.MaxUint64-uint64(count)) + uint64(count)
+	}
+	if table.HasOrderedValues {
+		setLimit(e.getCounterState(table).ordered.GetHorizon())
+		return limit, nil
+	}
+	use := func(state *blockState) { setLimit(max(state.horizon, state.end)) }
+	// A value in another router's block must be near, because a revocation fails a transaction that has read the table.
+	if err = e.withSequence(ctx, table, use); err == nil && high > limit {
+		err = e.raiseHorizon(ctx, table, 0, use)
+	}
+	return limit, err
+}
+
+// TryObserveAutoIncrement is ObserveAutoIncrement for count values in [low, high], unless another router's
+// block may hold one, or a duplicate could raise the counter far. high is below the maximum uint64.
+func (e *Engine) TryObserveAutoIncrement(
+	ctx context.Context, schema *rowcodec.Schema, columnIndex int, low, high uint64, count int,
+) (isObserved bool, err error) {
+	table := schema.Table
+	if query.HasKeyWithoutColumn(schema, columnIndex) {
+		if limit, err := e.GetNearValueLimit(ctx, table, high, count); err != nil || high > limit {
+			return false, err
+		}
+	}
 	err = e.raiseAboveValues(ctx, table, low, high, count, func(state *blockState) {
 		if isObserved = state.isFree(low, high); isObserved {
 			state.skipTo(high + 1)
@@ -101,12 +127,7 @@ func (e *Engine) IsAboveGeneratedValues(ctx context.Context, table *protocol.Tab
 // version, the error is a stale schema and the caller starts again.
 func (e *Engine) ObserveAutoIncrement(ctx context.Context, schema *rowcodec.Schema, columnIndex int, rows ...[]rowcodec.Value) error {
 	table := schema.Table
-	getValue := func(row []rowcodec.Value) uint64 {
-		if value := row[columnIndex]; value.Kind() == rowcodec.KindUint || value.Int() > 0 {
-			return min(value.Uint(), math.MaxUint64-1) // The maximum is never generated.
-		}
-		return 0
-	}
+	getValue := func(row []rowcodec.Value) uint64 { return query.GetObservedValue(row[columnIndex]) }
 	low, high := uint64(math.MaxUint64), uint64(0)
 	for _, row := range rows {
 		low, high = min(low, getValue(row)), max(high, getValue(row))

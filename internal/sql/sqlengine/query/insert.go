@@ -213,11 +213,11 @@ func (b *rowBuilder) applyRows(kind protocol.MutationKind, onDuplicate *upsert, 
 	switch {
 	case err != nil:
 		return kvclient.Result{}, err
-	case !maySkipID && b.ReadsStoredTables():
+	case !maySkipID && (b.ReadsStoredTables() || len(b.ids.distantRows) > 0):
 		return apply(mutations)
 	case !maySkipID:
 		return b.mutateBlindly(mutations)
-	case assignments != nil && b.rowCount == 1 && b.IsAutocommit && !onDuplicate.assigns(b.autoIncrementIndex):
+	case assignments != nil && b.rowCount == 1 && b.IsAutocommit && !onDuplicate.assigns(b.autoIncrementIndex) && len(b.ids.distantRows) == 0:
 		if counts, isApplied, err := onDuplicate.applyAtStores(b, mutations); err != nil || isApplied {
 			return counts, err
 		}

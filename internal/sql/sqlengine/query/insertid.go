@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
@@ -19,6 +20,8 @@ type generatedIDs struct {
 	runs [][][]rowcodec.Value
 	// spareRows holds the predicted duplicates. Each has the value after its run, so their values ascend.
 	spareRows [][]rowcodec.Value
+	// distantRows holds the buffered rows whose explicit values are yet to be observed.
+	distantRows [][]rowcodec.Value
 	// isSpareAssigned is set if an update has stored the value of one of spareRows.
 	isSpareAssigned bool
 	// [next, end) is reserved for the pending rows.
@@ -40,9 +43,7 @@ func (b *rowBuilder) needsValue(row []rowcodec.Value) bool {
 // hasKeyWithoutID reports whether a row can be the duplicate of one with another AUTO_INCREMENT
 // value. Otherwise the id to report follows from the input rows alone.
 func (b *rowBuilder) hasKeyWithoutID() bool {
-	return b.autoIncrementIndex >= 0 && slices.ContainsFunc(listUniqueIndexes(b.schema), func(i *rowcodec.Index) bool {
-		return !slices.Contains(i.Columns, b.autoIncrementIndex)
-	})
+	return b.autoIncrementIndex >= 0 && HasKeyWithoutColumn(b.schema, b.autoIncrementIndex)
 }
 
 func (b *rowBuilder) recordLastRow(row []rowcodec.Value) {
@@ -52,7 +53,7 @@ func (b *rowBuilder) recordLastRow(row []rowcodec.Value) {
 }
 
 func (b *rowBuilder) recordInsertedRow(row []rowcodec.Value) {
-	if len(b.ids.runs)+len(b.ids.spareRows) == 0 {
+	if len(b.ids.runs)+len(b.ids.spareRows)+len(b.ids.distantRows) == 0 {
 		return
 	}
 	if b.ids.inserted == nil {
@@ -62,8 +63,8 @@ func (b *rowBuilder) recordInsertedRow(row []rowcodec.Value) {
 }
 
 // assignAutoIncrement gives a value to each buffered row that has none, above every explicit value before it.
-func (b *rowBuilder) assignAutoIncrement(duplicates rowSet) error {
-	if b.ids.runs, b.ids.spareRows, b.ids.inserted = nil, nil, nil; b.autoIncrementIndex < 0 {
+func (b *rowBuilder) assignAutoIncrement(kind protocol.MutationKind, duplicates rowSet) error {
+	if b.ids.runs, b.ids.spareRows, b.ids.distantRows, b.ids.inserted = nil, nil, nil, nil; b.autoIncrementIndex < 0 {
 		return nil
 	}
 	var explicitRows, run [][]rowcodec.Value
@@ -82,7 +83,13 @@ func (b *rowBuilder) assignAutoIncrement(duplicates rowSet) error {
 		}
 		explicitRows = append(explicitRows, row)
 	}
-	err := b.generateValues(explicitRows, run, duplicates)
+	var err error
+	if len(run) == 0 { // Generated values would have to be above the explicit ones.
+		if explicitRows, err = b.deferDistantValues(kind, explicitRows); err != nil {
+			return err
+		}
+	}
+	err = b.generateValues(explicitRows, run, duplicates)
 	b.recordLastRow(b.rows[len(b.rows)-1])
 	return err
 }

@@ -26,10 +26,20 @@ func (b *rowBuilder) numberAndApplyRows(kind protocol.MutationKind, onDuplicate 
 	}
 	previousID, keyCount := b.result.GeneratedID, len(b.GeneratedKeys)
 	attempt := func(duplicates rowSet) (kvclient.Result, error) {
-		if err := b.assignAutoIncrement(duplicates); err != nil {
+		if err := b.assignAutoIncrement(kind, duplicates); err != nil {
 			return kvclient.Result{}, err
 		}
-		return b.applyRows(kind, onDuplicate, previousID)
+		if len(b.ids.distantRows) == 0 {
+			return b.applyRows(kind, onDuplicate, previousID)
+		}
+		rollBack := b.beginAttempt(onDuplicate)
+		counts, err := b.applyRows(kind, onDuplicate, previousID)
+		if err == nil {
+			if err = b.observeDistantValues(kind); err != nil {
+				rollBack() // After a revocation, a batch is repeated in the same transaction.
+			}
+		}
+		return counts, err
 	}
 	if len(duplicates) == 0 {
 		return attempt(nil)

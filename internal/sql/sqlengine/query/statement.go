@@ -43,6 +43,7 @@ type Tables interface {
 type AutoIncrement interface {
 	AllocateAutoIncrement(ctx context.Context, table *protocol.Table, count int) (first uint64, err error)
 	ObserveAutoIncrement(ctx context.Context, schema *rowcodec.Schema, columnIndex int, rows ...[]rowcodec.Value) error
+	GetNearValueLimit(ctx context.Context, table *protocol.Table, high uint64, count int) (uint64, error)
 	IsAboveGeneratedValues(ctx context.Context, table *protocol.Table, value uint64) (bool, error)
 }
 
