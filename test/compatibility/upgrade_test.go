@@ -90,6 +90,10 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	// The rows have no timestamps, so they would appear at any time.
 	_, err = reader.Exec("SELECT COUNT(*) FROM t AS OF TIMESTAMP NOW() - INTERVAL 1 DAY")
 	require.ErrorContains(t, err, "Error 1412")
+	clustertest.WaitUntil(t, time.Minute, func() error { // The controller stamps the table after a barrier.
+		_, err := reader.Exec("SELECT 1 FROM t AS OF TIMESTAMP NOW(6) LIMIT 1")
+		return err
+	})
 	runCommand(t, c, "check")
 	verifyOldBinaryIsRefused(t, c, oldBinary)
 }
