@@ -56,6 +56,9 @@ func runScript(t *testing.T, f *fixture, name, script string, isPrepared bool) {
 		outcomes := c.run(statement, isPrepared && !strings.HasPrefix(statement, "LOAD") && statement != "BEGIN")
 		for index, outcome := range outcomes {
 			outcomes[index] = insertIDPattern.ReplaceAllString(outcome, "")
+			if strings.HasPrefix(statement, "ALTER TABLE") && strings.HasPrefix(outcome, "affected") {
+				outcomes[index] = "" // MySQL counts the rows that it copies.
+			}
 		}
 		require.Equal(t, expectsError, c.connections[0].lastError != nil, "%s: %v", line, c.connections[0].lastError)
 		if difference := c.describeDifference(outcomes); difference != "" {

@@ -37,6 +37,7 @@ const (
 	// It stores account limits and the values of SET GLOBAL.
 	// Bulk loads ingest table files (IngestStep, Table.load_id).
 	// Partitions can record changes for the feed (RecordingStep), and stores upload full backups (MethodUpload).
+	// Routers enforce foreign keys and CHECK constraints, compute generated columns and expand views.
 	V4 Version = 4
 
 	// Oldest is the lowest version beside whose nodes this binary runs.

@@ -612,8 +612,10 @@ type JobRecord struct {
 	UnbuiltIndexIds []uint32 `protobuf:"varint,36,rep,packed,name=unbuilt_index_ids,json=unbuiltIndexIds,proto3" json:"unbuilt_index_ids,omitempty"`
 	// The dropped groups that snapshots may still read after the job is done. Requires cluster version 4.
 	RetainedGroupIds []uint32 `protobuf:"varint,50,rep,packed,name=retained_group_ids,json=retainedGroupIds,proto3" json:"retained_group_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The parents of new foreign keys, whose earlier versions the job fences. Requires cluster version 4.
+	ParentTableIds []uint32 `protobuf:"varint,60,rep,packed,name=parent_table_ids,json=parentTableIds,proto3" json:"parent_table_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -835,6 +837,13 @@ func (x *JobRecord) GetRetainedGroupIds() []uint32 {
 	return nil
 }
 
+func (x *JobRecord) GetParentTableIds() []uint32 {
+	if x != nil {
+		return x.ParentTableIds
+	}
+	return nil
+}
+
 // PurgeRecord names rows or index entries to delete from a surviving group.
 type PurgeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1046,7 +1055,7 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\x0efirst_child_id\x18\x0f \x01(\x04R\ffirstChildId\x12\x1d\n" +
 	"\n" +
 	"log_voters\x18( \x03(\x04R\tlogVoters\x12<\n" +
-	"\x0elog_voter_mode\x18) \x01(\x0e2\x16.hotsplit.LogVoterModeR\flogVoterModeJ\x04\b\x10\x10\x11\"\x8a\t\n" +
+	"\x0elog_voter_mode\x18) \x01(\x0e2\x16.hotsplit.LogVoterModeR\flogVoterModeJ\x04\b\x10\x10\x11\"\xb4\t\n" +
 	"\tJobRecord\x12/\n" +
 	"\x13published_table_ids\x18\x96\x01 \x03(\rR\x11publishedTableIds\x12\x1d\n" +
 	"\n" +
@@ -1081,7 +1090,8 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\vchecks_rows\x18# \x01(\bR\n" +
 	"checksRows\x12*\n" +
 	"\x11unbuilt_index_ids\x18$ \x03(\rR\x0funbuiltIndexIds\x12,\n" +
-	"\x12retained_group_ids\x182 \x03(\rR\x10retainedGroupIds\"O\n" +
+	"\x12retained_group_ids\x182 \x03(\rR\x10retainedGroupIds\x12(\n" +
+	"\x10parent_table_ids\x18< \x03(\rR\x0eparentTableIds\"O\n" +
 	"\vPurgeRecord\x12%\n" +
 	"\x05table\x18\x01 \x01(\v2\x0f.hotsplit.TableR\x05table\x12\x19\n" +
 	"\bindex_id\x18\x02 \x01(\rR\aindexId\"\xf9\x01\n" +

@@ -205,7 +205,7 @@ func (c Code) GetSQLState() string {
 		return "22012"
 	case InvalidJSON, JSONKeyTooLong:
 		return "22032"
-	case NullNotAllowed, AmbiguousColumn, DuplicateKey:
+	case NullNotAllowed, AmbiguousColumn, DuplicateKey, RowIsReferenced, MissingParentRow, DuplicateInCascade:
 		return "23000"
 	case ReadOnlyTransaction:
 		return "25006"
@@ -227,7 +227,7 @@ func (c Code) GetSQLState() string {
 		PrecisionTooBig, ScaleAbovePrecision, TooManyPreparedStatements, JSONInKey, CannotGroupOn,
 		WrongArgumentCount, InvalidRegexp, TooManyRows, NoSuchGrant, LocalFileDisabled,
 		CollationMismatch, WrongFieldTerminators, NoMatchingAccount, IllegalGrant, NoSuchTableGrant,
-		GrantToUnknownAccount, WrongOptionPlacement, WrongLockName,
+		GrantToUnknownAccount, WrongOptionPlacement, WrongLockName, WrongForeignKeyDefinition, CannotTruncateParent,
 		UngroupedColumn, ColumnBesideAggregate, AccountLimitReached:
 		return "42000"
 	case TableExists:

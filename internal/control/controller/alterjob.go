@@ -49,13 +49,15 @@ func (u *update) beginAlter(record *protocol.JobRecord, request *protocol.AlterT
 			}
 		}
 	}
+	u.assignForeignKeyIDs(final)
+	transitional := catalog.NewTransitionalTable(current, final)
 	record.GroupId, record.TableId, record.Description = current.GroupId, current.Id, describeAlter(current, final)
 	record.PendingAlter, record.ChecksRows = request, catalog.ListRowChecks(current, final) != nil
 	if !record.ChecksRows && record.UnbuiltIndexIds == nil && !reassignsName(current, final) &&
-		listRetiredIndexes(current, final) == nil && !catalog.ChangesKeyType(current, final) {
+		listRetiredIndexes(current, final) == nil && !catalog.ChangesKeyType(current, final) && !catalog.HasPendingConstraint(transitional) {
 		u.commitAlter(record)
 	} else {
-		u.replaceTable(record, catalog.NewTransitionalTable(current, final))
+		u.replaceTable(record, transitional)
 	}
 	return nil
 }
@@ -134,7 +136,9 @@ func (j *schemaJob) runAlter() error {
 	var refusal *sqlerror.Error
 	// RenamedTables is set when nothing can refuse the change any more, and the stores no longer serve the table.
 	if j.state.getJobRecord(j.job).RenamedTables == nil {
-		for _, step := range []func() (*sqlerror.Error, error){j.checkRows, j.buildIndexes, j.retireIndexes, j.markWideningKey, j.fenceOldName} {
+		for _, step := range []func() (*sqlerror.Error, error){
+			j.checkRows, j.validateConstraints, j.buildIndexes, j.retireIndexes, j.markWideningKey, j.fenceOldName,
+		} {
 			var err error
 			if refusal, err = step(); err != nil {
 				return err
@@ -183,9 +187,7 @@ func (j *schemaJob) checkRows() (refusal *sqlerror.Error, err error) {
 	}
 	checkPartitions := func() *sqlerror.Error {
 		if table, err := j.state.findTable(record.TableId); err == nil {
-			if partition := j.state.findLostPartitionOfGroup(table.GroupId); partition != nil {
-				return sqlerror.New(sqlerror.Unknown, "Can't check the rows of table '%s' because partition %d is lost", table.Name, partition.PartitionId)
-			}
+			return newUncheckableRowsError(table, j.state.findLostPartitionOfGroup(table.GroupId))
 		}
 		return nil
 	}

@@ -36,14 +36,14 @@ func (u *update) beginChange(record *protocol.JobRecord, request *protocol.Chang
 		return errBusy
 	}
 	if !needsFence(request) {
-		if err := u.applyChange(record, request); err != nil {
+		if err := u.applyCheckedChange(record, request); err != nil {
 			return err
 		}
 		return u.checkFences(record, request)
 	}
 	// A fence cannot be undone, so a change that would be refused must not start one.
 	draft, drafted := &update{state: u.state}, &protocol.JobRecord{}
-	if err := draft.applyChange(drafted, request); err != nil {
+	if err := draft.applyCheckedChange(drafted, request); err != nil {
 		return err
 	}
 	if err := draft.checkFences(drafted, request); err != nil {

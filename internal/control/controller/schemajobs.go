@@ -68,6 +68,9 @@ func (j *schemaJob) runSteps() error {
 			return err
 		}
 	}
+	if err := j.fenceParents(); err != nil {
+		return err
+	}
 	if record.PendingAlter != nil {
 		if err := j.runAlter(); err != nil {
 			return err

@@ -58,6 +58,10 @@ func (u *update) createTable(record *protocol.JobRecord, request *protocol.Creat
 	}
 	requestedLayout := table.Layout
 	table.Layout = nil
+	for _, key := range table.ForeignKeys {
+		key.Id = 0 // A backup has the ids of another cluster.
+	}
+	u.assignForeignKeyIDs(table)
 	if err := cmp.Or(s.claimTableName(table), checkLastHashBits(requestedLayout), catalog.ValidateStoredTable(table)); err != nil {
 		return err
 	}

@@ -91,6 +91,9 @@ func (s *clusterState) commitUpdate(ctx context.Context, build func(u *update) e
 // addSingletonWrites adds the cluster record and the catalog if they changed,
 // and compiles the catalog: one that routers cannot load must not be saved.
 func (u *update) addSingletonWrites() (*catalog.Snapshot, error) {
+	if u.catalog != nil {
+		catalog.UpdateParentNames(u.state.catalog, u.catalog.Tables)
+	}
 	u.addFeedWrites()
 	if u.cluster != nil {
 		u.putRecord(newKey(clusterTag), u.cluster)

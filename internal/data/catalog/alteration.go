@@ -25,6 +25,10 @@ type RowCheck struct {
 func ListRowChecks(current, final *protocol.Table) (checks []RowCheck) {
 	for _, changed := range final.Columns {
 		column := current.FindColumnByID(changed.Id)
+		if changed.Generation != nil && !changed.Generation.EqualVT(column.GetGeneration()) {
+			checks = append(checks, RowCheck{current.PrimaryKeyColumnIds[0], false, sqlerror.New(sqlerror.NotSupported,
+				"hotsplit does not support adding or changing the generated column '%s' of a table with rows; copy them to a new table", changed.Name)})
+		}
 		if column == nil {
 			if LacksMissingValue(changed) || violatesCheck(changed) {
 				// Every row has a value in its primary key.
@@ -90,14 +94,13 @@ func NewTransitionalTable(current, final *protocol.Table) *protocol.Table {
 		for _, id := range slices.Concat(index.ColumnIds, index.Global.GetCoveringColumnIds()) {
 			changed, column := final.FindColumnByID(id), table.FindColumnByID(id)
 			if column == nil {
-				table.Columns = slices.Insert(table.Columns, table.CountVisibleColumns(), &protocol.Column{
-					Id: id, Name: changed.Name, Type: changed.Type, MissingValue: changed.MissingValue, Nullable: true, IsPending: true,
-				})
+				addPendingColumn(table, changed)
 			} else if slices.Contains(index.ColumnIds, id) && !column.HasNullMarker() {
 				column.KeepsNullMarker = changed.HasNullMarker()
 			}
 		}
 	}
+	addPendingConstraints(table, final)
 	return table
 }
 
@@ -114,6 +117,8 @@ func ChangesKeyType(current, final *protocol.Table) bool {
 func RevertTransition(table *protocol.Table) *protocol.Table {
 	table = table.CloneVT()
 	table.IsWideningKey = false
+	table.ForeignKeys = slices.DeleteFunc(table.ForeignKeys, (*protocol.ForeignKey).GetIsPending)
+	table.Checks = slices.DeleteFunc(table.Checks, (*protocol.ColumnCheck).GetIsPending)
 	table.Columns = slices.DeleteFunc(table.Columns, (*protocol.Column).GetIsPending)
 	for _, column := range table.Columns {
 		column.RejectsNewNulls, column.RejectsNewValues = false, false
@@ -134,7 +139,7 @@ func ValidateAlteration(current, final *protocol.Table) error {
 	// ValidateRedefinition compares the columns and indexes that both definitions have.
 	before, after := RestrictWrites(current, ListRowChecks(current, final)), final.CloneVT()
 	after.Database, after.Name, after.NextColumnId = current.Database, current.Name, current.NextColumnId
-	after.AutoIdCache = current.AutoIdCache
+	after.AutoIdCache, after.ForeignKeys, after.Checks = current.AutoIdCache, current.ForeignKeys, current.Checks
 	after.Columns = slices.DeleteFunc(after.Columns, func(column *protocol.Column) bool {
 		return column.Id >= current.NextColumnId && column.Id < final.NextColumnId && !column.AutoIncrement
 	})

@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -30,12 +31,12 @@ func parseCheckNumber(name, tableName string) int {
 	return 0
 }
 
-// ListChecks returns the CHECK constraints of all columns of table.
+// ListChecks returns the CHECK constraints of table and of its columns, except the pending ones.
 func ListChecks(table *protocol.Table) (checks []*protocol.ColumnCheck) {
 	for _, column := range table.Columns {
 		checks = append(checks, column.Checks...)
 	}
-	return checks
+	return slices.DeleteFunc(append(checks, table.Checks...), (*protocol.ColumnCheck).GetIsPending)
 }
 
 // GetHighestCheckNumber returns the highest number among the generated names of table, or 0.
@@ -87,10 +88,11 @@ func GenerateCheckNames(table *protocol.Table, unnamedChecks []*protocol.ColumnC
 	}
 }
 
-// RenameTable changes the name of table and, as in MySQL, the generated names of its CHECK constraints.
+// RenameTable changes the name of table and, as in MySQL, the generated names of its constraints.
 func RenameTable(table *protocol.Table, database, name string) {
 	previousName := table.Name
 	table.Database, table.Name = database, name
+	renameForeignKeys(table, previousName)
 	namer := newCheckNamer(table)
 	for _, check := range ListChecks(table) {
 		if number := parseCheckNumber(check.Name, previousName); number > 0 {

@@ -26,10 +26,13 @@ type Snapshot struct {
 	tablesByID       map[uint32]*rowcodec.Schema
 	tablesByGroup    map[uint32][]*rowcodec.Schema
 	tablesByDatabase map[string][]*rowcodec.Schema
+	// isLinked has the ids of the tables that foreign keys connect. Their schemas refer to each other.
+	isLinked map[uint32]bool
 }
 
 // NewSnapshot indexes catalog. It reuses the compiled schemas of previous,
-// which may be nil, so an unchanged table keeps its *rowcodec.Schema.
+// which may be nil, so an unchanged table keeps its *rowcodec.Schema. The tables
+// with foreign keys, and their parents, keep theirs only together.
 func NewSnapshot(catalog *protocol.Catalog, previous *Snapshot) (*Snapshot, error) {
 	snapshot := &Snapshot{
 		Catalog:          catalog,
@@ -48,8 +51,14 @@ func NewSnapshot(catalog *protocol.Catalog, previous *Snapshot) (*Snapshot, erro
 		snapshot.groupsByName[strings.ToLower(group.Name)] = group
 		snapshot.groupsByID[group.Id] = group
 	}
+	snapshot.isLinked = findLinkedTables(catalog.GetTables())
+	keepsLinks := snapshot.hasSameLinks(previous)
 	for _, table := range catalog.GetTables() {
-		schema, err := compileTable(table, previous)
+		reused := previous
+		if previous != nil && !keepsLinks && (snapshot.isLinked[table.Id] || previous.isLinked[table.Id]) {
+			reused = nil
+		}
+		schema, err := compileTable(table, reused)
 		if err != nil {
 			return nil, fmt.Errorf("compile table %s.%s: %w", table.Database, table.Name, err)
 		}
@@ -61,6 +70,11 @@ func NewSnapshot(catalog *protocol.Catalog, previous *Snapshot) (*Snapshot, erro
 			snapshot.tablesByGroup[index.Global.Entries.Table.GroupId] = []*rowcodec.Schema{index.Global.Entries}
 		}
 		snapshot.tablesByDatabase[name.database] = append(snapshot.tablesByDatabase[name.database], schema)
+	}
+	if !keepsLinks {
+		if err := snapshot.linkForeignKeys(); err != nil {
+			return nil, err
+		}
 	}
 	return snapshot, nil
 }

@@ -24,6 +24,8 @@ type Mutation struct {
 	Row         []byte // From Schema.AppendRow; nil for update and delete.
 	Filter      []byte // From expression.CompileFilter; only for update and delete.
 	Assignments []byte // From expression.CompileAssignments; only for update and upsert.
+	// ChangesKey marks a delete after which the next mutation inserts the same row with another primary key.
+	ChangesKey bool
 }
 
 // Result holds MySQL's affected-row counts.
@@ -168,6 +170,18 @@ func (e *Evaluator) assignRow(storage Storage, m *Mutation, key, current []byte)
 	}
 	e.row = updated
 	return true, e.WriteRow(storage, m.Schema, key, current, bytes.Clone(updated))
+}
+
+// FindDuplicate returns the key of a row that an insert of m.Row would collide with, or nil.
+func (e *Evaluator) FindDuplicate(storage Storage, m *Mutation) ([]byte, error) {
+	if current, err := storage.Get(m.Schema, m.Key); err != nil || current != nil {
+		return m.Key, err
+	}
+	key, row, err := e.findUniqueDuplicate(storage, m)
+	if err == nil && key != nil && row == nil {
+		err = ErrStaleEntry
+	}
+	return key, err
 }
 
 // findUniqueDuplicate returns the first row, other than the one at m.Key, that

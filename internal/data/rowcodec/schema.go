@@ -25,6 +25,9 @@ type Column struct {
 	missingValue  Value
 }
 
+// GetMissingValue returns the value of the column in the rows that were written before it was added.
+func (c *Column) GetMissingValue() Value { return c.missingValue }
+
 // Index is the primary key or a secondary index.
 type Index struct {
 	// ID is the table id for the primary key.
@@ -58,6 +61,10 @@ type Schema struct {
 	// GlobalIndexes holds the others, and AllIndexes both kinds in declared order.
 	GlobalIndexes, AllIndexes []*Index
 	PartitionColumns          []int
+	// ForeignKeys holds the table's own, and References those whose parent it is. ForeignKeyColumns has
+	// its columns in both. Only the schemas of a catalog.Snapshot have them.
+	ForeignKeys, References []*ForeignKey
+	ForeignKeyColumns       ColumnSet
 
 	// Indexes into Columns by ascending column id: the order in an encoded row.
 	storageOrder []int

@@ -102,6 +102,13 @@ func (b *Builder) refreshRows(ctx context.Context, schema *rowcodec.Schema, rows
 	return refreshed, nil
 }
 
+// VisitRows is a paced visitBatches over all rows of schema. It reads no snapshot.
+func (b *Builder) VisitRows(ctx context.Context, schema *rowcodec.Schema, visit func(context.Context, []scan.Row) error) error {
+	return b.visitBatches(ctx, schema, nil, nil, func(ctx context.Context, rows []scan.Row) error {
+		return b.runner.Pacer.RunStep(ctx, func() error { return visit(ctx, rows) })
+	})
+}
+
 // visitBatches calls visit, concurrently and again after a retryable error, for batches that cover the table.
 func (b *Builder) visitBatches(
 	ctx context.Context, schema *rowcodec.Schema, resumeKey []byte, progress backfill.Progress,

@@ -58,6 +58,8 @@ type commitBuffers struct {
 	evaluator   mutation.Evaluator
 	expressions expression.Evaluator
 	locks       *lockSet // Nil until the first lock request.
+	// assumedInserts is set by assumeParents.
+	assumedInserts []kvclient.Mutation
 	// mutations is zero beyond its length, and pointers refers to its elements.
 	mutations []protocol.Mutation
 	pointers  []*protocol.Mutation
@@ -81,7 +83,7 @@ func (c *Client) releaseCommitBuffers(b *commitBuffers) {
 	}
 	b.writes.Truncate(0)
 	clear(b.mutations)
-	b.locks = nil
+	b.locks, b.assumedInserts = nil, nil
 	b.work, b.schemas, b.size = workload{}, slices.Delete(b.schemas, 0, len(b.schemas)), transactionSize{}
 	b.mutations, b.request, b.response = b.mutations[:0], protocol.WriteRequest{}, protocol.WriteResponse{}
 	c.commitBuffers.Put(b)

@@ -12,12 +12,13 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 // Executor is what a Client (autocommit) and a Transaction have in common.
@@ -86,9 +87,9 @@ func (c *Client) getRow(op kvclient.Operation, schema *rowcodec.Schema, key []by
 }
 
 // Mutate implements Executor. The stores evaluate the mutations, so they never
-// conflict with a concurrent write, unless an index needs the old rows. Mutate retains nothing.
+// conflict with a concurrent write, unless an index or a foreign key needs the old rows. Mutate retains nothing.
 func (c *Client) Mutate(ctx context.Context, mutations ...kvclient.Mutation) (kvclient.Result, error) {
-	buffers, err := c.planMutations(mutations)
+	buffers, err := c.planMutations(ctx, mutations)
 	if buffers == nil {
 		if errors.Is(err, errNeedsOldRows) {
 			return c.mutateInTransaction(ctx, mutations)
@@ -99,11 +100,12 @@ func (c *Client) Mutate(ctx context.Context, mutations ...kvclient.Mutation) (kv
 }
 
 // planMutations returns the input of commit, or nil if there are no mutations.
-func (c *Client) planMutations(mutations []kvclient.Mutation) (*commitBuffers, error) {
+func (c *Client) planMutations(ctx context.Context, mutations []kvclient.Mutation) (*commitBuffers, error) {
 	if len(mutations) == 0 {
 		return nil, nil
 	}
-	if slices.ContainsFunc(mutations, mayCollideInUnfinishedIndex) {
+	requested, checksParents := mutations, needsForeignKeys(ctx, mutations)
+	if slices.ContainsFunc(mutations, mayCollideInUnfinishedIndex) || checksParents && !canAssumeParents(mutations) {
 		return nil, errNeedsOldRows
 	}
 	if hasGlobalIndex(mutations) {
@@ -119,6 +121,9 @@ func (c *Client) planMutations(mutations []kvclient.Mutation) (*commitBuffers, e
 		buffers.size.addKey(len(m.Key) + len(m.Row) + len(m.Filter) + len(m.Assignments))
 		buffers.schemas = buffers.schemas.Add(m.Schema)
 		buffers.work.addMutation(m)
+	}
+	if checksParents {
+		c.assumeParents(buffers, requested)
 	}
 	if err := buffers.size.check(); err != nil {
 		return nil, err

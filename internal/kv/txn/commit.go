@@ -75,6 +75,9 @@ func (c *Client) commit(op kvclient.Operation, buffers *commitBuffers) (kvclient
 		if err != nil {
 			buffers.locks.releaseAll()
 			attempt.endReservations()
+			if buffers.assumedInserts != nil && errors.Is(err, kvclient.ErrConflict) {
+				return c.mutateInTransaction(op.Ctx, buffers.assumedInserts)
+			}
 			return kvclient.Result{}, err
 		}
 	}

@@ -79,7 +79,7 @@ func TestThrottleRefusesOnlyWideCommits(t *testing.T) {
 	client.wideCommits.interval = time.Hour
 	must(client.Mutate(t.Context(), mutations[:2]...))
 
-	buffers := must(client.planMutations(mutations))
+	buffers := must(client.planMutations(t.Context(), mutations))
 	_, err := client.commit(kvclient.Operation{Ctx: t.Context(), Deadline: time.Now().Add(10 * time.Millisecond)}, buffers)
 	expectCode(t, err, sqlerror.Retryable)
 	require.ErrorContains(t, err, "too busy")

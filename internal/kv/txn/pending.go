@@ -53,7 +53,7 @@ func (p *PendingCall) FinishGet(ctx context.Context) ([]byte, error) {
 
 // StartMutate starts Client.Mutate. The caller may reuse the slice, but not the bytes, of mutations.
 func (p *PendingCall) StartMutate(mutations []kvclient.Mutation) bool {
-	buffers, err := p.client.planMutations(mutations)
+	buffers, err := p.client.planMutations(context.Background(), mutations) // FinishMutate repeats a write that fails a foreign key.
 	if buffers == nil || err != nil {
 		return false
 	}

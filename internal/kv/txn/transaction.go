@@ -66,6 +66,8 @@ type Transaction struct {
 	// The context of the Mutate call in progress, for transactionStorage.
 	ctx           context.Context
 	isBlindInsert bool
+	// lastChange is the latest written row of a table with ForeignKeyColumns.
+	lastChange rowChange
 }
 
 type rowRead struct {
@@ -168,7 +170,7 @@ func (t *Transaction) findLocal(
 		return nil, false
 	}
 	if read.isCached && columns&^scan.GetCheckedColumns(read.check) != 0 {
-		t.setCheckedColumns(read.check, schema, read.value, columns|scan.GetCheckedColumns(read.check))
+		t.client.setCheckedColumns(read.check, schema, read.value, columns|scan.GetCheckedColumns(read.check))
 	}
 	if read.isCached {
 		t.statement.addKeyRead(read.check, read.value)
@@ -265,8 +267,8 @@ func newRowCheck(schema *rowcodec.Schema, key []byte) *protocol.RowCheck {
 }
 
 // setCheckedColumns makes check expect the values that columns have in row.
-func (t *Transaction) setCheckedColumns(check *protocol.RowCheck, schema *rowcodec.Schema, row []byte, columns rowcodec.ColumnSet) {
-	check.Digest, check.UnusedColumns = &protocol.Digest{HashKey: t.client.HashKey}, uint64(^columns)
+func (c *Client) setCheckedColumns(check *protocol.RowCheck, schema *rowcodec.Schema, row []byte, columns rowcodec.ColumnSet) {
+	check.Digest, check.UnusedColumns = &protocol.Digest{HashKey: c.HashKey}, uint64(^columns)
 	check.Digest.AddRow(check.Key, schema.ProjectRow(row, columns))
 }
 
@@ -281,7 +283,7 @@ func (t *Transaction) recordRead(schema *rowcodec.Schema, row scan.Row, columns 
 		if !scan.MatchesRowCheck(earlier.check, schema, row.Value) {
 			return kvclient.ErrConflict
 		}
-		t.setCheckedColumns(earlier.check, schema, row.Value, scan.GetCheckedColumns(earlier.check)|columns)
+		t.client.setCheckedColumns(earlier.check, schema, row.Value, scan.GetCheckedColumns(earlier.check)|columns)
 		if earlier.isLocked = earlier.isLocked || isLocked; earlier.isCached {
 			earlier.value = row.Value
 		}
@@ -294,7 +296,7 @@ func (t *Transaction) recordRead(schema *rowcodec.Schema, row scan.Row, columns 
 		return nil
 	}
 	read := rowRead{check: newRowCheck(schema, row.Key), isLocked: isLocked}
-	t.setCheckedColumns(read.check, schema, row.Value, columns)
+	t.client.setCheckedColumns(read.check, schema, row.Value, columns)
 	t.statement.addKeyRead(read.check, row.Value)
 	if t.cachedBytes += len(row.Value); t.cachedBytes <= maxCachedBytes {
 		read.value, read.isCached = row.Value, true

@@ -27,9 +27,9 @@ type replay struct {
 	readColumns rowcodec.ColumnSet // Those that the transaction has read, none of them assigned.
 }
 
-// changesIndexEntries reports whether later statements or a global index could depend on the values of assigned.
+// changesIndexEntries reports whether later statements, a foreign key or a global index could depend on the values of assigned.
 func changesIndexEntries(schema *rowcodec.Schema, assigned rowcodec.ColumnSet) bool {
-	return changesGlobalIndex(schema, assigned) || slices.ContainsFunc(schema.Indexes, func(index *rowcodec.Index) bool {
+	return schema.ForeignKeyColumns&assigned != 0 || changesGlobalIndex(schema, assigned) || slices.ContainsFunc(schema.Indexes, func(index *rowcodec.Index) bool {
 		return index.Unique && hasAnyColumn(index, assigned)
 	})
 }
@@ -78,7 +78,7 @@ func (t *Transaction) observeWrite(write *mutation.Write[writeAnnotation]) []byt
 func (t *Transaction) observeColumns(write *mutation.Write[writeAnnotation], columns rowcodec.ColumnSet) []byte {
 	if replayed := write.Annotation.replay; replayed != nil && replayed.assigned&columns == 0 {
 		check := newRowCheck(write.Annotation.schema, write.Key)
-		t.setCheckedColumns(check, write.Annotation.schema, write.Value, columns)
+		t.client.setCheckedColumns(check, write.Annotation.schema, write.Value, columns)
 		t.size.addKey(len(write.Key))
 		t.rowChecks, replayed.readColumns = append(t.rowChecks, check), replayed.readColumns|columns
 		return write.Value
@@ -160,7 +160,7 @@ func (t *Transaction) upgradeIncrement(
 	if delete(t.undoneIncrements, string(key)); index >= 0 {
 		t.writes.Writes[index].Value = updated
 	}
-	t.setCheckedColumns(replayed.check, schema, current, rowcodec.AllColumns)
+	t.client.setCheckedColumns(replayed.check, schema, current, rowcodec.AllColumns)
 	t.reads[string(key)] = rowRead{check: replayed.check, value: current, isCached: true, isLocked: true}
 	if reads, ok := ctx.Value(scan.ReadSetKey{}).(*scan.ReadSet); ok {
 		reads.HasUpgradedLock = true

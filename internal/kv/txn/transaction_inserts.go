@@ -81,6 +81,9 @@ func (p *PendingCall) StartInsert(transaction *Transaction, m *kvclient.Mutation
 		t.locks.findLock(m.Key).isHeld || t.locks.countLocks() >= MaxLockCount {
 		return false
 	}
+	if t.listParentReads([]kvclient.Mutation{*m}) != nil { // Mutate reads them while it locks.
+		return false
+	}
 	if entry := p.call.FindLeader(m.Key); entry == nil || t.locks == nil && !t.client.AdmitsTransaction(entry) {
 		return false
 	}

@@ -65,7 +65,7 @@ func (t *Transaction) retainChecks(ctx context.Context, set *scan.ReadSet) error
 	for _, write := range t.writes.Writes {
 		if write.Annotation.isKnownAbsent {
 			check := newRowCheck(write.Annotation.schema, write.Key)
-			t.setCheckedColumns(check, write.Annotation.schema, nil, rowcodec.AllColumns)
+			t.client.setCheckedColumns(check, write.Annotation.schema, nil, rowcodec.AllColumns)
 			if err := t.retainRowCheck(ctx, set, check); err != nil {
 				return err
 			}

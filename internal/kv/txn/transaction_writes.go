@@ -43,31 +43,31 @@ func (t *Transaction) Mutate(ctx context.Context, mutations ...kvclient.Mutation
 			return kvclient.Result{}, err
 		}
 	}
-	if t.options.LocksRows && len(mutations) > 0 && !isIncrement {
-		if err := t.lockMutations(ctx, mutations); err != nil {
-			return kvclient.Result{}, err
+	lockRows := func() (err error) {
+		if t.options.LocksRows && len(mutations) > 0 && !isIncrement {
+			err = t.lockMutations(ctx, mutations)
+		}
+		if len(mutations) > 1 && err == nil {
+			err = t.prefetchRows(ctx, mutations)
+		}
+		return err
+	}
+	if t.ctx = ctx; needsForeignKeys(ctx, mutations) {
+		enforcer := foreignKeyEnforcer{Transaction: t}
+		if err = enforcer.prefetchParents(ctx, mutations, lockRows); err == nil {
+			total, err = enforcer.applyMutations(mutations, nil)
+		}
+	} else {
+		err = lockRows()
+		for index := 0; index < len(mutations) && err == nil; index++ {
+			var result kvclient.Result
+			result, err = t.applyMutation(&mutations[index])
+			total.Add(result)
 		}
 	}
-	if len(mutations) > 1 {
-		if err := t.prefetchRows(ctx, mutations); err != nil {
-			return kvclient.Result{}, err
-		}
-	}
-	t.ctx = ctx
-	for index := range mutations {
-		m := &mutations[index]
-		t.isBlindInsert, t.schemas = canInsertUnchecked(m), t.schemas.Add(m.Schema)
-		result, err := t.evaluator.Apply((*transactionStorage)(t), m)
-		if err == nil {
-			err = t.size.check()
-		} else if errors.Is(err, mutation.ErrStaleEntry) {
-			err = kvclient.ErrConflict
-		}
-		if err != nil {
-			t.RollbackTo(savepoint)
-			return kvclient.Result{}, err
-		}
-		total.Add(result)
+	if err != nil {
+		t.RollbackTo(savepoint)
+		return kvclient.Result{}, err
 	}
 	if len(mutations) == 1 && (isIncrement || len(t.reads) == readCount+1) && total.AffectedRows == 1 {
 		t.markForReplay(&mutations[0], readColumns)
@@ -79,6 +79,18 @@ func (t *Transaction) Mutate(ctx context.Context, mutations ...kvclient.Mutation
 		}
 	}
 	return total, nil
+}
+
+// applyMutation buffers the writes of m, whatever foreign keys they violate. After an error the caller must undo them.
+func (t *Transaction) applyMutation(m *kvclient.Mutation) (kvclient.Result, error) {
+	t.isBlindInsert, t.schemas = canInsertUnchecked(m), t.schemas.Add(m.Schema)
+	result, err := t.evaluator.Apply((*transactionStorage)(t), m)
+	if err == nil {
+		err = t.size.check()
+	} else if errors.Is(err, mutation.ErrStaleEntry) {
+		err = kvclient.ErrConflict
+	}
+	return result, err
 }
 
 // prefetchRows reads in parallel the rows and unique index entries that mutations will need.
@@ -125,8 +137,13 @@ func (s *transactionStorage) Get(schema *rowcodec.Schema, key []byte) ([]byte, e
 	return t.getColumns(t.ctx, schema, key, rowcodec.AllColumns)
 }
 
-func (s *transactionStorage) Set(schema *rowcodec.Schema, key, _, value []byte) error {
+func (s *transactionStorage) Set(schema *rowcodec.Schema, key, oldValue, value []byte) error {
 	s.size.addKey(len(key) + len(value))
+	if schema.ForeignKeyColumns != 0 {
+		if id, _ := rowcodec.GetIndexID(schema.Table.Layout, key); id == schema.Table.Id {
+			s.lastChange = rowChange{oldRow: oldValue, newRow: value}
+		}
+	}
 	isUnchecked := s.isBlindInsert
 	if schema.Table.HoldsIndexEntries {
 		isUnchecked, s.schemas = false, s.schemas.Add(schema)

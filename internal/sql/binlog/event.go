@@ -49,7 +49,7 @@ var postHeaderLengths = []byte{
 
 // queryVariables sets the session of a statement on a replica.
 const queryVariables = "" +
-	"\x00\x00\x00\x00\x00" + // No option flags.
+	"\x00\x00\x00\x00\x04" + // foreign_key_checks = 0.
 	"\x01\x00\x00\x08\x00\x00\x00\x00\x00" + // sql_mode NO_AUTO_VALUE_ON_ZERO, so a column that gains AUTO_INCREMENT keeps its zeros.
 	"\x06\x03std" + // The catalog.
 	"\x04\x2d\x00\x2d\x00\x2d\x00" + // utf8mb4_general_ci for the client, the connection and the server.

@@ -79,6 +79,8 @@ func (w *transactionWriter) writePart(part changefeed.Commit) (err error) {
 }
 
 func (w *transactionWriter) writeRows(schema *rowcodec.Schema, changes []changefeed.Change) error {
+	// The feed has the rows that referential actions change, and a transaction's rows in key order.
+	const noForeignKeyChecksFlag = 2
 	const statementEndFlag, flagsOffset = 1, headerLength + 6
 	table, err := w.getTableFormat(schema)
 	if err != nil {
@@ -87,7 +89,7 @@ func (w *transactionWriter) writeRows(schema *rowcodec.Schema, changes []changef
 	kind := rowsEventTypes[changes[0].GetKind()]
 	err = w.endEvent(tableMapEvent, 0, append(w.beginEvent(), table.tableMap...))
 	for err == nil && len(changes) > 0 {
-		event := append(appendLittleEndian(w.beginEvent(), table.id, 6), 0, 0, 2, 0) // No flags and no extra data.
+		event := append(appendLittleEndian(w.beginEvent(), table.id, 6), noForeignKeyChecksFlag, 0, 2, 0) // No extra data.
 		if event = append(appendLength(event, len(table.columns)), table.allColumns...); kind == updateRowsEvent {
 			event = append(event, table.allColumns...)
 		}
@@ -104,7 +106,7 @@ func (w *transactionWriter) writeRows(schema *rowcodec.Schema, changes []changef
 			}
 		}
 		if len(changes) == 0 {
-			event[flagsOffset] = statementEndFlag
+			event[flagsOffset] |= statementEndFlag
 		}
 		err = w.endEvent(kind, 0, event)
 	}

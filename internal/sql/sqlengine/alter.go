@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -50,12 +51,12 @@ func isDefinitionConflict(err error) bool {
 func (x *execution) planAlter(current *protocol.Table, node *syntax.AlterTable) (*protocol.AlterTable, error) {
 	final, err := ddl.AlterTable(current, node.Clauses, x.evaluateForColumn)
 	if err == nil {
-		err = x.checkAutoIDCache(final)
+		err = cmp.Or(x.checkAutoIDCache(final), x.checkConstraints(final))
 	}
 	if err != nil {
 		return nil, err
 	}
-	request := &protocol.AlterTable{Table: final}
+	request := &protocol.AlterTable{Table: final, SkipsForeignKeyValidation: x.settings.skipsForeignKeys}
 	for _, options := range ddl.ListClauses[*syntax.ObjectOptions](node.Clauses) {
 		if options.AutoIncrement != nil && getMaxAutoIncrement(final) != 0 {
 			request.MinAutoIncrement = *options.AutoIncrement

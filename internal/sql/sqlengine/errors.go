@@ -10,6 +10,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 )
@@ -97,7 +98,7 @@ func mayBeStale(err error) bool {
 	if errors.As(err, new(query.PartialWriteError)) {
 		return false
 	}
-	return isDefinitionError(err) || errors.Is(err, kvclient.ErrStaleSchema) ||
+	return isDefinitionError(err) || errors.Is(err, kvclient.ErrStaleSchema) || errors.Is(err, txn.ErrMissingParentTable) ||
 		sqlerror.HasCode(err, sqlerror.TableAccessDenied) || sqlerror.HasCode(err, sqlerror.DatabaseAccessDenied)
 }
 

@@ -15,8 +15,12 @@ func (s *Session) getTransactionOptions() txn.TransactionOptions {
 	}
 }
 
-// LimitLockWaits applies @@innodb_lock_wait_timeout to the statements that run under the result, and lets them pass the session's table lock.
+// LimitLockWaits applies @@innodb_lock_wait_timeout and @@foreign_key_checks to the statements that run under the result,
+// and lets them pass the session's table lock.
 func (s *Session) LimitLockWaits(ctx context.Context) context.Context {
+	if s.settings.skipsForeignKeys {
+		ctx = txn.WithoutForeignKeyChecks(ctx)
+	}
 	if s.lockedTables != nil {
 		ctx = txn.WithTableLockHolder(ctx, s.lockedTables)
 	}

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -62,6 +63,7 @@ func (x *execution) runSchemaChange(change func() error) error {
 // changeSchema sends one operation. If isConditional, a refusal with
 // toleratedCode is only a note, as for IF EXISTS.
 func (x *execution) changeSchema(request *protocol.ChangeSchemaRequest, isConditional bool, toleratedCode sqlerror.Code) error {
+	request.SkipsForeignKeyChecks = x.settings.skipsForeignKeys
 	err := x.engine.watcher.ChangeSchema(x.ctx, request)
 	x.snapshot = x.engine.watcher.Get()
 	return x.tolerateError(err, isConditional && sqlerror.HasCode(err, toleratedCode))
@@ -207,7 +209,7 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 		if err != nil {
 			return nil, err
 		}
-		return request, x.checkAutoIDCache(request.Table)
+		return request, cmp.Or(x.checkAutoIDCache(request.Table), x.checkConstraints(request.Table))
 	}
 	if node.GroupName != "" || len(node.PartitionColumns) > 0 || node.LastHashBits != 0 {
 		return nil, syntax.NewUnsupportedError("partition clauses in CREATE TABLE ... LIKE")

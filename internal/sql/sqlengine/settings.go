@@ -50,6 +50,7 @@ type settings struct {
 	idleTimeout        time.Duration // Zero until the session sets wait_timeout.
 	slowQueryTime      time.Duration
 	allowsPlanCache    bool
+	skipsForeignKeys   bool
 }
 
 // GetIdleTimeout returns the wait_timeout that the session has set, or zero.
@@ -105,6 +106,8 @@ func (s *settings) setVariable(name string, value rowcodec.Value) (_ rowcodec.Va
 		s.isolation = strings.ToUpper(value.Text())
 	case "hotsplit_check_inserts":
 		s.defersInsertChecks = !value.IsTrue()
+	case "foreign_key_checks":
+		s.skipsForeignKeys = !value.IsTrue()
 	case "hotsplit_pipeline_locks":
 		s.pipelinesLocks = value.IsTrue()
 	case "innodb_lock_wait_timeout":

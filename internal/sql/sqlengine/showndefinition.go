@@ -140,8 +140,10 @@ func listConstraints(schema *rowcodec.Schema) (constraints []string) {
 		if !column.Nullable {
 			constraints = append(constraints, "NOT NULL "+column.Name)
 		}
-		for _, check := range column.Definition.Checks {
-			constraints = append(constraints, "CHECK "+ddl.FormatCheckCondition(column.Definition, check))
+	}
+	for _, check := range ddl.ListChecks(schema.Table) {
+		if !check.IsNotEnforced {
+			constraints = append(constraints, "CHECK "+check.Condition)
 		}
 	}
 	return constraints

@@ -1,6 +1,7 @@
 // Package check verifies a running cluster: the partitions cover each table
 // group exactly once, the replicas of each partition have equal checksums, no
-// store holds keys that it does not own or a damaged table file, and each global index equals its table.
+// store holds keys that it does not own or a damaged table file, each global index equals its table,
+// and each row has the parents that its foreign keys name.
 //
 // It runs beside live traffic, splits, moves and drops. A discrepancy that one of those
 // could explain is reported only if it outlasts Config.SettleTimeout.
@@ -23,6 +24,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 )
 
 const (
@@ -54,6 +57,7 @@ type Report struct {
 	ReplicaCount     int      `json:"replicas"`
 	StoreCount       int      `json:"stores"`
 	GlobalIndexCount int      `json:"global_indexes"`
+	ForeignKeyCount  int      `json:"foreign_keys"`
 	KeyCount         uint64   `json:"keys"`
 	Problems         []string `json:"problems"`
 }
@@ -120,7 +124,11 @@ func CheckCluster(ctx context.Context, config Config) (*Report, error) {
 			})
 		}
 	}
-	err = errors.Join(tasks.Wait(), c.checkGlobalIndexes(ctx, catalog))
+	err = tasks.Wait()
+	rows := txn.NewClient(kvclient.Config{Pool: c.Pool, Directory: c.Controller})
+	defer rows.Close()
+	c.checkGlobalIndexes(ctx, rows, catalog)
+	c.checkForeignKeys(ctx, rows, catalog)
 	if ctx.Err() != nil {
 		err = fmt.Errorf("the check is incomplete: %w", context.Cause(ctx))
 	}

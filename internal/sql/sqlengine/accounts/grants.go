@@ -143,7 +143,7 @@ func (g *Grants) CanSee(database, table string) bool {
 
 // GetColumnPrivileges returns the privileges on a table that apply to its columns. Without any, they are hidden.
 func (g *Grants) GetColumnPrivileges(database, table string) Privilege {
-	return g.getEffective(newObject(database, table)) & (PrivilegeSelect | PrivilegeInsert | PrivilegeUpdate | privilegeReferences)
+	return g.getEffective(newObject(database, table)) & (PrivilegeSelect | PrivilegeInsert | PrivilegeUpdate | PrivilegeReferences)
 }
 
 // CheckShowColumns requires what MySQL does for SHOW COLUMNS and SHOW INDEX: SELECT, or a grant on the table itself.

@@ -26,7 +26,7 @@ const (
 	PrivilegeProcess
 	_ // FILE
 	privilegeGrantOption
-	privilegeReferences
+	PrivilegeReferences
 	PrivilegeIndex
 	PrivilegeAlter
 	_ // SHOW DATABASES
@@ -36,8 +36,8 @@ const (
 	privilegeExecute
 	PrivilegeReplicationSlave
 	PrivilegeReplicationClient
-	privilegeCreateView
-	privilegeShowView
+	PrivilegeCreateView
+	PrivilegeShowView
 	privilegeCreateRoutine
 	privilegeAlterRoutine
 	privilegeCreateUser
@@ -51,8 +51,8 @@ const (
 // What ALL means at each level.
 const (
 	tablePrivileges = PrivilegeSelect | PrivilegeInsert | PrivilegeUpdate | PrivilegeDelete | PrivilegeCreate |
-		PrivilegeDrop | privilegeReferences | PrivilegeIndex | PrivilegeAlter | privilegeCreateView |
-		privilegeShowView | privilegeTrigger
+		PrivilegeDrop | PrivilegeReferences | PrivilegeIndex | PrivilegeAlter | PrivilegeCreateView |
+		PrivilegeShowView | privilegeTrigger
 	databasePrivileges = tablePrivileges | privilegeCreateTemporaryTables | PrivilegeLockTables | privilegeExecute |
 		privilegeCreateRoutine | privilegeAlterRoutine | privilegeEvent
 	globalPrivileges = (privilegeDropRole<<1 - 1) &^ privilegeGrantOption

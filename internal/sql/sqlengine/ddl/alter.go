@@ -27,7 +27,7 @@ type alteration struct {
 func AlterTable(current *protocol.Table, clauses []any, evaluate Evaluator) (*protocol.Table, error) {
 	a := &alteration{current, current.CloneVT(), clauses, evaluate}
 	sortUniqueIndexes(a.final) // Earlier releases stored the declared order.
-	for _, step := range []func() error{a.dropConstraints, a.alterColumns, a.alterIndexes, a.addChecks} {
+	for _, step := range []func() error{a.dropConstraints, a.alterColumns, a.alterRules, a.alterIndexes, a.alterForeignKeys, a.addChecks} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -39,7 +39,7 @@ func AlterTable(current *protocol.Table, clauses []any, evaluate Evaluator) (*pr
 		setAutoIDCache(a.final, options.AutoIDCache)
 	}
 	sortUniqueIndexes(a.final)
-	if err := catalog.ValidateAlteration(current, a.final); err != nil {
+	if err := cmp.Or(catalog.ValidateAlteration(current, a.final), checkReferentialActions(a.final)); err != nil {
 		return a.final, err
 	}
 	return a.final, a.checkAlgorithm()
@@ -58,7 +58,8 @@ func (a *alteration) checkAlgorithm() error {
 	scansRows := slices.ContainsFunc(catalog.ListRowChecks(a.current, a.final), func(check catalog.RowCheck) bool {
 		return check.Err.Code != sqlerror.InvalidDefault
 	})
-	if isInstant && (buildsIndex || scansRows) {
+	addsConstraint := len(catalog.ListAddedForeignKeys(a.current, a.final))+len(catalog.ListAddedChecks(a.current, a.final)) > 0
+	if isInstant && (buildsIndex || scansRows || addsConstraint) {
 		return sqlerror.New(sqlerror.UnsupportedAlgorithm,
 			"ALGORITHM=INSTANT is not supported for this operation, which reads every row. Try ALGORITHM=INPLACE.")
 	}
@@ -82,16 +83,24 @@ func (a *alteration) dropConstraints() error {
 		namesIndex := clause.Kind == syntax.AnyIndex || clause.Kind == syntax.AnyConstraint
 		isIndex := namesIndex && position >= 0 && (clause.Kind == syntax.AnyIndex || a.final.Indexes[position].Unique)
 		isCheck := owned.check != nil && (clause.Kind == syntax.CheckConstraint || clause.Kind == syntax.AnyConstraint)
+		keyPosition := findForeignKey(a.final, clause.Name)
+		isForeignKey := keyPosition >= 0 && (clause.Kind == syntax.ForeignKey || clause.Kind == syntax.AnyConstraint)
 		switch {
 		case namesIndex && isPrimaryKeyName(a.final, clause.Name):
 			return syntax.NewUnsupportedError("dropping the primary key, or the unique key that serves as one")
-		case isIndex && isCheck:
+		case isIndex && isCheck, isForeignKey && (isIndex || isCheck):
 			return sqlerror.New(sqlerror.AmbiguousConstraint,
 				"Table has multiple constraints with the name '%s'. Use constraint specific 'DROP' clause.", clause.Name)
 		case isIndex:
 			a.final.Indexes = slices.Delete(a.final.Indexes, position, position+1)
+		case isForeignKey:
+			a.final.ForeignKeys = slices.Delete(a.final.ForeignKeys, keyPosition, keyPosition+1)
 		case isCheck:
-			owned.column.Checks = slices.DeleteFunc(owned.column.Checks, func(check *protocol.ColumnCheck) bool { return check == owned.check })
+			owner := &a.final.Checks
+			if owned.column != nil {
+				owner = &owned.column.Checks
+			}
+			*owner = slices.DeleteFunc(*owner, func(check *protocol.ColumnCheck) bool { return check == owned.check })
 			delete(checksByName, foldCase(clause.Name))
 		case clause.IfExists && namesIndex && a.final.HasUnknownKeyName && !hasIndex(a.current, clause.Name):
 			return syntax.NewUnsupportedError("a conditional drop of '%s', which may be the declared name of the primary key of this table "+
@@ -99,9 +108,9 @@ func (a *alteration) dropConstraints() error {
 				clause.Name, ast.QuoteName(a.current.Name))
 		case clause.IfExists:
 		case clause.Kind == syntax.CheckConstraint:
-			return sqlerror.New(sqlerror.UnknownCheck, "Check constraint '%s' is not found in the table.", clause.Name)
+			return newUnknownCheckError(clause.Name)
 		case clause.Kind == syntax.AnyConstraint:
-			return sqlerror.New(sqlerror.UnknownConstraint, "Constraint '%s' does not exist.", clause.Name)
+			return newUnknownConstraintError(clause.Name)
 		default:
 			return newCannotDropError(clause.Name)
 		}
@@ -200,6 +209,12 @@ func getColumnDefinition(clause any) *syntax.ColumnDefinition {
 }
 
 func (a *alteration) addChecks() error {
+	checksByName := indexChecks(a.final)
+	for _, clause := range ListClauses[*syntax.AlterCheck](a.clauses) {
+		if err := setEnforcement(checksByName, clause); err != nil {
+			return err
+		}
+	}
 	var checks []*syntax.Check
 	for _, clause := range a.clauses {
 		if check, isCheck := clause.(*syntax.Check); isCheck {

@@ -48,6 +48,11 @@ func newColumn(node *syntax.ColumnDefinition, tableCollation string, evaluate Ev
 		Name: node.Name, Type: columnType, AutoIncrement: node.IsAutoIncrement,
 		Nullable: !node.IsNotNull && !node.IsAutoIncrement, Comment: node.Comment,
 	}
+	if node.Generation != nil {
+		if err := setGeneration(column, node); err != nil {
+			return nil, err
+		}
+	}
 	if node.OnUpdate != nil {
 		if column.OnUpdateSql = formatCurrentTimestamp(node.OnUpdate, columnType); column.OnUpdateSql == "" || !hasClockScale(node.OnUpdate, columnType) {
 			return nil, sqlerror.New(sqlerror.InvalidOnUpdate, "Invalid ON UPDATE clause for '%s' column", node.Name)

@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -15,8 +17,8 @@ import (
 // minCheckBytes is a lower bound on the encoded size of a constraint: two tags, two lengths and a name.
 const minCheckBytes = 5
 
-// addChecks accepts CHECK (json_valid(c)), which is how MariaDB writes a JSON column, and CHECK (c >= 0),
-// which Django adds to an unsigned integer. It also checks that table can keep its present constraints.
+// addChecks makes two forms part of their column's type, which keeps its writes at the stores: CHECK (json_valid(c)), which is how
+// MariaDB writes a JSON column, and CHECK (c >= 0), which Django adds to an unsigned integer. It also checks that table can keep those that it has.
 func addChecks(table *protocol.Table, checks []*syntax.Check) error {
 	if len(checks)*minCheckBytes > catalog.MaxDefinitionBytes {
 		return sqlerror.New(sqlerror.TooManyColumns,
@@ -27,10 +29,17 @@ func addChecks(table *protocol.Table, checks []*syntax.Check) error {
 	firstNumber := catalog.GetHighestCheckNumber(table) + 1
 	for _, node := range checks {
 		column, kind := classifyCheck(table, node.Condition)
-		if column == nil || !canEnforce(column, kind) {
-			return syntax.NewUnsupportedError("CHECK constraints, which it cannot enforce; remove the CHECK clause")
+		check, owner := &protocol.ColumnCheck{Kind: kind}, &table.Checks
+		if column != nil && canEnforce(column, kind) && !node.IsNotEnforced && strings.EqualFold(cmp.Or(node.Column, column.Name), column.Name) {
+			owner = &column.Checks
+		} else {
+			var err error
+			if check, err = newExpressionCheck(table, node); err != nil {
+				return err
+			}
+			column = nil
 		}
-		check := &protocol.ColumnCheck{Name: node.Name, Kind: kind}
+		check.Name = node.Name
 		if node.Name == "" {
 			unnamedChecks = append(unnamedChecks, check)
 		} else if err := catalog.ValidateName(node.Name, sqlerror.WrongIndexName); err != nil {
@@ -38,7 +47,7 @@ func addChecks(table *protocol.Table, checks []*syntax.Check) error {
 		} else if _, isUsed := checksByName[foldCase(node.Name)]; isUsed {
 			return sqlerror.New(sqlerror.DuplicateCheckName, "Duplicate check constraint name '%s'.", node.Name)
 		}
-		column.Checks = append(column.Checks, check)
+		*owner = append(*owner, check)
 		checksByName[foldCase(node.Name)] = ownedCheck{column, check}
 	}
 	catalog.GenerateCheckNames(table, unnamedChecks, firstNumber) // The explicit names take precedence.
@@ -93,6 +102,7 @@ func findOperandColumn(table *protocol.Table, operand ast.Expr) *protocol.Column
 	return nil
 }
 
+// ownedCheck has a nil column if check is in Table.Checks.
 type ownedCheck struct {
 	column *protocol.Column
 	check  *protocol.ColumnCheck
@@ -101,6 +111,9 @@ type ownedCheck struct {
 // indexChecks returns the constraints of table by the foldCase of their names.
 func indexChecks(table *protocol.Table) map[string]ownedCheck {
 	checksByName := map[string]ownedCheck{}
+	for _, check := range table.Checks {
+		checksByName[foldCase(check.Name)] = ownedCheck{check: check}
+	}
 	for _, column := range table.Columns {
 		for _, check := range column.Checks {
 			checksByName[foldCase(check.Name)] = ownedCheck{column, check}
@@ -109,8 +122,39 @@ func indexChecks(table *protocol.Table) map[string]ownedCheck {
 	return checksByName
 }
 
-// FormatCheckCondition returns the condition of a constraint of column.
-func FormatCheckCondition(column *protocol.Column, check *protocol.ColumnCheck) string {
+// CheckText is a CHECK constraint with its condition in SQL.
+type CheckText struct {
+	Name, Condition string
+	IsNotEnforced   bool
+}
+
+// ListChecks returns the CHECK constraints of table that SQL shows, by name.
+func ListChecks(table *protocol.Table) (checks []CheckText) {
+	for _, column := range table.Columns {
+		for _, check := range column.Checks {
+			checks = append(checks, CheckText{Name: check.Name, Condition: formatColumnCondition(column, check)})
+		}
+	}
+	for _, check := range table.Checks {
+		if !check.IsPending {
+			checks = append(checks, CheckText{check.Name, check.Sql, check.IsNotEnforced})
+		}
+	}
+	slices.SortFunc(checks, func(left, right CheckText) int {
+		return strings.Compare(strings.ToLower(left.Name), strings.ToLower(right.Name))
+	})
+	return checks
+}
+
+func (c CheckText) format() string {
+	text := "CONSTRAINT " + ast.QuoteName(c.Name) + " CHECK (" + c.Condition + ")"
+	if c.IsNotEnforced {
+		text += " /*!80016 NOT ENFORCED */"
+	}
+	return text
+}
+
+func formatColumnCondition(column *protocol.Column, check *protocol.ColumnCheck) string {
 	if check.Kind == protocol.ColumnCheck_VALID_JSON {
 		return "json_valid(" + ast.QuoteName(column.Name) + ")"
 	}

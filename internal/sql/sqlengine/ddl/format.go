@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/lexer"
@@ -84,7 +85,10 @@ func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, next
 			lines = append(lines, formatIndex(schema, position))
 		}
 	}
-	for _, check := range listChecks(table) {
+	for _, key := range ListForeignKeys(table) {
+		lines = append(lines, catalog.FormatForeignKey(table, key))
+	}
+	for _, check := range ListChecks(table) {
 		lines = append(lines, check.format())
 	}
 	text := fmt.Sprintf("CREATE TABLE %s (\n  %s\n) ENGINE=InnoDB", ast.QuoteName(table.Name), strings.Join(lines, ",\n  "))
@@ -127,21 +131,8 @@ func formatPartitioning(schema *rowcodec.Schema) (portable, extension string) {
 	return "", clause
 }
 
-// checkText is a CHECK constraint in SQL.
-type checkText struct{ name, condition string }
-
-func (c checkText) format() string { return "CONSTRAINT " + c.name + " CHECK (" + c.condition + ")" }
-
-func listChecks(table *protocol.Table) (checks []checkText) {
-	for _, column := range table.Columns {
-		for _, check := range column.Checks {
-			checks = append(checks, checkText{ast.QuoteName(check.Name), FormatCheckCondition(column, check)})
-		}
-	}
-	return checks
-}
-
-// hasPortablePartitioning reports whether each unique index has all partition columns, and those fit in a key, as MySQL and MariaDB require.
+// hasPortablePartitioning reports whether each unique index has all partition columns, those fit in a key,
+// and the table has no part in a foreign key, as MySQL and MariaDB require.
 func hasPortablePartitioning(schema *rowcodec.Schema) bool {
 	const maxFixedBytes = 30 // Of a DECIMAL. It also covers the length before a string.
 	var byteCount uint64
@@ -151,7 +142,7 @@ func hasPortablePartitioning(schema *rowcodec.Schema) bool {
 			byteCount += column.Length * uint64(column.Collation.MaxCharacterBytes)
 		}
 	}
-	return byteCount <= rowcodec.MaxDeclaredKeyBytes && !slices.ContainsFunc(schema.AllIndexes, func(index *rowcodec.Index) bool {
+	return schema.ForeignKeyColumns == 0 && byteCount <= rowcodec.MaxDeclaredKeyBytes && !slices.ContainsFunc(schema.AllIndexes, func(index *rowcodec.Index) bool {
 		isMissing := func(columnIndex int) bool { return !slices.Contains(index.Columns, columnIndex) }
 		return index.Unique && schema.IsDefined(index) && slices.ContainsFunc(schema.PartitionColumns, isMissing)
 	})
@@ -171,13 +162,16 @@ func formatColumn(column *rowcodec.Column, tableCollation string, location *time
 	if definition.Type.Collation != "" && column.Collation.Name != tableCollation {
 		text += " CHARACTER SET " + column.Collation.CharacterSet + " COLLATE " + column.Collation.Name
 	}
+	if generation := definition.Generation; generation != nil {
+		text += " GENERATED ALWAYS AS (" + generation.Sql + ") " + FormatStorage(generation)
+	}
 	switch {
 	case !column.Nullable:
 		text += " NOT NULL"
 	case column.Kind == protocol.TypeKind_TYPE_TIMESTAMP:
 		text += " NULL"
 	}
-	if definition.DefaultSql != "" || column.Nullable && !definition.HasNoDefault {
+	if definition.DefaultSql != "" || column.Nullable && !definition.HasNoDefault && definition.Generation == nil {
 		text += " DEFAULT " + cmp.Or(formatDefault(definition, location), "NULL")
 	}
 	if definition.OnUpdateSql != "" {
@@ -190,4 +184,12 @@ func formatColumn(column *rowcodec.Column, tableCollation string, location *time
 		text += " COMMENT " + ast.QuoteString(definition.Comment)
 	}
 	return text
+}
+
+// FormatStorage returns VIRTUAL or STORED.
+func FormatStorage(generation *protocol.Generation) string {
+	if generation.IsVirtual {
+		return "VIRTUAL"
+	}
+	return "STORED"
 }

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -44,7 +45,12 @@ func FormatCatalogChange(previous, next *catalog.Snapshot) []*protocol.SchemaSta
 			statements.add(table.Database, "DROP TABLE "+quoteTableName(table))
 		}
 	}
-	for _, table := range next.Catalog.Tables {
+	for _, database := range previous.Catalog.Databases {
+		if next.GetDatabase(database.Name) == nil {
+			statements.add(database.Name, "DROP DATABASE "+ast.QuoteName(database.Name))
+		}
+	}
+	for _, table := range sortByReferences(previous, next) {
 		switch old, schema := previous.GetTableByID(table.Id), next.GetTableByID(table.Id); {
 		case old == schema:
 		case old != nil:
@@ -56,12 +62,19 @@ func FormatCatalogChange(previous, next *catalog.Snapshot) []*protocol.SchemaSta
 			statements.add(table.Database, strings.Replace(text, ast.QuoteName(table.Name), quoteTableName(table), 1))
 		}
 	}
-	for _, database := range previous.Catalog.Databases {
-		if next.GetDatabase(database.Name) == nil {
-			statements.add(database.Name, "DROP DATABASE "+ast.QuoteName(database.Name))
-		}
-	}
 	return statements
+}
+
+// sortByReferences returns the tables of next. MySQL partitions no parent of a foreign key, so those that become one
+// lose their partitioning first, and those that cease to be one regain it last.
+func sortByReferences(previous, next *catalog.Snapshot) []*protocol.Table {
+	getRank := func(table *protocol.Table) int {
+		if old := previous.GetTableByID(table.Id); old != nil {
+			return cmp.Compare(len(old.References), len(next.GetTableByID(table.Id).References))
+		}
+		return 0
+	}
+	return slices.SortedStableFunc(slices.Values(next.Catalog.Tables), func(left, right *protocol.Table) int { return getRank(left) - getRank(right) })
 }
 
 // withPortableAutoIncrement omits AUTO_INCREMENT unless a key starts with its column, as MySQL requires. The result is only for formatting.
@@ -74,6 +87,7 @@ func withPortableAutoIncrement(schema *rowcodec.Schema) *rowcodec.Schema {
 	table := schema.Table.CloneVT()
 	table.Columns[columnIndex].AutoIncrement = false
 	portable, _ := rowcodec.NewSchema(table) // It has accepted the rest of table.
+	portable.ForeignKeyColumns = schema.ForeignKeyColumns
 	return portable
 }
 
@@ -83,11 +97,14 @@ func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {
 	if oldPartitioning != partitioning && oldPartitioning != "" {
 		l.addAlter(old.Table, "REMOVE PARTITIONING")
 	}
-	oldChecks, checks := listChecks(old.Table), listChecks(table)
+	oldChecks, checks := ListChecks(old.Table), ListChecks(table)
 	var droppedChecks []string
+	for _, key := range catalog.ListAddedForeignKeys(table, old.Table) {
+		l.addAlter(old.Table, "DROP FOREIGN KEY "+ast.QuoteName(key.Name))
+	}
 	for _, check := range oldChecks {
 		if !slices.Contains(checks, check) {
-			droppedChecks = append(droppedChecks, "DROP CHECK "+check.name)
+			droppedChecks = append(droppedChecks, "DROP CHECK "+ast.QuoteName(check.Name))
 		}
 	}
 	l.addAlter(old.Table, droppedChecks...)
@@ -109,6 +126,9 @@ func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {
 	}
 	if quoteTableName(old.Table) != quoteTableName(table) {
 		l.add(table.Database, "RENAME TABLE "+quoteTableName(old.Table)+" TO "+quoteTableName(table))
+	}
+	for _, key := range catalog.ListAddedForeignKeys(old.Table, table) {
+		l.addAlter(table, "ADD "+catalog.FormatForeignKey(table, key))
 	}
 }
 

@@ -1,7 +1,7 @@
 // Package ddl translates between SQL table definitions and catalog messages.
 //
-// It refuses every clause whose meaning hotsplit cannot keep, such as foreign
-// keys and CHECK constraints, and ignores only physical options such as ENGINE.
+// It refuses every clause whose meaning hotsplit cannot keep, such as a
+// full-text index, and ignores only physical options such as ENGINE.
 // Its functions are pure; the caller sends their results to the controller.
 package ddl
 
@@ -54,7 +54,10 @@ func NewTable(statement *syntax.CreateTable, database *protocol.Database, evalua
 	if err := defineKeys(table, statement); err != nil {
 		return nil, err
 	}
-	return request, catalog.ValidateTable(table)
+	if err := cmp.Or(resolveGenerations(table), addForeignKeys(table, statement.ForeignKeys)); err != nil {
+		return nil, err
+	}
+	return request, cmp.Or(catalog.ValidateTable(table), checkReferentialActions(table))
 }
 
 // setAutoIDCache applies the table option, if it is present. The sizes 0 and 1 mean no cache.
@@ -132,10 +135,10 @@ func defineKeys(table *protocol.Table, statement *syntax.CreateTable) error {
 }
 
 // CopyTable translates CREATE TABLE ... LIKE. The copy joins the explicit table
-// group of the original.
+// group of the original, and has none of its foreign keys.
 func CopyTable(original *protocol.Table, group *protocol.TableGroup, database, name string) *protocol.CreateTable {
 	request := &protocol.CreateTable{Table: catalog.RevertTransition(original)}
-	request.Table.Database, request.Table.Name = database, name
+	request.Table.Database, request.Table.Name, request.Table.ForeignKeys = database, name, nil
 	checks := catalog.ListChecks(request.Table)
 	slices.SortStableFunc(checks, func(left, right *protocol.ColumnCheck) int { // MySQL numbers them in this order.
 		return strings.Compare(strings.ToLower(left.Name), strings.ToLower(right.Name))

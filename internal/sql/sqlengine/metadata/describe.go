@@ -26,14 +26,16 @@ func (v *View) getTableDescriber(tableName string) func(*rowcodec.Schema) []Row 
 			if v.Grants.GetColumnPrivileges(schema.Table.Database, schema.Table.Name) == 0 {
 				return nil
 			}
-			return describeKeyColumns(schema)
+			return append(describeKeyColumns(schema), describeForeignKeyColumns(schema)...)
 		}
+	case "referential_constraints":
+		return describeForeignKeys
 	case "check_constraints":
 		return describeChecks
 	case "table_constraints", "table_constraints_extensions":
 		return func(schema *rowcodec.Schema) []Row {
 			keys := slices.DeleteFunc(describeKeyColumns(schema), func(row Row) bool { return row["SEQ_IN_INDEX"] != 1 })
-			return append(keys, describeChecks(schema)...)
+			return slices.Concat(keys, describeForeignKeys(schema), describeChecks(schema))
 		}
 	}
 	return nil
@@ -44,13 +46,11 @@ func describeKeyColumns(schema *rowcodec.Schema) []Row {
 }
 
 func describeChecks(schema *rowcodec.Schema) (rows []Row) {
-	for _, column := range schema.Table.Columns {
-		for _, check := range column.Checks {
-			rows = append(rows, Row{
-				"CONSTRAINT_NAME": check.Name, "CONSTRAINT_TYPE": "CHECK", "ENFORCED": "YES",
-				"CHECK_CLAUSE": ddl.FormatCheckCondition(column, check),
-			})
-		}
+	for _, check := range ddl.ListChecks(schema.Table) {
+		rows = append(rows, Row{
+			"CONSTRAINT_NAME": check.Name, "CONSTRAINT_TYPE": "CHECK", "ENFORCED": chooseText(check.IsNotEnforced, "NO", "YES"),
+			"CHECK_CLAUSE": ddl.DescribeRule(check.Condition),
+		})
 	}
 	return rows
 }
@@ -79,7 +79,8 @@ func (v *View) describeColumns(schema *rowcodec.Schema) []Row {
 			"COLUMN_NAME": column.Name, "ORDINAL_POSITION": index + 1,
 			"IS_NULLABLE": chooseText(column.Nullable, "YES", "NO"), "DATA_TYPE": ddl.FormatTypeName(column.Type),
 			"COLUMN_TYPE": ddl.FormatType(column.Type), "COLUMN_KEY": describeColumnKey(schema, index),
-			"PRIVILEGES": privilegesText, "COLUMN_COMMENT": column.Definition.Comment, "GENERATION_EXPRESSION": "",
+			"PRIVILEGES": privilegesText, "COLUMN_COMMENT": column.Definition.Comment,
+			"GENERATION_EXPRESSION": ddl.DescribeRule(column.Definition.Generation.GetSql()),
 		}
 		v.describeDefault(row, column.Definition)
 		describeSize(row, column)
@@ -126,6 +127,9 @@ func (v *View) describeDefault(row Row, column *protocol.Column) {
 		if row["COLUMN_DEFAULT"], isGenerated = ddl.DescribeDefault(column, v.Location); isGenerated {
 			parts = append(parts, "DEFAULT_GENERATED")
 		}
+	}
+	if column.Generation != nil {
+		parts = append(parts, ddl.FormatStorage(column.Generation)+" GENERATED")
 	}
 	if column.OnUpdateSql != "" {
 		parts = append(parts, "on update "+column.OnUpdateSql)

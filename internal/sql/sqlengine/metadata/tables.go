@@ -62,8 +62,8 @@ var getColumnNamesByTable = sync.OnceValue(func() map[string][]string {
 })
 
 // emptyTablePattern matches the tables of objects that hotsplit does not have.
-var emptyTablePattern = regexp.MustCompile(`^(column_(privileges|statistics)|events|files|innodb_(foreign|virtual)|optimizer_trace|` +
-	`parameters|profiling|referential_|resource_groups|role_(column|routine)_|routines|st_geometry_|tablespaces|triggers|view)`)
+var emptyTablePattern = regexp.MustCompile(`^(column_(privileges|statistics)|events|files|optimizer_trace|` +
+	`parameters|profiling|resource_groups|role_(column|routine)_|routines|st_geometry_|tablespaces|triggers|view)`)
 
 // GetTable returns a table of information_schema.
 func (v *View) GetTable(name string) (*scalar.Relation, error) {

@@ -27,6 +27,7 @@ type assignment struct {
 type target struct {
 	*table
 	assignments []assignment
+	rules       *rowRules
 	// isDeferred says that all assignments of the statement read the table's old row; see deferTargets.
 	isDeferred bool
 	// isReadByOthers says that the assignments of another target read the table's new row.
@@ -47,13 +48,16 @@ func (s *scope) compileAssignments(nodes []ast.Assignment, candidates []*table) 
 		owner := candidates[tableIndex]
 		targetIndex := slices.IndexFunc(targets, func(existing *target) bool { return existing.table == owner })
 		if targetIndex < 0 {
-			targetIndex, targets = len(targets), append(targets, &target{table: owner})
+			targetIndex, targets = len(targets), append(targets, &target{table: owner, rules: s.compileRules(owner.schema)})
 		}
 		added := assignment{columnIndex: column.ColumnIndex}
 		s.observeColumn = func(read termID, _ bool) { added.readColumns = append(added.readColumns, read) }
-		if isDefaultKeyword(node.Value) {
+		if isDefaultKeyword(node.Value) && owner.schema.Columns[column.ColumnIndex].Definition.Generation != nil {
+			added.value = column
+		} else if isDefaultKeyword(node.Value) {
 			added.value = s.compileDefault(owner.schema.Columns[column.ColumnIndex])
 		} else {
+			s.refuseGeneratedValue(owner.schema, column.ColumnIndex)
 			added.value = s.compileForColumn(node.Value, owner.schema.Columns[column.ColumnIndex])
 		}
 		s.observeColumn = nil
@@ -77,6 +81,9 @@ func newNotUpdatableError(name string) error {
 // assignments. An error in a constant is also left to the row-by-row path,
 // which reports it only if a row matches.
 func (t *target) compileStoreAssignments(inserted *scalar.Source) []byte {
+	if t.changesRuleInput() {
+		return nil
+	}
 	nodes := make([]expression.Assignment, len(t.assignments))
 	for index, current := range t.assignments {
 		node, err := current.value.ToStoreNode(t.source, inserted)
@@ -123,6 +130,9 @@ func (t *target) appendUpdate(mutations []kvclient.Mutation, oldRow []rowcodec.V
 	if err := t.applyColumnRules(oldRow, newRow, rowNumber); err != nil {
 		return nil, err
 	}
+	if err := t.rules.apply(newRow, rowNumber); err != nil {
+		return nil, err
+	}
 	encoded, err := t.schema.AppendRow(nil, newRow)
 	if err == nil {
 		err = cmp.Or(t.NewReservation("UPDATE").AddEntry(len(encoded)), t.CheckContext())
@@ -141,7 +151,7 @@ func (t *target) appendUpdate(mutations []kvclient.Mutation, oldRow []rowcodec.V
 		}
 	}
 	return append(mutations,
-		kvclient.Mutation{Kind: kvclient.Delete, Schema: t.schema, Key: oldKey},
+		kvclient.Mutation{Kind: kvclient.Delete, Schema: t.schema, Key: oldKey, ChangesKey: true},
 		kvclient.Mutation{Kind: kvclient.Insert, Schema: t.schema, Key: newKey, Row: encoded}), nil
 }
 

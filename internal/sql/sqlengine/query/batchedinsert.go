@@ -114,7 +114,8 @@ func (w *batchWriter) findCompatibleSchema(err error) *rowcodec.Schema {
 	}
 	previous := w.schema.Table
 	latest := w.Tables.RefreshTable(previous.Id)
-	if latest == nil || latest.Table.Version <= previous.Version || latest.Table.FormatName() != previous.FormatName() ||
+	if latest == nil || latest == w.schema || latest.Table.Version < previous.Version ||
+		!slices.EqualFunc(latest.Table.Checks, previous.Checks, (*protocol.ColumnCheck).EqualVT) || latest.Table.FormatName() != previous.FormatName() ||
 		!slices.EqualFunc(latest.Table.Columns, previous.Columns, (*protocol.Column).EqualVT) {
 		return nil
 	}

@@ -229,6 +229,9 @@ func (c *change) readAndChangeRows() (counts kvclient.Result, err error) {
 			counts.Add(kvclient.Result{FoundRows: 1, AffectedRows: uint64(min(1, len(mutations)-previousCount))})
 		}
 	}
+	if c.isDelete && len(c.from.tables) == 1 && len(mutations) > 0 { // An action may delete a later match first.
+		return c.Transaction.Mutate(c.Context, mutations...)
+	}
 	return counts, c.applyChanges(mutations)
 }
 

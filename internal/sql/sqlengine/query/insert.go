@@ -89,6 +89,9 @@ func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples [
 		}
 		for itemIndex, node := range tuple {
 			column := builder.schema.Columns[columnIndexes[itemIndex]]
+			if !isDefaultKeyword(node) {
+				s.refuseGeneratedValue(builder.schema, columnIndexes[itemIndex])
+			}
 			if isTypedLiteral(node) {
 				s.getTypePass().ResolveAssignment(node, column)
 			} else if !isDefaultKeyword(node) {
@@ -146,6 +149,7 @@ func (s *scope) compileInsertSelect(builder *rowBuilder, columnIndexes []int, no
 		return nil
 	}
 	for position, index := range columnIndexes {
+		s.refuseGeneratedValue(builder.schema, index)
 		relation.ReplaceField(position, func(field *scalar.Expression) *scalar.Expression {
 			return field.PrepareForColumn(builder.schema.Columns[index])
 		})

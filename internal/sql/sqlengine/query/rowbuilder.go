@@ -17,6 +17,7 @@ import (
 type rowBuilder struct {
 	*Statement
 	schema *rowcodec.Schema
+	rules  *rowRules
 	// defaults is compiled on first use, by column index.
 	defaults           []*scalar.Expression
 	autoIncrementIndex int
@@ -44,7 +45,7 @@ type rowBuilder struct {
 func (s *Statement) newRowBuilder(schema *rowcodec.Schema) *rowBuilder {
 	builder := &rowBuilder{
 		Statement: s, schema: schema, defaults: make([]*scalar.Expression, len(schema.Columns)),
-		autoIncrementIndex: -1, reservation: s.NewReservation("INSERT"),
+		autoIncrementIndex: -1, reservation: s.NewReservation("INSERT"), rules: s.compileRules(schema),
 	}
 	for index, column := range schema.Columns {
 		if column.Definition.AutoIncrement {
@@ -130,7 +131,9 @@ func (b *rowBuilder) evaluateDefault(columnIndex int) (rowcodec.Value, error) {
 func (b *rowBuilder) addRow(values []rowcodec.Value, isSet []bool) (err error) {
 	b.rowCount++
 	for index, column := range b.schema.Columns {
-		if !isSet[index] {
+		if column.Definition.Generation != nil {
+			continue
+		} else if !isSet[index] {
 			if values[index], err = b.evaluateDefault(index); err != nil {
 				return err
 			}
@@ -141,6 +144,9 @@ func (b *rowBuilder) addRow(values []rowcodec.Value, isSet []bool) (err error) {
 		if values[index], err = b.ConvertForStorage(column, values[index], b.rowCount); err != nil {
 			return err
 		}
+	}
+	if err := b.rules.apply(values, b.rowCount); err != nil {
+		return err
 	}
 	if b.rows, err = retainForWrite(b.reservation, b.rows, values); err != nil || b.afterRow == nil {
 		return err

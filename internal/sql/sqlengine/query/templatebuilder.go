@@ -98,6 +98,9 @@ func (b *templateBuilder) ResolveTable(name ast.TableName, privilege accounts.Pr
 	if schema == nil || schema.Table.LoadId != 0 || b.Schema != nil && b.Schema != schema {
 		return nil, scalar.ErrNoTemplate
 	}
+	if privilege&^accounts.PrivilegeSelect != 0 && slices.ContainsFunc(schema.ForeignKeys, func(key *rowcodec.ForeignKey) bool { return key.Parent == nil }) {
+		return nil, scalar.ErrNoTemplate // The engine looks for the parent in a newer catalog.
+	}
 	b.Schema, b.Privileges = schema, b.Privileges|privilege
 	return schema, nil
 }
@@ -175,6 +178,7 @@ func (b *templateBuilder) buildInsert(
 	// The id that the other kinds report depends on which rows were inserted.
 	b.require(rows.autoIncrementIndex < 0 || kind == kvclient.Insert || kind == kvclient.Replace)
 	b.require(len(b.storedTables) == 0 && len(tuples)*columnCount <= maxValueCount)
+	b.require(!catalog.HasRowRules(b.Schema.Table))
 	b.Insert = &InsertTemplate{Kind: kind, AutoIncrementColumn: rows.autoIncrementIndex}
 	if onDuplicate != nil && b.require(!onDuplicate.needsRouter()) {
 		b.Insert.Assignments = b.translateAssignments(onDuplicate.target, onDuplicate.inserted.source)
@@ -254,6 +258,7 @@ func (b *templateBuilder) translateExpression(
 }
 
 func (b *templateBuilder) translateAssignments(t *target, inserted *scalar.Source) (result []expression.Assignment) {
+	b.require(!t.changesRuleInput())
 	for _, current := range t.assignments {
 		value := b.translateExpression(current.value, t.source, inserted)
 		result = append(result, expression.Assignment{ColumnIndex: current.columnIndex, Value: value})

@@ -23,6 +23,9 @@ type ColumnDefinition struct {
 	Default, OnUpdate                               ast.Expr
 	Comment                                         string
 	Checks                                          []*Check
+	// Generation and Reference may be nil.
+	Generation *Generation
+	Reference  *ForeignKeyDefinition
 	// IsExplicitlyNullable is the attribute NULL.
 	IsExplicitlyNullable bool
 }
@@ -46,12 +49,6 @@ type KeyPart struct {
 	PrefixLength uint64
 }
 
-// Check is a CHECK constraint. Name may be empty.
-type Check struct {
-	Name      string
-	Condition ast.Expr
-}
-
 // ObjectOptions holds the options of a table or database. The physical ones, such as ENGINE, are dropped.
 type ObjectOptions struct {
 	CharacterSet, Collation string
@@ -62,21 +59,22 @@ type ObjectOptions struct {
 	AutoIncrement, AutoIDCache *uint64
 }
 
-// readTableElement returns a *ColumnDefinition, an *IndexDefinition or a *Check.
+// readTableElement returns a *ColumnDefinition, an *IndexDefinition, a *ForeignKeyDefinition or a *Check.
 func (p *parser) readTableElement() any {
 	var constraintName string
 	isConstraint := p.accept("CONSTRAINT")
 	if isConstraint && p.isIdentifier() {
 		constraintName = p.readIdentifier()
 	}
-	p.refuse("foreign keys, which it cannot enforce; remove the FOREIGN KEY clause", "FOREIGN")
-	if p.accept("CHECK") {
-		return &Check{constraintName, p.readCheck()}
+	if p.accept("FOREIGN KEY") {
+		return p.readForeignKey(constraintName)
+	} else if p.accept("CHECK") {
+		return p.readCheck(constraintName)
 	}
 	index := p.readIndexKind()
 	if index == nil {
 		if isConstraint {
-			p.failAtToken("PRIMARY KEY, UNIQUE or CHECK")
+			p.failAtToken("PRIMARY KEY, UNIQUE, FOREIGN KEY or CHECK")
 		}
 		return p.readColumnDefinition()
 	}
@@ -84,15 +82,6 @@ func (p *parser) readTableElement() any {
 	index.Name = cmp.Or(index.Name, constraintName)
 	p.readIndexParts(index)
 	return index
-}
-
-func (p *parser) readCheck() ast.Expr {
-	p.expect("(")
-	condition := p.readExpression()
-	p.expect(")")
-	p.accept("ENFORCED")
-	p.refuse("CHECK constraints that are NOT ENFORCED", "NOT ENFORCED")
-	return condition
 }
 
 // readIndexKind reads the words up to the name of an index. It returns nil if there are none.
@@ -162,8 +151,9 @@ func (p *parser) readColumnDefinition() *ColumnDefinition {
 	for column.Type = p.readTypeSize(name); p.readTypeAttribute(column) || p.readColumnAttribute(column); {
 		continue
 	}
-	p.refuse("generated columns (column '"+column.Name+"')", "GENERATED", "AS")
-	p.refuse("foreign keys (column '"+column.Name+"')", "REFERENCES")
+	if p.accept("REFERENCES") {
+		column.Reference = p.readReference(&ForeignKeyDefinition{Columns: []string{column.Name}})
+	}
 	p.refuse("ZEROFILL or INVISIBLE (column '"+column.Name+"')", "ZEROFILL", "INVISIBLE")
 	return column
 }
@@ -204,6 +194,8 @@ func (p *parser) readColumnAttribute(column *ColumnDefinition) (isFound bool) {
 		}
 	case p.accept("ON UPDATE"):
 		column.OnUpdate = p.readPrimary()
+	case p.acceptAny("GENERATED ALWAYS AS", "AS"):
+		column.Generation = p.readGeneration()
 	case p.accept("AUTO_INCREMENT"):
 		column.IsAutoIncrement = true
 	case p.acceptAny("PRIMARY KEY", "KEY"):
@@ -214,7 +206,7 @@ func (p *parser) readColumnAttribute(column *ColumnDefinition) (isFound bool) {
 		column.Comment = p.readString()
 	case p.Is("CONSTRAINT") || p.Is("CHECK"):
 		if check, isCheck := p.readTableElement().(*Check); isCheck {
-			column.Checks = append(column.Checks, check)
+			check.Column, column.Checks = column.Name, append(column.Checks, check)
 		} else {
 			p.failAtToken("a comma before the key")
 		}

@@ -22,6 +22,7 @@ type CreateTable struct {
 	Columns     []*ColumnDefinition
 	Indexes     []*IndexDefinition
 	Checks      []*Check
+	ForeignKeys []*ForeignKeyDefinition
 	Options     ObjectOptions
 	Partitioning
 }
@@ -41,8 +42,8 @@ type RenameTable struct{ From, To ast.TableName }
 // AlterTable is ALTER TABLE, CREATE INDEX or DROP INDEX.
 type AlterTable struct {
 	Table ast.TableName
-	// A clause is a pointer to one of the types below, or to an IndexDefinition or a Check to add,
-	// to ObjectOptions, or to RenameTable.
+	// A clause is a pointer to one of the types below, or to an IndexDefinition, a ForeignKeyDefinition or a Check to add,
+	// to AlterCheck, to ObjectOptions, or to RenameTable.
 	Clauses []any
 	// IsIndexStatement marks CREATE INDEX and DROP INDEX.
 	IsIndexStatement bool
@@ -87,7 +88,7 @@ type AlterIndex struct{ Name string }
 // DropKind is the kind of object that a DropIndex names.
 type DropKind int
 
-// The kinds. AnyConstraint is a unique index or a CHECK.
+// The kinds. AnyConstraint is a unique index, a foreign key or a CHECK.
 const (
 	AnyIndex DropKind = iota
 	AnyConstraint
@@ -157,6 +158,11 @@ func parseCreateTable(p *parser) any {
 				if element.IsPrimary || element.IsUnique {
 					statement.Indexes = append(statement.Indexes, element.GetIndex())
 				}
+				if element.Reference != nil {
+					statement.ForeignKeys = append(statement.ForeignKeys, element.Reference)
+				}
+			case *ForeignKeyDefinition:
+				statement.ForeignKeys = append(statement.ForeignKeys, element)
 			case *IndexDefinition:
 				statement.Indexes = append(statement.Indexes, element)
 			case *Check:
@@ -253,8 +259,11 @@ func (p *parser) readAlterClause() any {
 		p.acceptAny("TO", "AS")
 		return p.readIdentifier()
 	}
-	p.refuse("this change of a constraint", "ALTER CHECK", "ALTER CONSTRAINT")
 	switch {
+	case p.accept("ALTER CHECK"):
+		return p.readAlterCheck(false)
+	case p.accept("ALTER CONSTRAINT"):
+		return p.readAlterCheck(true)
 	case p.acceptAny("MODIFY COLUMN", "MODIFY"):
 		column := p.readColumnDefinition()
 		return &ChangeColumn{column.Name, AddColumn{column, p.readColumnPosition()}}
