@@ -38,6 +38,7 @@ const (
 	// Bulk loads ingest table files (IngestStep, Table.load_id).
 	// Partitions can record changes for the feed (RecordingStep), and stores upload full backups (MethodUpload).
 	// Routers enforce foreign keys and CHECK constraints, compute generated columns and expand views.
+	// It accepts BIT, FLOAT(M,D), DOUBLE(M,D), prefix indexes, an added primary key or AUTO_INCREMENT, and session tables.
 	V4 Version = 4
 
 	// Oldest is the lowest version beside whose nodes this binary runs.

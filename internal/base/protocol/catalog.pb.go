@@ -45,6 +45,8 @@ const (
 	TypeKind_TYPE_JSON        TypeKind = 18
 	TypeKind_TYPE_ENUM        TypeKind = 19
 	TypeKind_TYPE_TIME        TypeKind = 20
+	// An unsigned integer of length bits. Requires cluster version 4.
+	TypeKind_TYPE_BIT TypeKind = 21
 )
 
 // Enum value maps for TypeKind.
@@ -71,6 +73,7 @@ var (
 		18: "TYPE_JSON",
 		19: "TYPE_ENUM",
 		20: "TYPE_TIME",
+		21: "TYPE_BIT",
 	}
 	TypeKind_value = map[string]int32{
 		"TYPE_UNSPECIFIED": 0,
@@ -94,6 +97,7 @@ var (
 		"TYPE_JSON":        18,
 		"TYPE_ENUM":        19,
 		"TYPE_TIME":        20,
+		"TYPE_BIT":         21,
 	}
 )
 
@@ -233,9 +237,10 @@ type ColumnType struct {
 	Kind     TypeKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=hotsplit.TypeKind" json:"kind,omitempty"`
 	Unsigned bool                   `protobuf:"varint,2,opt,name=unsigned,proto3" json:"unsigned,omitempty"`
 	// Characters for CHAR and VARCHAR, bytes for TEXT and the binary types,
-	// precision for DECIMAL, display width for integers.
+	// precision for DECIMAL, FLOAT(M,D) and DOUBLE(M,D), display width for integers.
 	Length uint64 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
-	// Fractional digits of DECIMAL, DATETIME, TIMESTAMP and TIME.
+	// Fractional digits of DECIMAL, DATETIME, TIMESTAMP and TIME. Those of FLOAT and
+	// DOUBLE require cluster version 4.
 	Scale uint32 `protobuf:"varint,4,opt,name=scale,proto3" json:"scale,omitempty"`
 	// MySQL collation name of a character type.
 	Collation     string   `protobuf:"bytes,5,opt,name=collation,proto3" json:"collation,omitempty"`
@@ -1732,7 +1737,7 @@ const file_catalog_proto_rawDesc = "" +
 	"feed_epoch\x18x \x01(\x04R\tfeedEpoch\x1aD\n" +
 	"\x16VersionTimestampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b3\x104*\xf2\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b3\x104*\x80\x03\n" +
 	"\bTypeKind\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTYPE_TINYINT\x10\x01\x12\x11\n" +
@@ -1756,7 +1761,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0eTYPE_TIMESTAMP\x10\x11\x12\r\n" +
 	"\tTYPE_JSON\x10\x12\x12\r\n" +
 	"\tTYPE_ENUM\x10\x13\x12\r\n" +
-	"\tTYPE_TIME\x10\x14B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\tTYPE_TIME\x10\x14\x12\f\n" +
+	"\bTYPE_BIT\x10\x15B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_catalog_proto_rawDescOnce sync.Once

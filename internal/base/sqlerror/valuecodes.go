@@ -19,3 +19,9 @@ const (
 	JSONPathNotInArray    Code = 3165
 	UnequalBitOperands    Code = 3513
 )
+
+// The errors of the size of a BIT, FLOAT or DOUBLE column.
+const (
+	DisplayWidthTooBig Code = 1439
+	InvalidColumnSize  Code = 3013
+)

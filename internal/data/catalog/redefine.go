@@ -79,7 +79,7 @@ func IsWidening(fromDefinition, toDefinition *protocol.ColumnType) bool {
 		return to.GetMaxInteger() >= from.GetMaxInteger()
 	}
 	switch to.Kind {
-	case protocol.TypeKind_TYPE_DECIMAL:
+	case protocol.TypeKind_TYPE_DECIMAL, protocol.TypeKind_TYPE_FLOAT, protocol.TypeKind_TYPE_DOUBLE:
 		return to.Length >= from.Length && (from.Unsigned || !to.Unsigned)
 	case protocol.TypeKind_TYPE_ENUM:
 		return slices.Equal(from.EnumValues, to.EnumValues[:min(len(from.EnumValues), len(to.EnumValues))])

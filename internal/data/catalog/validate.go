@@ -148,7 +148,7 @@ func validateColumn(schema *rowcodec.Schema, columnIndex int, requiresAutoIncrem
 }
 
 func validateAutoIncrement(schema *rowcodec.Schema, columnIndex int, requiresKey bool) error {
-	if column := schema.Columns[columnIndex]; !column.ValueKind.IsInteger() {
+	if column := schema.Columns[columnIndex]; !column.ValueKind.IsInteger() || column.IsBit() {
 		return sqlerror.New(sqlerror.WrongColumnSpecifier, "Incorrect column specifier for column '%s': AUTO_INCREMENT needs an integer type", column.Name)
 	}
 	hasColumn := func(index *rowcodec.Index) bool { return slices.Contains(index.Columns, columnIndex) }

@@ -80,6 +80,8 @@ func formatForMessage(value Value) string {
 
 func (t *Type) convert(value Value) (Value, sqlerror.Code) {
 	switch {
+	case t.IsBit():
+		return t.convertBit(value)
 	case t.ValueKind.IsNumber():
 		return t.convertNumber(value)
 	case t.ValueKind == KindEnum:
@@ -129,6 +131,9 @@ func (t *Type) convertNumber(value Value) (Value, sqlerror.Code) {
 	number := value.ToDouble() + 0 // Adding zero turns -0 into 0.
 	if t.Unsigned && number < 0 {
 		return Value{}, sqlerror.OutOfRange
+	}
+	if t.IsFixedFloating() {
+		return t.convertFixedFloating(number, value.kind)
 	}
 	if t.ValueKind == KindFloat {
 		return requireRange(NewFloat(float32(number)+0), math.Abs(number) <= math.MaxFloat32)

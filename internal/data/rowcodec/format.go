@@ -22,11 +22,11 @@ func (v Value) AppendText(buffer []byte) []byte {
 			buffer = append(buffer, '-')
 		}
 		return appendWithPoint(buffer, v.appendDigits(digits[:0]), v.Scale())
-	case KindFloat:
-		return appendFloatText(buffer, v.Float(), 5)
-	case KindDouble:
+	case KindFloat, KindDouble:
 		if v.scale > 0 {
 			return appendFixedText(buffer, v.Float(), v.Scale())
+		} else if v.kind == KindFloat {
+			return appendFloatText(buffer, v.Float(), 5)
 		}
 		return appendFloatText(buffer, v.Float(), -1)
 	case KindDate, KindDateTime:

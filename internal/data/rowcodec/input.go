@@ -33,6 +33,9 @@ func (c *Column) ConvertInput(value Value, location *time.Location, rowNumber in
 		if input, status = value.ReadTime(location); status != temporal.Valid || input.Duration().Abs() > temporal.MaxTime {
 			code = sqlerror.IncorrectTemporalValue
 		}
+	case c.IsBit() && value.IsJSON():
+		code = sqlerror.InvalidJSONCast
+	case c.IsBit():
 	case value.IsJSON() && c.ValueKind.IsNumber():
 		if input = value.GetJSONScalar(); input.IsNull() {
 			code = sqlerror.InvalidJSONCast

@@ -105,6 +105,8 @@ func (c *Column) readValue(value *Value, data []byte) (rest []byte, ok bool) {
 	}
 	if value.kind == KindEnum {
 		*value, ok = c.getEnumValue(value.number)
+	} else if c.IsFixedFloating() {
+		value.scale = uint8(c.Scale)
 	}
 	return rest, ok
 }

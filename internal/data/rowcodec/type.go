@@ -70,20 +70,24 @@ func NewType(definition *protocol.ColumnType) (*Type, error) {
 		t.ValueKind, maxScale = KindDateTime, maxTemporalScale
 	case protocol.TypeKind_TYPE_TIME:
 		t.ValueKind, maxScale = KindTime, maxTemporalScale
+	case protocol.TypeKind_TYPE_BIT:
+		err = t.setBitRange()
 	default:
 		err = t.setIntegerRange()
 	}
 	switch {
 	case err != nil:
 		return nil, err
-	case t.Scale > maxScale && t.ValueKind == KindDecimal:
-		return nil, sqlerror.New(sqlerror.ScaleTooBig, "Too big scale %d specified for DECIMAL. Maximum is %d", t.Scale, maxScale)
+	case t.Scale > maxScale && t.ValueKind.IsNumber():
+		return nil, sqlerror.New(sqlerror.ScaleTooBig, "Too big scale %d specified for %s. Maximum is %d", t.Scale, t.GetName(), maxScale)
+	case t.IsFixedFloating() && t.Length > maxFloatingWidth:
+		return nil, newDisplayWidthError(t, maxFloatingWidth)
 	case t.Scale > maxScale:
 		return nil, sqlerror.New(sqlerror.PrecisionTooBig, "Too big precision %d specified for %s. Maximum is %d", t.Scale, t.GetName(), maxScale)
 	case t.ValueKind == KindDecimal && t.Length > MaxDecimalPrecision:
 		return nil, sqlerror.New(sqlerror.PrecisionTooBig, "Too big precision %d specified for DECIMAL. Maximum is %d", t.Length, MaxDecimalPrecision)
-	case t.ValueKind == KindDecimal && t.Length < uint64(t.Scale):
-		return nil, sqlerror.New(sqlerror.ScaleAbovePrecision, "For DECIMAL(M,D), M must be >= D, but M is %d and D is %d", t.Length, t.Scale)
+	case (t.ValueKind == KindDecimal || t.IsFixedFloating() && t.Length > 0) && t.Length < uint64(t.Scale):
+		return nil, sqlerror.New(sqlerror.ScaleAbovePrecision, "For %s(M,D), M must be >= D, but M is %d and D is %d", t.GetName(), t.Length, t.Scale)
 	}
 	return t, nil
 }
@@ -121,7 +125,7 @@ func (t *Type) GetZeroValue() (Value, bool) {
 		return t.getEnumValue(1)
 	case t.Kind == protocol.TypeKind_TYPE_BINARY:
 		return NewBytes(make([]byte, t.Length)), true
-	case t.ValueKind == KindDecimal || t.ValueKind == KindTime:
+	case t.ValueKind == KindDecimal || t.ValueKind == KindTime || t.IsFixedFloating():
 		return Value{kind: t.ValueKind, scale: uint8(t.Scale)}, true
 	default:
 		return Value{kind: t.ValueKind}, true

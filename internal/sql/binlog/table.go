@@ -22,6 +22,7 @@ const (
 	typeTime       = 11
 	typeDateTime   = 12
 	typeVarchar    = 15
+	typeBit        = 16
 	typeTimestamp2 = 17
 	typeDateTime2  = 18
 	typeTime2      = 19
@@ -70,6 +71,8 @@ func newColumnFormat(column *rowcodec.Column) columnFormat {
 		return newFormat(typeLong, 4)
 	case protocol.TypeKind_TYPE_BIGINT:
 		return newFormat(typeLongLong, 8)
+	case protocol.TypeKind_TYPE_BIT:
+		return newFormat(typeBit, 0, byte(column.Length%8), byte(column.Length/8))
 	case protocol.TypeKind_TYPE_DECIMAL:
 		return newFormat(typeDecimal, 0, byte(column.Length), byte(column.Scale))
 	case protocol.TypeKind_TYPE_FLOAT:
@@ -155,7 +158,7 @@ func (t *tableFormat) appendOptionalFields(body []byte) []byte {
 	for _, column := range t.columns {
 		fields[columnNameField] = appendString(fields[columnNameField], column.Name)
 		switch {
-		case column.ValueKind.IsNumber():
+		case column.ValueKind.IsNumber() && !column.IsBit():
 			if numberCount%8 == 0 {
 				fields[signednessField] = append(fields[signednessField], 0)
 			}

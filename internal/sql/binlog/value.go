@@ -16,6 +16,8 @@ func (c *columnFormat) appendValue(buffer []byte, value rowcodec.Value) ([]byte,
 	case typeDecimal:
 		var text [rowcodec.MaxDecimalPrecision + 3]byte
 		return appendDecimal(buffer, value.AppendText(text[:0]), int(c.Length), c.Scale), nil
+	case typeBit:
+		return rowcodec.AppendBitString(buffer, value, c.Length), nil
 	case typeFloat:
 		return binary.LittleEndian.AppendUint32(buffer, math.Float32bits(float32(value.Float()))), nil
 	case typeDouble:

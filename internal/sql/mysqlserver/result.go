@@ -63,6 +63,9 @@ func (w *ResultWriter) WriteRow(values []rowcodec.Value) (err error) {
 		if columns[index].Type == TypeJSON && jsondoc.HasTypeMarks(value.Text()) {
 			value = rowcodec.NewString(jsondoc.RemoveTypeMarks(value.Text()))
 		}
+		if columns[index].Type == TypeBit && value.Kind().IsInteger() {
+			value = rowcodec.NewBytes(rowcodec.AppendBitString(nil, value, uint64(columns[index].Length)))
+		}
 		if c.encoding != 0 {
 			value = c.encoding.encodeValue(value)
 		}

@@ -51,7 +51,7 @@ func isDefinitionConflict(err error) bool {
 func (x *execution) planAlter(current *protocol.Table, node *syntax.AlterTable) (*protocol.AlterTable, error) {
 	final, err := ddl.AlterTable(current, node.Clauses, x.evaluateForColumn)
 	if err == nil {
-		err = cmp.Or(x.checkAutoIDCache(final), x.checkConstraints(final))
+		err = cmp.Or(x.checkDefinitionVersion(final), x.checkConstraints(final))
 	}
 	if err != nil {
 		return nil, err

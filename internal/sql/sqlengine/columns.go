@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -48,7 +49,7 @@ var wireTypes = map[protocol.TypeKind]struct {
 }{
 	protocol.TypeKind_TYPE_TINYINT: {1, 0}, protocol.TypeKind_TYPE_SMALLINT: {2, 0}, protocol.TypeKind_TYPE_MEDIUMINT: {9, 0},
 	protocol.TypeKind_TYPE_INT: {3, 0}, protocol.TypeKind_TYPE_BIGINT: {8, 0}, protocol.TypeKind_TYPE_DECIMAL: {246, 0},
-	protocol.TypeKind_TYPE_FLOAT: {4, 12}, protocol.TypeKind_TYPE_DOUBLE: {5, 22},
+	protocol.TypeKind_TYPE_BIT: {16, 0}, protocol.TypeKind_TYPE_FLOAT: {4, 12}, protocol.TypeKind_TYPE_DOUBLE: {5, 22},
 	protocol.TypeKind_TYPE_CHAR: {254, 0}, protocol.TypeKind_TYPE_BINARY: {254, 0}, protocol.TypeKind_TYPE_ENUM: {254, 0},
 	protocol.TypeKind_TYPE_VARCHAR: {253, 0}, protocol.TypeKind_TYPE_VARBINARY: {253, 0},
 	protocol.TypeKind_TYPE_TEXT: {252, 0}, protocol.TypeKind_TYPE_BLOB: {252, 0}, protocol.TypeKind_TYPE_JSON: {245, math.MaxUint32},
@@ -106,6 +107,8 @@ func describeType(definition *protocol.ColumnType) Column {
 		length = uint64(len(strconv.FormatUint(columnType.GetMaxInteger(), 10))) + signLength
 	case kind == rowcodec.KindDecimal:
 		length += signLength + uint64(min(columnType.Scale, 1))
+	case columnType.IsFixedFloating():
+		length = cmp.Or(columnType.Length, length)
 	case kind == rowcodec.KindFloat || kind == rowcodec.KindDouble:
 		column.Decimals = floatingDecimals
 	case kind == rowcodec.KindString || kind == rowcodec.KindEnum:
@@ -142,6 +145,9 @@ func describeExpression(expression *scalar.Expression) Column {
 			column.Flags &^= flagNotNull
 		}
 		return column
+	}
+	if expression.IsBit() {
+		return describeType(expression.Schema.Columns[expression.SchemaColumnIndex].Definition.Type)
 	}
 	computed := computedTypes[expression.Kind]
 	if expression.IsJSON {

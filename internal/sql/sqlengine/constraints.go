@@ -4,14 +4,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // checkConstraints completes package ddl's checks of a new definition with those that need the session.
@@ -45,13 +43,6 @@ func (x *execution) checkConstraints(table *protocol.Table) error {
 		return err
 	}
 	return x.newStatement().CheckRules(schema)
-}
-
-func (x *execution) requireVersion4(feature string) error {
-	if clusterversion.Decode(x.snapshot.Catalog.ClusterVersion) < clusterversion.V4 {
-		return syntax.NewUnsupportedError("%s before cluster version %d", feature, clusterversion.V4)
-	}
-	return nil
 }
 
 // spellParentNames gives the names in key the case that they have in parent.

@@ -5,22 +5,12 @@ import (
 	"math"
 	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/kv/sequence"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // This file serves the tables with HasOrderedValues, whose AUTO_INCREMENT counter is in a partition.
-
-// checkAutoIDCache refuses the table option while the controller may be of a release that lacks it.
-func (x *execution) checkAutoIDCache(table *protocol.Table) error {
-	if table.AutoIdCache != 0 && clusterversion.Decode(x.snapshot.Catalog.ClusterVersion) < clusterversion.V4 {
-		return syntax.NewUnsupportedError("AUTO_ID_CACHE until the upgrade to cluster version 4 has ended")
-	}
-	return nil
-}
 
 // advanceCounter raises the counter to minimum, and then takes count values.
 func (e *Engine) advanceCounter(ctx context.Context, table *protocol.Table, minimum, count uint64) (first uint64, err error) {

@@ -209,7 +209,7 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 		if err != nil {
 			return nil, err
 		}
-		return request, cmp.Or(x.checkAutoIDCache(request.Table), x.checkConstraints(request.Table))
+		return request, cmp.Or(x.checkDefinitionVersion(request.Table), x.checkConstraints(request.Table))
 	}
 	if node.GroupName != "" || len(node.PartitionColumns) > 0 || node.LastHashBits != 0 {
 		return nil, syntax.NewUnsupportedError("partition clauses in CREATE TABLE ... LIKE")

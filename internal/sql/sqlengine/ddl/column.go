@@ -96,15 +96,18 @@ func newColumnType(node *syntax.ColumnDefinition, tableCollation string) (_ *pro
 		result.Length = cmp.Or(result.Length, 10)
 	case "float", "double":
 		const maxFloatPrecision = 24
-		if node.Type.Scale != ast.NoSize {
-			return nil, syntax.NewUnsupportedError("%s(M,D); use DECIMAL(M,D) or DOUBLE", strings.ToUpper(name))
+		if node.Type.Scale == 0 {
+			return nil, syntax.NewUnsupportedError("%s(M,0); use DECIMAL(M,0) or DOUBLE", strings.ToUpper(name))
+		} else if node.Type.Scale != ast.NoSize {
+			result.Length = max(result.Length, 1)
+			break
 		} else if result.Length > maxFloatPrecision {
 			result.Kind = protocol.TypeKind_TYPE_DOUBLE
 		}
 		result.Length = 0
 	case "datetime", "timestamp", "time":
 		result.Length, result.Scale = 0, uint32(result.Length)
-	case "char", "binary":
+	case "char", "binary", "bit":
 		if !hasLength {
 			result.Length = 1
 		}
@@ -224,7 +227,9 @@ func setDefault(column *protocol.Column, node ast.Expr, evaluate Evaluator) erro
 		return newInvalidDefaultError(column)
 	case !isLiteral:
 		column.DefaultSql = cmp.Or(formatCurrentTimestamp(node, column.Type), "("+ast.Format(node)+")")
-	case value.Kind() == rowcodec.KindFloat:
+	case column.Type.Kind == protocol.TypeKind_TYPE_BIT && !value.IsNull():
+		column.DefaultSql = fmt.Sprintf("b'%b'", value.Uint())
+	case value.Kind() == rowcodec.KindFloat && value.Scale() == 0:
 		column.DefaultSql = formatFloatExactly(value)
 	case value.Kind().IsNumber():
 		column.DefaultSql = value.String()

@@ -37,14 +37,14 @@ func FormatType(columnType *rowcodec.Type) string {
 			labels[index] = ast.QuoteString(label)
 		}
 		text += "(" + strings.Join(labels, ",") + ")"
-	case columnType.ValueKind == rowcodec.KindDecimal:
+	case columnType.ValueKind == rowcodec.KindDecimal || columnType.IsFixedFloating():
 		text += fmt.Sprintf("(%d,%d)", columnType.Length, columnType.Scale)
 	case columnType.Length > 0 || columnType.ValueKind.IsString():
 		text += fmt.Sprintf("(%d)", columnType.Length)
 	case columnType.Scale > 0:
 		text += fmt.Sprintf("(%d)", columnType.Scale)
 	}
-	if columnType.Unsigned && columnType.ValueKind.IsNumber() {
+	if columnType.Unsigned && columnType.ValueKind.IsNumber() && !columnType.IsBit() {
 		text += " unsigned"
 	}
 	return text

@@ -189,6 +189,8 @@ func withMissingValueAsDefault(column *rowcodec.Column) *rowcodec.Column {
 		changed.Definition.DefaultSql = ast.QuoteString(column.EnumValues[value.Uint()-1])
 	case rowcodec.KindBytes:
 		changed.Definition.DefaultSql = fmt.Sprintf("X'%X'", value.Bytes())
+	case rowcodec.KindUint: // A BIT column would store the bytes of a string.
+		changed.Definition.DefaultSql = value.String()
 	default:
 		changed.Definition.DefaultSql = ast.QuoteString(value.String())
 	}

@@ -34,6 +34,8 @@ func DescribeDefault(column *protocol.Column, location *time.Location) (text str
 		return "0x" + strings.ToLower(strings.Trim(text, "X'")), true
 	case strings.HasPrefix(text, "X'"):
 		return "0x" + strings.Trim(text, "X'"), false
+	case strings.HasPrefix(text, "b'"):
+		return text, false
 	case strings.HasPrefix(text, "("):
 		return text[1 : len(text)-1], true
 	}

@@ -91,9 +91,11 @@ func (v *View) describeColumns(schema *rowcodec.Schema) []Row {
 
 func describeSize(row Row, column *rowcodec.Column) {
 	switch kind := column.ValueKind; {
+	case column.IsBit():
+		row["NUMERIC_PRECISION"] = column.Length
 	case kind.IsInteger():
 		row["NUMERIC_PRECISION"], row["NUMERIC_SCALE"] = len(strconv.FormatUint(column.GetMaxInteger(), 10)), 0
-	case kind == rowcodec.KindDecimal:
+	case kind == rowcodec.KindDecimal || column.IsFixedFloating():
 		row["NUMERIC_PRECISION"], row["NUMERIC_SCALE"] = column.Length, column.Scale
 	case kind == rowcodec.KindFloat:
 		row["NUMERIC_PRECISION"] = 12

@@ -284,7 +284,7 @@ func (l *Load) convertField(field loaddata.Field, columnIndex int) (rowcodec.Val
 	if columnIndex >= 0 {
 		column = l.schema.Columns[columnIndex]
 	}
-	isBinary := column != nil && column.ValueKind == rowcodec.KindBytes
+	isBinary := column != nil && isBinaryColumn(column)
 	switch {
 	case field.IsNull:
 		return rowcodec.Value{}, nil

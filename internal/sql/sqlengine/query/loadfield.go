@@ -15,8 +15,12 @@ import (
 // textDecoders are the functions that parse text and return bytes.
 var textDecoders = []string{"unhex", "from_base64", "uuid_to_bin", "inet6_aton"}
 
+func isBinaryColumn(column *rowcodec.Column) bool {
+	return column.ValueKind == rowcodec.KindBytes || column.IsBit()
+}
+
 func isStringColumn(column *rowcodec.Column) bool {
-	return column.ValueKind == rowcodec.KindBytes || column.ValueKind == rowcodec.KindString && column.Kind != protocol.TypeKind_TYPE_JSON
+	return isBinaryColumn(column) || column.ValueKind == rowcodec.KindString && column.Kind != protocol.TypeKind_TYPE_JSON
 }
 
 func holdsEmptyString(column *rowcodec.Column) bool {
@@ -31,11 +35,11 @@ func isEmptyFieldNull(field loaddata.Field, column *rowcodec.Column) bool {
 // isBinaryField reports whether the file has CHARACTER SET binary, or the field at fieldIndex
 // supplies a binary column, either directly or as a user variable that no assignment decodes.
 func (l *Load) isBinaryField(fieldIndex int) bool {
-	isBinaryColumn := func(columnIndex int) bool { return l.schema.Columns[columnIndex].ValueKind == rowcodec.KindBytes }
+
 	if strings.EqualFold(l.format.CharacterSet, "binary") {
 		return true
 	} else if l.columnIndexes[fieldIndex] >= 0 {
-		return isBinaryColumn(l.columnIndexes[fieldIndex])
+		return isBinaryColumn(l.schema.Columns[l.columnIndexes[fieldIndex]])
 	}
 	isBinary := false
 	for index, current := range l.current.assignments {
@@ -43,7 +47,7 @@ func (l *Load) isBinaryField(fieldIndex int) bool {
 		if decodesVariable(value, name) {
 			return false
 		}
-		isBinary = isBinary || isBinaryColumn(current.columnIndex) && readsVariable(value, name)
+		isBinary = isBinary || isBinaryColumn(l.schema.Columns[current.columnIndex]) && readsVariable(value, name)
 	}
 	return isBinary
 }

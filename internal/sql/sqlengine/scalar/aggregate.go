@@ -181,6 +181,9 @@ func (a *Aggregate) KeepOrdinal() {
 // defineExtreme compares enums as strings, as MySQL's MIN and MAX do.
 func (a *Aggregate) defineExtreme(isMaximum bool) {
 	a.Type, a.ExtremeOperand, a.IsMaximum = MergeTypes(a.operands[0].Type), a.operands[0], isMaximum
+	if a.operands[0].IsBit() {
+		a.Type = a.operands[0].GetDerivedType()
+	}
 	a.hasExtraDigits, a.operands[0] = a.operands[0].hasVariableScale(), a.operands[0].GetUnrounded()
 	a.add = func(state *accumulator, values []Value) error {
 		if state.rowCount > 1 {
@@ -255,6 +258,9 @@ func (c Compiler) compileGroupConcat(a *Aggregate, node *ast.Call) {
 	a.operands = c.CompileArguments(node, 1, anyCount)
 	arguments := slices.Clone(a.operands)
 	for index, argument := range arguments {
+		if argument.IsBit() { // MySQL concatenates its digits or its bytes, depending on the other clauses.
+			c.Fail(syntax.NewUnsupportedError("BIT in GROUP_CONCAT; add + 0"))
+		}
 		if len(node.OrderBy) > 0 && argument.isFloating() && argument.uncast != nil && !argument.IsConstant() {
 			a.operands[index] = newUnaryFunction(argument.Type, argument, argument.Cast) // MySQL sorts stored doubles.
 		}

@@ -33,6 +33,9 @@ func newStringType(collation *rowcodec.Collation, coercibility int) Type {
 func getStringType(types ...Type) (result Type, ok bool) {
 	collation, coercibility, yields, ok := defaultCollation, coercibilityNumber, false, true
 	for _, other := range types {
+		if other.IsBit() {
+			other = newStringType(rowcodec.BinaryCollation, coercibilityColumn)
+		}
 		switch {
 		case other.Collation == nil:
 		case other.coercibility > coercibility:
@@ -115,7 +118,9 @@ func newCollationMixError(collation *rowcodec.Collation) error {
 
 // convertCharacterSet returns operand itself if getText of its values needs no change to be of type target.
 func convertCharacterSet(operand *Expression, target Type) *Expression {
-	operand = operand.getBoundValue()
+	if operand = operand.getBoundValue(); operand.IsBit() {
+		operand = toBitString(operand)
+	}
 	if operand.Kind == rowcodec.KindDouble && operand.isColumn() {
 		// MySQL allows a column's value two more characters than a computed double.
 		return newUnaryFunction(target, operand, func(value Value) (Value, error) {

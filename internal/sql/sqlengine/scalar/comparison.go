@@ -99,9 +99,14 @@ func (c Compiler) newValueComparison(operator expression.Operator, left, right *
 			c.checkConstant(operand)
 		}
 	}
+	getConstantTolerance := findConstantTolerance(operands)
 	isJSON, tolerance := operands[0].IsJSON, getTolerance(operands[0].Type, operands[1].Type)
 	compare := func(values []Value) (Value, error) {
 		var order int
+		tolerance := tolerance
+		if getConstantTolerance != nil && !values[0].IsNull() && !values[1].IsNull() {
+			tolerance = getConstantTolerance(values)
+		}
 		switch {
 		case values[0].IsNull() || values[1].IsNull():
 			return rowcodec.NewBoolean(values[0].IsNull() == values[1].IsNull()), nil
@@ -120,7 +125,7 @@ func (c Compiler) newValueComparison(operator expression.Operator, left, right *
 		build = newFunction
 	}
 	comparison := build(booleanType, operands, compare)
-	if tolerance == 0 && (keepsColumnCollations(collation, operands) || slices.ContainsFunc(operands, c.isUntyped)) {
+	if tolerance == 0 && getConstantTolerance == nil && (keepsColumnCollations(collation, operands) || slices.ContainsFunc(operands, c.isUntyped)) {
 		comparison.Operator = operator
 	}
 	return comparison
@@ -129,7 +134,7 @@ func (c Compiler) newValueComparison(operator expression.Operator, left, right *
 // getTolerance returns the difference below which MySQL takes two numbers for equal:
 // half a unit of the last digit if one is a double and both have fixed scales.
 func getTolerance(left, right Type) float64 {
-	if left.Kind != rowcodec.KindDouble && right.Kind != rowcodec.KindDouble || left.isFloating() ||
+	if !left.isFixedFloating() && !right.isFixedFloating() || left.isFloating() ||
 		right.isFloating() {
 		return 0
 	}
@@ -203,6 +208,7 @@ func (c Compiler) admitOrderedRow(columnCount int) error {
 }
 
 func (c Compiler) newBetween(arguments []*Expression) *Expression {
+	c.dropFixedScales(arguments)
 	c.roundTimeLiteralBounds(arguments)
 	c.convertMaterializedTimeOperands(arguments[0], arguments[1:])
 	c.convertRangeOperands(arguments)
@@ -232,6 +238,9 @@ func (c Compiler) compileIn(node *ast.Comparison) *Expression {
 		c.convertRowList(left, candidates)
 	} else {
 		operands := slices.Concat(left, slices.Concat(candidates...))
+		if len(list) > 1 {
+			c.dropFixedScales(operands)
+		}
 		c.roundTimeLiteralList(operands)
 		c.convertMaterializedTimeList(operands)
 		c.checkListTypes(operands)
@@ -306,4 +315,30 @@ func getHashTypes(left, right []Type) []Type {
 		}
 	}
 	return hashTypes
+}
+
+// findConstantTolerance returns a function that gives the tolerance for a floating-point constant beside a FLOAT(M,D) or
+// DOUBLE(M,D) column, or nil. As in MySQL's filters, a constant with at most D fractional digits has the column's scale.
+func findConstantTolerance(operands []*Expression) func(values []Value) float64 {
+	for index, constant := range operands {
+		if column := operands[1-index]; column.isColumn() && column.isFixedFloating() && constant.isFloating() && constant.IsConstant() {
+			return func(values []Value) float64 {
+				if decimal, ok := values[index].ToDecimal(); ok && decimal.Scale() <= column.Scale {
+					return getTolerance(column.Type, column.Type)
+				}
+				return 0
+			}
+		}
+	}
+	return nil
+}
+
+// dropFixedScales converts the FLOAT(M,D) and DOUBLE(M,D) values among operands, in place, for BETWEEN or a list
+// of IN. MySQL compares those without a tolerance.
+func (c Compiler) dropFixedScales(operands []*Expression) {
+	for index, operand := range operands {
+		if operand.isFixedFloating() {
+			operands[index] = c.toDouble(operand)
+		}
+	}
 }

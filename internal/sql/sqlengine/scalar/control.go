@@ -33,6 +33,7 @@ var controlFunctions = map[string]builtin{
 func (c Compiler) newChoice(
 	conditions, branches []*Expression, choose func([]*Expression) (Value, error),
 ) (result *Expression) {
+	c.mergeBitTypes(ListTypes(branches)...)
 	resultType := MergeTypes(ListTypes(branches)...)
 	if resultType.Kind.IsString() && resultType.coercibility == coercibilityNumber {
 		resultType = c.getTextType()
@@ -285,6 +286,7 @@ func newNullIf(c Compiler, arguments []*Expression) *Expression {
 // newExtreme builds GREATEST for direction 1 and LEAST for -1.
 func newExtreme(direction int) callBuilder {
 	return func(c Compiler, arguments []*Expression) *Expression {
+		c.mergeBitTypes(ListTypes(arguments)...)
 		resultType := MergeTypes(ListTypes(arguments)...)
 		dates := slices.DeleteFunc(ListTypes(arguments), func(t Type) bool { return !t.Kind.HasDate() })
 		var collation *rowcodec.Collation

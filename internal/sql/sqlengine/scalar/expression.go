@@ -264,7 +264,11 @@ func (e *Expression) Materialize() *Expression {
 
 // PrepareForResultColumn returns e as MySQL reads it for a column of a set operation with type t.
 func (t Type) PrepareForResultColumn(e *Expression) *Expression {
-	if t.Kind.IsNumber() {
+	if t.Kind == rowcodec.KindDouble && t.Scale > 0 {
+		return newUnaryFunction(t, e.GetUnrounded(), func(value Value) (Value, error) {
+			return rowcodec.NewFixedDouble(rowcodec.RoundToScale(value.ToDouble(), t.Scale), t.Scale), nil
+		})
+	} else if t.Kind.IsNumber() {
 		return e.GetUnrounded()
 	} else if t.Kind.IsString() && e.Kind == rowcodec.KindDecimal {
 		return e.getBoundValue().getBranchValue()
@@ -277,7 +281,8 @@ func (t Type) PrepareForResultColumn(e *Expression) *Expression {
 // PrepareForColumn returns e as MySQL reads it for an assignment to column.
 func (e *Expression) PrepareForColumn(column *rowcodec.Column) *Expression {
 	switch {
-	case column.ValueKind == rowcodec.KindBytes && e.Kind.IsString():
+
+	case (column.ValueKind == rowcodec.KindBytes || column.IsBit()) && e.Kind.IsString():
 		return convertCharacterSet(e, bytesType).GetUnrounded()
 	case e.Kind == rowcodec.KindString && needsDecoding(e.Collation, column.Collation):
 		return convertCharacterSet(e, newStringType(column.Collation, coercibilityLiteral))
@@ -371,7 +376,7 @@ func (e *Expression) Translate(
 			return expression.NewColumn(current.ColumnIndex), nil
 		case current.IsStoredColumnOf(inserted):
 			return expression.NewInserted(current.ColumnIndex), nil
-		case current.Operator == 0:
+		case current.Operator == 0, current.isFixedFloating(): // The stores do not derive its scale.
 			return nil, nil
 		}
 		operands := make([]*expression.Node, len(current.Operands))

@@ -121,6 +121,9 @@ func (c Compiler) compileFunction(node *ast.Call) *Expression {
 	}
 	minCount, maxCount := function.getArgumentCounts()
 	arguments := c.CompileArguments(node, minCount, maxCount)
+	if (name == "bin" || name == "oct" || name == "conv") && arguments[0].IsBit() {
+		arguments[0] = c.toBits(arguments[0])
+	}
 	keepsBinaryText := slices.Contains(binaryTextFunctions, name) &&
 		(arguments[0].keepsBinaryText || !arguments[0].Kind.IsString() && arguments[0].Kind != rowcodec.KindNull && hasBinaryText(arguments[0]))
 	result := c.newCall(function, arguments...)

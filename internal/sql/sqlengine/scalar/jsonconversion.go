@@ -58,6 +58,8 @@ func (c Compiler) toJSONDocument(operand *Expression) *Expression {
 func (c Compiler) toJSONValue(operand *Expression) *Expression {
 	if operand.IsJSON {
 		return operand
+	} else if operand.IsBit() {
+		return c.Fail(syntax.NewUnsupportedError("BIT inside JSON; add + 0"))
 	} else if operand.textAsJSON == textAsDocument && operand.Kind == rowcodec.KindString {
 		return c.newJSONCast(operand)
 	}

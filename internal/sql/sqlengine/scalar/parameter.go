@@ -134,6 +134,7 @@ func (c Compiler) refuseTimeParameters(arguments []*Expression) {
 
 // MergeOffsetTypes returns the type of LAG or LEAD. If a placeholder makes text of a double, MySQL varies its exponent's format.
 func (c Compiler) MergeOffsetTypes(value, fallback *Expression) Type {
+	c.mergeBitTypes(value.Type, fallback.Type)
 	result := MergeTypes(value.Type, fallback.Type)
 	if result.Kind.IsString() && (value.isFloating() || fallback.isFloating()) && (value.readsParameter || fallback.readsParameter) {
 		c.Fail(syntax.NewUnsupportedError("a parameter that mixes a double with text in LAG or LEAD; CAST the parameter"))

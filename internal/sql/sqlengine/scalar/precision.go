@@ -1,9 +1,9 @@
 package scalar
 
 import (
+	"math"
 	"strconv"
 
-	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
@@ -60,5 +60,5 @@ func (r rounding) newIntegerCall(c Compiler, arguments []*Expression) *Expressio
 
 // fitsSignedInteger reports whether t is an unsigned type of fewer than 64 bits.
 func (t Type) fitsSignedInteger() bool {
-	return t.Kind == rowcodec.KindUint && (t.isNarrowUnsigned || t.Schema != nil && !t.hasColumnKind(protocol.TypeKind_TYPE_BIGINT))
+	return t.Kind == rowcodec.KindUint && (t.isNarrowUnsigned || t.Schema != nil && t.getColumn().GetMaxInteger() <= math.MaxInt64)
 }

@@ -63,7 +63,10 @@ func (c Compiler) compileRowSubquery(node *ast.Subquery) []*Expression {
 			relation.ReplaceField(index, (*Expression).getUnpadded)
 		}
 		columnType := field.Type
-		if columnType.Schema = nil; field.Kind == rowcodec.KindEnum && !isReplaced {
+		if !field.IsBit() {
+			columnType.Schema = nil
+		}
+		if field.Kind == rowcodec.KindEnum && !isReplaced {
 			columnType.Kind = rowcodec.KindString // As in MySQL, the value loses its ordinal.
 		}
 		columns[index] = newOperation(columnType, c.newOuterOperand(relation), func() (Value, error) {

@@ -18,7 +18,7 @@ import (
 type Type struct {
 	Kind rowcodec.Kind
 	// Scale is the number of fractional digits of a decimal, datetime or time. A
-	// double has one only if it derives from PI(), which MySQL shows with six digits.
+	// floating-point number has one only if it derives from FLOAT(M,D), DOUBLE(M,D) or PI().
 	Scale int
 	// Collation is set for the string kinds.
 	Collation    *rowcodec.Collation
@@ -91,6 +91,8 @@ func (t Type) getNumericType() Type {
 	switch {
 	case t.Kind.IsExact() || t.Kind == rowcodec.KindDouble:
 		return Type{Kind: t.Kind, Scale: t.Scale}
+	case t.Kind == rowcodec.KindFloat:
+		return Type{Kind: rowcodec.KindDouble, Scale: t.Scale}
 	case t.Kind == rowcodec.KindHex:
 		return unsignedType
 	case !t.isTemporal():
@@ -108,6 +110,9 @@ func (t Type) isBinary() bool { return t.Kind == rowcodec.KindBytes || t.Kind ==
 // isFloating reports whether t is a number without a fixed count of fractional digits.
 func (t Type) isFloating() bool { return t.Kind.IsNumber() && !t.Kind.IsExact() && t.Scale == 0 }
 
+// isFixedFloating reports whether t is a FLOAT or DOUBLE with a fixed count of fractional digits.
+func (t Type) isFixedFloating() bool { return t.Kind.IsNumber() && !t.Kind.IsExact() && t.Scale > 0 }
+
 // MergeTypes returns the type that holds values of all types, as for CASE or UNION.
 func MergeTypes(types ...Type) Type {
 	var result Type
@@ -118,7 +123,7 @@ func MergeTypes(types ...Type) Type {
 		}
 		fitsSigned = fitsSigned && (other.Kind == rowcodec.KindInt || other.fitsSignedInteger())
 		isJSON = isJSON && other.IsJSON
-		isFloat, isFloating = isFloat && other.mergesToFloat(isFloating), isFloating || other.isFloating()
+		isFloat, isFloating = isFloat && other.mergesToFloat(isFloating || result.isFixedFloating()), isFloating || other.isFloating()
 		if result.Kind == rowcodec.KindNull || other.location == nil {
 			result.location = other.location
 		}
@@ -133,6 +138,8 @@ func MergeTypes(types ...Type) Type {
 		return integerType
 	case result.Kind == rowcodec.KindUint:
 		result.isNarrowUnsigned = fitsSigned
+	case isFloat && result.isFixedFloating() && !isFloating:
+		result.Kind = rowcodec.KindFloat
 	case isFloating && isFloat:
 		return Type{Kind: rowcodec.KindFloat}
 	case isFloating:
@@ -146,6 +153,9 @@ func (e *Environment) MergeColumnTypes(types []Type) Type {
 	types = slices.DeleteFunc(slices.Clone(types), func(t Type) bool { return t.Kind == rowcodec.KindNull })
 	if len(types) == 1 && types[0].Kind == rowcodec.KindEnum {
 		return types[0].GetDerivedType()
+	}
+	if widest, areBits := e.mergeBitTypes(types...); areBits {
+		return widest
 	}
 	for index := 1; index < len(types); index++ {
 		if types[0].padsOnMerge(types[index]) || types[index].padsOnMerge(types[0]) {
@@ -220,7 +230,7 @@ func (t Type) Cast(value Value) (Value, error) {
 	case t.Kind == rowcodec.KindDouble:
 		return rowcodec.NewFixedDouble(value.ToDouble(), t.Scale), nil
 	case t.Kind == rowcodec.KindFloat:
-		return rowcodec.NewFloat(float32(value.ToDouble())), nil
+		return rowcodec.NewFixedFloat(float32(value.ToDouble()), t.Scale), nil
 	case t.Kind == rowcodec.KindDecimal:
 		decimal, ok := value.ToDecimal()
 		if ok && t.Scale == rowcodec.MaxDecimalScale && decimal.CountDigits() <= rowcodec.MaxDecimalPrecision {

@@ -1,0 +1,30 @@
+package sqlengine
+
+import (
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// requireVersion4 refuses feature while a node may be of a release that lacks it.
+func (x *execution) requireVersion4(feature string) error {
+	if clusterversion.Decode(x.snapshot.Catalog.ClusterVersion) < clusterversion.V4 {
+		return syntax.NewUnsupportedError("%s until the upgrade to cluster version 4 has ended", feature)
+	}
+	return nil
+}
+
+// checkDefinitionVersion refuses the parts of table that a node of an earlier release would misread.
+func (x *execution) checkDefinitionVersion(table *protocol.Table) error {
+	if table.AutoIdCache != 0 {
+		return x.requireVersion4("AUTO_ID_CACHE")
+	}
+	for _, column := range table.Columns {
+		if columnType, err := rowcodec.NewType(column.Type); err == nil && (columnType.IsBit() || columnType.IsFixedFloating()) {
+			return x.requireVersion4("the type " + ddl.FormatType(columnType))
+		}
+	}
+	return nil
+}
