@@ -448,7 +448,7 @@ Not covered: power loss, clock skew, full disks, the scheduling classes under fa
 | Finding | Outcome |
 |---|---|
 | [Frequent snapshots split partitions without end](bugs/snapshots_split_partitions_without_end.md). No history showed it; a printed topology did | Fixed |
-| An explicit value whose insert gets 1062 still raises the counter, which nothing can lower. The counter must rise before the write, so the fix needs an `ALTER TABLE` that lowers it | Known issue `refused_explicit_value_raises_counter` |
+| An explicit value whose insert gets 1062 still raises the counter, which nothing can lower. The counter must rise before the write, so the fix needs an `ALTER TABLE` that lowers it | Fixed later without that; see [auto-increment.md](auto-increment.md#the-values-of-duplicates) |
 | A `READ ONLY` transaction whose first query names no seller covers no other table group | The docs promised more, and are corrected |
 | Consistent snapshots got 1213, "a table definition changed", 7 times in 5 runs that cut a router from the controllers for 33 s beside schema changes. A scripted `ALTER TABLE` after the snapshot did not cause it; the probable cause is a catalog older than the snapshot | Documented; not reproduced by a script |
 
