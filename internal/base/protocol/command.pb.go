@@ -2005,6 +2005,8 @@ type ScanRequest struct {
 	// Returns the raw keys of all tables and indexes in the selection's span, for size estimates.
 	// Requires ORDER_STORAGE and cluster version 2.
 	IsSample bool `protobuf:"varint,15,opt,name=is_sample,json=isSample,proto3" json:"is_sample,omitempty"`
+	// With is_sample: returns only key_counts. Requires cluster version 4.
+	CountsKeys bool `protobuf:"varint,150,opt,name=counts_keys,json=countsKeys,proto3" json:"counts_keys,omitempty"`
 	// With count_only, also returns groups. Requires cluster version 2.
 	Aggregation *Aggregation `protobuf:"bytes,31,opt,name=aggregation,proto3" json:"aggregation,omitempty"`
 	// For compute_digest: the Digest.hash_key.
@@ -2088,6 +2090,13 @@ func (x *ScanRequest) GetFiltersFirst() bool {
 func (x *ScanRequest) GetIsSample() bool {
 	if x != nil {
 		return x.IsSample
+	}
+	return false
+}
+
+func (x *ScanRequest) GetCountsKeys() bool {
+	if x != nil {
+		return x.CountsKeys
 	}
 	return false
 }
@@ -2869,6 +2878,8 @@ type ReadResponse struct {
 	Groups     []*RowGroup `protobuf:"bytes,31,rep,name=groups,proto3" json:"groups,omitempty"`
 	Pin        *PinResult  `protobuf:"bytes,50,opt,name=pin,proto3" json:"pin,omitempty"`
 	ChangePage *ChangePage `protobuf:"bytes,120,opt,name=change_page,json=changePage,proto3" json:"change_page,omitempty"`
+	// For ScanRequest.counts_keys, by table or index id.
+	KeyCounts map[uint32]uint64 `protobuf:"bytes,150,rep,name=key_counts,json=keyCounts,proto3" json:"key_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The latest clock of a router that may have written the rows, in UnixNano. Zero unless it is ahead of the store's.
 	RouterTime int64 `protobuf:"fixed64,51,opt,name=router_time,json=routerTime,proto3" json:"router_time,omitempty"`
 	// With ReadRequest.read_timestamp: the store's RaftBatch.clock_jump_end.
@@ -3041,6 +3052,13 @@ func (x *ReadResponse) GetPin() *PinResult {
 func (x *ReadResponse) GetChangePage() *ChangePage {
 	if x != nil {
 		return x.ChangePage
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetKeyCounts() map[uint32]uint64 {
+	if x != nil {
+		return x.KeyCounts
 	}
 	return nil
 }
@@ -3677,7 +3695,7 @@ const file_command_proto_rawDesc = "" +
 	"\abarrier\x18\n" +
 	" \x01(\v2\x17.hotsplit.BarrierResultR\abarrier\x12'\n" +
 	"\x04cost\x18\x0f \x01(\v2\x13.hotsplit.WriteCostR\x04cost\x12\x18\n" +
-	"\aceiling\x18F \x01(\x04R\aceiling\"\xf1\x02\n" +
+	"\aceiling\x18F \x01(\x04R\aceiling\"\x93\x03\n" +
 	"\vScanRequest\x121\n" +
 	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12)\n" +
 	"\x05order\x18\x02 \x01(\x0e2\x13.hotsplit.ScanOrderR\x05order\x12\x1b\n" +
@@ -3686,7 +3704,9 @@ const file_command_proto_rawDesc = "" +
 	"count_only\x18\x04 \x01(\bR\tcountOnly\x12%\n" +
 	"\x0ecompute_digest\x18\x05 \x01(\bR\rcomputeDigest\x12#\n" +
 	"\rfilters_first\x18\x06 \x01(\bR\ffiltersFirst\x12\x1b\n" +
-	"\tis_sample\x18\x0f \x01(\bR\bisSample\x127\n" +
+	"\tis_sample\x18\x0f \x01(\bR\bisSample\x12 \n" +
+	"\vcounts_keys\x18\x96\x01 \x01(\bR\n" +
+	"countsKeys\x127\n" +
 	"\vaggregation\x18\x1f \x01(\v2\x15.hotsplit.AggregationR\vaggregation\x12&\n" +
 	"\x0fdigest_hash_key\x18< \x01(\x06R\rdigestHashKey\"g\n" +
 	"\vAggregation\x12#\n" +
@@ -3750,7 +3770,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x123\n" +
 	"\n" +
 	"selections\x18\x02 \x03(\v2\x13.hotsplit.SelectionR\n" +
-	"selectionsJ\x04\b\x03\x10\x04\"\x9f\b\n" +
+	"selectionsJ\x04\b\x03\x10\x04\"\xa4\t\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
@@ -3774,13 +3794,18 @@ const file_command_proto_rawDesc = "" +
 	"\x06groups\x18\x1f \x03(\v2\x12.hotsplit.RowGroupR\x06groups\x12%\n" +
 	"\x03pin\x182 \x01(\v2\x13.hotsplit.PinResultR\x03pin\x125\n" +
 	"\vchange_page\x18x \x01(\v2\x14.hotsplit.ChangePageR\n" +
-	"changePage\x12\x1f\n" +
+	"changePage\x12E\n" +
+	"\n" +
+	"key_counts\x18\x96\x01 \x03(\v2%.hotsplit.ReadResponse.KeyCountsEntryR\tkeyCounts\x12\x1f\n" +
 	"\vrouter_time\x183 \x01(\x10R\n" +
 	"routerTime\x12$\n" +
 	"\x0eclock_jump_end\x18y \x01(\x06R\fclockJumpEnd\x12M\n" +
 	"\x15prepared_transactions\x18n \x03(\v2\x18.hotsplit.TransactionRefR\x14preparedTransactions\x12'\n" +
 	"\x0fprepared_writes\x18o \x03(\tR\x0epreparedWrites\x12D\n" +
-	"\x11table_lock_checks\x18Z \x03(\v2\x18.hotsplit.TableLockCheckR\x0ftableLockChecks\"\xf9\x02\n" +
+	"\x11table_lock_checks\x18Z \x03(\v2\x18.hotsplit.TableLockCheckR\x0ftableLockChecks\x1a<\n" +
+	"\x0eKeyCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf9\x02\n" +
 	"\tPinResult\x122\n" +
 	"\tpartition\x18\x01 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12.\n" +
@@ -3853,7 +3878,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_command_proto_goTypes = []any{
 	(MutationKind)(0),           // 0: hotsplit.MutationKind
 	(ScanOrder)(0),              // 1: hotsplit.ScanOrder
@@ -3892,29 +3917,30 @@ var file_command_proto_goTypes = []any{
 	(*PreparedIncrement)(nil),   // 34: hotsplit.PreparedIncrement
 	(*CommittedIncrement)(nil),  // 35: hotsplit.CommittedIncrement
 	(*PreparedFragment)(nil),    // 36: hotsplit.PreparedFragment
-	nil,                         // 37: hotsplit.PinResult.TableVersionsEntry
-	(*ColumnIncrement)(nil),     // 38: hotsplit.ColumnIncrement
-	(*Table)(nil),               // 39: hotsplit.Table
-	(*RecordingStep)(nil),       // 40: hotsplit.RecordingStep
-	(*IngestStep)(nil),          // 41: hotsplit.IngestStep
-	(*BarrierStep)(nil),         // 42: hotsplit.BarrierStep
-	(*CeilingStep)(nil),         // 43: hotsplit.CeilingStep
-	(*TableLockStep)(nil),       // 44: hotsplit.TableLockStep
-	(*Failure)(nil),             // 45: hotsplit.Failure
-	(*BarrierResult)(nil),       // 46: hotsplit.BarrierResult
-	(*ListStep)(nil),            // 47: hotsplit.ListStep
-	(*PinStep)(nil),             // 48: hotsplit.PinStep
-	(*TableLockCheck)(nil),      // 49: hotsplit.TableLockCheck
-	(*ChangeQuery)(nil),         // 50: hotsplit.ChangeQuery
-	(*ExportRequest)(nil),       // 51: hotsplit.ExportRequest
-	(*TermReport)(nil),          // 52: hotsplit.TermReport
-	(*ListResult)(nil),          // 53: hotsplit.ListResult
-	(*ChangePage)(nil),          // 54: hotsplit.ChangePage
-	(*Descriptor)(nil),          // 55: hotsplit.Descriptor
+	nil,                         // 37: hotsplit.ReadResponse.KeyCountsEntry
+	nil,                         // 38: hotsplit.PinResult.TableVersionsEntry
+	(*ColumnIncrement)(nil),     // 39: hotsplit.ColumnIncrement
+	(*Table)(nil),               // 40: hotsplit.Table
+	(*RecordingStep)(nil),       // 41: hotsplit.RecordingStep
+	(*IngestStep)(nil),          // 42: hotsplit.IngestStep
+	(*BarrierStep)(nil),         // 43: hotsplit.BarrierStep
+	(*CeilingStep)(nil),         // 44: hotsplit.CeilingStep
+	(*TableLockStep)(nil),       // 45: hotsplit.TableLockStep
+	(*Failure)(nil),             // 46: hotsplit.Failure
+	(*BarrierResult)(nil),       // 47: hotsplit.BarrierResult
+	(*ListStep)(nil),            // 48: hotsplit.ListStep
+	(*PinStep)(nil),             // 49: hotsplit.PinStep
+	(*TableLockCheck)(nil),      // 50: hotsplit.TableLockCheck
+	(*ChangeQuery)(nil),         // 51: hotsplit.ChangeQuery
+	(*ExportRequest)(nil),       // 52: hotsplit.ExportRequest
+	(*TermReport)(nil),          // 53: hotsplit.TermReport
+	(*ListResult)(nil),          // 54: hotsplit.ListResult
+	(*ChangePage)(nil),          // 55: hotsplit.ChangePage
+	(*Descriptor)(nil),          // 56: hotsplit.Descriptor
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
-	38, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
+	39, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
 	7,  // 2: hotsplit.RowCheck.digest:type_name -> hotsplit.Digest
 	6,  // 3: hotsplit.RangeCheck.selection:type_name -> hotsplit.Selection
 	7,  // 4: hotsplit.RangeCheck.digest:type_name -> hotsplit.Digest
@@ -3925,27 +3951,27 @@ var file_command_proto_depIdxs = []int32{
 	8,  // 9: hotsplit.WriteRequest.row_checks:type_name -> hotsplit.RowCheck
 	9,  // 10: hotsplit.WriteRequest.range_checks:type_name -> hotsplit.RangeCheck
 	11, // 11: hotsplit.WriteRequest.step:type_name -> hotsplit.TransactionStep
-	39, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
+	40, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
 	12, // 13: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
 	12, // 14: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
 	13, // 15: hotsplit.WriteRequest.history:type_name -> hotsplit.HistoryStep
-	40, // 16: hotsplit.WriteRequest.recording:type_name -> hotsplit.RecordingStep
-	41, // 17: hotsplit.WriteRequest.ingest:type_name -> hotsplit.IngestStep
-	42, // 18: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
-	43, // 19: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
-	44, // 20: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
+	41, // 16: hotsplit.WriteRequest.recording:type_name -> hotsplit.RecordingStep
+	42, // 17: hotsplit.WriteRequest.ingest:type_name -> hotsplit.IngestStep
+	43, // 18: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
+	44, // 19: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
+	45, // 20: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
 	14, // 21: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
 	10, // 22: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
 	16, // 23: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
 	17, // 24: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
 	10, // 25: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
 	5,  // 26: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	45, // 27: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	46, // 27: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
 	18, // 28: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
 	7,  // 29: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
 	19, // 30: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
 	16, // 31: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
-	46, // 32: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
+	47, // 32: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
 	14, // 33: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
 	6,  // 34: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
 	1,  // 35: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
@@ -3957,42 +3983,43 @@ var file_command_proto_depIdxs = []int32{
 	17, // 41: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
 	29, // 42: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
 	30, // 43: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	47, // 44: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
-	48, // 45: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
+	48, // 44: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	49, // 45: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
 	28, // 46: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
-	49, // 47: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
+	50, // 47: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
 	27, // 48: hotsplit.ReadRequest.prepared:type_name -> hotsplit.PreparedQuery
-	50, // 49: hotsplit.ReadRequest.change_query:type_name -> hotsplit.ChangeQuery
-	51, // 50: hotsplit.ReadRequest.export:type_name -> hotsplit.ExportRequest
+	51, // 49: hotsplit.ReadRequest.change_query:type_name -> hotsplit.ChangeQuery
+	52, // 50: hotsplit.ReadRequest.export:type_name -> hotsplit.ExportRequest
 	29, // 51: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
 	29, // 52: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
 	6,  // 53: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	45, // 54: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	46, // 54: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
 	18, // 55: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
 	7,  // 56: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
 	29, // 57: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	52, // 58: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	53, // 59: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	53, // 58: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	54, // 59: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
 	24, // 60: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
 	32, // 61: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
-	54, // 62: hotsplit.ReadResponse.change_page:type_name -> hotsplit.ChangePage
-	10, // 63: hotsplit.ReadResponse.prepared_transactions:type_name -> hotsplit.TransactionRef
-	49, // 64: hotsplit.ReadResponse.table_lock_checks:type_name -> hotsplit.TableLockCheck
-	55, // 65: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
-	16, // 66: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
-	37, // 67: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
-	34, // 68: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
-	4,  // 69: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	35, // 70: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
-	38, // 71: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
-	10, // 72: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	33, // 73: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	6,  // 74: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	55, // 62: hotsplit.ReadResponse.change_page:type_name -> hotsplit.ChangePage
+	37, // 63: hotsplit.ReadResponse.key_counts:type_name -> hotsplit.ReadResponse.KeyCountsEntry
+	10, // 64: hotsplit.ReadResponse.prepared_transactions:type_name -> hotsplit.TransactionRef
+	50, // 65: hotsplit.ReadResponse.table_lock_checks:type_name -> hotsplit.TableLockCheck
+	56, // 66: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
+	16, // 67: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
+	38, // 68: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
+	34, // 69: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	4,  // 70: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	35, // 71: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
+	39, // 72: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
+	10, // 73: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	33, // 74: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	6,  // 75: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4029,7 +4056,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,7 +28,7 @@ func (u *update) placeGlobalIndexes(table *protocol.Table, indexes ...*protocol.
 		index.Global.GroupId = group.Id
 		entries := rowcodec.NewEntryTable(table, index)
 		group.Layout, group.PartitionColumnTypes = entries.Layout, catalog.GetPartitionColumnTypes(entries)
-		if err := u.placeGroup(group, 0); err != nil {
+		if err := u.placeGroup(group, u.indexPartitionCount); err != nil {
 			return err
 		}
 	}

@@ -55,6 +55,7 @@ func (u *update) createTable(record *protocol.JobRecord, request *protocol.Creat
 		if err := ingest.CheckClusterVersion(s.catalog.Catalog); err != nil {
 			return sqlerror.New(sqlerror.NotSupported, "%v", err)
 		}
+		u.indexPartitionCount = int(request.PartitionCount+1) / 2 // Entries are smaller than rows with their local indexes.
 	}
 	requestedLayout := table.Layout
 	table.Layout = nil

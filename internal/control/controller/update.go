@@ -33,6 +33,8 @@ type update struct {
 	deletesEndedOperators bool
 	// replacesGroups lets new table groups use full disks, because the update frees more than it adds.
 	replacesGroups bool
+	// indexPartitionCount is the number of initial partitions of each new global index. Zero selects the default.
+	indexPartitionCount int
 }
 
 // recordWrite stores message under key, or deletes key if message is nil.

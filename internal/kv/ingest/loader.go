@@ -13,10 +13,10 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -115,8 +115,8 @@ type load struct {
 	nextSourceIndex atomic.Int64
 	sender          *sender
 
-	// spillMu is held shared to write a run, and exclusively to send and delete all runs.
-	spillMu sync.RWMutex
+	// A worker holds one of spillSlots to write a run, and all of them to send and delete the runs.
+	spillSlots *semaphore.Weighted
 	spill   spillFile
 }
 
@@ -127,6 +127,7 @@ func (l *Loader) Load(ctx context.Context, sources []Source) (Counts, error) {
 		return nil, err
 	}
 	ld := &load{Loader: l, sources: sources, sender: l.newSender(ctx), spill: spillFile{directory: l.config.SpillDirectory}}
+	ld.spillSlots = semaphore.NewWeighted(int64(l.config.Parallelism))
 	workers := make([]worker, min(l.config.Parallelism, len(sources)))
 	group, workerContext := errgroup.WithContext(ld.sender.ctx)
 	for index := range workers {
@@ -152,9 +153,11 @@ func (l *Loader) getBufferBytes() int { return l.config.MemoryBytes / l.config.P
 
 // spillBuffer empties buffer. Once a merge would need half of the memory, it sends all runs.
 func (l *load) spillBuffer(ctx context.Context, buffer *pairBuffer) error {
-	l.spillMu.RLock()
+	if err := l.spillSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
 	runCount, err := l.spill.writeRun(buffer.drain)
-	l.spillMu.RUnlock()
+	l.spillSlots.Release(1)
 	if err != nil || runCount != max(2*l.getBufferBytes()/spillBlockBytes, minRunCount) {
 		return err
 	}
@@ -162,8 +165,10 @@ func (l *load) spillBuffer(ctx context.Context, buffer *pairBuffer) error {
 }
 
 func (l *load) sendSpill(ctx context.Context) error {
-	l.spillMu.Lock()
-	defer l.spillMu.Unlock()
+	if err := l.spillSlots.Acquire(ctx, int64(l.config.Parallelism)); err != nil {
+		return err
+	}
+	defer l.spillSlots.Release(int64(l.config.Parallelism))
 	bounds := l.spill.divideKeys(spansPerWorker * l.config.Parallelism)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(l.config.Parallelism)

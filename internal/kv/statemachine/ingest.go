@@ -13,8 +13,8 @@ import (
 // An IngestStep is a write of the keys of a table file. Each replica chooses whether it links
 // the file into its database instead. See journal/bulk-load.md.
 //
-// Invariant: both ways give the same response and the same keys. Only the history can differ, and
-// that of a table before its publication is read only by the backups of a partition that records changes.
+// Invariant: both ways give the same response and the same keys. A linked file has no undo
+// records, so it raises the replica's horizon, and no change records, so a recording partition never links one.
 
 // ValidateIngest returns an error unless the file of request has what its IngestStep declares.
 // A leader must call it before it proposes the request, because a replica links the file unread.
@@ -83,7 +83,12 @@ func (a *Applier) evaluateIngest(request *protocol.WriteRequest) error {
 	}
 	state.newestTimestamp = max(state.newestTimestamp, a.Timestamp)
 	if a.IsFileLinked {
-		a.current.linkedBytes = int64(step.SizeBytes)
+		if a.current.linkedBytes = int64(step.SizeBytes); state.history != nil {
+			for _, horizon := range state.history.Horizons {
+				horizon.Timestamp = max(horizon.Timestamp, uint64(a.Timestamp))
+			}
+			a.putHistory(state, state.history)
+		}
 		return nil
 	}
 	a.memory.addBytes(int(step.SizeBytes))
@@ -99,4 +104,21 @@ func (a *Applier) evaluateIngest(request *protocol.WriteRequest) error {
 		return fmt.Errorf("write the keys of a table file: %w", err)
 	}
 	return nil
+}
+
+// countKeys reads one page for ScanRequest.CountsKeys. One pass costs about as much as the count of a single index.
+func (p ReadPlan) countKeys(iterator *storage.Iterator) (*protocol.ReadResponse, error) {
+	c, err := newCursor(iterator, p.selection, maxPageVisitedKeys)
+	if err != nil {
+		return nil, err
+	}
+	c.onKey = p.OnScannedKey
+	response := &protocol.ReadResponse{KeyCounts: map[uint32]uint64{}}
+	isAtMatch := c.moveToFirst()
+	for ; isAtMatch && !c.isBudgetSpent(); isAtMatch = c.moveToNext() {
+		id, _ := rowcodec.GetIndexID(p.partition.Layout, c.iterator.Key())
+		response.KeyCounts[id]++
+	}
+	response.ResumeKey, response.ExaminedCount = c.getResumeKey(isAtMatch), uint64(c.visitedCount)
+	return response, c.close()
 }

@@ -271,6 +271,8 @@ func (p ReadPlan) Execute(iterator *storage.Iterator) (response *protocol.ReadRe
 		response, err = p.list.readStorage(iterator, p.OnScannedKey)
 	case p.ordered != nil:
 		response, err = toReadResponse(p.ordered.response, p.ordered.readStorage(iterator, p.OnScannedKey))
+	case scan.CountsKeys && p.partition.Layout != nil:
+		response, err = p.countKeys(iterator)
 	default:
 		response, err = toReadResponse(scanPage(iterator, p.schema, p.selection, scan, maxPageVisitedKeys, p.OnScannedKey))
 	}
