@@ -117,7 +117,7 @@ type load struct {
 
 	// A worker holds one of spillSlots to write a run, and all of them to send and delete the runs.
 	spillSlots *semaphore.Weighted
-	spill   spillFile
+	spill      spillFile
 }
 
 // Load returns once the rows of sources and their index entries are saved. It returns a *DuplicateError for
