@@ -12,7 +12,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // executeAndDescribe returns the affected rows and the number of warnings. db must have one connection.
@@ -248,11 +247,5 @@ func TestJoinNearLimitOfScannedKeys(t *testing.T) {
 	f.Execute(f.db, "DELETE FROM numbers WHERE n = 100")
 
 	insertRows(106_000, 122_000)
-	knownissue.Expect(t, "join_counts_lookups_and_scan_twice", func() error {
-		_, err := f.db.Exec(statement)
-		if checkErrorCode(err, sqlerror.TransactionTooLarge) == nil {
-			return knownissue.NewViolation("a join of 244,000 keys returned %v", err)
-		}
-		return err
-	})
+	f.Execute(f.db, statement)
 }

@@ -83,13 +83,19 @@ func samplePartitions(partitions []*protocol.PartitionStatus) (samples []partiti
 	return samples
 }
 
-// ExceedsRowCount reports whether a table has more than rowCount rows. No query validates that.
-func (c *Reader) ExceedsRowCount(ctx context.Context, schema *rowcodec.Schema, rowCount int) (bool, error) {
-	all := schema.NewRange(schema.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})
-	scanner := c.Scan(DetachReadSet(ctx), Scan{Schema: schema, Range: all, Limit: rowCount + 1})
-	defer scanner.Close()
-	for _, hasRow := scanner.Next(); hasRow; _, hasRow = scanner.Next() {
-		rowCount--
+// CountFirstRows returns the number of rows in ranges, or maxRowCount if that is less. No query validates it.
+func (c *Reader) CountFirstRows(ctx context.Context, schema *rowcodec.Schema, ranges []rowcodec.Range, maxRowCount int) (rowCount int, err error) {
+	for index := 0; index < len(ranges) && rowCount < maxRowCount && err == nil; index++ {
+		tableScan := Scan{Schema: schema, Range: ranges[index], Limit: maxRowCount - rowCount}
+		if global := tableScan.findGlobalIndex(); global != nil {
+			tableScan.Schema = global.Global.Entries
+		}
+		scanner := c.Scan(DetachReadSet(ctx), tableScan)
+		for _, hasRow := scanner.Next(); hasRow; _, hasRow = scanner.Next() {
+			rowCount++
+		}
+		err = scanner.Err()
+		scanner.Close()
 	}
-	return rowCount < 0, scanner.Err()
+	return rowCount, err
 }

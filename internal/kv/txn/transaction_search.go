@@ -43,6 +43,11 @@ func (t *Transaction) TryScans(maxKeyCount int, scan func() error) (isKept bool,
 	return isKept, err
 }
 
+// GetRemainingKeyCount returns how many more keys the transaction may scan.
+func (t *Transaction) GetRemainingKeyCount() int {
+	return int(scan.MaxScannedKeys - min(t.size.scannedKeyCount, scan.MaxScannedKeys))
+}
+
 // IsReadCommitted returns TransactionOptions.IsReadCommitted.
 func (t *Transaction) IsReadCommitted() bool { return t.options.IsReadCommitted }
 

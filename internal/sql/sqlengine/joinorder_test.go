@@ -3,9 +3,6 @@ package sqlengine
 import (
 	"fmt"
 	"testing"
-
-	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func TestJoinThroughUnselectiveIndexLocksOnlyJoinedRows(t *testing.T) {
@@ -18,13 +15,7 @@ func TestJoinThroughUnselectiveIndexLocksOnlyJoinedRows(t *testing.T) {
 	c.mustRun("BEGIN")
 	c.expect("UPDATE products JOIN promotions ON product_id = id SET price = 1 WHERE active = 1", "affected 1")
 	other.mustRun("BEGIN")
-	knownissue.Expect(t, "unselective_index_keeps_large_table_first", func() error {
-		_, err := other.run("SELECT id FROM shop.products WHERE id = 2 FOR UPDATE NOWAIT")
-		if sqlerror.HasCode(err, sqlerror.LockUnavailable) {
-			return knownissue.NewViolation("a product without a promotion is locked: %v", err)
-		}
-		return err
-	})
+	other.expect("SELECT id FROM shop.products WHERE id = 2 FOR UPDATE NOWAIT", "2")
 }
 
 func TestLargeJoinIgnoresUnjoinedRows(t *testing.T) {
@@ -36,22 +27,10 @@ func TestLargeJoinIgnoresUnjoinedRows(t *testing.T) {
 	c.mustRun("INSERT INTO orders VALUES " + formatList(rowCount, func(index int) string { return fmt.Sprintf("(%d)", index) }))
 	c.mustRun("INSERT INTO items SELECT id, 1, 1 FROM orders")
 	c.mustRun("INSERT INTO items VALUES (-1, 1, 0)")
-	knownissue.Expect(t, "final_join_scan_fails_on_unjoined_row", func() error {
-		_, err := c.run("UPDATE orders LEFT JOIN items ON order_id = id AND 1 / quantity > 1 SET quantity = 2")
-		if sqlerror.HasCode(err, sqlerror.DivisionByZero) {
-			return knownissue.NewViolation("an item without an order was evaluated: %v", err)
-		}
-		return err
-	})
+	c.expect("UPDATE orders LEFT JOIN items ON order_id = id AND 1 / quantity > 1 SET quantity = 2", "affected 0")
 
 	c.mustRun("BEGIN")
 	c.expect("UPDATE orders LEFT JOIN items ON order_id = id SET quantity = IF(id = 0, 2, 1)", "affected 1")
 	other.mustRun("INSERT INTO shop.items VALUES (-2, 1, 1)")
-	knownissue.Expect(t, "prefix_join_of_4500_rows_scans_inner_table", func() error {
-		_, err := c.run("COMMIT")
-		if sqlerror.HasCode(err, sqlerror.Retryable) {
-			return knownissue.NewViolation("the insert of an item without an order failed the commit: %v", err)
-		}
-		return err
-	})
+	c.expect("COMMIT", "affected 0")
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func TestSellerRangeBesideLongKeyList(t *testing.T) {
@@ -28,17 +26,10 @@ func TestSellerRangeBesideLongKeyList(t *testing.T) {
 func TestTwoTablesJoinedToOptionalSideFormNoCrossProduct(t *testing.T) {
 	c := startFixture(t).connectToNewDatabase(t, "optional_chain")
 	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, x INT)")
-	countLookups := func(join string) int {
+	for _, join := range []string{"JOIN", "LEFT JOIN"} {
 		plan := c.mustRun("EXPLAIN SELECT * FROM t a " + join + " t b ON b.id = a.x JOIN t c ON c.id = b.x JOIN t d ON d.id = c.x")
-		return strings.Count(plan, "| lookup |")
-	}
-	if count := countLookups("JOIN"); count != 3 {
-		t.Fatalf("the inner join looks up %d tables, expected 3", count)
-	}
-	knownissue.Expect(t, "left_join_plans_cross_product", func() error {
-		if count := countLookups("LEFT JOIN"); count != 3 {
-			return knownissue.NewViolation("the join looks up %d tables, expected 3", count)
+		if count := strings.Count(plan, "| lookup |"); count != 3 {
+			t.Errorf("%s looks up %d tables, expected 3", join, count)
 		}
-		return nil
-	})
+	}
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/sql/plan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -23,12 +25,6 @@ const (
 	// used only for a limit of at most maxScatteredLimit.
 	maxMergedHashBits = 10
 	maxScatteredLimit = 10_000
-
-	// There are no statistics: these fractions rank the indexes.
-	assumedRowCount     = 1e12
-	equalitySelectivity = 1e-3
-	boundSelectivity    = 0.1
-	secondaryIndexCost  = 2
 )
 
 // keyRange is one range to scan, or one row to get if rowKey is set.
@@ -61,6 +57,8 @@ type accessPath struct {
 	conditions              []*scalar.Expression
 	// otherPaths are those that were not chosen, if this one is ordered and has a limit; see scanWithFallback.
 	otherPaths []*accessPath
+	// union, if set, is paths through several indexes that together have the matching rows, at a lower cost than this one.
+	union []*accessPath
 }
 
 // planAccess chooses the cheapest index for the current values of conditions.
@@ -71,6 +69,9 @@ func (t *table) planAccess(conditions []*scalar.Expression, usesHints bool) (*ac
 	}
 	if err == nil && path.hasEmptyInterval && len(path.ranges) == 0 && !t.binding.isTemplate() {
 		t.versionChecks.hasSkippedRead = true
+	}
+	if err == nil && path.isLookup && t.filtersBeforeLocking() {
+		path.isLookup = false
 	}
 	if err == nil && t.hasUnstorableKey {
 		err = t.confirmVersion()
@@ -92,7 +93,7 @@ func (t *table) choosePath(conditions []*scalar.Expression, usesHints bool) (*ac
 		return t.chooseIndex(conditions, alternatives, 0, usesHints)
 	} else if err == nil && expandedBytes > 0 && t.pathReservation != nil { // Only the ranges outlive the planning.
 		t.pathReservation.Release()
-		err = t.reservePathBytes(path.rangeBytes + sumRangeBytes(path.otherPaths))
+		err = t.reservePathBytes(path.rangeBytes + sumRangeBytes(path.otherPaths) + sumRangeBytes(path.union))
 	}
 	return path, err
 }
@@ -134,7 +135,7 @@ func (t *table) chooseIndex(conditions []*scalar.Expression, alternatives []alte
 	if best.isOrdered && t.limit > 0 {
 		best.otherPaths = slices.DeleteFunc(paths, func(path *accessPath) bool { return path == best })
 	}
-	return best, nil
+	return best, t.planUnion(best, alternatives, expandedBytes+best.rangeBytes+sumRangeBytes(best.otherPaths))
 }
 
 func sumRangeBytes(paths []*accessPath) (byteCount int) {
@@ -146,23 +147,17 @@ func sumRangeBytes(paths []*accessPath) (byteCount int) {
 
 // findCheapestPath returns the first of paths with the lowest cost.
 func (t *table) findCheapestPath(paths []*accessPath, matchingRowCount float64) *accessPath {
-	getCost := func(path *accessPath) float64 {
-		cost := path.estimatedRowCount
-		if path.isOrdered && t.limit > 0 {
-			cost *= min(1, float64(t.limit)/matchingRowCount)
-		}
-		if path.index != t.schema.Primary {
-			cost *= secondaryIndexCost
-		}
-		return cost
+	return slices.MinFunc(paths, func(left, right *accessPath) int {
+		return cmp.Compare(t.getPathCost(left, matchingRowCount), t.getPathCost(right, matchingRowCount))
+	})
+}
+
+func (t *table) getPathCost(path *accessPath, matchingRowCount float64) float64 {
+	rowCount := path.estimatedRowCount
+	if path.isOrdered && t.limit > 0 {
+		rowCount *= min(1, float64(t.limit)/matchingRowCount)
 	}
-	best := paths[0]
-	for _, path := range paths[1:] {
-		if getCost(path) < getCost(best) {
-			best = path
-		}
-	}
-	return best
+	return plan.GetScanCost(rowCount, path.index == t.schema.Primary)
 }
 
 // expandIntegerRanges replaces a small range of the first partition column that
@@ -205,21 +200,15 @@ func (t *table) hasFewBuckets(fixedColumnCount int) bool {
 // buildPath charges its ranges in addition to heldBytes, which the caller holds for other paths.
 func (t *table) buildPath(index *rowcodec.Index, alternatives []alternative, heldBytes int) (*accessPath, error) {
 	path := &accessPath{index: index, isLookup: index == t.schema.Primary, hasFewBuckets: true}
-	columns := index.GetRangeColumns()
 	for _, current := range alternatives {
-		equalValues := current.listFixedValues(t.schema, columns)
-		partitionValues := current.listFixedValues(t.schema, t.schema.PartitionColumns)
-		var span interval
-		if len(equalValues) < len(columns) {
-			if span = current.getInterval(t.schema, columns[len(equalValues)]); span.isEmpty {
-				path.hasEmptyInterval = true
-				continue
-			}
+		bounds := t.findIndexBounds(index, current)
+		equalValues, partitionValues, span := bounds.equalValues, bounds.partitionValues, bounds.span
+		if span.isEmpty {
+			path.hasEmptyInterval = true
+			continue
 		}
 		added := keyRange{Range: t.schema.NewRange(index, equalValues, span.lower, span.upper)}
-		if index.Global != nil {
-			partitionValues = nil
-		} else {
+		if index.Global == nil {
 			added.Prefix = t.schema.AppendHashPrefix(nil, partitionValues)
 			path.hasFewBuckets = path.hasFewBuckets && t.hasFewBuckets(len(partitionValues))
 		}
@@ -235,7 +224,7 @@ func (t *table) buildPath(index *rowcodec.Index, alternatives []alternative, hel
 			return nil, err
 		}
 		path.ranges = append(path.ranges, added)
-		path.estimatedRowCount += t.estimateRowCount(index, len(equalValues), len(partitionValues), span)
+		path.estimatedRowCount += t.estimateRowCount(index, current, bounds)
 	}
 	slices.SortFunc(path.ranges, func(left, right keyRange) int { return bytes.Compare(left.Lower, right.Lower) })
 	if path.isLookup {
@@ -249,19 +238,30 @@ func (t *table) buildPath(index *rowcodec.Index, alternatives []alternative, hel
 	return path, nil
 }
 
-func (t *table) estimateRowCount(index *rowcodec.Index, equalCount, partitionCount int, span interval) float64 {
-	if equalCount >= len(index.Columns) && (index.Unique || index == t.schema.Primary) {
-		return 1
+// indexBounds is what an alternative says about the keys of an index.
+type indexBounds struct {
+	// equalValues belong to the leading columns of the index, and span to the next one. A global index has no partitionValues.
+	equalValues, partitionValues []rowcodec.Value
+	span                         interval
+}
+
+func (t *table) findIndexBounds(index *rowcodec.Index, current alternative) indexBounds {
+	columns := index.GetRangeColumns()
+	bounds := indexBounds{equalValues: current.listFixedValues(t.schema, columns)}
+	if index.Global == nil {
+		bounds.partitionValues = current.listFixedValues(t.schema, t.schema.PartitionColumns)
 	}
-	fixedColumns := slices.Concat(index.KeyColumns[:equalCount], t.schema.PartitionColumns[:partitionCount])
-	slices.Sort(fixedColumns)
-	rowCount := assumedRowCount * math.Pow(equalitySelectivity, float64(len(slices.Compact(fixedColumns))))
-	for _, bound := range []rowcodec.Bound{span.lower, span.upper} {
-		if !bound.Value.IsNull() {
-			rowCount *= boundSelectivity
-		}
+	if len(bounds.equalValues) < len(columns) {
+		bounds.span = current.getInterval(t.schema, columns[len(bounds.equalValues)])
 	}
-	return rowCount
+	return bounds
+}
+
+func (t *table) estimateRowCount(index *rowcodec.Index, current alternative, bounds indexBounds) float64 {
+	keys, fixedColumns := t.describeKeyRange(index, len(bounds.equalValues), len(bounds.partitionValues))
+	keys.BoundCount = countTrue(!bounds.span.lower.Value.IsNull(), !bounds.span.upper.Value.IsNull())
+	keys.IsJoined = slices.ContainsFunc(fixedColumns, current.isJoined)
+	return keys.EstimateRowCount()
 }
 
 // mergeRanges makes sorted ranges disjoint in index order, so that no row is

@@ -32,6 +32,7 @@ type change struct {
 }
 
 func (s *scope) compileUpdate(node *ast.Update) Write {
+	s.beginBlock()
 	s.declareCommonTables(node.Clauses.With)
 	c := &change{scope: s}
 	s.subqueryBlocks = map[ast.Query]*scope{}
@@ -43,6 +44,7 @@ func (s *scope) compileUpdate(node *ast.Update) Write {
 }
 
 func (s *scope) compileDelete(node *ast.Delete) Write {
+	s.beginBlock()
 	s.declareCommonTables(node.Clauses.With)
 	s.from = s.compileFrom(node.From, 0)
 	c := &change{scope: s, isDelete: true}
@@ -91,7 +93,7 @@ func (c *change) compileMatches(node *ast.Matches, privilege accounts.Privilege)
 	hasOrderOrLimit := node.Clauses.OrderBy != nil || node.Clauses.Limit != nil
 	c.checkPrivileges(privilege, node.Where != nil || node.Clauses.OrderBy != nil)
 	c.compileWhere(node.Where)
-	c.conditions = slices.Clone(c.from.group.conditions)
+	c.conditions = slices.Clone(c.from.group.Conditions)
 	for _, changed := range c.targets {
 		changed.readOptions.Lock = txn.ForUpdate
 	}
@@ -113,10 +115,8 @@ func (c *change) compileMatches(node *ast.Matches, privilege accounts.Privilege)
 	}
 	c.markUnchangedTables()
 	c.matches = c.compileOutput(&node.Clauses)
-	c.from.group.plan(c.Environment, false)
-	c.from.group.markSorted(c.matches)
-	c.matches.runInput = c.from.group.run
-	c.matches.pushHints(&c.from.group, true)
+	c.output, c.hasLimit = c.matches, node.Clauses.Limit != nil
+	c.endBlock()
 	c.buildTemplate = func(b *templateBuilder) { b.buildChange(c, hasOrderOrLimit) }
 	c.compiledChange = c
 	return c.run

@@ -22,6 +22,8 @@ type constraint struct {
 	lower, upper rowcodec.Bound
 	// isSample says that the bounds only stand for values of another table, in EXPLAIN.
 	isSample bool
+	// isJoined says that the bounds come from another table.
+	isJoined bool
 }
 
 // alternative is a conjunction of constraints. A list of alternatives is a
@@ -209,7 +211,7 @@ func (t *table) analyzeComparison(operator expression.Operator, column, operand 
 		return nil, err
 	}
 	columnType := t.schema.Columns[column.ColumnIndex].Type
-	result := constraint{columnIndex: column.ColumnIndex, isSample: isSample}
+	result := constraint{columnIndex: column.ColumnIndex, isSample: isSample, isJoined: len(operand.Sources) > 0}
 	var match rowcodec.KeyMatch
 	switch operator {
 	case expression.Equal:
@@ -282,51 +284,9 @@ func (a alternative) listFixedValues(schema *rowcodec.Schema, columnIndexes []in
 	return values
 }
 
-// wholeKeyScore is the result of scoreKeyAccess for a whole unique key.
-const wholeKeyScore = 100
-
-// findKeyableColumns reports for each column whether an equality among conditions can fix it in a key.
-func (t *table) findKeyableColumns(conditions []*scalar.Expression) []bool {
-	isFixed := make([]bool, len(t.fields))
-	for _, condition := range conditions {
-		if condition.Operator != expression.Equal && condition.Operator != expression.In {
-			continue
-		}
-		column, other := condition.Operands[0], condition.Operands[1]
-		if !column.IsStoredColumnOf(t.source) && condition.Operator == expression.Equal {
-			column, other = other, column
-		}
-		// A string column cannot be searched for a number.
-		if column.IsStoredColumnOf(t.source) && other.IsIndependentOf(t.source) && (!column.Kind.IsString() || other.Kind.IsString()) {
-			isFixed[column.ColumnIndex] = true
-		}
-	}
-	return isFixed
-}
-
-// scoreKeyAccess rates, without evaluating anything, how far the equalities
-// among conditions narrow the keys to read. Zero means every partition.
-func (t *table) scoreKeyAccess(conditions []*scalar.Expression) int {
-	if t.schema == nil {
-		return 0
-	}
-	isFixed := t.findKeyableColumns(conditions)
-	countFixed := func(columnIndexes []int) int {
-		if count := slices.IndexFunc(columnIndexes, func(index int) bool { return !isFixed[index] }); count >= 0 {
-			return count
-		}
-		return len(columnIndexes)
-	}
-	partitionScore, indexScore := countFixed(t.schema.PartitionColumns), 0
-	for _, index := range t.listIndexes() {
-		if partitionScore == 0 && index.Global == nil {
-			continue
-		}
-		count := countFixed(index.Columns)
-		if count == len(index.Columns) && (index.Unique || index == t.schema.Primary) {
-			return wholeKeyScore
-		}
-		indexScore = max(indexScore, count)
-	}
-	return partitionScore + indexScore
+// isJoined reports whether only other tables give a fixed column its value.
+func (a alternative) isJoined(columnIndex int) bool {
+	return !slices.ContainsFunc(a, func(part constraint) bool {
+		return part.columnIndex == columnIndex && !part.isJoined && part.lower == part.upper
+	})
 }

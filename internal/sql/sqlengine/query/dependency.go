@@ -5,6 +5,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/plan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -95,9 +96,9 @@ func (d *dependencies) addBlock(block *scope) {
 }
 
 // addJoins adds the equalities of group. isUniform reports whether the rows of a group either all have a match in it, or none has.
-func (d *dependencies) addJoins(group *joinGroup, isUniform func() bool) {
-	for _, condition := range group.conditions {
-		for _, operand := range listNullRejectedOperands(condition) {
+func (d *dependencies) addJoins(group *plan.Group, isUniform func() bool) {
+	for _, condition := range group.Conditions {
+		for _, operand := range plan.ListNullRejectedOperands(condition) {
 			d.isNotNull[getTermID(operand)] = true
 		}
 		if condition.Operator == expression.Not { // NOT x means x = 0.
@@ -109,30 +110,30 @@ func (d *dependencies) addJoins(group *joinGroup, isUniform func() bool) {
 			}
 		}
 	}
-	for _, member := range group.members {
-		if member.optional == nil {
+	for _, member := range group.Members {
+		if member.Group == nil {
 			continue
 		}
 		isOptional := map[*scalar.Source]bool{}
-		for _, joined := range member.listTables() {
+		for _, joined := range listTables(member.Group) {
 			isOptional[joined.source] = true
 		}
-		if slices.ContainsFunc(group.conditions, func(condition *scalar.Expression) bool {
-			return slices.ContainsFunc(listNullRejectedOperands(condition), func(operand *scalar.Expression) bool { return isOptional[operand.Source] })
+		if slices.ContainsFunc(group.Conditions, func(condition *scalar.Expression) bool {
+			return slices.ContainsFunc(plan.ListNullRejectedOperands(condition), func(operand *scalar.Expression) bool { return isOptional[operand.Source] })
 		}) {
-			d.addJoins(member.optional, isUniform) // It is an inner join.
+			d.addJoins(member.Group, isUniform) // It is an inner join.
 			continue
 		}
-		d.addOuterJoin(member.optional, isOptional, isUniform)
+		d.addOuterJoin(member.Group, isOptional, isUniform)
 	}
 }
 
-func (d *dependencies) addOuterJoin(group *joinGroup, isOptional map[*scalar.Source]bool, isParentUniform func() bool) {
+func (d *dependencies) addOuterJoin(group *plan.Group, isOptional map[*scalar.Source]bool, isParentUniform func() bool) {
 	// The conditions say nothing about the other tables, whose rows remain without a match.
 	inner := *d
 	inner.isNotNull = map[termID]bool{}
 	inner.addJoins(group, func() bool {
-		return !slices.ContainsFunc(group.conditions, func(condition *scalar.Expression) bool {
+		return !slices.ContainsFunc(group.Conditions, func(condition *scalar.Expression) bool {
 			return !d.isDeterminedExceptFor(condition, isOptional)
 		}) && isParentUniform()
 	})
@@ -140,38 +141,6 @@ func (d *dependencies) addOuterJoin(group *joinGroup, isOptional map[*scalar.Sou
 	for column := range inner.isNotNull {
 		d.isNotNull[column] = d.isNotNull[column] || isOptional[column.source]
 	}
-}
-
-// listNullRejectedOperands returns operands that are not NULL if condition is true.
-func listNullRejectedOperands(condition *scalar.Expression) []*scalar.Expression {
-	switch condition.Operator {
-	case expression.Equal, expression.NotEqual, expression.Less, expression.LessOrEqual, expression.Greater, expression.GreaterOrEqual:
-		return expandStrictOperands(condition.Operands...)
-	case expression.In, expression.Between:
-		return expandStrictOperands(condition.Operands[0])
-	case expression.Not:
-		switch negated := condition.Operands[0]; {
-		case negated.Operator == expression.IsNull:
-			return expandStrictOperands(negated.Operands...)
-		case negated.Operator == expression.In && len(negated.Operands) > 1:
-			return expandStrictOperands(negated.Operands[0])
-		}
-	}
-	return expandStrictOperands(condition)
-}
-
-// expandStrictOperands returns terms and, at any depth, the operands that make one of them NULL by being NULL.
-func expandStrictOperands(terms ...*scalar.Expression) (expanded []*scalar.Expression) {
-	isVisited := map[*scalar.Expression]bool{}
-	for pending := slices.Clone(terms); len(pending) > 0; pending = pending[1:] {
-		if term := pending[0]; !isVisited[term] {
-			isVisited[term], expanded = true, append(expanded, term)
-			if term.IsStrict {
-				pending = append(pending, term.Operands...)
-			}
-		}
-	}
-	return expanded
 }
 
 func (t *table) listColumns() (columns []*scalar.Expression) {
@@ -219,17 +188,4 @@ func (d *dependencies) addDerivedTable(derived *table, definition *scope) {
 			}) && isUniform()
 		}, columns...)
 	}
-}
-
-// clone copies the members and conditions, which planning moves.
-func (g *joinGroup) clone() joinGroup {
-	cloned := joinGroup{conditions: slices.Clone(g.conditions)}
-	for _, member := range g.members {
-		copied := &joinMember{table: member.table}
-		if member.optional != nil {
-			copied.optional = new(member.optional.clone())
-		}
-		cloned.members = append(cloned.members, copied)
-	}
-	return cloned
 }

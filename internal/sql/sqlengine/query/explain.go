@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/plan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -26,13 +27,6 @@ func (s *Statement) Explain() (*scalar.Relation, error) {
 		rows = append(rows, slices.Concat([]any{index + 1, stored.source.Alias}, row))
 	}
 	return scalar.NewTable([]string{"id", "table", "type", "key", "partition_count", "partitions", "Extra"}, rows), nil
-}
-
-// markSorted records for Explain whether result orders the rows of the planned group.
-func (g *joinGroup) markSorted(result *output) {
-	if len(g.members) > 0 && g.members[0].table != nil {
-		g.members[0].table.isSorted = len(result.order) > 0
-	}
 }
 
 // getSampleValue stands for the value of operand, which depends on another table, in a comparison with column.
@@ -56,17 +50,20 @@ func (t *table) explainAccess() ([]any, error) {
 	if err != nil {
 		return nil, err
 	}
-	notes, err := t.listNotes(path)
+	if path.union != nil {
+		return t.explainUnion(path.union), nil
+	}
+	notes, err := t.describeAccess(path)
 	if err != nil {
 		return nil, err
 	}
 	accessType, indexName := "range", path.index.Name
 	switch {
 	case t.isLookup:
-		return []any{"lookup", indexName, nil, nil, strings.Join(notes, "; ")}, nil
+		return []any{"lookup", indexName, nil, nil, notes}, nil
 	case path.isLookup:
 		accessType = "const"
-	case path.estimatedRowCount >= assumedRowCount:
+	case path.estimatedRowCount >= plan.AssumedRowCount:
 		accessType = "ALL"
 	}
 	partitionIDs, err := t.listPartitionIDs(path)
@@ -77,20 +74,41 @@ func (t *table) explainAccess() ([]any, error) {
 	if len(names) < len(partitionIDs) {
 		names = append(names, "...")
 	}
-	return []any{accessType, indexName, len(partitionIDs), strings.Join(names, ","), strings.Join(notes, "; ")}, err
+	return []any{accessType, indexName, len(partitionIDs), strings.Join(names, ","), notes}, err
 }
 
-func (t *table) listNotes(path *accessPath) (_ []string, err error) {
-	notes := map[string]bool{"Hash join": t.isHashed(), "Key lookup for each outer row": t.isLookup}
+func (t *table) explainUnion(parts []*accessPath) []any {
+	var names []string
+	for _, part := range parts {
+		names = append(names, part.index.Name)
+	}
+	return []any{"index_merge", strings.Join(names, ","), nil, nil, formatNotes(t.listJoinNotes(false))}
+}
+
+// listJoinNotes returns the notes that do not depend on an index, each with whether it applies.
+func (t *table) listJoinNotes(isOrdered bool) map[string]bool {
+	return map[string]bool{
+		"Hash join": t.isHashed(), "Key lookup for each outer row": t.isLookup, "Sort at router": t.isSorted && !isOrdered,
+		"Semi-join or anti-join": t.block.isJoined,
+	}
+}
+
+func formatNotes(notes map[string]bool) string {
+	maps.DeleteFunc(notes, func(_ string, applies bool) bool { return !applies })
+	return strings.Join(slices.Sorted(maps.Keys(notes)), "; ")
+}
+
+func (t *table) describeAccess(path *accessPath) (_ string, err error) {
+	notes := map[string]bool{}
 	if t.compiledChange != nil {
 		if _, notes["Write at stores"], err = t.compiledChange.buildBlindMutations(); err != nil {
-			return nil, err
+			return "", err
 		}
 	}
 	if !path.isLookup {
 		scan, residual, err := t.newScan(path)
 		if err != nil {
-			return nil, err
+			return "", err
 		}
 		isGlobal, isCovered := path.index.Global != nil, scan.IsCoveredBy(path.index)
 		isAtStores := isGlobal == isCovered
@@ -101,9 +119,8 @@ func (t *table) listNotes(path *accessPath) (_ []string, err error) {
 			"Aggregate at stores": t.planAggregation(path, scan, residual) != nil,
 		})
 	}
-	notes["Sort at router"] = t.isSorted && !path.isOrdered
-	maps.DeleteFunc(notes, func(_ string, applies bool) bool { return !applies })
-	return slices.Sorted(maps.Keys(notes)), nil
+	maps.Copy(notes, t.listJoinNotes(path.isOrdered))
+	return formatNotes(notes), nil
 }
 
 func (t *table) listPartitionIDs(path *accessPath) ([]uint64, error) {

@@ -19,7 +19,7 @@ func (s *Statement) ListExtents() []scan.Extent {
 			extents[index].Ranges, extents[index].HasLookups = t.listLookupRanges(), true
 			continue
 		}
-		if path, err := t.planAccess(t.localConditions, true); err == nil {
+		if path, err := t.planAccess(t.localConditions, true); err == nil && path.union == nil {
 			extents[index] = scan.Extent{Scan: t.newUnfilteredScan(path, false), Ranges: []rowcodec.Range{}}
 			for _, keys := range path.ranges {
 				extents[index].Ranges = append(extents[index].Ranges, keys.Range)

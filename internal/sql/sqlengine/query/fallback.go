@@ -8,6 +8,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
+	"github.com/hotsplit/hotsplit/internal/sql/plan"
 )
 
 var errScanReplaced = errors.New("scan is replaced by one of another index")
@@ -67,7 +68,7 @@ func (t *table) findFallback(path *accessPath, attempt txn.ScanAttempt) (*access
 		return cmp.Compare(left.estimatedRowCount, right.estimatedRowCount)
 	})
 	for _, other := range path.otherPaths {
-		if !other.index.Public || other.estimatedRowCount == assumedRowCount {
+		if !other.index.Public || other.estimatedRowCount == plan.AssumedRowCount {
 			continue
 		}
 		if canScan, err := t.canScanWhole(other, attempt); err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/plan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
@@ -41,7 +42,6 @@ const (
 	deferredInAllPlans
 )
 
-// analyzeMySQLPlans must run before the join is planned.
 func (c *change) analyzeMySQLPlans(where ast.Expr) *mysqlPlans {
 	p := &mysqlPlans{change: c, isConstant: map[*scalar.Source]bool{}}
 	p.simplifyOuterJoins()
@@ -59,20 +59,21 @@ func (c *change) analyzeMySQLPlans(where ast.Expr) *mysqlPlans {
 }
 
 func (p *mysqlPlans) simplifyOuterJoins() {
-	pending := []*joinGroup{&p.from.group}
-	for index := 0; index >= 0; index = slices.IndexFunc(pending, p.isMatchRequired) {
+	pending := []*plan.Group{&p.from.group}
+	isMatchRequired := func(optional *plan.Group) bool { return plan.RequiresMatch(p.innerConditions, optional) }
+	for index := 0; index >= 0; index = slices.IndexFunc(pending, isMatchRequired) {
 		group := pending[index]
-		pending = append(slices.Delete(pending, index, index+1), group.listOptionalGroups()...)
-		p.innerConditions = append(p.innerConditions, p.getCompiler().NormalizeConditions(group.conditions)...)
-		for _, member := range group.members {
-			if member.table != nil {
-				p.innerTables = append(p.innerTables, member.table)
+		pending = append(slices.Delete(pending, index, index+1), listOptionalGroups(group)...)
+		p.innerConditions = append(p.innerConditions, p.getCompiler().NormalizeConditions(group.Conditions)...)
+		for _, member := range group.Members {
+			if member.Table != nil {
+				p.innerTables = append(p.innerTables, member.Table.(*table))
 			}
 		}
 	}
 	for len(pending) > 0 {
-		p.outerConditions = append(p.outerConditions, p.getCompiler().NormalizeConditions(pending[0].conditions)...)
-		pending = append(pending[1:], pending[0].listOptionalGroups()...)
+		p.outerConditions = append(p.outerConditions, p.getCompiler().NormalizeConditions(pending[0].Conditions)...)
+		pending = append(pending[1:], listOptionalGroups(pending[0])...)
 	}
 }
 
@@ -80,34 +81,13 @@ func (p *mysqlPlans) listConditions() []*scalar.Expression {
 	return slices.Concat(p.innerConditions, p.outerConditions)
 }
 
-func (g *joinGroup) listOptionalGroups() (groups []*joinGroup) {
-	for _, member := range g.members {
-		if member.optional != nil {
-			groups = append(groups, member.optional)
+func listOptionalGroups(group *plan.Group) (groups []*plan.Group) {
+	for _, member := range group.Members {
+		if member.Group != nil {
+			groups = append(groups, member.Group)
 		}
 	}
 	return groups
-}
-
-func (p *mysqlPlans) isMatchRequired(optional *joinGroup) bool {
-	return slices.ContainsFunc(optional.listTables(), func(joined *table) bool {
-		return slices.ContainsFunc(p.innerConditions, joined.isNullRejectedBy)
-	})
-}
-
-// isNullRejectedBy reports whether condition cannot be true if all columns of t are NULL.
-func (t *table) isNullRejectedBy(condition *scalar.Expression) bool {
-	switch condition.Operator {
-	case expression.And:
-		return slices.ContainsFunc(condition.Operands, t.isNullRejectedBy)
-	case expression.Or:
-		return !slices.ContainsFunc(condition.Operands, func(operand *scalar.Expression) bool { return !t.isNullRejectedBy(operand) })
-	}
-	operands := listNullRejectedOperands(condition)
-	if condition.ListCandidates != nil {
-		operands = expandStrictOperands(condition.Operands[0])
-	}
-	return slices.ContainsFunc(operands, func(operand *scalar.Expression) bool { return operand.Source == t.source })
 }
 
 // visitEqualities calls visit for each side of an equality among conditions that is a column.

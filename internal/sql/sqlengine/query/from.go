@@ -7,20 +7,18 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/plan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
-
-// maxTableCount is MySQL's limit on the tables of one join.
-const maxTableCount = 61
 
 // fromClause is a compiled FROM clause or one operand of a join.
 type fromClause struct {
 	tables []*table
 	// fields are the columns that * selects and that need no qualifier.
 	fields []scalar.Field
-	group  joinGroup
+	group  plan.Group
 }
 
 // findTables returns the tables that qualifier can stand for. Tables of different databases can share a name.
@@ -58,7 +56,7 @@ func (t *table) getVisibleFields() []scalar.Field {
 }
 
 func newSingleTableClause(only *table) fromClause {
-	return fromClause{tables: []*table{only}, fields: only.getVisibleFields(), group: joinGroup{members: []*joinMember{{table: only}}}}
+	return fromClause{tables: []*table{only}, fields: only.getVisibleFields(), group: plan.Group{Members: []*plan.Member{{Table: only}}}}
 }
 
 // compileFrom compiles a comma-separated list of tables. privilege is required
@@ -173,14 +171,14 @@ func (s *scope) combineClauses(left, right fromClause, isRightOptional bool) fro
 	if len(result.tables) > 1 {
 		s.refuseTemplate()
 	}
-	if len(result.tables) > maxTableCount {
-		s.Fail(sqlerror.New(sqlerror.TooManyTables, "Too many tables; a join can use at most %d", maxTableCount))
+	if len(result.tables) > plan.MaxTableCount {
+		s.Fail(sqlerror.New(sqlerror.TooManyTables, "Too many tables; a join can use at most %d", plan.MaxTableCount))
 	}
 	if isRightOptional {
-		right.group = joinGroup{members: []*joinMember{{optional: new(right.group)}}}
+		right.group = plan.Group{Members: []*plan.Member{{Kind: plan.LeftJoin, Group: new(right.group)}}}
 	}
-	result.group.members = slices.Concat(left.group.members, right.group.members)
-	result.group.conditions = slices.Concat(left.group.conditions, right.group.conditions)
+	result.group.Members = slices.Concat(left.group.Members, right.group.Members)
+	result.group.Conditions = slices.Concat(left.group.Conditions, right.group.Conditions)
 	return result
 }
 
@@ -215,9 +213,9 @@ func (s *scope) compileJoin(node *ast.Join, privilege accounts.Privilege) fromCl
 	}
 	group := &result.group
 	if isOuter {
-		group = group.members[len(group.members)-1].optional
+		group = group.Members[len(group.Members)-1].Group
 	}
-	group.conditions = append(group.conditions, conditions...)
+	group.Conditions = append(group.Conditions, conditions...)
 	return result
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/sql/plan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
@@ -20,7 +21,7 @@ type groupingCheck struct {
 	// keyTerms holds, for each key of GROUP BY, the key and the terms that equal it.
 	keyTerms [][]*scalar.Expression
 	// joins is the block's join tree before planning.
-	joins joinGroup
+	joins plan.Group
 }
 
 type columnUse struct {
@@ -69,7 +70,7 @@ func (s *scope) checkGrouping(node *ast.Select) {
 	if s.groupingCheck == nil || s.Err() != nil {
 		return
 	}
-	s.groupingCheck.joins = s.from.group.clone()
+	s.groupingCheck.joins = s.from.group
 	// As in MySQL, the clauses that cannot change the result of a subquery are not checked.
 	if s.isExistsOperand && len(s.grouping.aggregates) == 0 && node.Having == nil {
 		return

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/exec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
@@ -17,6 +18,7 @@ const accumulatorBytes = 96
 // grouping is the GROUP BY and the aggregates of one query block.
 type grouping struct {
 	scope      *scope
+	runInput   exec.Operator
 	keys       []*scalar.Expression
 	aggregates []*scalar.Aggregate
 	// hasGroupBy is known before keys are compiled.
@@ -173,7 +175,7 @@ func (g *grouping) collectGroups(reservation *scalar.Reservation) (groups []*gro
 		}
 		return found, err
 	}
-	err = g.scope.from.group.run(func() error {
+	err = g.runInput(func() error {
 		if err := scalar.EvaluateAll(g.keys, values); err != nil {
 			return err
 		}
@@ -191,12 +193,11 @@ func (g *grouping) collectGroups(reservation *scalar.Reservation) (groups []*gro
 }
 
 // pushHints lets a lone MIN or MAX of a column read only the first row in index order.
-func (g *grouping) pushHints() {
-	tables := g.scope.from.tables
-	if len(g.keys) > 0 || len(g.aggregates) != 1 || len(tables) != 1 || tables[0].schema == nil {
+func (g *grouping) pushHints(only *table) {
+	if len(g.keys) > 0 || len(g.aggregates) != 1 || only.schema == nil {
 		return
 	}
-	only, operand, isMaximum := tables[0], g.aggregates[0].ExtremeOperand, g.aggregates[0].IsMaximum
+	operand, isMaximum := g.aggregates[0].ExtremeOperand, g.aggregates[0].IsMaximum
 	// An index has NULLs first, and enums in the order of their ordinals.
 	if operand != nil && operand.IsStoredColumnOf(only.source) && operand.Kind != rowcodec.KindEnum &&
 		(isMaximum || !only.schema.Columns[operand.ColumnIndex].Nullable) {

@@ -3,199 +3,211 @@ package query
 import (
 	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/exec"
+	"github.com/hotsplit/hotsplit/internal/sql/plan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
-// joinGroup is an inner join of any number of members.
-type joinGroup struct {
-	members []*joinMember
-	// conditions are conjuncts. After planning, only those remain that no
-	// member checks, because the group has none.
-	conditions []*scalar.Expression
+// blockPlan is what the compilation of a query block leaves for its planning.
+type blockPlan struct {
+	having []*scalar.Expression
+	// blockTables are the stored tables of a SELECT, at any depth.
+	blockTables []*table
+	hasLimit    bool
+	// pushedConditions come from the block that reads this one as a derived table.
+	pushedConditions []*scalar.Expression
+	// isJoined says that an enclosing block has taken over the tables of this subquery, which then never runs.
+	isJoined bool
+	// scans are the block's stored tables, in join order.
+	scans []*table
 }
 
-// joinMember is a table, or the optional side of an outer join, whose group
-// includes the ON conditions.
-type joinMember struct {
-	table    *table
-	optional *joinGroup
-	// conditions are checked after an optional member has produced a row.
-	conditions []*scalar.Expression
+// beginBlock precedes the compilation of a SELECT, UPDATE or DELETE.
+func (s *scope) beginBlock() { s.openBlockCount++ }
+
+// endBlock follows it. The outermost block plans all, each before those that it contains, because it can add conditions to them.
+func (s *scope) endBlock() {
+	for _, joined := range s.from.tables {
+		joined.block = s
+	}
+	s.unplannedBlocks = append(s.unplannedBlocks, s)
+	if s.openBlockCount--; s.openBlockCount > 0 {
+		return
+	}
+	for _, block := range slices.Backward(s.unplannedBlocks) {
+		if !block.isJoined && s.Err() == nil {
+			block.planBlock()
+		}
+	}
+	for _, block := range s.unplannedBlocks {
+		s.joinOrder = append(s.joinOrder, block.scans...)
+	}
+	s.unplannedBlocks = nil
 }
 
-func (g *joinGroup) listTables() []*table {
-	var tables []*table
-	for _, member := range g.members {
-		tables = append(tables, member.listTables()...)
+// planBlock sets s.output.runInput.
+func (s *scope) planBlock() {
+	joins := s.planJoins()
+	builder := operatorBuilder{scope: s, matches: joins}
+	if s.grouping != nil && s.grouping.isNeeded() {
+		builder.matches = &plan.Aggregate{Input: joins, Keys: s.grouping.keys, Aggregates: s.grouping.aggregates}
+	}
+	root := &plan.Sort{Input: plan.NewFilter(builder.matches, s.having)}
+	if s.hasWindows() {
+		root.Input = &plan.Window{Input: root.Input}
+	}
+	for _, key := range s.output.order {
+		root.Keys = append(root.Keys, key.Expression)
+	}
+	s.output.runInput = builder.buildOperator(root.Input, position{runCount: 1})
+	if len(s.scans) > 0 {
+		s.scans[0].isSorted = len(root.Keys) > 0
+	}
+	if only, isScan := joins.(*plan.Scan); isScan && builder.matches != joins {
+		s.grouping.pushHints(only.Table.(*table))
+		s.grouping.pushAggregation(only.Table.(*table))
+	} else if builder.matches == joins && !s.hasWindows() {
+		s.output.pushHints(joins, len(s.from.tables) == 1, len(s.having) == 0)
+	}
+}
+
+func (s *scope) hasWindows() bool { return s.windows != nil && len(s.windows.functions) > 0 }
+
+// planJoins returns the plan of FROM and WHERE.
+func (s *scope) planJoins() plan.Node {
+	group := &s.from.group
+	if len(s.pushedConditions) > 0 {
+		group = &plan.Group{Members: group.Members, Conditions: slices.Concat(group.Conditions, s.pushedConditions)}
+	}
+	orderer := s.newOrderer()
+	if len(group.Members) > 1 || slices.ContainsFunc(group.Conditions, (*scalar.Expression).HasSubquery) {
+		rewriter := plan.Rewriter{ConvertSubquery: s.convertSubquery, Orderer: orderer}
+		group = rewriter.Rewrite(group)
+	}
+	limited := s.findLimitedTable()
+	return s.reorderByRowCounts(group, orderer.Order(group, limited), limited)
+}
+
+func (s *scope) newOrderer() *plan.Orderer { return &plan.Orderer{CheckInterrupt: s.CheckCompilation} }
+
+// findLimitedTable returns the table whose order lets the block's LIMIT end a join early, or nil.
+func (s *scope) findLimitedTable() plan.Table {
+	if !s.hasLimit || len(s.output.order) == 0 || s.hasWindows() || s.grouping != nil && s.grouping.isNeeded() {
+		return nil
+	}
+	for _, candidate := range s.from.tables {
+		if s.output.isOrderedByColumnsOf(candidate) {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// operatorBuilder chooses the operator of each node in the plan of a block.
+type operatorBuilder struct {
+	*scope
+	// matches is the node whose rows HAVING filters.
+	matches plan.Node
+}
+
+// position says how a node runs within one run of its block.
+type position struct {
+	// runCount is an estimate. isRepeated says that the node runs for each row of other tables.
+	runCount   float64
+	isRepeated bool
+}
+
+func (b operatorBuilder) buildOperator(node plan.Node, at position) exec.Operator {
+	operator := b.chooseOperator(node, at)
+	if node != b.matches || len(b.blockTables) == 0 {
+		return operator
+	}
+	return func(emit func() error) error { return operator(b.observeMatches(b.blockTables, emit)) }
+}
+
+func (b operatorBuilder) chooseOperator(node plan.Node, at position) exec.Operator {
+	switch node := node.(type) {
+	case *plan.Scan:
+		return b.buildScan(node, at)
+	case *plan.Filter:
+		return exec.NewFilter(b.buildOperator(node.Input, at), node.Conditions)
+	case *plan.Join:
+		return b.buildJoin(node, at)
+	case *plan.Distinct:
+		return exec.NewDistinct(b.Environment, b.buildOperator(node.Input, at), exec.HashKey{Terms: node.Keys, Types: node.HashTypes})
+	case *plan.Aggregate:
+		b.grouping.runInput = b.buildOperator(node.Input, at)
+		return b.grouping.run
+	case *plan.Window:
+		input := b.buildOperator(node.Input, at)
+		return func(emit func() error) error { return b.windows.run(input, emit) }
+	}
+	return exec.EmitSingleRow
+}
+
+func (b operatorBuilder) buildScan(node *plan.Scan, at position) exec.Operator {
+	scanned := node.Table.(*table)
+	if scanned.setConditions(node.Conditions, at); scanned.schema != nil {
+		b.scans = append(b.scans, scanned)
+	}
+	if scanned.block != b.scope {
+		scanned.block.isJoined = true
+	}
+	return scanned.run
+}
+
+func (b operatorBuilder) buildJoin(node *plan.Join, at position) exec.Operator {
+	join := &exec.Join{
+		Environment: b.Environment, Kind: node.Kind, Outer: b.buildOperator(node.Outer, at),
+		OuterSources: listSources(node.Outer), InnerSources: listSources(node.Inner), GetLookup: func() exec.Lookup { return nil },
+	}
+	join.Inner = b.buildOperator(node.Inner, position{runCount: at.runCount * node.OuterRowCount, isRepeated: true})
+	scan, isScan := node.Inner.(*plan.Scan)
+	if !isScan || scan.Table.(*table).schema == nil {
+		return join.Run
+	}
+	inner, scans := scan.Table.(*table), plan.ListScans(node)
+	if !node.Kind.HasInnerColumns() {
+		inner.limit = 1
+	}
+	join.GetLookup = func() exec.Lookup {
+		// A batch would lock rows that a limit then drops.
+		if !inner.isLookup || slices.ContainsFunc(scans, func(scan *plan.Scan) bool { return scan.Table.(*table).skipsLockedRows() }) {
+			return nil
+		}
+		readsAllRows := !at.isRepeated && b.parent == nil && !b.hasLimit && (b.isOutermost || b.IsWrite)
+		return &tableLookup{table: inner, readsAllRows: readsAllRows}
+	}
+	return join.Run
+}
+
+// listSources returns those that have a current row when node produces one.
+func listSources(node plan.Node) (sources []*scalar.Source) {
+	switch node := node.(type) {
+	case *plan.Scan:
+		return []*scalar.Source{node.Table.GetSource()}
+	case *plan.Join:
+		if !node.Kind.HasInnerColumns() {
+			return listSources(node.Outer)
+		}
+	}
+	for _, input := range node.ListInputs() {
+		sources = append(sources, listSources(input)...)
+	}
+	return sources
+}
+
+// listTables returns the tables of group at any depth.
+func listTables(group *plan.Group) (tables []*table) {
+	for _, member := range group.ListTables() {
+		tables = append(tables, member.(*table))
 	}
 	return tables
 }
 
-func (m *joinMember) listTables() []*table {
-	if m.table != nil {
-		return []*table{m.table}
-	}
-	return m.optional.listTables()
-}
-
-// plan orders the members greedily and gives each condition to the first member
-// at which all of its sources have a row. isRepeated says that the group runs
-// once for each row of other tables. A failed compilation leaves the remaining members unplanned.
-func (g *joinGroup) plan(environment *scalar.Environment, isRepeated bool) {
-	pending := g.members
-	g.members = nil
-	for len(pending) > 0 {
-		bestIndex, bestScore := 0, blockedScore
-		for index := range pending {
-			if environment.CheckCompilation() != nil {
-				g.members = append(g.members, pending...)
-				return
-			}
-			if score := g.scoreMember(pending, index); score > bestScore {
-				bestIndex, bestScore = index, score
-			}
-		}
-		if !isRepeated {
-			bestIndex = g.chooseOuterTable(pending, bestIndex)
-		}
-		member := pending[bestIndex]
-		pending = slices.Delete(slices.Clone(pending), bestIndex, bestIndex+1)
-		var ready []*scalar.Expression
-		ready, g.conditions = splitReadyConditions(g.conditions, pending)
-		if member.table != nil {
-			member.table.setConditions(ready, isRepeated)
-		} else {
-			member.conditions = ready
-			member.optional.plan(environment, true)
-		}
-		g.members = append(g.members, member)
-		isRepeated = true
-	}
-}
-
-// The scores below those of other tables. If all members are blocked, the first written one is next.
-const (
-	blockedScore = iota - 2
-	deferredScore
-	optionalScore
-)
-
-// scoreMember rates pending[index] as the next member to join. Optional members keep their written order, in
-// which their ON conditions can be evaluated. They come last, except for the tables that are joined only to them.
-func (g *joinGroup) scoreMember(pending []*joinMember, index int) int {
-	member, others := pending[index], slices.Delete(slices.Clone(pending), index, index+1)
-	if member.table == nil {
-		isOptional := func(other *joinMember) bool { return other.table == nil }
-		if len(g.members) == 0 || slices.ContainsFunc(pending[:index], isOptional) || member.optional.dependsOn(others) {
-			return blockedScore
-		}
-		return optionalScore
-	}
-	ready, _ := splitReadyConditions(g.conditions, others)
-	accessScore := member.table.scoreKeyAccess(ready)
-	score := 1 + 4*accessScore
-	if slices.ContainsFunc(ready, member.table.isJoinedBy) {
-		return score + 2
-	}
-	if accessScore != wholeKeyScore && g.isJoinedOnlyToOptional(member, others) {
-		return deferredScore // It would form a cross product.
-	}
-	if len(ready) > 0 {
-		score++
-	}
-	return score
-}
+// GetSource implements plan.Table.
+func (t *table) GetSource() *scalar.Source { return t.source }
 
 func (t *table) isJoinedBy(condition *scalar.Expression) bool {
 	return slices.Contains(condition.Sources, t.source) && len(condition.Sources) > 1
-}
-
-// isJoinedOnlyToOptional reports whether member has join conditions, and each
-// waits for an optional one of others that can precede member.
-func (g *joinGroup) isJoinedOnlyToOptional(member *joinMember, others []*joinMember) bool {
-	joins := slices.DeleteFunc(slices.Clone(g.conditions), func(condition *scalar.Expression) bool { return !member.table.isJoinedBy(condition) })
-	independent := slices.DeleteFunc(slices.Clone(others), func(other *joinMember) bool {
-		return other.table != nil || other.optional.dependsOn([]*joinMember{member})
-	})
-	ready, _ := splitReadyConditions(joins, independent)
-	return len(joins) > 0 && len(ready) == 0
-}
-
-// dependsOn reports whether a condition of g, at any depth, waits for one of pending. g is not planned yet.
-func (g *joinGroup) dependsOn(pending []*joinMember) bool {
-	_, waiting := splitReadyConditions(g.conditions, pending)
-	return len(waiting) > 0 || slices.ContainsFunc(g.members, func(member *joinMember) bool {
-		return member.table == nil && member.optional.dependsOn(pending)
-	})
-}
-
-// splitReadyConditions separates the conditions that read no pending member.
-// A volatile condition waits for all of them, so that it runs once for each row.
-func splitReadyConditions(conditions []*scalar.Expression, pending []*joinMember) (ready, waiting []*scalar.Expression) {
-	pendingTables := (&joinGroup{members: pending}).listTables()
-	for _, condition := range conditions {
-		isWaiting := slices.ContainsFunc(pendingTables, func(pendingTable *table) bool {
-			return condition.IsVolatile || slices.Contains(condition.Sources, pendingTable.source)
-		})
-		if isWaiting {
-			waiting = append(waiting, condition)
-		} else {
-			ready = append(ready, condition)
-		}
-	}
-	return ready, waiting
-}
-
-// run calls emit for each combination of rows that satisfies the conditions.
-func (g *joinGroup) run(emit func() error) error {
-	return runMembers(g.members, filterRows(g.conditions, emit))
-}
-
-func runMembers(members []*joinMember, emit func() error) error {
-	if len(members) == 0 {
-		return emit()
-	}
-	outer, last := members[:len(members)-1], members[len(members)-1]
-	runOuter := func(emit func() error) error { return runMembers(outer, emit) }
-	// A batch would lock rows that a limit then drops.
-	if len(outer) > 0 && last.getLookupTable() != nil &&
-		!slices.ContainsFunc((&joinGroup{members: members}).listTables(), (*table).skipsLockedRows) {
-		return last.runInBatches((&joinGroup{members: outer}).listTables(), runOuter, emit)
-	}
-	return runOuter(func() error { return last.run(emit) })
-}
-
-func (m *joinMember) run(emit func() error) error {
-	if m.table != nil {
-		return m.table.run(emit)
-	}
-	emit = filterRows(m.conditions, emit)
-	hasMatch := false
-	err := m.optional.run(func() error {
-		hasMatch = true
-		return emit()
-	})
-	if err != nil || hasMatch {
-		return err
-	}
-	for _, unmatched := range m.listTables() {
-		unmatched.source.Row = make([]rowcodec.Value, len(unmatched.fields))
-	}
-	return emit()
-}
-
-// filterRows returns a callback that calls emit if all conditions are true.
-func filterRows(conditions []*scalar.Expression, emit func() error) func() error {
-	if len(conditions) == 0 {
-		return emit
-	}
-	return func() error {
-		for _, condition := range conditions {
-			if isTrue, err := condition.Test(); err != nil || !isTrue {
-				return err
-			}
-		}
-		return emit()
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/plan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
@@ -92,21 +93,21 @@ func (s *scope) compileOutput(clauses *ast.QueryClauses) *output {
 	return result
 }
 
-// pushHints offers the order and the limit to the first table of a planned
-// join. keepsEveryRow says that nothing filters between the join and o.
-func (o *output) pushHints(group *joinGroup, keepsEveryRow bool) {
-	if len(group.members) == 0 || group.members[0].table == nil {
+func (o *output) isOrderedByColumnsOf(stored *table) bool {
+	return stored.schema != nil && !slices.ContainsFunc(o.order, func(key sortKey) bool { return !key.IsStoredColumnOf(stored.source) })
+}
+
+// pushHints offers the order and the limit to the first table of joins. hasOneTable says that
+// all others belong to subqueries, and keepsEveryRow that nothing filters between joins and o.
+func (o *output) pushHints(joins plan.Node, hasOneTable, keepsEveryRow bool) {
+	leading, isLeftJoin := plan.FindLeadingScan(joins)
+	if leading == nil || !o.isOrderedByColumnsOf(leading.Table.(*table)) {
 		return
 	}
-	first := group.members[0].table
-	if first.schema == nil || slices.ContainsFunc(o.order, func(key sortKey) bool { return !key.IsStoredColumnOf(first.source) }) {
-		return
-	}
+	first := leading.Table.(*table)
 	o.orderedTable, first.order = first, o.order
-	isLeftJoin := !slices.ContainsFunc(group.members[1:], func(member *joinMember) bool {
-		return member.table != nil || len(member.conditions) > 0
-	})
-	if keepsEveryRow && isLeftJoin && !o.isDistinct && !o.countsAllRows {
+	if keepsEveryRow && (isLeftJoin || hasOneTable) && !o.isDistinct && !o.countsAllRows {
+		first.isFilteredLater = !isLeftJoin
 		o.RunOnBind(func() error {
 			if first.limit = 0; o.limit != noLimit {
 				first.limit = o.offset + o.limit

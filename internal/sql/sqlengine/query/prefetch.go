@@ -1,145 +1,205 @@
 package query
 
 import (
-	"context"
+	"bytes"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/sql/plan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
+// A lookup with more rows or bytes than this is streamed later instead.
 const (
-	// Batches start with one outer row and grow, so that a LIMIT or EXISTS reads
-	// little more than it needs.
-	batchGrowthFactor = 8
-	maxBatchRowCount  = 128
-	// A lookup with more rows or bytes than this is streamed later instead.
 	maxPrefetchedRowCount = 128
 	maxPrefetchedBytes    = 128 << 10
 )
 
-// prefetchedRows is the complete result of one lookup.
+// prefetchedRows is the result of one lookup.
 type prefetchedRows struct {
 	rows [][]byte
 	// conditions remain to be checked.
 	conditions []*scalar.Expression
 }
 
-// getLookupTable returns the table of a member that is one key lookup, or nil.
-func (m *joinMember) getLookupTable() *table {
-	if tables := m.listTables(); len(tables) == 1 && tables[0].isLookup {
-		return tables[0]
+// tableLookup is a stored table as an exec.Lookup, during one run of a join.
+type tableLookup struct {
+	*table
+	// readsAllRows says that nothing ends the join early.
+	readsAllRows bool
+	// hasLargeRanges is set once a group of rangeLookups has had too many rows to hold.
+	hasLargeRanges bool
+}
+
+// rangeLookup is the scan of one outer row, and where to store its result.
+type rangeLookup struct {
+	scan.Scan
+	residual []*scalar.Expression
+	result   **prefetchedRows
+}
+
+// GetLookahead implements exec.Lookup. If the outer rows are so many that a scan will replace the lookups,
+// it saves their time, and their part of a transaction's limit on scanned keys.
+func (l *tableLookup) GetLookahead() int {
+	switch {
+	case !l.readsAllRows:
+		return 0
+	case l.isValidated():
+		return int(l.getFirstScanCost()/l.lookup.lookupCost) + 1
+	}
+	return plan.PageCost
+}
+
+// AnnounceLookups implements exec.Lookup.
+func (l *tableLookup) AnnounceLookups(lookupCount int) error {
+	l.budget.announcedCount = lookupCount
+	return l.chargeLookups(lookupCount)
+}
+
+// Prefetch implements exec.Lookup. It leaves some lookups to table.run.
+func (l *tableLookup) Prefetch(reservation *scalar.Reservation, outerRowCount int, selectOuterRow func(index int)) (func(index int), error) {
+	results := make([]*prefetchedRows, outerRowCount)
+	selectResult := func(index int) { l.prefetched = results[index] }
+	if l.cache != nil || outerRowCount < 2 {
+		return selectResult, nil
+	}
+	var keys [][]byte
+	var keyResults []*prefetchedRows
+	var ranges []rangeLookup
+	conditions := slices.Concat(l.localConditions, l.joinConditions)
+	for index := range results {
+		selectOuterRow(index)
+		path, err := l.planAccess(conditions, false)
+		switch {
+		case err != nil:
+			return nil, err
+		case len(path.ranges) != 1 || path.union != nil:
+		case path.isLookup:
+			results[index] = &prefetchedRows{conditions: path.conditions}
+			keys, keyResults = append(keys, path.ranges[0].rowKey), append(keyResults, results[index])
+		case l.Transaction == nil || l.canGroupRanges(path):
+			lookup := rangeLookup{result: &results[index]}
+			if lookup.Scan, lookup.residual, err = l.newScan(path); err != nil {
+				return nil, err
+			}
+			lookup.Range = path.ranges[0].Range
+			ranges = append(ranges, lookup)
+		}
+	}
+	defer l.endReads(l.beginReads())
+	rows, err := l.getExecutor().GetMany(scan.WithRowMeter(l.Context, reservation.AddEntry), l.schema, keys)
+	for index, row := range rows {
+		keyResults[index].rows = [][]byte{row}
+	}
+	if err != nil {
+		return nil, err
+	} else if l.Transaction == nil {
+		return selectResult, l.scanConcurrently(ranges)
+	}
+	return selectResult, l.scanInGroups(ranges)
+}
+
+// canGroupRanges reports whether path reads one hash vector, which seldom has more rows than the join needs.
+func (l *tableLookup) canGroupRanges(path *accessPath) bool {
+	return path.index.Global == nil && !l.hasLargeRanges && len(path.ranges[0].Prefix) == hashvector.GetVectorLength(l.schema.Table.Layout)
+}
+
+func (l *tableLookup) scanConcurrently(lookups []rangeLookup) error {
+	var scans errgroup.Group
+	for _, lookup := range lookups {
+		if lookup.Limit = maxPrefetchedRowCount + 1; l.limit > 0 && len(lookup.residual) == 0 {
+			lookup.Limit = l.limit
+		}
+		scans.Go(func() error {
+			rows, isComplete, err := collectRows(l.Client.Scan(l.Context, lookup.Scan), 1)
+			if isComplete {
+				result := &prefetchedRows{conditions: lookup.residual}
+				for _, row := range rows {
+					result.rows = append(result.rows, row.Value)
+				}
+				*lookup.result = result
+			}
+			return err
+		})
+	}
+	return scans.Wait()
+}
+
+// scanInGroups overlaps the scans of a transaction, which is not safe for concurrent use, if they have one filter.
+func (l *tableLookup) scanInGroups(lookups []rangeLookup) error {
+	for len(lookups) > 0 && !l.hasLargeRanges {
+		count := 1
+		for count < min(len(lookups), scan.MaxPrefetchedBatches) && bytes.Equal(lookups[count].Filter, lookups[0].Filter) {
+			count++
+		}
+		if err := l.scanGroup(lookups[:count]); err != nil {
+			return err
+		}
+		lookups = lookups[count:]
 	}
 	return nil
 }
 
-// runInBatches joins m to the rows of outerTables that runOuter produces. It
-// overlaps the round trips of several lookups and keeps the order of the rows.
-func (m *joinMember) runInBatches(outerTables []*table, runOuter func(emit func() error) error, emit func() error) error {
-	inner := m.getLookupTable()
-	reservation := inner.NewReservation("join")
-	defer reservation.Release()
-	ctx := scan.WithRowMeter(inner.Context, reservation.AddEntry)
-	// Each element of batch holds the row of every outer table.
-	var batch [][][]rowcodec.Value
-	restoreRows := func(index int) {
-		for position, outer := range outerTables {
-			outer.source.Row = batch[index][position]
+func (l *tableLookup) scanGroup(lookups []rangeLookup) error {
+	var ranges []rowcodec.Range
+	for _, lookup := range lookups {
+		if !slices.ContainsFunc(ranges, func(other rowcodec.Range) bool {
+			return bytes.Equal(other.Prefix, lookup.Range.Prefix) && bytes.Equal(other.Lower, lookup.Range.Lower) && bytes.Equal(other.Upper, lookup.Range.Upper)
+		}) {
+			ranges = append(ranges, lookup.Range)
 		}
 	}
-	// flush ends on the newest rows, so that runOuter can continue.
-	flush := func() error {
-		results, err := inner.prefetchRows(ctx, len(batch), restoreRows)
-		for index := 0; err == nil && index < len(batch); index++ {
-			restoreRows(index)
-			inner.prefetched = results[index]
-			err = m.run(emit)
+	var rows []scan.Row
+	for group := range lookups[0].GroupRanges(ranges, scan.NeedsAllRows) {
+		groupRows, isComplete, err := collectRows(l.getExecutor().Scan(l.Context, group), len(ranges))
+		if l.hasLargeRanges, rows = !isComplete, append(rows, groupRows...); !isComplete {
+			return err
 		}
-		batch = batch[:0]
-		reservation.Release()
-		return err
 	}
-	batchRowCount := 1
-	err := runOuter(func() (err error) {
-		rows := make([][]rowcodec.Value, len(outerTables))
-		for position, outer := range outerTables {
-			if rows[position], err = reservation.RetainRow(outer.source.Row, 0); err != nil {
-				return err
-			}
-		}
-		if batch = append(batch, rows); len(batch) < batchRowCount {
-			return nil
-		}
-		batchRowCount = min(batchRowCount*batchGrowthFactor, maxBatchRowCount)
-		return flush()
+	isSeen := map[string]bool{} // Ranges can overlap.
+	rows = slices.DeleteFunc(rows, func(row scan.Row) (wasSeen bool) {
+		wasSeen, isSeen[string(row.Key)] = isSeen[string(row.Key)], true
+		return wasSeen
 	})
-	if err != nil {
-		return err
+	for _, lookup := range lookups {
+		selected, err := l.selectRows(rows, scan.NewSelection(lookup.Scan))
+		if err != nil {
+			return err
+		}
+		*lookup.result = &prefetchedRows{rows: selected, conditions: lookup.residual}
 	}
-	return flush()
+	return nil
 }
 
-// prefetchRows runs the table's lookup for each outer row that selectOuterRow
-// makes current. The result is nil for a lookup that is left to table.run.
-func (t *table) prefetchRows(
-	ctx context.Context, outerRowCount int, selectOuterRow func(index int),
-) ([]*prefetchedRows, error) {
-	results := make([]*prefetchedRows, outerRowCount)
-	if t.cache != nil || outerRowCount < 2 {
-		return results, nil
-	}
-	var keys [][]byte
-	var keyResults []*prefetchedRows
-	var scans errgroup.Group
-	defer func() { _ = scans.Wait() }()
-	for index := range results {
-		selectOuterRow(index)
-		path, err := t.planAccess(slices.Concat(t.localConditions, t.joinConditions), false)
-		switch {
-		case err != nil:
+// selectRows returns the values of those rows whose keys are in selection, which has one hash vector.
+func (l *tableLookup) selectRows(rows []scan.Row, selection *protocol.Selection) (values [][]byte, _ error) {
+	for _, row := range rows {
+		if !bytes.HasPrefix(row.Key, selection.Start) {
+			continue
+		}
+		if key, err := scan.GetScannedKey(l.schema, selection, row); err != nil {
 			return nil, err
-		case len(path.ranges) != 1:
-		case path.isLookup:
-			results[index] = &prefetchedRows{conditions: path.conditions}
-			keys, keyResults = append(keys, path.ranges[0].rowKey), append(keyResults, results[index])
-		case t.Transaction == nil: // A transaction is not safe for concurrent use.
-			scan, residual, err := t.newScan(path)
-			if err != nil {
-				return nil, err
-			}
-			scan.Range, scan.Limit = path.ranges[0].Range, maxPrefetchedRowCount+1
-			scans.Go(func() (err error) {
-				results[index], err = t.prefetchScan(scan, residual)
-				return err
-			})
+		} else if selection.ContainsKey(key) {
+			values = append(values, row.Value)
 		}
 	}
-	defer t.endReads(t.beginReads())
-	rows, err := t.getExecutor().GetMany(ctx, t.schema, keys)
-	if err != nil {
-		return nil, err
-	}
-	for index, row := range rows {
-		if row != nil {
-			keyResults[index].rows = [][]byte{row}
-		}
-	}
-	return results, scans.Wait()
+	return values, nil
 }
 
-// prefetchScan returns nil if the result is too large to hold.
-func (t *table) prefetchScan(scan scan.Scan, residual []*scalar.Expression) (*prefetchedRows, error) {
-	scanner := t.Client.Scan(t.Context, scan)
+// collectRows reads and closes scanner. isComplete is false after an error, and if the rows are too many for lookupCount lookups.
+func collectRows(scanner *scan.Scanner, lookupCount int) (rows []scan.Row, isComplete bool, err error) {
 	defer scanner.Close()
-	result, byteCount := &prefetchedRows{conditions: residual}, 0
-	for row, ok := scanner.Next(); ok; row, ok = scanner.Next() {
-		result.rows, byteCount = append(result.rows, row.Value), byteCount+len(row.Value)
-		if len(result.rows) > maxPrefetchedRowCount || byteCount > maxPrefetchedBytes {
-			return nil, nil
+	byteCount := 0
+	for row, hasRow := scanner.Next(); hasRow; row, hasRow = scanner.Next() {
+		rows, byteCount = append(rows, row), byteCount+len(row.Value)
+		if len(rows) > lookupCount*maxPrefetchedRowCount || byteCount > lookupCount*maxPrefetchedBytes {
+			return nil, false, nil
 		}
 	}
-	return result, scanner.Err()
+	return rows, scanner.Err() == nil, scanner.Err()
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
+	"github.com/hotsplit/hotsplit/internal/sql/exec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -130,7 +131,7 @@ func (t *table) scanRanges(path *accessPath, tableScan scan.Scan, consume func([
 // emit if conditions are true.
 func (t *table) newConsumer(conditions []*scalar.Expression, emit func() error) func([]byte) error {
 	var row []rowcodec.Value
-	emit = filterRows(conditions, emit)
+	emit = exec.FilterRows(conditions, emit)
 	return func(encoded []byte) (err error) {
 		if err := t.CheckContext(); err != nil {
 			return err
@@ -170,7 +171,7 @@ func (t *table) newUnfilteredScan(path *accessPath, hasResidual bool) scan.Scan 
 	if path.index.Global != nil && t.readOptions.Lock == txn.NoLock {
 		tableScan.UnusedColumns = t.readOptions.UnusedColumns
 	}
-	if !hasResidual {
+	if !hasResidual && !t.isFilteredLater {
 		tableScan.Limit = path.limit
 	} else if !path.hasFewBuckets {
 		path.isOrdered, t.isOrdered = false, false
@@ -227,7 +228,7 @@ func (t *table) getRows(path *accessPath, consume func([]byte) error) error {
 func (t *table) countAtStores() (rowCount uint64, ok bool, err error) {
 	defer t.endReads(t.beginReads())
 	path, err := t.planAccess(slices.Concat(t.localConditions, t.joinConditions), false)
-	if err != nil || path.isLookup {
+	if err != nil || path.isLookup || path.union != nil {
 		return 0, false, err
 	}
 	scan, residual, err := t.newScan(path)

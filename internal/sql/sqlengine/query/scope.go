@@ -68,6 +68,9 @@ type scope struct {
 	output *output
 	// usedAssignedVariable is a variable of this block that the statement assigns with ":=", or empty.
 	usedAssignedVariable string
+	// relation is the result of that block.
+	relation *scalar.Relation
+	blockPlan
 	// isOutermost says that the rows of this block are those of FOUND_ROWS().
 	isOutermost bool
 	// isUnordered says that the block's consumer ignores the order of its rows, and isExistsOperand their values too.
@@ -106,10 +109,10 @@ func (s *scope) compileCondition(node ast.Expr, clause string) []*scalar.Express
 
 func (s *scope) compileWhere(where ast.Expr) {
 	if where != nil {
-		s.from.group.conditions = append(s.from.group.conditions, s.compileCondition(where, "where clause")...)
+		s.from.group.Conditions = append(s.from.group.Conditions, s.compileCondition(where, "where clause")...)
 	}
 	if s.parent != nil && s.parent.subqueryBlocks != nil {
-		s.unplannedConditions = slices.Clone(s.from.group.conditions)
+		s.unplannedConditions = slices.Clone(s.from.group.Conditions)
 	}
 }
 

@@ -41,6 +41,8 @@ func newPlaceholderRelation() *scalar.Relation {
 
 func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	previousVolatileCount, previousTableCount := s.VolatileNodeCount, len(s.storedTables)
+	s.beginBlock()
+	defer s.endBlock()
 	s.declareCommonTables(node.With)
 	s.from = s.compileFrom(node.From, accounts.PrivilegeSelect)
 	for _, lock := range node.Locks {
@@ -96,23 +98,8 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	if s.sought != nil && s.VolatileNodeCount > previousVolatileCount && node.Limit == nil {
 		s.restrictToSoughtValue()
 	}
-	s.from.group.plan(s.Environment, false)
-	s.from.group.markSorted(result)
-	runRows := s.from.group.run
-	if s.grouping.isNeeded() {
-		runRows = s.grouping.run
-		s.grouping.pushHints()
-		s.grouping.pushAggregation()
-	} else if len(s.windows.functions) == 0 {
-		result.pushHints(&s.from.group, len(having) == 0)
-	}
 	s.from.markUnselectedTables(s.selectList)
-	blockTables := s.storedTables[previousTableCount:]
-	runFiltered := func(emit func() error) error { return runRows(s.observeMatches(blockTables, filterRows(having, emit))) }
-	result.runInput = runFiltered
-	if len(s.windows.functions) > 0 {
-		result.runInput = func(emit func() error) error { return s.windows.run(runFiltered, emit) }
-	}
+	s.having, s.blockTables, s.hasLimit = having, s.storedTables[previousTableCount:], node.Limit != nil
 	usesTemporaryTable := len(s.grouping.keys) > 0 || result.isDistinct || len(s.windows.functions) > 0
 	result.hasSortedWindow = slices.ContainsFunc(s.windows.functions, func(f *windowFunction) bool { return len(f.partition)+len(f.order) > 0 })
 	result.projectsAfterLimit = !usesTemporaryTable && slices.ContainsFunc(s.selectList, func(field scalar.Field) bool { return field.IsVolatile })
@@ -127,6 +114,9 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 		IsSelectListOnly: len(s.from.tables) == 0 && node.Where == nil && node.Having == nil && node.Limit == nil,
 		HasAtMostOneRow:  len(s.from.tables) == 0 || result.limit == 1 && result.offset == 0 || s.grouping.isNeeded() && !s.grouping.hasGroupBy,
 	}
+	if s.relation = relation; !s.isOutermost {
+		s.defineRelation(relation, s)
+	}
 	if s.groupingCheck != nil && !node.HasRollup {
 		if s.checkedBlocks == nil {
 			s.checkedBlocks = map[*scalar.Relation]*scope{}
@@ -139,14 +129,11 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 // restrictToSoughtValue keeps a volatile subquery of IN, which runs for each outer row, from evaluating all
 // its rows each time. Without NULL on either side, the rows that differ from the left side do not matter.
 func (s *scope) restrictToSoughtValue() {
-	isRequiredColumn := func(e *scalar.Expression) bool {
-		return e.Source != nil && e.Schema != nil && !e.Source.IsOptional && !e.IsNullable && !e.Schema.Columns[e.SchemaColumnIndex].Nullable
-	}
 	item := s.selectList[0].Expression
 	if isRequiredColumn(item) && isRequiredColumn(s.sought) && item.Kind == s.sought.Kind && item.Collation == s.sought.Collation &&
 		!s.grouping.isNeeded() && len(s.windows.functions) == 0 {
 		equality := s.getCompiler().NewComparison(expression.Equal, item, s.importFrom(s.parent, s.sought))
-		s.from.group.conditions = slices.Insert(s.from.group.conditions, 0, equality)
+		s.from.group.Conditions = append([]*scalar.Expression{equality}, s.from.group.Conditions...)
 	}
 }
 

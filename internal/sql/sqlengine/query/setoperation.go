@@ -1,6 +1,8 @@
 package query
 
 import (
+	"slices"
+
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
@@ -117,10 +119,10 @@ func (n *setNode) buildRelation(types []scalar.Type) *scalar.Relation {
 			casts[index] = types[index].Cast
 			n.relation.ReplaceField(index, types[index].PrepareForResultColumn)
 		}
-		return &scalar.Relation{
+		return s.defineRelation(&scalar.Relation{
 			Fields: newFields(n.relation.Fields, types), OuterSources: n.relation.OuterSources,
 			Run: func(emit rowCallback) error { return n.relation.Run(convertRows(casts, emit)) },
-		}
+		}, s.definitions[n.relation]...)
 	}
 	// The ORDER BY of an operand, which is compiled only now, can read further outer sources.
 	left := n.left.buildRelation(types)
@@ -143,6 +145,9 @@ func (n *setNode) buildRelation(types []scalar.Type) *scalar.Relation {
 		}
 		return s.compareRelations(left, right, types, node.Operator == "intersect", node.IsAll, emit)
 	}}
+	if len(s.definitions[left]) > 0 && len(s.definitions[right]) > 0 {
+		s.defineRelation(combined, slices.Concat(s.definitions[left], s.definitions[right])...)
+	}
 	return s.applyOrderAndLimit(combined, &node.QueryClauses)
 }
 

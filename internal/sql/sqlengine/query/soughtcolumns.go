@@ -5,6 +5,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/plan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
@@ -47,8 +48,8 @@ func (s *scope) IsSoughtInKey(column *scalar.Expression) bool {
 }
 
 // collectJoinedColumns reads the equalities of the ON and USING clauses that are already compiled.
-func (s *scope) collectJoinedColumns(group *joinGroup) {
-	for _, condition := range group.conditions {
+func (s *scope) collectJoinedColumns(group *plan.Group) {
+	for _, condition := range group.Conditions {
 		if condition.Operator != expression.Equal && condition.Operator != expression.NullSafeEqual {
 			continue
 		}

@@ -125,6 +125,11 @@ type compilation struct {
 	commonTableUseCount int
 	// materializedCount counts the volatile derived tables that keep the rows of their first run.
 	materializedCount int
+	// definitions holds the blocks that produce the rows of each subquery or derived table, if those are plain SELECTs.
+	definitions map[*scalar.Relation][]*scope
+	// openBlockCount counts the blocks that are being compiled, and unplannedBlocks holds the finished ones within them.
+	openBlockCount  int
+	unplannedBlocks []*scope
 	// joinOrder holds storedTables in the order in which each block reads them.
 	joinOrder []*table
 	// compiledChange is set for UPDATE and DELETE.

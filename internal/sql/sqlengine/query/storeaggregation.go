@@ -21,12 +21,10 @@ type storeAggregation struct {
 }
 
 // pushAggregation offers the grouping to the stores if its keys are columns of one table.
-func (g *grouping) pushAggregation() {
-	tables := g.scope.from.tables
-	if len(tables) != 1 || tables[0].schema == nil {
+func (g *grouping) pushAggregation(only *table) {
+	if only.schema == nil {
 		return
 	}
-	only := tables[0]
 	for _, key := range g.keys {
 		if !key.IsStoredColumnOf(only.source) {
 			return

@@ -1,32 +1,15 @@
 package query
 
 import (
-	"errors"
-	"math"
 	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
+	"github.com/hotsplit/hotsplit/internal/sql/exec"
+	"github.com/hotsplit/hotsplit/internal/sql/plan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
-
-const (
-	// After this many key lookups, a join tries once to cache the whole inner
-	// table, and keeps looking up if that needs more than maxOptionalCacheBytes.
-	lookupsBeforeCaching  = 1000
-	maxOptionalCacheBytes = 64 << 20
-	// A transaction validates that scan, so at first it may visit only cachedKeysPerLookup keys for each lookup.
-	// It is tried again whenever the lookups have grown by that factor. Lookups by anything but the primary key count
-	// against the transaction's limit too, so for them both numbers double for each further attempt.
-	cachedKeysPerLookup = 10
-	// lookupsBeforeFinalScan precede a scan that locks rows or runs a subquery.
-	lookupsBeforeFinalScan = 4 * lookupsBeforeCaching
-)
-
-var errCacheTooLarge = errors.New("table exceeds the optional join cache")
 
 // table produces the rows of one stored or derived table in a FROM clause.
 type table struct {
@@ -36,6 +19,8 @@ type table struct {
 	// Exactly one of schema and relation is set.
 	schema   *rowcodec.Schema
 	relation *scalar.Relation
+	// block has the table in its FROM clause.
+	block *scope
 	// baseTables holds a stored table of FROM itself, or the stored tables in the definition of a derived one.
 	baseTables []*table
 	// isAuxiliary says that a stored table decides which rows of other tables the statement returns or changes.
@@ -52,13 +37,19 @@ type table struct {
 	// localConditions read only this table; joinConditions also read others.
 	localConditions, joinConditions []*scalar.Expression
 	// isLookup says that joinConditions narrow the keys to read.
-	isLookup   bool
-	isRepeated bool
+	isLookup bool
+	// lookup is the estimate of such a read of a stored table.
+	lookup keyAccess
+	// isRepeated says that the table runs for each row of others. expectsOneRun says that those probably have one.
+	isRepeated, expectsOneRun bool
+	countedRows               countedRows
 
 	// order and limit are hints from the query block. The limit applies only
 	// if the rows come in that order. Zero means no limit.
 	order []sortKey
 	limit int
+	// isFilteredLater says that a join drops some of the rows, so that a scan cannot end at the limit.
+	isFilteredLater bool
 	// isSorted says that the table is the first of a block with ORDER BY.
 	isSorted bool
 	// aggregation is a further hint, or nil.
@@ -82,8 +73,7 @@ type tableState struct {
 	isReadWhole bool
 
 	runCount int
-	// nextCachingRun is the run at which a transaction tries the optional cache again, or zero.
-	nextCachingRun int
+	budget   lookupBudget
 	// isVersionConfirmed says that a store has accepted the version of schema.
 	isVersionConfirmed bool
 	// hasUnstorableKey says that a condition was found false because the type of its column excludes the value.
@@ -103,20 +93,6 @@ func (s *Statement) newTable(alias string, columnCount int) *table {
 	nullRow := t.source.Row
 	s.AddReset(func() { t.tableState, t.source.Row = tableState{}, nullRow })
 	return t
-}
-
-// rowCache holds the rows that satisfy a table's local conditions, hashed by
-// the table's side of the equalities among its join conditions.
-type rowCache struct {
-	rowsByKey map[string][][]rowcodec.Value
-	keys      []hashKey
-	// prediction, if set, has the only values of the first partition column whose rows were read.
-	prediction *keyPrediction
-}
-
-type hashKey struct {
-	own, other *scalar.Expression
-	hashType   scalar.Type
 }
 
 func (s *Statement) newStoredTable(alias string, schema *rowcodec.Schema) *table {
@@ -142,7 +118,8 @@ func (s *Statement) newDerivedTable(alias string, relation *scalar.Relation) *ta
 	return derived
 }
 
-func (t *table) setConditions(conditions []*scalar.Expression, isRepeated bool) {
+// setConditions applies a plan.Scan of the table.
+func (t *table) setConditions(conditions []*scalar.Expression, at position) {
 	for _, condition := range conditions {
 		if condition.ReadsOnly(t.source) {
 			t.localConditions = append(t.localConditions, condition)
@@ -150,13 +127,15 @@ func (t *table) setConditions(conditions []*scalar.Expression, isRepeated bool) 
 			t.joinConditions = append(t.joinConditions, condition)
 		}
 	}
-	if t.isRepeated = isRepeated; t.schema != nil {
-		t.joinOrder = append(t.joinOrder, t)
-	}
-	if isRepeated && t.isVolatile && t.isCorrelated() {
+	t.isRepeated, t.expectsOneRun = at.isRepeated, at.runCount <= 1
+	if t.isRepeated && t.isVolatile && t.isCorrelated() {
 		t.Fail(syntax.NewUnsupportedError("a join with %q, which is correlated and not deterministic", t.source.Alias))
 	}
-	t.isLookup = len(t.joinConditions) > 0 && t.scoreKeyAccess(conditions) > t.scoreKeyAccess(t.localConditions)
+	if t.schema == nil {
+		t.pushConditions(at.runCount)
+	} else if len(t.joinConditions) > 0 {
+		_, t.lookup, t.isLookup = t.estimateAccesses(conditions)
+	}
 }
 
 // run sets the source's row to each row that satisfies the conditions and calls emit.
@@ -171,147 +150,12 @@ func (t *table) run(emit func() error) error {
 	if prefetched := t.prefetched; prefetched != nil {
 		t.prefetched = nil
 		return consumeRows(prefetched.rows, t.newConsumer(prefetched.conditions, emit))
+	} else if t.cache != nil && t.cache.prediction.coversRun() {
+		return t.readCachedRows(emit)
+	} else if t.isLookup && !t.isValidated() {
+		t.budget.spentCost += plan.RoundTripCost
 	}
-	if t.cache == nil || !t.cache.prediction.coversRun() {
-		return t.readRows(slices.Concat(t.localConditions, t.joinConditions), true, emit)
-	}
-	if err := t.CheckInterrupt(); err != nil {
-		return err
-	}
-	key, isNull, err := t.cache.encodeKey(t.Environment, false)
-	if err != nil || isNull {
-		return err
-	}
-	emit = filterRows(t.joinConditions, emit)
-	for _, row := range t.cache.rowsByKey[string(key)] {
-		t.source.Row = row
-		if err := emit(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// isHashed reports whether the table is read once, into a rowCache, from its first run on.
-func (t *table) isHashed() bool { return t.isRepeated && !t.isLookup }
-
-func (t *table) isCorrelated() bool { return t.relation != nil && len(t.relation.OuterSources) > 0 }
-
-func (t *table) considerCaching() error {
-	switch {
-	case t.isCorrelated() || t.changesBetweenRuns:
-	case t.isLookup && t.runCount == max(t.nextCachingRun, lookupsBeforeCaching):
-		if err := t.fillOptionalCache(); !errors.Is(err, errCacheTooLarge) {
-			return err
-		}
-	case t.isHashed() || t.isMaterialized || !t.isLookup && t.runCount > 1:
-		return t.fillCache(0, math.MaxInt)
-	}
-	return nil
-}
-
-// fillOptionalCache replaces the lookups of a join by one scan, unless that would lock or validate far more rows.
-func (t *table) fillOptionalCache() error {
-	if !t.isValidated() {
-		return t.fillCache(maxOptionalCacheBytes, math.MaxInt)
-	}
-	isFixed := t.findKeyableColumns(slices.Concat(t.localConditions, t.joinConditions))
-	areLookupsScans := slices.ContainsFunc(t.schema.Primary.Columns, func(columnIndex int) bool { return !isFixed[columnIndex] })
-	// A subquery would keep rows whose validation TryScans has dropped.
-	if t.readOptions.Lock != txn.NoLock || slices.ContainsFunc(t.localConditions, (*scalar.Expression).HasSubquery) {
-		if !areLookupsScans || t.readOptions.Policy != txn.Wait {
-			return nil
-		}
-		return t.fillCountedCache()
-	}
-	maxKeyCount := cachedKeysPerLookup * t.runCount
-	if !areLookupsScans {
-		t.nextCachingRun = maxKeyCount
-	} else if maxKeyCount *= t.runCount / lookupsBeforeCaching; maxKeyCount < scan.MaxScannedKeys {
-		t.nextCachingRun = 2 * t.runCount
-	}
-	isKept, err := t.Transaction.TryScans(maxKeyCount, func() error { return t.fillCache(maxOptionalCacheBytes, maxKeyCount) })
-	if !isKept {
-		t.cache = nil
-	}
-	return err
-}
-
-// fillCountedCache is fillOptionalCache for a scan that cannot be discarded. It first counts the keys.
-func (t *table) fillCountedCache() error {
-	if t.runCount < lookupsBeforeFinalScan {
-		t.nextCachingRun = lookupsBeforeFinalScan
-		return nil
-	}
-	path, err := t.planAccess(t.localConditions, false)
-	if err != nil || len(path.ranges) > lookupsBeforeCaching { // Each range takes a request.
-		return err
-	}
-	attempt, _ := t.Transaction.StartScanAttempt(t.Context)
-	if canScan, err := t.canScanWhole(path, attempt); !canScan {
-		return err
-	}
-	return t.fillCache(maxOptionalCacheBytes, math.MaxInt)
-}
-
-// fillCache fails with errCacheTooLarge above maxRowCount, or above maxBytes unless that is zero.
-func (t *table) fillCache(maxBytes, maxRowCount int) error {
-	cache := &rowCache{rowsByKey: map[string][][]rowcodec.Value{}, keys: t.findHashKeys(), prediction: t.predictKeys()}
-	reservation := t.NewReservation("join")
-	err := t.readRows(cache.prediction.narrowConditions(t.localConditions), false, func() error {
-		key, isNull, err := cache.encodeKey(t.Environment, true)
-		if err != nil || isNull {
-			return err
-		}
-		row, err := reservation.RetainRow(t.source.Row, len(key))
-		cache.rowsByKey[string(key)] = append(cache.rowsByKey[string(key)], row)
-		if maxRowCount--; maxRowCount < 0 || maxBytes > 0 && (err != nil || reservation.GetByteCount() > maxBytes) {
-			return errCacheTooLarge
-		}
-		return err
-	})
-	if err != nil {
-		reservation.Release()
-		return err
-	}
-	t.cache = cache
-	return nil
-}
-
-func (t *table) findHashKeys() []hashKey {
-	var keys []hashKey
-	for _, condition := range t.joinConditions {
-		if condition.Operator != expression.Equal {
-			continue
-		}
-		own, other := condition.Operands[0], condition.Operands[1]
-		if !own.ReadsOnly(t.source) {
-			own, other = other, own
-		}
-		if hashType, ok := scalar.GetHashType(own.Type, other.Type); ok && own.ReadsOnly(t.source) && other.IsIndependentOf(t.source) {
-			keys = append(keys, hashKey{own, other, hashType})
-		}
-	}
-	return keys
-}
-
-// encodeKey evaluates the table's own side of the equalities, or the other side.
-func (c *rowCache) encodeKey(environment *scalar.Environment, isOwnSide bool) (key []byte, isNull bool, err error) {
-	for index := range c.keys {
-		part := &c.keys[index]
-		side := part.other
-		if isOwnSide {
-			side = part.own
-		}
-		value, err := side.Evaluate()
-		if err != nil || value.IsNull() {
-			return nil, true, err
-		}
-		if key, err = environment.AppendHashKey(key, &part.hashType, value); err != nil {
-			return nil, true, err
-		}
-	}
-	return key, false, nil
+	return t.readRows(slices.Concat(t.localConditions, t.joinConditions), true, emit)
 }
 
 func (t *table) readRows(conditions []*scalar.Expression, usesHints bool, emit func() error) error {
@@ -323,10 +167,13 @@ func (t *table) readRows(conditions []*scalar.Expression, usesHints bool, emit f
 		}
 		if t.isOrdered = path.isOrdered; t.skipsLockedRows() {
 			return t.readUnlockedRows(path, emit)
+		} else if path.union != nil {
+			t.isOrdered = false
+			return t.readUnion(path.union, emit)
 		}
 		return t.readStoredRows(path, emit)
 	}
-	emit = filterRows(conditions, emit)
+	emit = exec.FilterRows(conditions, emit)
 	return t.relation.Run(func(row []rowcodec.Value) error {
 		t.source.Row, t.hasReadDerivedRow = row, true
 		return emit()

@@ -111,7 +111,7 @@ func (s *SelectTemplate) PlanScan(values []rowcodec.Value, limit int) (bound Bou
 	t := s.table
 	t.limit, t.binding = limit, binding{s.valueIndexes, values}
 	path, err := t.planAccess(t.localConditions, true)
-	if err != nil || s.Key != nil || path.isLookup || len(path.ranges) == 0 || len(t.order) > 0 && !path.isOrdered {
+	if err != nil || s.Key != nil || path.isLookup || path.union != nil || len(path.ranges) == 0 || len(t.order) > 0 && !path.isOrdered {
 		return bound, false
 	}
 	for _, current := range path.ranges {

@@ -66,6 +66,8 @@ type Expression struct {
 	Operands []*Expression
 	// ListCandidates is set for "Operands[0] IN (uncorrelated subquery)".
 	ListCandidates func() ([]*Expression, error)
+	// SubqueryTest is set for EXISTS, and for IN with a subquery.
+	SubqueryTest *SubqueryTest
 	// soleCandidate is set for "Operands[0] IN (SELECT soleCandidate)".
 	soleCandidate *Expression
 	// otherBound is set for each of the two comparisons of a BETWEEN.

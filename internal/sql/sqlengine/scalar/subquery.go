@@ -244,13 +244,15 @@ func listExtremes(relation *Relation) (extremes []Value, err error) {
 func (c Compiler) compileExists(node *ast.Subquery) *Expression {
 	relation := c.Scope.CompileExistsSubquery(node.Query)
 	errFound := errors.New("row found")
-	return newOperation(booleanType, c.newOuterOperand(relation), func() (Value, error) {
+	result := newOperation(booleanType, c.newOuterOperand(relation), func() (Value, error) {
 		err := relation.Run(func([]Value) error { return errFound })
 		if errors.Is(err, errFound) {
 			return rowcodec.NewBoolean(true), nil
 		}
 		return rowcodec.NewBoolean(false), err
 	})
+	result.SubqueryTest = &SubqueryTest{Relation: relation}
+	return result
 }
 
 func (c Compiler) newInSubquery(left []*Expression, relation *Relation) *Expression {
@@ -282,6 +284,7 @@ func (c Compiler) newInSubquery(left []*Expression, relation *Relation) *Express
 	}
 	test := c.newMembershipTest(left, rightTypes, getSet)
 	result := newOperation(booleanType, slices.Concat(left, c.newOuterOperand(relation)), test.Evaluate)
+	result.SubqueryTest = &SubqueryTest{Relation: relation, Left: left}
 	if relation.IsSelectListOnly && len(left) == 1 {
 		result.soleCandidate = relation.Fields[0].Expression
 	}
