@@ -80,6 +80,16 @@ var schemaSteps = [][]string{
 		"CREATE TABLE links (url VARCHAR(768) PRIMARY KEY, code INT, UNIQUE KEY by_code (code))", "INSERT INTO links VALUES ('a', 1), ('b', 2)",
 		"ALTER TABLE links RENAME COLUMN code TO old_code, ADD COLUMN code INT DEFAULT 4 FIRST", "ALTER TABLE links DROP KEY by_code",
 	},
+	{ // MySQL has no foreign keys between partitioned tables, and must not repeat the actions.
+		"CREATE TABLE parents (id INT PRIMARY KEY, n INT CHECK (n > 0), twice INT AS (n * 2), label VARCHAR(9) AS (CONCAT('n', n)) STORED)",
+		"CREATE TABLE children (id INT PRIMARY KEY, parent_id INT, FOREIGN KEY (parent_id) REFERENCES parents (id) ON DELETE CASCADE ON UPDATE CASCADE)",
+		"INSERT INTO parents (id, n) VALUES (1, 1), (2, 2), (3, 3)", "INSERT INTO children VALUES (1, 1), (2, 2), (3, 3)",
+		"DELETE FROM parents WHERE id = 1", "UPDATE parents SET id = 4, n = 4 WHERE id = 2", "ALTER TABLE parents RENAME COLUMN id TO parent, RENAME TO elders",
+		"RENAME TABLE children TO kids", "ALTER TABLE kids DROP FOREIGN KEY kids_ibfk_1", "ALTER TABLE elders ALTER CHECK elders_chk_1 NOT ENFORCED",
+		"ALTER TABLE kids ADD FOREIGN KEY (parent_id) REFERENCES elders (parent) ON DELETE SET NULL, ADD CHECK (id < 9)", "DELETE FROM elders WHERE parent = 3",
+		"CREATE VIEW family AS SELECT * FROM elders", "RENAME TABLE family TO relatives", "ALTER VIEW relatives AS SELECT * FROM kids JOIN elders ON parent = parent_id",
+	},
+	{"DROP VIEW relatives", "DROP TABLE kids"},
 }
 
 func TestMySQLReplicaFollowsAllTypesAndSchemaChanges(t *testing.T) {

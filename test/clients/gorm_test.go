@@ -37,9 +37,8 @@ func (customerWithEmail) TableName() string { return "customers" }
 
 func TestGORM(t *testing.T) {
 	f := startShop(t, cluster.Options{})
-	// hotsplit refuses foreign keys, which it cannot enforce.
 	db, err := gorm.Open(gormmysql.Open(f.FormatDSN(0, "shop")+"?charset=utf8mb4&parseTime=true"),
-		&gorm.Config{DisableForeignKeyConstraintWhenMigrating: true, TranslateError: true, Logger: logger.Discard})
+		&gorm.Config{TranslateError: true, Logger: logger.Discard})
 	requireNoError(t, err)
 	for range 2 { // The second migration must find nothing to change.
 		requireNoError(t, db.AutoMigrate(&Customer{}, &Invoice{}))

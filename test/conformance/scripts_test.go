@@ -16,6 +16,8 @@ import (
 // insertIDPattern matches the reported id, which differs between servers because both leave gaps.
 var insertIDPattern = regexp.MustCompile(`, id \d+$`)
 
+var unpreparablePattern = regexp.MustCompile(`^(LOAD|BEGIN$|ALTER VIEW)`)
+
 // TestScriptsMatchMySQL runs each file of testdata, as text and as prepared statements.
 //
 // A line is a comment or one statement, in which "~" is the current database. `FILE "text"` sets the content of
@@ -53,7 +55,7 @@ func runScript(t *testing.T, f *fixture, name, script string, isPrepared bool) {
 		}
 		statement, expectsError := strings.CutSuffix(line, " -- error")
 		statement = strings.ReplaceAll(strings.TrimSuffix(statement, ";"), "INFILE 'f'", "INFILE 'Reader::"+name+"'")
-		outcomes := c.run(statement, isPrepared && !strings.HasPrefix(statement, "LOAD") && statement != "BEGIN")
+		outcomes := c.run(statement, isPrepared && !unpreparablePattern.MatchString(statement))
 		for index, outcome := range outcomes {
 			outcomes[index] = insertIDPattern.ReplaceAllString(outcome, "")
 			if strings.HasPrefix(statement, "ALTER TABLE") && strings.HasPrefix(outcome, "affected") {

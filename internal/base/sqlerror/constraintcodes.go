@@ -46,10 +46,11 @@ const (
 
 // The errors of views.
 const (
-	WrongObjectType Code = 1347
-	IntoInView      Code = 1350
-	VariableInView  Code = 1351
-	InvalidView     Code = 1356
-	UnknownDefiner  Code = 1449
-	RecursiveView   Code = 1462
+	WrongObjectType     Code = 1347
+	IntoInView          Code = 1350
+	VariableInView      Code = 1351
+	InvalidView         Code = 1356
+	UnknownDefiner      Code = 1449
+	ViewChangesDatabase Code = 1450
+	RecursiveView       Code = 1462
 )

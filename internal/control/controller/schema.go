@@ -48,6 +48,8 @@ func (u *update) applyChange(record *protocol.JobRecord, request *protocol.Chang
 		return u.updateTable(record, operation.UpdateTable)
 	case *protocol.ChangeSchemaRequest_AlterTable:
 		return u.beginAlter(record, operation.AlterTable)
+	case *protocol.ChangeSchemaRequest_ChangeViews:
+		return u.changeViews(record, operation.ChangeViews)
 	case *protocol.ChangeSchemaRequest_RevokeBlocks:
 		return u.revokeBlocks(record, operation.RevokeBlocks)
 	case *protocol.ChangeSchemaRequest_PublishTables:

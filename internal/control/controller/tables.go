@@ -37,7 +37,7 @@ func (s *clusterState) claimTableName(table *protocol.Table) error {
 		return sqlerror.New(sqlerror.UnknownDatabase, "Unknown database '%s'", table.Database)
 	}
 	table.Database = database.Name
-	if s.catalog.GetTable(table.Database, table.Name) != nil {
+	if s.catalog.GetTable(table.Database, table.Name) != nil || s.catalog.GetView(table.Database, table.Name) != nil {
 		return sqlerror.New(sqlerror.TableExists, "Table '%s' already exists", table.Name)
 	}
 	return nil

@@ -26,6 +26,7 @@ type Snapshot struct {
 	tablesByID       map[uint32]*rowcodec.Schema
 	tablesByGroup    map[uint32][]*rowcodec.Schema
 	tablesByDatabase map[string][]*rowcodec.Schema
+	views            map[tableName]*protocol.View
 	// isLinked has the ids of the tables that foreign keys connect. Their schemas refer to each other.
 	isLinked map[uint32]bool
 }
@@ -43,9 +44,13 @@ func NewSnapshot(catalog *protocol.Catalog, previous *Snapshot) (*Snapshot, erro
 		tablesByID:       map[uint32]*rowcodec.Schema{},
 		tablesByGroup:    map[uint32][]*rowcodec.Schema{},
 		tablesByDatabase: map[string][]*rowcodec.Schema{},
+		views:            map[tableName]*protocol.View{},
 	}
 	for _, database := range catalog.GetDatabases() {
 		snapshot.databases[strings.ToLower(database.Name)] = database
+		for _, view := range database.Views {
+			snapshot.views[newTableName(database.Name, view.Name)] = view
+		}
 	}
 	for _, group := range catalog.GetGroups() {
 		snapshot.groupsByName[strings.ToLower(group.Name)] = group
@@ -111,6 +116,14 @@ func (s *Snapshot) GetGroupByID(id uint32) *protocol.TableGroup { return s.group
 // GetTable returns the schema of database.table.
 func (s *Snapshot) GetTable(database, table string) *rowcodec.Schema {
 	return s.tablesByName[newTableName(database, table)]
+}
+
+// GetView returns the view database.name.
+func (s *Snapshot) GetView(database, name string) *protocol.View {
+	if len(s.views) == 0 {
+		return nil
+	}
+	return s.views[newTableName(database, name)]
 }
 
 // GetTableByID returns the schema of the table with id.

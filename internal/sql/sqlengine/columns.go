@@ -137,6 +137,20 @@ func DescribeFields(fields []scalar.Field) []Column {
 	return columns
 }
 
+func getComputedType(expression *scalar.Expression) *protocol.ColumnType {
+	if expression.IsBit() {
+		return expression.Schema.Columns[expression.SchemaColumnIndex].Definition.Type.CloneVT()
+	}
+	computed := computedTypes[expression.Kind]
+	if expression.IsJSON {
+		computed.kind = protocol.TypeKind_TYPE_JSON
+	}
+	return &protocol.ColumnType{
+		Kind: computed.kind, Length: computed.length, Unsigned: expression.Kind == rowcodec.KindUint,
+		Scale: uint32(min(expression.Scale, rowcodec.MaxDecimalScale)),
+	}
+}
+
 func describeExpression(expression *scalar.Expression) Column {
 	if schema := expression.Schema; schema != nil && expression.Source != nil {
 		column := describeStoredColumn(schema.Table, expression.SchemaColumnIndex)
@@ -146,17 +160,7 @@ func describeExpression(expression *scalar.Expression) Column {
 		}
 		return column
 	}
-	if expression.IsBit() {
-		return describeType(expression.Schema.Columns[expression.SchemaColumnIndex].Definition.Type)
-	}
-	computed := computedTypes[expression.Kind]
-	if expression.IsJSON {
-		computed.kind = protocol.TypeKind_TYPE_JSON
-	}
-	column := describeType(&protocol.ColumnType{
-		Kind: computed.kind, Length: computed.length, Unsigned: expression.Kind == rowcodec.KindUint,
-		Scale: uint32(min(expression.Scale, rowcodec.MaxDecimalScale)),
-	})
+	column := describeType(getComputedType(expression))
 	// A quotient of a derived table is the rounded value of its column.
 	if source := expression.GetUnrounded().Source; source != nil {
 		column.Table = source.Alias

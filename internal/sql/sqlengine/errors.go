@@ -87,7 +87,8 @@ func newStaleSchemaError(table *protocol.Table) error {
 // isDefinitionError reports whether err states that a name or column is missing.
 func isDefinitionError(err error) bool {
 	switch sqlerror.From(err).Code {
-	case sqlerror.UnknownTable, sqlerror.UnknownDatabase, sqlerror.UnknownColumn, sqlerror.ValueCountMismatch, sqlerror.NoDefault:
+	case sqlerror.UnknownTable, sqlerror.UnknownDatabase, sqlerror.UnknownColumn, sqlerror.ValueCountMismatch, sqlerror.NoDefault,
+		sqlerror.InvalidView:
 		return true
 	}
 	return false

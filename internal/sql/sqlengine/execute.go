@@ -72,6 +72,8 @@ type execution struct {
 	hasCommitted bool
 	// hasUsedTable says that the statement is a transaction, or part of one.
 	hasUsedTable bool
+	// usesView is set by ResolveView, and isDescribingView during describeView.
+	usesView, isDescribingView bool
 	// lockedNames are the targets of the session's table locks that the statement has resolved.
 	lockedNames []string
 	// statements hold memory reservations until the execution ends.

@@ -64,12 +64,17 @@ func (x *execution) ResolveTable(name ast.TableName, privilege Privilege) (*rowc
 	if err := x.checkTableAccess(name, privilege); err != nil {
 		return nil, err
 	}
+	return x.resolvePermittedTable(name, privilege)
+}
+
+// resolvePermittedTable is ResolveTable after the check of privilege.
+func (x *execution) resolvePermittedTable(name ast.TableName, privilege Privilege) (*rowcodec.Schema, error) {
 	if err := x.checkLockedAccess(name, privilege); err != nil {
 		return nil, err
 	}
 	schema := x.snapshot.GetTable(x.qualifyName(name))
 	if schema == nil {
-		return nil, x.newUnknownTableError(name)
+		return nil, x.newMissingTableError(name, privilege)
 	} else if schema.Table.LoadId != 0 && privilege != accounts.PrivilegeDrop {
 		return nil, sqlerror.New(sqlerror.UnknownTable, "Table '%s' is still being loaded; finish its restore, or drop it", schema.Table.FormatName())
 	} else if err := x.checkSnapshotIncludes(schema.Table.GroupId); err != nil {
@@ -153,5 +158,6 @@ func (x *execution) newMetadataView() (*metadata.View, error) {
 	return &metadata.View{
 		Snapshot: x.snapshot, Accounts: x.engine.getAccounts().Accounts, Grants: x.getGrants(), Location: x.settings.location,
 		ListProcesses: x.listProcesses, ListTransactions: x.engine.listTransactions, EstimateSizes: x.estimateSizes,
+		DescribeView: x.describeViewColumns,
 	}, nil
 }

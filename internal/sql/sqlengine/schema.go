@@ -21,6 +21,10 @@ func (x *execution) findSchemaChange(statement any) func() error {
 		return func() error { return x.changeAccounts(node) }
 	case *syntax.CreateTable:
 		return func() error { return x.createTable(node) }
+	case *syntax.CreateView:
+		return func() error { return x.createView(node) }
+	case *syntax.DropViews:
+		return func() error { return x.dropViews(node) }
 	case *syntax.CreateTableGroup:
 		return func() error { return x.createTableGroup(node) }
 	case *syntax.DropTableGroup:
@@ -104,11 +108,15 @@ func (x *execution) dropDatabase(node *syntax.DropDatabase) error {
 	if err := x.checkDatabaseChange(node.Name, accounts.PrivilegeDrop); err != nil {
 		return err
 	}
-	x.result.AffectedRows = uint64(len(x.snapshot.ListTables(node.Name)))
+	viewCount := len(x.snapshot.GetDatabase(node.Name).GetViews())
+	x.result.AffectedRows = uint64(len(x.snapshot.ListTables(node.Name)) + viewCount)
 	operation := &protocol.ChangeSchemaRequest_DropDatabase{DropDatabase: node.Name}
 	err := x.changeSchema(&protocol.ChangeSchemaRequest{Operation: operation}, node.IfExists, sqlerror.DropUnknownDatabase)
 	if err == nil && strings.EqualFold(node.Name, x.database) {
 		x.setDatabase("")
+	}
+	if err == nil && viewCount > 0 {
+		return x.fenceDroppedViews()
 	}
 	return err
 }
@@ -282,6 +290,9 @@ func (x *execution) checkRenamePrivileges(from, to ast.TableName) error {
 }
 
 func (x *execution) renameTable(from, to ast.TableName) error {
+	if x.findView(from) != nil {
+		return x.renameView(from, to)
+	}
 	if err := x.checkRenamePrivileges(from, to); err != nil {
 		return err
 	}

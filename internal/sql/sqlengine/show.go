@@ -64,8 +64,15 @@ func (x *execution) buildShowResult(node *syntax.Show, database string) (*scalar
 		if database = definition.Name; strings.HasPrefix(kind, "create") {
 			return scalar.NewTable([]string{"Database", "Create Database"}, [][]any{{database, ddl.FormatCreateDatabase(definition, node.IfNotExists)}}), nil
 		}
-	case "columns", "index", "create table":
-		schema, err := x.ResolveTable(ast.TableName{Database: database, Name: node.Table.Name}, 0)
+	case "columns", "index", "create table", "create view":
+		name := ast.TableName{Database: database, Name: node.Table.Name}
+		if kind == "create view" || x.findView(name) != nil {
+			if relation, err := x.showView(kind, name); relation != nil || err != nil {
+				return relation, err
+			}
+			break
+		}
+		schema, err := x.ResolveTable(name, 0)
 		if err != nil {
 			return nil, err
 		}

@@ -78,11 +78,13 @@ func (x *execution) acquireTableLock(statement *syntax.Maintenance) error {
 	return x.retryWithNewerCatalog(func() (err error) {
 		lock := &heldLock{engine: x.engine, isGlobal: isGlobal, targets: map[string]tablelock.Target{}, readNames: map[string]bool{}}
 		for index, name := range statement.Tables {
-			schema, err := x.ResolveTable(name, PrivilegeSelect)
+			schemas, err := x.resolveLockedTables(name)
 			if err != nil {
 				return err
 			}
-			lock.addTarget(schema.Table, slices.Contains(statement.WriteLockIndexes, index))
+			for _, schema := range schemas { // A view cannot be written.
+				lock.addTarget(schema.Table, slices.Contains(statement.WriteLockIndexes, index) && x.findView(name) == nil)
+			}
 		}
 		if isGlobal {
 			for _, table := range x.snapshot.Catalog.GetTables() {

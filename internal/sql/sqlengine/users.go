@@ -81,7 +81,7 @@ func (x *execution) changeAccounts(statement syntax.AccountStatement) error {
 	caller := accounts.Caller{
 		Identity: x.account, Database: x.database,
 		HasTable: func(database, table string) bool {
-			return isSystemDatabase(database) || x.snapshot.GetTable(database, table) != nil
+			return isSystemDatabase(database) || x.snapshot.GetTable(database, table) != nil || x.snapshot.GetView(database, table) != nil
 		},
 		AddNote: func(note *sqlerror.Error) { x.diagnostics.add("Note", 1, note) },
 	}

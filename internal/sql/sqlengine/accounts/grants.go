@@ -24,6 +24,14 @@ func (a *Accounts) GetGrants(identity Identity) *Grants {
 	return a.collectGrants(identity.Name, identity.Name)
 }
 
+// FindGrants returns nil if no account has name.
+func (a *Accounts) FindGrants(name Name) *Grants {
+	if a.getAccount(name) == nil {
+		return nil
+	}
+	return a.collectGrants(name, name)
+}
+
 func (a *Accounts) exists(identity Identity) bool {
 	account := a.getAccount(identity.Name)
 	return account != nil && account.Id == identity.ID

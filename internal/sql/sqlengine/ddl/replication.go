@@ -62,6 +62,7 @@ func FormatCatalogChange(previous, next *catalog.Snapshot) []*protocol.SchemaSta
 			statements.add(table.Database, strings.Replace(text, ast.QuoteName(table.Name), quoteTableName(table), 1))
 		}
 	}
+	statements.addViewChanges(previous, next)
 	return statements
 }
 

@@ -68,17 +68,21 @@ func describeTable(schema *rowcodec.Schema) []Row {
 }
 
 func (v *View) describeColumns(schema *rowcodec.Schema) []Row {
-	privileges := v.Grants.GetColumnPrivileges(schema.Table.Database, schema.Table.Name)
+	return v.describeColumnList(schema.Table.Database, schema.Table.Name, schema.GetVisibleColumns(), func(index int) string { return describeColumnKey(schema, index) })
+}
+
+func (v *View) describeColumnList(database, table string, columns []*rowcodec.Column, describeKey func(columnIndex int) string) []Row {
+	privileges := v.Grants.GetColumnPrivileges(database, table)
 	if privileges == 0 {
 		return nil
 	}
 	privilegesText := strings.ToLower(strings.ReplaceAll(privileges.String(), " ", ""))
-	rows := make([]Row, schema.Table.CountVisibleColumns())
-	for index, column := range schema.GetVisibleColumns() {
+	rows := make([]Row, len(columns))
+	for index, column := range columns {
 		row := Row{
 			"COLUMN_NAME": column.Name, "ORDINAL_POSITION": index + 1,
 			"IS_NULLABLE": chooseText(column.Nullable, "YES", "NO"), "DATA_TYPE": ddl.FormatTypeName(column.Type),
-			"COLUMN_TYPE": ddl.FormatType(column.Type), "COLUMN_KEY": describeColumnKey(schema, index),
+			"COLUMN_TYPE": ddl.FormatType(column.Type), "COLUMN_KEY": describeKey(index),
 			"PRIVILEGES": privilegesText, "COLUMN_COMMENT": column.Definition.Comment,
 			"GENERATION_EXPRESSION": ddl.DescribeRule(column.Definition.Generation.GetSql()),
 		}

@@ -3,7 +3,6 @@ package metadata
 import (
 	"strings"
 
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
@@ -46,9 +45,9 @@ var showForms = map[string]showForm{
 // Show returns the unfiltered result of SHOW kind, or nil if kind is unknown.
 // database and table are empty for the kinds that have none.
 func (v *View) Show(kind string, isFull bool, database, table string) *scalar.Relation {
-	schemas := v.listSchemas(database, table)
+	selected := selection{database, table}
 	if kind == "tables" {
-		return v.showTables(database, isFull, schemas)
+		return v.showTables(database, isFull, selected)
 	}
 	if isFull && kind == "columns" {
 		kind = "full columns"
@@ -57,12 +56,12 @@ func (v *View) Show(kind string, isFull bool, database, table string) *scalar.Re
 	if !found {
 		return nil
 	}
-	rows, _ := v.listRows(form.tableName, schemas)
+	rows, _ := v.listRows(form.tableName, selected)
 	return v.newRelation(rows, strings.Fields(form.columns)...)
 }
 
-func (v *View) showTables(database string, isFull bool, schemas []*rowcodec.Schema) *scalar.Relation {
-	rows, _ := v.listRows("tables", schemas)
+func (v *View) showTables(database string, isFull bool, selected selection) *scalar.Relation {
+	rows, _ := v.listRows("tables", selected)
 	if strings.EqualFold(database, InformationSchemaName) {
 		rows = listSystemViews()
 	}

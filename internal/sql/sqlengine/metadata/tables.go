@@ -42,6 +42,7 @@ type View struct {
 	ListProcesses, ListTransactions func() []Row
 	// EstimateSizes returns the sizes in the group of schema by table or index id, or nil after a failure.
 	EstimateSizes func(schema *rowcodec.Schema) map[uint32]scan.SizeEstimate
+	DescribeView  ViewDescriber
 
 	estimatesByGroup  map[uint32]map[uint32]scan.SizeEstimate
 	hasFailedEstimate bool
@@ -77,7 +78,7 @@ func (v *View) GetTable(name string) (*scalar.Relation, error) {
 			return nil, err
 		}
 	}
-	rows, isSupported := v.listRows(tableName, v.listSchemas("", ""))
+	rows, isSupported := v.listRows(tableName, selection{})
 	if !isSupported {
 		return nil, syntax.NewUnsupportedError("the table information_schema.%s", tableName)
 	}
@@ -116,6 +117,9 @@ func (v *View) newRelation(rows []Row, columns ...string) *scalar.Relation {
 		if key := column[strings.LastIndexByte(column, '=')+1:]; estimatedColumns[key] != nil {
 			relation.Fields[index].Type = scalar.Type{Kind: rowcodec.KindUint}
 			relation.Resolvers[index] = func(tableID rowcodec.Value) rowcodec.Value {
+				if tableID.IsNull() { // A view.
+					return tableID
+				}
 				return v.estimateColumn(key, uint32(tableID.Uint()))
 			}
 		}
@@ -123,12 +127,11 @@ func (v *View) newRelation(rows []Row, columns ...string) *scalar.Relation {
 	return relation
 }
 
-// listSchemas returns the visible tables by name. An empty argument selects all.
-func (v *View) listSchemas(database, name string) []*rowcodec.Schema {
+// listSchemas returns the visible tables of selected, by name.
+func (v *View) listSchemas(selected selection) []*rowcodec.Schema {
 	var schemas []*rowcodec.Schema
 	for _, table := range v.Snapshot.Catalog.Tables {
-		if (database == "" || strings.EqualFold(table.Database, database)) && (name == "" || strings.EqualFold(table.Name, name)) &&
-			v.Grants.CanSee(table.Database, table.Name) {
+		if v.includes(selected, table.Database, table.Name) {
 			schemas = append(schemas, v.Snapshot.GetTableByID(table.Id))
 		}
 	}
@@ -138,13 +141,15 @@ func (v *View) listSchemas(database, name string) []*rowcodec.Schema {
 	return schemas
 }
 
-// listRows returns the rows of an information_schema table for schemas.
-func (v *View) listRows(tableName string, schemas []*rowcodec.Schema) (rows []Row, isSupported bool) {
+// listRows returns the rows of an information_schema table for selected.
+func (v *View) listRows(tableName string, selected selection) (rows []Row, isSupported bool) {
 	switch tableName {
 	case "schemata", "schemata_extensions":
 		return v.listDatabases(), true
 	case "collations", "collation_character_set_applicability", "character_sets":
 		return listCollations(tableName == "character_sets"), true
+	case "views", "view_table_usage":
+		return v.listViewRows(tableName, selected), true
 	case "processlist":
 		return v.ListProcesses(), true
 	case "innodb_trx":
@@ -167,7 +172,7 @@ func (v *View) listRows(tableName string, schemas []*rowcodec.Schema) (rows []Ro
 		rows, isSupported = v.Accounts.ReadInformationSchemaTable(tableName, v.Grants)
 		return rows, isSupported || emptyTablePattern.MatchString(tableName)
 	}
-	for _, schema := range schemas {
+	for _, schema := range v.listSchemas(selected) {
 		for _, row := range describe(schema) {
 			for _, prefix := range []string{"TABLE", "INDEX", "CONSTRAINT"} {
 				row[prefix+"_CATALOG"], row[prefix+"_SCHEMA"] = "def", schema.Table.Database
@@ -175,6 +180,12 @@ func (v *View) listRows(tableName string, schemas []*rowcodec.Schema) (rows []Ro
 			row["TABLE_NAME"] = schema.Table.Name
 			rows = append(rows, row)
 		}
+	}
+	if viewRows := v.listViewRows(tableName, selected); viewRows != nil {
+		rows = append(rows, viewRows...)
+		slices.SortStableFunc(rows, func(left, right Row) int {
+			return cmp.Or(cmp.Compare(left["TABLE_SCHEMA"].(string), right["TABLE_SCHEMA"].(string)), cmp.Compare(left["TABLE_NAME"].(string), right["TABLE_NAME"].(string)))
+		})
 	}
 	return rows, true
 }

@@ -114,7 +114,10 @@ func (s *scope) compileTableName(reference *ast.Table, privilege accounts.Privil
 			return fromClause{}
 		}
 	}
-	relation, err := s.Tables.ResolveSystemTable(name)
+	if clause, isView := s.compileView(reference); isView {
+		return clause
+	}
+	relation, err := s.getTables().ResolveSystemTable(name)
 	if relation != nil {
 		s.IsReusable = false // The relation holds its rows.
 		return newSingleTableClause(s.newDerivedTable(alias, relation))

@@ -24,6 +24,8 @@ func (memorySession) ResolveTable(ast.TableName, accounts.Privilege) (*rowcodec.
 	return nil, sqlerror.New(sqlerror.UnknownTable, "no stored tables")
 }
 
+func (memorySession) ResolveView(ast.TableName) (View, error) { return View{}, nil }
+
 func (memorySession) ResolveSystemTable(ast.TableName) (*scalar.Relation, error) {
 	return scalar.NewTable(strings.Fields("seller id status name total line quantity"), [][]any{
 		{1, 1, time.Unix(0, 0), "ann", rowcodec.NewDecimal(105, 1), 1.5, uint64(1 << 63)},

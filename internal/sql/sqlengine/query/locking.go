@@ -36,6 +36,9 @@ func (s *scope) recordLock(lock ast.Lock) {
 		}
 	}
 	for _, locked := range tables {
+		if locked.isView {
+			s.Fail(errLockedView)
+		}
 		locked.readOptions.Lock, locked.readOptions.Policy = options.Lock, options.Policy
 		if !lock.IsShared && locked.schema != nil {
 			s.checkLockPrivilege(ast.TableName{Database: locked.schema.Table.Database, Name: locked.schema.Table.Name})

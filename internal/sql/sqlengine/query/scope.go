@@ -142,6 +142,9 @@ func (s *scope) importSources(owner *scope, sources []*scalar.Source) {
 }
 
 func (s *scope) failUnknownColumn(name *ast.Column) *scalar.Expression {
+	if s.viewPath != nil {
+		return s.Fail(NewInvalidViewError(s.viewPath[0].Name))
+	}
 	text := name.Name
 	if !name.Table.IsEmpty() {
 		text = name.Table.Name + "." + text

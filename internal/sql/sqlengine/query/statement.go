@@ -33,6 +33,8 @@ import (
 type Tables interface {
 	// ResolveTable returns a stored table.
 	ResolveTable(name ast.TableName, privilege accounts.Privilege) (*rowcodec.Schema, error)
+	// ResolveView returns a zero View and no error unless name is a view. It requires SELECT.
+	ResolveView(name ast.TableName) (View, error)
 	// ResolveSystemTable returns nil, nil unless name is in a system database.
 	ResolveSystemTable(name ast.TableName) (*scalar.Relation, error)
 	// RefreshTable returns the latest definition of a resolved table, or nil.
@@ -123,6 +125,10 @@ type compilation struct {
 	derivedRelations    map[*scalar.Source]*scalar.Relation
 	resolvedSchemas     []*rowcodec.Schema
 	commonTableUseCount int
+	// viewPath and viewTables are set while a view is compiled. See resolveViewPath.
+	viewPath     []ast.TableName
+	viewTables   Tables
+	viewUseCount int
 	// materializedCount counts the volatile derived tables that keep the rows of their first run.
 	materializedCount int
 	// definitions holds the blocks that produce the rows of each subquery or derived table, if those are plain SELECTs.
@@ -169,12 +175,17 @@ func (s *Statement) Rebind(next *Statement) bool {
 
 // resolveTable makes the plan depend on the table's version, and on privilege.
 func (s *Statement) resolveTable(name ast.TableName, privilege accounts.Privilege) (*rowcodec.Schema, error) {
-	schema, err := s.Tables.ResolveTable(name, privilege)
+	schema, err := s.getTables().ResolveTable(name, privilege)
+	path := s.viewPath
 	if err == nil && !slices.Contains(s.resolvedSchemas, schema) {
 		s.resolvedSchemas = append(s.resolvedSchemas, schema)
 	}
 	s.AddGuard(func() bool {
-		current, err := s.Tables.ResolveTable(name, privilege)
+		view, _ := s.resolveViewPath(path)
+		if view.Tables == nil {
+			return false
+		}
+		current, err := view.Tables.ResolveTable(name, privilege)
 		return err == nil && current == schema
 	})
 	return schema, err

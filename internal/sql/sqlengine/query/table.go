@@ -27,6 +27,7 @@ type table struct {
 	isAuxiliary bool
 	// hasAlias says that FROM gives a stored table an alias.
 	hasAlias bool
+	isView   bool
 	// straightJoinPredecessors are the left tables of each STRAIGHT_JOIN whose right operand contains the table.
 	straightJoinPredecessors []*table
 	// isVolatile says that each run of relation can give other rows. isMaterialized caches those of the first.

@@ -110,6 +110,9 @@ func (b *templateBuilder) ResolveSystemTable(ast.TableName) (*scalar.Relation, e
 	return nil, nil
 }
 
+// ResolveView leaves a view to ResolveTable too.
+func (b *templateBuilder) ResolveView(ast.TableName) (View, error) { return View{}, nil }
+
 // RefreshTable finds nothing, because a template belongs to one version of its table.
 func (b *templateBuilder) RefreshTable(uint32) *rowcodec.Schema { return nil }
 

@@ -73,7 +73,7 @@ func (p *parser) readTable() ast.TableExpr {
 	} else if p.Is("(") {
 		return ast.TableList(readParenthesizedList(p, p.readJoins))
 	}
-	return p.readNamedTable(p.readTableName())
+	return p.readNamedTable(p.readReferencedName())
 }
 
 // readNamedTable reads what follows the name of a table.

@@ -22,6 +22,8 @@ type parser struct {
 	decoded []byte
 	// allowsInto is cleared inside a subquery.
 	allowsInto bool
+	// tableOffsets is nil outside a view. It has the positions in the text of the unqualified table names.
+	tableOffsets []int
 	// searchAssignsInsertID and readsInsertID are explained at refuseOrderDependentInsertID.
 	searchAssignsInsertID, readsInsertID bool
 	// insertIDCallCount counts the calls of LAST_INSERT_ID, with or without an argument.

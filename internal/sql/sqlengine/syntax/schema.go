@@ -117,7 +117,9 @@ func parseCreate(p *parser) any {
 		return statement
 	}
 	index := p.readIndexKind()
-	if index == nil || index.IsPrimary {
+	if index == nil {
+		return p.readViewDefinition(false)
+	} else if index.IsPrimary {
 		return nil
 	}
 	p.readIndexName(index)
@@ -189,6 +191,9 @@ func parseDrop(p *parser) any {
 	case p.acceptAny("TABLE", "TABLES"):
 		defer p.acceptAny("RESTRICT", "CASCADE")
 		return &DropTables{IfExists: p.accept("IF EXISTS"), Tables: readList(p, p.readTableName)}
+	case p.accept("VIEW"):
+		defer p.acceptAny("RESTRICT", "CASCADE")
+		return &DropViews{IfExists: p.accept("IF EXISTS"), Views: readList(p, p.readTableName)}
 	case p.accept("INDEX"):
 		return p.readIndexOptions(p.readIndexTable(p.readDropIndex(AnyIndex)))
 	}
@@ -220,7 +225,7 @@ func parseAlter(p *parser) any {
 		}
 		return statement
 	} else if !p.accept("TABLE") {
-		return nil
+		return p.readViewDefinition(true)
 	}
 	statement := &AlterTable{Table: p.readTableName()}
 	if partitions := (&AlterPartitions{Table: statement.Table}); p.readPartitionAction(partitions) {

@@ -102,13 +102,13 @@ func (p *parser) readStandardShow() any {
 	p.accept("EXTENDED")
 	show := &Show{IsFull: p.accept("FULL"), IsGlobal: p.readChoice("GLOBAL", "SESSION", "LOCAL") == "global"}
 	kind := p.readChoice("DATABASES", "SCHEMAS", "TABLES", "TABLE STATUS", "COLUMNS", "FIELDS", "INDEX", "INDEXES", "KEYS",
-		"CREATE TABLE", "CREATE DATABASE", "CREATE SCHEMA", "VARIABLES", "STATUS", "COLLATION", "CHARSET", "CHARACTER SET",
+		"CREATE TABLE", "CREATE VIEW", "CREATE DATABASE", "CREATE SCHEMA", "VARIABLES", "STATUS", "COLLATION", "CHARSET", "CHARACTER SET",
 		"ENGINES", "STORAGE ENGINES", "PROCESSLIST", "TRIGGERS", "EVENTS", "FUNCTION STATUS", "PROCEDURE STATUS", "PLUGINS",
 		"BINARY LOG STATUS", "MASTER STATUS", "BINARY LOGS", "MASTER LOGS", "SLAVE STATUS", "REPLICA STATUS")
 	switch show.Kind = cmp.Or(showSynonyms[kind], kind); show.Kind {
 	case "":
 		return nil
-	case "create table":
+	case "create table", "create view":
 		show.Table = p.readTableName()
 		return show
 	case "create database":

@@ -1,0 +1,219 @@
+package sqlengine
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+func (x *execution) createView(node *syntax.CreateView) error {
+	privilege := accounts.PrivilegeCreateView
+	if node.MayExist {
+		privilege |= accounts.PrivilegeDrop
+	}
+	if err := cmp.Or(x.requireVersion4("views"), x.checkTableAccess(node.Name, privilege)); err != nil {
+		return err
+	}
+	databaseName, name := x.qualifyName(node.Name)
+	database, err := x.resolveDatabase(x.snapshot, databaseName)
+	if err != nil {
+		return err
+	}
+	previous, change := x.findView(node.Name), &protocol.ChangeViews{Database: database.Name}
+	switch {
+	case node.MayExist && x.snapshot.GetTable(database.Name, name) != nil:
+		return newWrongObjectError(database.Name, name, "VIEW")
+	case node.MustExist && previous == nil:
+		return x.newUnknownTableError(node.Name)
+	case node.MayExist && previous != nil:
+		change.Dropped = []*protocol.RenameTable{{Database: database.Name, Name: name}}
+	}
+	if change.Created, err = x.defineView(node, database.Name, previous); err != nil {
+		return err
+	}
+	err = x.changeViews(change)
+	isRaced := sqlerror.HasCode(err, sqlerror.TableExists) || sqlerror.HasCode(err, sqlerror.UnknownTable)
+	if node.MayExist && isRaced && (previous == nil) != (x.findView(node.Name) == nil) {
+		return x.createView(node)
+	}
+	return err
+}
+
+// defineView checks the query of node with the session's privileges. ALTER VIEW keeps the options of previous that it omits.
+func (x *execution) defineView(node *syntax.CreateView, database string, previous *protocol.View) (_ *protocol.View, err error) {
+	view := &protocol.View{DefinerUser: x.account.User, DefinerHost: x.account.Host}
+	if node.MustExist {
+		view = previous.CloneVT()
+	}
+	view.Name, view.ColumnNames, view.Collation = node.Name.Name, node.Columns, x.settings.collation.Name
+	view.Algorithm, view.CheckOption = cmp.Or(strings.ToUpper(node.Algorithm), view.Algorithm), strings.ToUpper(node.CheckOption)
+	if node.Security != "" {
+		view.IsInvokerSecurity = node.Security == "invoker"
+	}
+	if node.Definer != nil {
+		view.DefinerUser, view.DefinerHost = cmp.Or(node.Definer.User, x.account.User), cmp.Or(node.Definer.Host, x.account.Host)
+	}
+	if definer := (accounts.Name{User: view.DefinerUser, Host: view.DefinerHost}); definer != x.account.Name {
+		if err := x.getGrants().Check("", "", accounts.PrivilegeSuper); err != nil {
+			return nil, err
+		} else if x.engine.getAccounts().FindGrants(definer) == nil {
+			x.diagnostics.add("Note", 1, newUnknownDefinerError(definer))
+		}
+	}
+	qualifier, tables := "", &viewTables{execution: x, defaultDatabase: x.database, grants: x.getGrants(), path: []string{formatLockName(database, view.Name)}}
+	if !strings.EqualFold(x.database, database) {
+		qualifier = x.database
+	}
+	if view.Sql, err = node.FormatQuery(qualifier); err != nil {
+		return nil, err
+	}
+	describe := func(definition *protocol.View) ([]scalar.Field, error) {
+		statement := x.newStatement()
+		statement.Tables = tables
+		fields, _, err := statement.DescribeView(definition)
+		return fields, err
+	}
+	fields, err := describe(view)
+	if err != nil {
+		return nil, err
+	}
+	// The stars must keep their columns when a table gets more. Without unique names, such a view becomes invalid.
+	if selected, err := describe(&protocol.View{Sql: view.Sql, Collation: view.Collation}); err == nil && node.HasStar {
+		columns := ddl.JoinQuotedNames(listFieldNames(selected))
+		if star := leadingStarPattern.FindString(view.Sql); star != "" && node.HasOneTable {
+			view.Sql = "select " + columns + " from" + view.Sql[len(star):]
+		} else {
+			view.Sql = fmt.Sprintf("select %s from (%s) %s", columns, view.Sql, ast.QuoteName(view.Name))
+		}
+	}
+	return view, fixViewColumns(view, listFieldNames(fields))
+}
+
+var leadingStarPattern = regexp.MustCompile(`(?i)^select ?\* ?from`)
+
+func listFieldNames(fields []scalar.Field) (names []string) {
+	for _, field := range fields {
+		names = append(names, field.Name)
+	}
+	return names
+}
+
+// fixViewColumns replaces, as MySQL does, each of names that is the text of an expression and no valid name.
+func fixViewColumns(view *protocol.View, names []string) error {
+	isDeclared := len(view.ColumnNames) > 0
+	for index, name := range names {
+		if err := catalog.ValidateName(name, sqlerror.WrongColumnName); err != nil && isDeclared {
+			return err
+		} else if err != nil {
+			names[index], view.ColumnNames = fmt.Sprintf("Name_exp_%d", index+1), names
+		}
+	}
+	return catalog.ValidateColumnCount(len(names))
+}
+
+func (x *execution) dropViews(node *syntax.DropViews) error {
+	change := &protocol.ChangeViews{}
+	for _, name := range node.Views {
+		database, viewName := x.qualifyName(name)
+		err := x.checkTableAccess(name, accounts.PrivilegeDrop)
+		switch {
+		case err != nil:
+		case x.findView(name) != nil:
+			change.Dropped = append(change.Dropped, &protocol.RenameTable{Database: database, Name: viewName})
+		case x.snapshot.GetTable(database, viewName) != nil:
+			err = x.tolerateError(newWrongObjectError(database, viewName, "VIEW"), node.IfExists)
+		default:
+			err = x.tolerateMissingTable(name, x.newUnknownTableError(name), node.IfExists)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if change.Dropped == nil {
+		return nil
+	}
+	plannedVersion := x.snapshot.GetVersion()
+	if err := x.changeViews(change); !sqlerror.HasCode(err, sqlerror.UnknownTable) || x.snapshot.GetVersion() == plannedVersion {
+		return err
+	}
+	return x.dropViews(node)
+}
+
+func (x *execution) renameView(from, to ast.TableName) error {
+	if err := cmp.Or(x.checkTableAccess(from, renamePrivileges), x.checkTableAccess(to, accounts.PrivilegeCreate|PrivilegeInsert)); err != nil {
+		return err
+	}
+	database, name := x.qualifyName(from)
+	if newDatabase, _ := x.qualifyName(to); !strings.EqualFold(database, newDatabase) {
+		return sqlerror.New(sqlerror.ViewChangesDatabase, "Changing schema from '%s' to '%s' is not allowed.", database, newDatabase)
+	}
+	renamed := x.findView(from).CloneVT()
+	renamed.Name = to.Name
+	return x.changeViews(&protocol.ChangeViews{Dropped: []*protocol.RenameTable{{Database: database, Name: name}}, Database: database, Created: renamed})
+}
+
+func (x *execution) changeViews(change *protocol.ChangeViews) error {
+	err := x.changeSchema(&protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_ChangeViews{ChangeViews: change}}, false, 0)
+	if err != nil || change.Dropped == nil {
+		return err
+	}
+	return x.fenceDroppedViews()
+}
+
+// fenceDroppedViews makes the stores refuse the routers that lack the current catalog, by a revocation that changes no account. See confirmViews.
+func (x *execution) fenceDroppedViews() (err error) {
+	for range maxSwapAttempts {
+		current, isSwapped := x.engine.getAccounts(), false
+		if isSwapped, err = x.engine.swapAccounts(x.ctx, current.version, current.Accounts, true); err != nil {
+			break
+		} else if isSwapped {
+			return nil
+		}
+	}
+	return sqlerror.New(sqlerror.OutcomeUnknown, "the change is saved, but a router may still use the previous view until an ALTER USER succeeds: %v",
+		cmp.Or[any](err, "the accounts kept changing"))
+}
+
+func newWrongObjectError(database, name, expectedKind string) error {
+	return sqlerror.New(sqlerror.WrongObjectType, "'%s.%s' is not %s", database, name, expectedKind)
+}
+
+// newMissingTableError explains why a statement that needs privilege finds no table with name.
+func (x *execution) newMissingTableError(name ast.TableName, privilege Privilege) error {
+	database, table := x.qualifyName(name)
+	switch {
+	case x.findView(name) == nil || privilege == accounts.PrivilegeDrop:
+		return x.newUnknownTableError(name)
+	case privilege&PrivilegeInsert != 0:
+		return syntax.NewUnsupportedError("writes through the view '%s'; write its table", table)
+	}
+	return newWrongObjectError(database, table, "BASE TABLE")
+}
+
+// showView serves SHOW CREATE VIEW, SHOW CREATE TABLE, SHOW COLUMNS and SHOW INDEX of a view. It returns nil for the last two, if they are allowed.
+func (x *execution) showView(kind string, name ast.TableName) (*scalar.Relation, error) {
+	database, viewName := x.qualifyName(name)
+	view := x.findView(name)
+	if kind == "columns" || kind == "index" {
+		_, _, err := x.describeView(database, view)
+		return nil, cmp.Or(x.checkTableAccess(name, 0), x.getGrants().CheckShowColumns(database, viewName), err)
+	} else if err := x.checkTableAccess(name, PrivilegeSelect|accounts.PrivilegeShowView); err != nil {
+		return nil, err
+	} else if view == nil && x.snapshot.GetTable(database, viewName) != nil {
+		return nil, newWrongObjectError(database, viewName, "VIEW")
+	} else if view == nil {
+		return nil, x.newUnknownTableError(name)
+	}
+	return scalar.NewTable([]string{"View", "Create View", "character_set_client", "collation_connection"},
+		[][]any{{view.Name, ddl.FormatCreateView(view), "utf8mb4", view.Collation}}), nil
+}
