@@ -114,7 +114,7 @@ func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {
 	clauses = append(clauses, listIndexClauses(old, schema)...)
 	for _, check := range checks {
 		if !slices.Contains(oldChecks, check) {
-			clauses = append(clauses, "ADD "+check.format())
+			laterClauses = append(laterClauses, "ADD "+check.format()) // MySQL copies the table, and then renames no column of a foreign key.
 		}
 	}
 	if old.Table.Comment != table.Comment {
