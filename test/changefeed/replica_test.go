@@ -87,7 +87,7 @@ var schemaSteps = [][]string{
 		"DELETE FROM parents WHERE id = 1", "UPDATE parents SET id = 4, n = 4 WHERE id = 2", "ALTER TABLE parents RENAME COLUMN id TO parent, RENAME TO elders",
 		"RENAME TABLE children TO kids", "ALTER TABLE kids DROP FOREIGN KEY kids_ibfk_1", "ALTER TABLE elders ALTER CHECK elders_chk_1 NOT ENFORCED",
 		"ALTER TABLE kids ADD FOREIGN KEY (parent_id) REFERENCES elders (parent) ON DELETE SET NULL, ADD CHECK (id < 9)", "DELETE FROM elders WHERE parent = 3",
-		"CREATE VIEW family AS SELECT * FROM elders", "RENAME TABLE family TO relatives", "ALTER VIEW relatives AS SELECT * FROM kids JOIN elders ON parent = parent_id",
+		"CREATE VIEW family AS SELECT * FROM elders", "RENAME TABLE family TO relatives", "ALTER VIEW relatives AS SELECT id, label FROM kids JOIN elders ON parent = parent_id",
 	},
 	{"DROP VIEW relatives", "DROP TABLE kids"},
 }
