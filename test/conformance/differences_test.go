@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
@@ -47,12 +46,6 @@ func TestDefaultLengthOfGroupConcat(t *testing.T) {
 func TestNationalStringKeepsEmoji(t *testing.T) {
 	c := startFixture(t).startComparison(t, "national", "CREATE DATABASE ~; USE ~")
 	assert.Equal(t, [3]string{"4", "1", "1"}, c.run("SELECT CHAR_LENGTH(N'😀')", false))
-}
-
-func TestUpdateOfOneRowThroughTwoAliases(t *testing.T) {
-	c := startFixture(t).startComparison(t, "aliases", joinedUpdateSetup)
-	c.run("UPDATE a JOIN a other ON a.id = other.id SET a.x = 1, other.y = 2", false)
-	knownissue.Expect(t, "joined_update_refuses_two_aliases", func() error { return c.checkRows(t, joinedUpdateContents) })
 }
 
 func TestUpdateFromSeveralDerivedRows(t *testing.T) {

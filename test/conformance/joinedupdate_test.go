@@ -193,3 +193,35 @@ func TestJoinedUpdateOutsideAllowlist(t *testing.T) {
 		assert.Equal(t, c.connections[0].runAndRollBack(statement, (*connection).run), c.connections[1].runAndRollBack(statement, (*connection).run), statement)
 	}
 }
+
+// In aliasedUpdateGrammar each row has at most one match, so that no result depends on MySQL's plan.
+var aliasedUpdateGrammar = grammar{
+	"statement": {"UPDATE a p $join a q ON $on SET $assignments$where"},
+	"join":      {"JOIN", "LEFT JOIN", "RIGHT JOIN"},
+	"on":        {"p.id = q.id", "p.id = q.id + 1", "p.id + q.id = 6"},
+	"where":     {"", " WHERE p.id > 2", " WHERE q.k = 2"},
+	"assignments": {
+		"p.$column = $value, q.$column = $value", "q.$column = $value, p.$column = $value", "p.x = $value, q.$column = $value, p.y = $value",
+	},
+	"column": {"x", "y", "j"},
+	"value":  {"1", "2", "p.k", "q.id", "p.$column + 1", "q.$column"},
+}
+
+func TestUpdateOfOneRowThroughTwoAliases(t *testing.T) {
+	const statementCount = 40
+	f := startFixture(t)
+	runSeeds(t, func(t *testing.T, g generator) {
+		c, appliedCount := f.startComparison(t, strconv.Itoa(g.seed), joinedUpdateSetup), 0
+		for range statementCount {
+			c.requireEqual(c.run("BEGIN", false))
+			// Assignments that read each other can be refused, as in any self-join.
+			if outcomes := c.run(g.expand(aliasedUpdateGrammar, "statement"), false); outcomes[1] != "error 1235" {
+				appliedCount++
+				c.requireEqual(outcomes)
+				c.requireEqual(c.run(joinedUpdateContents, false))
+			}
+			c.requireEqual(c.run("ROLLBACK", false))
+		}
+		assert.Greater(t, appliedCount, statementCount/2)
+	})
+}

@@ -63,7 +63,7 @@ var planGrammar = grammar{
 		"x.$integer ${not}IN (SELECT q.$integer FROM $table q WHERE $xq)", "(x.s, x.id) ${not}IN (SELECT q.s, q.$integer FROM $table q WHERE $qFilter)",
 	},
 	"twoFilter":   {"$xFilter", "$yFilter", "$xFilter AND $yFilter", "($xFilter OR $yFilter)", "COALESCE(y.a, 0) < 2"},
-	"xKey":        {"x.id = $number", "x.k = $number", "x.a = $number", "x.n = $text", "x.s = $number AND x.id = $number", "x.s = $number AND x.a > $number"},
+	"xKey":        {"x.id = $number", "x.k = $number", "x.a = $number", "x.n = $text", "x.s = $number AND x.id = $number", "x.s = $number AND x.a > $number", "x.s = $number AND x.a IS NULL"},
 	"xFilter":     {"x.$predicate", "x.$predicate", "$xKey", "TRUE"},
 	"yFilter":     {"y.$predicate", "y.$predicate", "NOT y.$predicate", "y.s = $number AND y.id = $number"},
 	"zFilter":     {"z.$predicate", "TRUE"},

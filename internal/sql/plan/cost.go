@@ -29,6 +29,8 @@ const (
 
 	equalitySelectivity = 1e-3
 	boundSelectivity    = 0.1
+	// nullSelectivity is weak, because a column such as deleted_at is NULL in most rows.
+	nullSelectivity = 0.2
 	// joinedKeySelectivity ranks a key from another table above a constant, which is often a status or a flag.
 	joinedKeySelectivity = 0.1
 	// maxEstimate keeps the product of 61 tables finite.
@@ -39,6 +41,8 @@ const (
 type KeyRange struct {
 	// FixedColumnCount counts the key and partition columns that have one value, and BoundCount the bounds on the next column.
 	FixedColumnCount, BoundCount int
+	// NullCount counts the fixed columns that are NULL.
+	NullCount int
 	// IsUnique says that the fixed columns include a unique key, and IsJoined that another table fixes one of them.
 	IsUnique, IsJoined bool
 }
@@ -48,7 +52,10 @@ func (r KeyRange) EstimateRowCount() float64 {
 	if r.IsUnique {
 		return 1
 	}
-	rowCount := AssumedRowCount * math.Pow(equalitySelectivity, float64(r.FixedColumnCount))
+	rowCount := AssumedRowCount * math.Pow(equalitySelectivity, float64(r.FixedColumnCount-r.NullCount))
+	for range r.NullCount {
+		rowCount *= nullSelectivity
+	}
 	for range r.BoundCount {
 		rowCount *= boundSelectivity
 	}

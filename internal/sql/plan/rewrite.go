@@ -7,8 +7,12 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
-// maxDerivedConditionCount limits the conditions that propagateConstants adds to one group.
-const maxDerivedConditionCount = 128
+const (
+	// maxDerivedConditionCount limits the conditions that propagateConstants adds to one group.
+	maxDerivedConditionCount = 128
+	// maxPropagatedValueCount limits a list that it copies, because each lookup of the other table analyzes the copy.
+	maxPropagatedValueCount = 8
+)
 
 // SubqueryJoin is a condition with IN or EXISTS, in the form of a join.
 type SubqueryJoin struct {
@@ -114,7 +118,7 @@ func equatesColumns(condition *scalar.Expression) bool {
 	return condition.Operator == expression.Equal && len(condition.Sources) == 2 && isStoredColumn(condition.Operands[0]) && isStoredColumn(condition.Operands[1])
 }
 
-// findFixedColumn returns the column that condition limits to one or more constants, or nil.
+// findFixedColumn returns the column that condition limits to a few constants, or nil.
 func findFixedColumn(condition *scalar.Expression) *scalar.Expression {
 	if condition.Operator != expression.Equal && condition.Operator != expression.In || condition.HasSubquery() || condition.IsVolatile {
 		return nil
@@ -123,7 +127,7 @@ func findFixedColumn(condition *scalar.Expression) *scalar.Expression {
 	if condition.Operator == expression.Equal && column.IsConstant() {
 		column, others = others[0], condition.Operands[:1]
 	}
-	if !isStoredColumn(column) || slices.ContainsFunc(others, func(other *scalar.Expression) bool { return !other.IsConstant() }) {
+	if !isStoredColumn(column) || len(others) > maxPropagatedValueCount || slices.ContainsFunc(others, func(other *scalar.Expression) bool { return !other.IsConstant() }) {
 		return nil
 	}
 	return column

@@ -8,7 +8,7 @@ import (
 )
 
 // testAccessPaths checks that key ranges, store filters, index order, limits and aggregation
-// never change a result. The reference is the same query on a derived table,
+// never change a result. The reference is the same query on a derived table with a LIMIT,
 // which the router filters and sorts by itself.
 func testAccessPaths(t *testing.T, _ *fixture, c *client) {
 	const seed, queryCount = 1, 600
@@ -34,7 +34,7 @@ func testAccessPaths(t *testing.T, _ *fixture, c *client) {
 			}
 		}
 		tableName, query := fmt.Sprint("t", generator.IntN(3)), generator.newQuery()
-		expected := c.mustRun(strings.ReplaceAll(query, "$table", "(SELECT * FROM "+tableName+")"))
+		expected := c.mustRun(strings.ReplaceAll(query, "$table", "(SELECT * FROM "+tableName+" LIMIT 1000)"))
 		c.expect(strings.ReplaceAll(query, "$table", tableName), expected)
 		if expected != "no rows" {
 			nonEmptyCount++
@@ -89,7 +89,7 @@ func (g queryGenerator) newCondition(depth int) string {
 	case 3:
 		return strings.Join([]string{g.newValue(column), operator, column}, " ")
 	case 4:
-		return g.choose("s IS NULL", "b % 2 = 0", "a = 1", "a IN (SELECT 1 UNION SELECT 3)")
+		return g.choose("s IS NULL", "d IS NULL", "b % 2 = 0", "a = 1", "a IN (SELECT 1 UNION SELECT 3)")
 	default:
 		return "(" + g.newCondition(depth-1) + g.choose(" AND ", " OR ") + g.newCondition(depth-1) + ")"
 	}

@@ -34,3 +34,47 @@ func TestLargeJoinIgnoresUnjoinedRows(t *testing.T) {
 	other.mustRun("INSERT INTO shop.items VALUES (-2, 1, 1)")
 	c.expect("COMMIT", "affected 0")
 }
+
+// MySQL answers each query from indexes. The tables have more rows than the planner counts.
+func TestIndexedQueriesVisitFewKeys(t *testing.T) {
+	const rowCount, maxKeyCount = 4000, 20
+	c := startFixture(t).connectToNewDatabase(t, "shop")
+	c.mustRun("CREATE TABLE orders (id INT PRIMARY KEY, state INT, KEY (state))")
+	c.mustRun("CREATE TABLE items (id INT PRIMARY KEY, order_id INT, quantity INT, KEY (order_id))")
+	c.mustRun("CREATE TABLE parcels (seller INT, id INT, sent INT, PRIMARY KEY (seller, id), KEY (seller, sent)) PARTITION BY KEY (seller)")
+	c.mustRun("CREATE TABLE picks (item_id INT PRIMARY KEY)")
+	c.mustRun("INSERT INTO orders VALUES " + formatList(rowCount, func(index int) string { return fmt.Sprintf("(%d, 0)", index) }))
+	c.mustRun("INSERT INTO items SELECT id, id DIV 2, 3 FROM orders")
+	c.mustRun("INSERT INTO parcels SELECT 1, id, NULLIF(id, 7) FROM orders")
+	c.mustRun("INSERT INTO picks VALUES (5), (9)")
+	const totals = "(SELECT order_id, SUM(quantity) total FROM items GROUP BY order_id) d"
+	for _, test := range []struct {
+		query, expected string
+		countedRowCount int
+	}{
+		{"SELECT SUM(i.id) FROM items i LEFT JOIN orders o ON o.id = i.order_id WHERE o.id = 7", "29", 0},
+		{"SELECT SUM(i.id) FROM orders o JOIN items i ON i.order_id = o.id WHERE i.order_id = 7 AND o.state = 0", "29", 0},
+		{"SELECT id FROM orders o WHERE EXISTS (SELECT 1 FROM items i WHERE i.order_id = o.id AND i.id IN (14, 15) LIMIT 1)", "7", 0},
+		{"SELECT id FROM orders WHERE id = 7 AND id IN (SELECT order_id FROM items)", "7", 0},
+		{"SELECT COUNT(*) FROM items WHERE order_id IN (7, 8) AND order_id = 7", "2", 0},
+		{"SELECT id FROM orders WHERE id IN (7, 3000) AND id NOT IN (SELECT id FROM items WHERE id < 100)", "3000", 0},
+		{"SELECT id FROM orders WHERE (id, state) IN (SELECT order_id, quantity - 3 FROM items WHERE id = 14)", "7", 0},
+		{"SELECT order_id FROM (SELECT * FROM (SELECT * FROM items) a) b WHERE id = 14", "7", 0},
+		{"SELECT total FROM " + totals + " WHERE order_id = 7", "6", 0},
+		{"SELECT total FROM orders o LEFT JOIN " + totals + " ON d.order_id = o.id WHERE o.id IN (7, 3000) ORDER BY o.id", "6\nNULL", 0},
+		{"SELECT COUNT(*) FROM (SELECT id FROM orders UNION ALL SELECT id FROM items) d WHERE id = 7", "2", 0},
+		{"SELECT MAX(n) FROM (SELECT order_id, ROW_NUMBER() OVER (PARTITION BY order_id) n FROM items) d WHERE order_id = 7", "2", 0},
+		{"SELECT id FROM items WHERE id IN (3, 14) OR order_id = 7 ORDER BY id", "3\n14\n15", 0},
+		{"SELECT id FROM parcels WHERE seller = 1 AND sent IS NULL", "7", 0},
+		{"SELECT SUM(order_id) FROM items JOIN picks ON item_id = id", "6", 1001},
+	} {
+		for _, start := range []string{"DO 0", "BEGIN"} {
+			c.mustRun(start)
+			c.expect(test.query, test.expected)
+			if keyCount := int(c.activity.scannedKeyCount.Load()); keyCount == 0 || keyCount > maxKeyCount+2*test.countedRowCount {
+				t.Errorf("after %s, %s visits %d keys\n%s", start, test.query, keyCount, c.mustRun("EXPLAIN "+test.query))
+			}
+			c.mustRun("COMMIT")
+		}
+	}
+}

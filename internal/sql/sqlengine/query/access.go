@@ -84,6 +84,13 @@ func (t *table) choosePath(conditions []*scalar.Expression, usesHints bool) (*ac
 	if err != nil {
 		return nil, err
 	}
+	if len(alternatives) > 1 {
+		// One that selects nothing would count as the whole range of an index that it does not contradict.
+		alternatives = slices.DeleteFunc(alternatives, func(current alternative) bool { return current.isContradictory(t.schema) })
+		if len(alternatives) == 0 {
+			return &accessPath{index: t.schema.Primary, isLookup: true, hasEmptyInterval: true, hasFewBuckets: true, conditions: conditions}, nil
+		}
+	}
 	var path *accessPath
 	expanded, expandedBytes, err := t.expandIntegerRanges(alternatives)
 	if err == nil {
@@ -251,15 +258,28 @@ func (t *table) findIndexBounds(index *rowcodec.Index, current alternative) inde
 	if index.Global == nil {
 		bounds.partitionValues = current.listFixedValues(t.schema, t.schema.PartitionColumns)
 	}
+	for len(bounds.equalValues) < len(columns) && canSelectNull(index, len(bounds.equalValues)) && current.requiresNull(columns[len(bounds.equalValues)]) {
+		bounds.equalValues = append(bounds.equalValues, rowcodec.Value{})
+		bounds.equalValues = append(bounds.equalValues, current.listFixedValues(t.schema, columns[len(bounds.equalValues):])...)
+	}
 	if len(bounds.equalValues) < len(columns) {
 		bounds.span = current.getInterval(t.schema, columns[len(bounds.equalValues)])
 	}
 	return bounds
 }
 
+// canSelectNull reports whether a range of index can fix the column at position to NULL. That
+// is no unique key, and a global index hashes its first column only where it has a value.
+func canSelectNull(index *rowcodec.Index, position int) bool {
+	return !index.Unique && (index.Global == nil || position > 0)
+}
+
 func (t *table) estimateRowCount(index *rowcodec.Index, current alternative, bounds indexBounds) float64 {
 	keys, fixedColumns := t.describeKeyRange(index, len(bounds.equalValues), len(bounds.partitionValues))
 	keys.BoundCount = countTrue(!bounds.span.lower.Value.IsNull(), !bounds.span.upper.Value.IsNull())
+	for _, value := range bounds.equalValues {
+		keys.NullCount += countTrue(value.IsNull())
+	}
 	keys.IsJoined = slices.ContainsFunc(fixedColumns, current.isJoined)
 	return keys.EstimateRowCount()
 }
@@ -308,6 +328,9 @@ func (t *table) applyHints(path *accessPath, alternatives []alternative) {
 		return
 	}
 	hasOneValue := func(columnIndex int) bool {
+		if !slices.ContainsFunc(alternatives, func(current alternative) bool { return !current.requiresNull(columnIndex) }) {
+			return true
+		}
 		var first rowcodec.Value
 		for position, current := range alternatives {
 			span := current.getInterval(t.schema, columnIndex)

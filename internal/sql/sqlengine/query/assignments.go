@@ -30,6 +30,8 @@ type target struct {
 	rules       *rowRules
 	// isDeferred says that all assignments of the statement read the table's old row; see deferTargets.
 	isDeferred bool
+	// isAliased says that another target of an UPDATE has the same stored table.
+	isAliased bool
 	// isReadByOthers says that the assignments of another target read the table's new row.
 	isReadByOthers bool
 }
@@ -111,6 +113,15 @@ func hasOnUpdate(column *rowcodec.Column) bool { return column.Definition.OnUpda
 // appendUpdate appends the mutations that apply the assignments to oldRow: none if they change nothing,
 // and two if they change the primary key. Unless t is deferred, its source has the new row afterwards.
 func (t *target) appendUpdate(mutations []kvclient.Mutation, oldRow []rowcodec.Value, rowNumber int) ([]kvclient.Mutation, error) {
+	newRow, err := t.evaluateAssignments(oldRow, rowNumber)
+	if err != nil {
+		return nil, err
+	}
+	return t.appendReplacement(mutations, oldRow, newRow, rowNumber)
+}
+
+// evaluateAssignments returns a copy of oldRow with the assigned values.
+func (t *target) evaluateAssignments(oldRow []rowcodec.Value, rowNumber int) ([]rowcodec.Value, error) {
 	newRow := slices.Clone(oldRow)
 	if t.source.Row = oldRow; !t.isDeferred {
 		t.source.Row = newRow // Each assignment reads the results of those before it.
@@ -124,6 +135,11 @@ func (t *target) appendUpdate(mutations []kvclient.Mutation, oldRow []rowcodec.V
 			return nil, err
 		}
 	}
+	return newRow, nil
+}
+
+// appendReplacement is appendUpdate for a result of evaluateAssignments, which it completes by the table's rules.
+func (t *target) appendReplacement(mutations []kvclient.Mutation, oldRow, newRow []rowcodec.Value, rowNumber int) ([]kvclient.Mutation, error) {
 	if slices.Equal(oldRow, newRow) {
 		return mutations, nil
 	}

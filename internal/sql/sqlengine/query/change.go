@@ -11,7 +11,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // change is a compiled UPDATE or DELETE.
@@ -110,7 +109,7 @@ func (c *change) compileMatches(node *ast.Matches, privilege accounts.Privilege)
 		c.FindPosition(item.Expr, 0, "order clause") // A write has no select list.
 	}
 	if !c.isDelete && len(c.from.tables) > 1 && c.Err() == nil {
-		c.checkAliasedTargets()
+		c.markAliasedTargets()
 		c.deferTargets(node.Where)
 	}
 	c.markUnchangedTables()
@@ -197,7 +196,8 @@ func (c *change) readAndChangeRows() (counts kvclient.Result, err error) {
 		return counts, err
 	}
 	var mutations []kvclient.Mutation
-	changedBy, keys := map[string]*target{}, make([][]byte, len(c.targets))
+	var aliasedUpdates []aliasedUpdate
+	isChanged, keys := map[changedRow]bool{}, make([][]byte, len(c.targets))
 	// newRows holds, by key, the updated rows that the assignments of other targets read.
 	newRows := map[string][]rowcodec.Value{}
 	for rowIndex, row := range rows {
@@ -211,12 +211,19 @@ func (c *change) readAndChangeRows() (counts kvclient.Result, err error) {
 		}
 		for index, current := range c.targets {
 			key := keys[index]
-			if previous := changedBy[string(key)]; key == nil || previous == current || previous != nil && c.isDelete {
-				continue
-			} else if previous != nil {
-				return counts, syntax.NewUnsupportedError("updating one row through two aliases")
+			changed := changedRow{key: string(key)}
+			if current.isAliased {
+				changed.alias = current
 			}
-			changedBy[string(key)] = current
+			if key == nil || isChanged[changed] {
+				continue
+			}
+			if isChanged[changed] = true; current.isAliased {
+				if aliasedUpdates, err = appendAliasedUpdate(aliasedUpdates, changed, rowIndex+1); err != nil {
+					return counts, err
+				}
+				continue
+			}
 			previousCount := len(mutations)
 			if c.isDelete {
 				mutations = append(mutations, kvclient.Mutation{Kind: kvclient.Delete, Schema: current.schema, Key: key})
@@ -228,6 +235,9 @@ func (c *change) readAndChangeRows() (counts kvclient.Result, err error) {
 			}
 			counts.Add(kvclient.Result{FoundRows: 1, AffectedRows: uint64(min(1, len(mutations)-previousCount))})
 		}
+	}
+	if mutations, err = c.mergeAliasedUpdates(mutations, aliasedUpdates, &counts); err != nil {
+		return counts, err
 	}
 	if c.isDelete && len(c.from.tables) == 1 && len(mutations) > 0 { // An action may delete a later match first.
 		return c.Transaction.Mutate(c.Context, mutations...)

@@ -24,6 +24,8 @@ type constraint struct {
 	isSample bool
 	// isJoined says that the bounds come from another table.
 	isJoined bool
+	// isNull selects NULL, and has no bounds.
+	isNull bool
 }
 
 // alternative is a conjunction of constraints. A list of alternatives is a
@@ -134,6 +136,10 @@ func (t *table) analyzeCondition(condition *scalar.Expression) ([]alternative, e
 		return t.intersectAlternatives(operands, false)
 	case expression.Or:
 		return uniteAlternatives(operands, t.analyzeCondition)
+	case expression.IsNull:
+		if t.isKeyColumn(operands[0]) && t.schema.Columns[operands[0].ColumnIndex].Nullable {
+			return []alternative{{{columnIndex: operands[0].ColumnIndex, isNull: true}}}, nil
+		}
 	case expression.In:
 		return t.analyzeCandidates(operands[0], operands[1:])
 	case expression.Equal, expression.Less, expression.LessOrEqual, expression.Greater, expression.GreaterOrEqual:
@@ -253,7 +259,7 @@ func (a alternative) getInterval(schema *rowcodec.Schema, columnIndex int) inter
 	}
 	hasSample := false
 	for _, part := range a {
-		if part.columnIndex != columnIndex {
+		if part.columnIndex != columnIndex || part.isNull {
 			continue
 		} else if part.isSample && part.lower == part.upper {
 			return interval{lower: part.lower, upper: part.upper, isPoint: true}
@@ -282,6 +288,22 @@ func (a alternative) listFixedValues(schema *rowcodec.Schema, columnIndexes []in
 		values = append(values, fixed.lower.Value)
 	}
 	return values
+}
+
+// isContradictory reports whether two constraints of a leave no value for their column.
+func (a alternative) isContradictory(schema *rowcodec.Schema) bool {
+	for index, part := range a {
+		isRepeated := slices.ContainsFunc(a[:index], func(earlier constraint) bool { return earlier.columnIndex == part.columnIndex })
+		if isRepeated && a.getInterval(schema, part.columnIndex).isEmpty {
+			return true
+		}
+	}
+	return false
+}
+
+// requiresNull reports whether a selects only NULL in a column.
+func (a alternative) requiresNull(columnIndex int) bool {
+	return slices.ContainsFunc(a, func(part constraint) bool { return part.columnIndex == columnIndex && part.isNull })
 }
 
 // isJoined reports whether only other tables give a fixed column its value.

@@ -3,7 +3,6 @@ package query
 import (
 	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -112,17 +111,5 @@ func (t *target) isReadBy(readers ...*target) bool {
 func (c *change) recordCorrelatedColumn(column termID, isFromSubquery bool) {
 	if isFromSubquery {
 		c.correlatedColumns = append(c.correlatedColumns, column)
-	}
-}
-
-// checkAliasedTargets refuses to assign the primary key of a table that is updated through several aliases.
-func (c *change) checkAliasedTargets() {
-	for _, current := range c.targets {
-		for _, other := range c.targets {
-			if other != current && other.schema.Table.Id == current.schema.Table.Id && slices.ContainsFunc(current.schema.Primary.Columns, current.assigns) {
-				c.Fail(sqlerror.New(sqlerror.KeyUpdateThroughAliases,
-					"Primary key update is not allowed since the table is updated both as '%s' and '%s'", current.source.Alias, other.source.Alias))
-			}
-		}
 	}
 }
