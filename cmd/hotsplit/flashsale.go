@@ -94,6 +94,7 @@ func addDriverFlags(command *cobra.Command, driver *mysqlclient.Driver) {
 	addCommonDriverFlags(command, driver)
 	flags := command.Flags()
 	flags.BoolVar(&driver.MultiStatement, "multi-statement", false, "send each order's transaction as one text query")
+	flags.BoolVar(&driver.WithForeignKey, "foreign-key", false, "declare a foreign key from order_items to orders")
 	flags.BoolVar(&driver.StringKeys, "string-keys", false, "use VARCHAR seller and order ids")
 }
 

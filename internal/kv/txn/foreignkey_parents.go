@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -47,10 +48,12 @@ func (e *foreignKeyEnforcer) checkParent(key *rowcodec.ForeignKey, childRow []ro
 	} else {
 		value, err = e.getColumns(e.ctx, holder, parentKey, columns)
 	}
-	if err == nil && value == nil {
-		return newViolationError(key, sqlerror.MissingParentRow)
+	if err != nil || value != nil {
+		return err
 	}
-	return err
+	// No store may have seen the child's version yet, and a later one may lack the key.
+	_, err = e.client.Get(e.ctx, key.Child, key.Child.AppendKey(nil, childRow))
+	return cmp.Or(err, newViolationError(key, sqlerror.MissingParentRow))
 }
 
 // visitParentKeys calls visit for each foreign key with a parent table in which the encoded row of schema has no NULL.

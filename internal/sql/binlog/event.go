@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
@@ -150,6 +151,9 @@ func (w *eventWriter) writeGTID(number uint64, isStatement bool) error {
 func (w *eventWriter) writeQuery(database, text, variables string) error {
 	event := append(w.beginEvent(), 0, 0, 0, 0, 0, 0, 0, 0, byte(len(database)), 0, 0, byte(len(variables)), 0)
 	event = append(append(append(append(event, variables...), database...), 0), text...)
+	if strings.HasPrefix(text, "CREATE OR REPLACE ") { // Only a view has unqualified names.
+		return w.endEvent(queryEvent, 0, event)
+	}
 	return w.endEvent(queryEvent, suppressUseFlag, event)
 }
 

@@ -48,6 +48,8 @@ type Driver struct {
 	PipelinesLocks bool
 	// WithIndex adds a secondary index on (seller_id, created_at) to the orders.
 	WithIndex bool
+	// WithForeignKey makes order_items reference orders.
+	WithForeignKey bool
 	// PartitionCount is hotsplit's initial number of partitions; zero selects its default.
 	PartitionCount int
 }
@@ -63,6 +65,9 @@ func (d *Driver) CreateSchema(ctx context.Context) error {
 		orders = strings.TrimSuffix(orders, ")") + ", KEY by_created_at (seller_id, created_at))"
 	}
 	items := fmt.Sprintf(createItemsFormat, d.GetKeyType())
+	if d.WithForeignKey {
+		items = strings.TrimSuffix(items, ")") + ", FOREIGN KEY (seller_id, order_id) REFERENCES orders (seller_id, order_id) ON DELETE CASCADE)"
+	}
 	return d.CreateTables(ctx, Table{orders, partitionColumns}, Table{items, partitionColumns})
 }
 
