@@ -13,7 +13,7 @@
 # EVICT_PAGES=1                keep the stores' tables out of the page cache, and print the disk reads; needs vmtouch
 # CPU_TIMES=1, CPU_TIMES=name  print each role's, or each node's, user and system seconds during the load
 # STEP_SECOND                  second of the load at which a step starts; prints how long the stores took to balance
-# BACKUP_SECOND                second of the load at which a backup starts
+# BACKUP_SECOND                second of the load at which a backup starts; with --archive, backups to the archive repeat until the end
 # PROFILE_DIRECTORY            receives a 5 s CPU profile of each node, from the load's sixth second
 set -euo pipefail
 hotsplit=$(dirname "$0")/../bin/hotsplit
@@ -62,6 +62,13 @@ move_partitions() {
 run_backup() {
 	wait_for_load
 	sleep "$BACKUP_SECOND"
+	if [[ " ${cluster_flags[*]} " == *" --archive"* ]]; then
+		until grep -q '^checking' "$directory/bench.log"; do
+			date -u +'started at %FT%TZ'
+			taskset -c "${GENERATOR_CPUS:-8-15}" "$hotsplit" backup --dir "$data" 2>&1 | tail -n 2 || sleep 1
+		done >"$directory/backup.log"
+		return
+	fi
 	taskset -c "${GENERATOR_CPUS:-8-15}" nice -n 19 "$hotsplit" backup --dir "$data" "$directory/backup" >"$directory/backup.log" 2>&1 || true
 	rm -rf "$directory/backup"
 }

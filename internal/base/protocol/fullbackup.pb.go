@@ -347,7 +347,7 @@ func (x *RowPage) GetBlocks() []*RowBlock {
 	return nil
 }
 
-// RowBlock describes zstd frames of packed rows in key order.
+// RowBlock describes compressed packed rows in key order.
 type RowBlock struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	TableId   uint32                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`

@@ -2,14 +2,14 @@ package archive
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/minio/minlz"
 	"github.com/zeebo/xxh3"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -20,16 +20,9 @@ const (
 	// MaxRowFileBytes is the size from which a file gets no further page.
 	MaxRowFileBytes = 8 << 20
 	// compressionStepBytes is compressed in about 200 µs.
-	compressionStepBytes = 64 << 10
+	compressionStepBytes = 128 << 10
+	stepHeaderLength     = 4
 )
-
-// rowEncoders lets the uploads of a store compress in parallel.
-var rowEncoders = sync.Pool{New: func() any {
-	// The options are valid.
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithWindowSize(compressionStepBytes), zstd.WithEncoderCRC(false))
-	return encoder
-}}
 
 // RowFileBuilder compresses pages of rows into blocks. The zero value is empty.
 type RowFileBuilder struct {
@@ -60,13 +53,13 @@ func (b *RowFileBuilder) AddPage(span *protocol.KeySpan, layout *protocol.KeyLay
 		page.Blocks[index].RowCount++
 		b.tableRows[index], rows = append(b.tableRows[index], rows[:len(rows)-len(rest)]...), rest
 	}
-	encoder := rowEncoders.Get().(*zstd.Encoder)
-	defer rowEncoders.Put(encoder)
 	for index, block := range page.Blocks {
 		start := len(b.body)
 		for step := range slices.Chunk(b.tableRows[index], compressionStepBytes) {
 			checkpoint()
-			b.body = encoder.EncodeAll(step, b.body)
+			if err := b.addStep(step); err != nil {
+				return err
+			}
 		}
 		block.SizeBytes, block.Checksum, block.RowBytes = uint32(len(b.body)-start), xxh3.Hash(b.body[start:]), uint32(len(b.tableRows[index]))
 		b.tableRows[index] = b.tableRows[index][:0]
@@ -75,6 +68,17 @@ func (b *RowFileBuilder) AddPage(span *protocol.KeySpan, layout *protocol.KeyLay
 		b.pages = append(b.pages, page)
 	}
 	return nil
+}
+
+// addStep appends the length of the compressed rows (4 bytes), and those. MinLZ needs a quarter of zstd's CPU time, and 27% more space.
+func (b *RowFileBuilder) addStep(rows []byte) error {
+	if neededBytes := stepHeaderLength + minlz.MaxEncodedLen(len(rows)); cap(b.body)-len(b.body) < neededBytes {
+		b.body = slices.Grow(b.body, max(neededBytes, len(b.body))) // Smaller steps would copy the file five times.
+	}
+	start := len(b.body) + stepHeaderLength
+	compressed, err := minlz.Encode(b.body[start:cap(b.body)], rows, minlz.LevelFastest)
+	b.body = append(binary.BigEndian.AppendUint32(b.body, uint32(len(compressed))), compressed...)
+	return err
 }
 
 // CreateRowFile stores the pages of builder under a new name. It returns nil if there are none.
@@ -95,7 +99,19 @@ type CompressedBlock struct {
 
 // AppendRows appends the block's packed rows.
 func (b CompressedBlock) AppendRows(rows []byte) ([]byte, error) {
-	return getDecoder().DecodeAll(b.content, rows)
+	rows = slices.Grow(rows, int(min(b.RowBytes, maxMessageBytes)))
+	for rest := b.content; len(rest) > 0; {
+		if len(rest) < stepHeaderLength || int(binary.BigEndian.Uint32(rest)) > len(rest)-stepHeaderLength {
+			return nil, ErrDamaged
+		}
+		end := stepHeaderLength + int(binary.BigEndian.Uint32(rest))
+		decoded, err := minlz.Decode(rows[len(rows):cap(rows)], rest[stepHeaderLength:end])
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		rows, rest = append(rows, decoded...), rest[end:]
+	}
+	return rows, nil
 }
 
 // ReadRowFile returns the blocks of file that isSelected accepts, in order. It reads nothing before the first or after the last.
