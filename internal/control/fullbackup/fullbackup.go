@@ -78,7 +78,8 @@ func (r *Runner) retry(ctx context.Context, attempt func() error) error {
 			return err
 		}
 		r.updateProgress(func(progress *Progress) { progress.LastError = err })
-		if err := wait.Sleep(ctx, retryInterval); err != nil {
+		// A full archive fails each upload only after its rows are read.
+		if err := wait.Sleep(ctx, max(retryInterval, time.Since(start)/4)); err != nil {
 			return err
 		}
 	}

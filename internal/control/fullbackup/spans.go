@@ -61,7 +61,8 @@ func (w *backupWork) completeSpan(ctx context.Context, spanIndex int) error {
 		return err
 	}
 	err := w.retry(ctx, readIndex)
-	if err == nil && !isStored {
+	isUploaded := err == nil && !isStored
+	if isUploaded {
 		index, err = w.uploadSpan(ctx, spanIndex)
 	}
 	for err == nil && !isStored {
@@ -73,6 +74,9 @@ func (w *backupWork) completeSpan(ctx context.Context, spanIndex int) error {
 			isStored = err == nil
 			return err
 		})
+	}
+	if err == nil && isUploaded {
+		_ = w.backup.DeleteOrphans(ctx, spanIndex, index) // The rest expires with the backup.
 	}
 	if err == nil {
 		w.updateProgress(func(progress *Progress) { progress.addSpan(index) })

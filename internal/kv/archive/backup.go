@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -127,6 +129,22 @@ func (b Backup) ReadSpanIndex(ctx context.Context, plan *protocol.BackupPlan, sp
 	return index, b.loadMessage(ctx, b.getSpanDirectory(spanIndex)+"/index", index, func() bool {
 		return index.PlanId == plan.Id && index.Span.EqualVT(plan.Spans[spanIndex])
 	})
+}
+
+// DeleteOrphans deletes the files of a completed span that its index does not name. Failed and concurrent uploads leave them.
+func (b Backup) DeleteOrphans(ctx context.Context, spanIndex int, index *protocol.SpanIndex) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for entry, err := range b.Bucket.List(ctx, b.getSpanDirectory(spanIndex)) {
+		isNamed := func(file *protocol.RowFile) bool { return file.Name == entry.Name }
+		if err == nil && strings.HasSuffix(entry.Name, rowFileSuffix) && !slices.ContainsFunc(index.Files, isNamed) {
+			err = b.Bucket.Delete(ctx, b.getSpanDirectory(spanIndex)+"/"+entry.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Complete stores completion, unless the backup has one.

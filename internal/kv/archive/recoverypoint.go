@@ -86,6 +86,9 @@ func FindRecoveryPoint(ctx context.Context, feeds []Feed, target Target) (*Recov
 				continue
 			}
 			point, err := newRecoveryPoint(ctx, state, target)
+			if err == nil && index < len(feeds)-1 && target.Time.IsZero() && target.Timestamp == 0 { // The caller expects the newest rows.
+				err = fmt.Errorf("%w: it ends at %s", ErrNotReached, formatTime(point.Timestamp))
+			}
 			if errors.Is(err, ErrNotReached) && index < len(feeds)-1 {
 				return nil, describeGap(err, nextTimestamp, damage)
 			}

@@ -21,6 +21,7 @@ const (
 	MaxRowFileBytes = 8 << 20
 	// compressionStepBytes is compressed in about 200 µs.
 	compressionStepBytes = 128 << 10
+	rowFileSuffix        = ".rows"
 	stepHeaderLength     = 4
 )
 
@@ -86,7 +87,7 @@ func (b Backup) CreateRowFile(ctx context.Context, spanIndex int, builder *RowFi
 	if len(builder.pages) == 0 {
 		return nil, nil
 	}
-	file := &protocol.RowFile{Name: fmt.Sprintf("%016x.rows", rand.Uint64()), Pages: builder.pages}
+	file := &protocol.RowFile{Name: fmt.Sprintf("%016x%s", rand.Uint64(), rowFileSuffix), Pages: builder.pages}
 	return file, b.createObject(ctx, b.getSpanDirectory(spanIndex)+"/"+file.Name, nil, builder.body)
 }
 

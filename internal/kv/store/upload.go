@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -16,7 +16,8 @@ import (
 
 const (
 	// A file ends with the page that passes fullFileBytes or maxFileDuration.
-	maxFileDuration = 5 * time.Second
+	maxFileDuration   = 5 * time.Second
+	planCheckInterval = time.Second
 	// An upload needs up to memoryPerFileByte times the size of its file.
 	memoryPerFileByte = 3
 	// All uploads together use 1/uploadMemoryDivisor of Config.MemoryBytes.
@@ -29,9 +30,15 @@ type uploader struct {
 	fullFileBytes int
 	slots         *semaphore.Weighted
 
-	mu       sync.Mutex
-	location string         // Guarded by mu.
-	bucket   archive.Bucket // That of location, with its connections. Guarded by mu.
+	// last is the backup of the last request. Its bucket keeps the connections.
+	last atomic.Pointer[openedBackup]
+}
+
+// openedBackup is immutable.
+type openedBackup struct {
+	archive.Backup
+	location string
+	openTime time.Time
 }
 
 func newUploader(s *Store) *uploader {
@@ -41,30 +48,32 @@ func newUploader(s *Store) *uploader {
 	return &uploader{store: s, fullFileBytes: int(min(budgetBytes/slotCount, archive.MaxRowFileBytes)), slots: semaphore.NewWeighted(slotCount)}
 }
 
-func (u *uploader) openBucket(location string) (archive.Bucket, error) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.bucket == nil || u.location != location {
-		bucket, err := u.store.config.OpenBucket(location)
-		if err != nil {
-			return nil, err
-		}
-		u.location, u.bucket = location, bucket
+// openBackup requires the backup's plan. A store whose directory is not the shared one
+// would otherwise fill its own disk with files that nobody can read.
+func (u *uploader) openBackup(ctx context.Context, request *protocol.UploadRequest) (_ archive.Backup, err error) {
+	identity, last := u.store.config.Identity, u.last.Load()
+	backup := archive.Backup{Feed: archive.Feed{ClusterID: identity.ClusterId, Epoch: request.Epoch}, Number: request.BackupNumber}
+	if last == nil || last.location != request.Location {
+		backup.Bucket, err = u.store.config.OpenBucket(request.Location)
+	} else if backup.Bucket = last.Bucket; backup == last.Backup && time.Since(last.openTime) < planCheckInterval {
+		return backup, nil
 	}
-	return u.bucket, nil
+	if err == nil {
+		err = backup.CheckStarted(ctx)
+	}
+	if err != nil {
+		return backup, fmt.Errorf("store %d cannot open the backup in the archive, which all stores must share: %w", identity.StoreId, err)
+	}
+	u.last.Store(&openedBackup{backup, request.Location, time.Now()})
+	return backup, nil
 }
 
 // serveUpload reads pages as the leader until the file is full, or until another store leads the next key.
 func (u *uploader) serveUpload(ctx context.Context, request *protocol.UploadRequest) (*protocol.UploadResponse, error) {
 	s := u.store
-	bucket, err := u.openBucket(request.Location)
+	backup, err := u.openBackup(ctx, request)
 	if err != nil {
 		return nil, err
-	}
-	backup := archive.Backup{Feed: archive.Feed{Bucket: bucket, ClusterID: s.config.Identity.ClusterId, Epoch: request.Epoch}, Number: request.BackupNumber}
-	// A store whose directory is not the shared one would otherwise fill its own disk with files that nobody can read.
-	if err := backup.CheckStarted(ctx); err != nil {
-		return nil, fmt.Errorf("store %d does not find the backup in the archive, which all stores must share: %w", s.config.Identity.StoreId, err)
 	}
 	if err := u.slots.Acquire(ctx, 1); err != nil {
 		return nil, err
