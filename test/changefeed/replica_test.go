@@ -90,6 +90,11 @@ var schemaSteps = [][]string{
 		"CREATE VIEW family AS SELECT * FROM elders", "RENAME TABLE family TO relatives", "ALTER VIEW relatives AS SELECT id, label FROM kids JOIN elders ON parent = parent_id",
 	},
 	{"DROP VIEW relatives", "DROP TABLE kids"},
+	{
+		"CREATE TABLE totals SELECT seller, COUNT(*) AS sale_count FROM sales GROUP BY seller", "ALTER TABLE totals ADD PRIMARY KEY (seller)",
+		"ALTER TABLE totals MODIFY seller INT AUTO_INCREMENT", "CREATE TEMPORARY TABLE work SELECT sale_count FROM totals",
+		"BEGIN", "UPDATE work SET sale_count = 9", "INSERT INTO totals (sale_count) SELECT sale_count FROM work", "COMMIT", "DROP TABLE work", "DELETE FROM totals WHERE seller = 1",
+	},
 }
 
 func TestMySQLReplicaFollowsAllTypesAndSchemaChanges(t *testing.T) {

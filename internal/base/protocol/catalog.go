@@ -55,3 +55,20 @@ func (c *Column) FindJSONCheck() *ColumnCheck {
 
 // RequiresValidJSON reports whether a constraint limits a text column to JSON documents.
 func (c *Column) RequiresValidJSON() bool { return c.FindJSONCheck() != nil }
+
+// IsAddedPrimaryKey reports whether ALTER TABLE declared the index as the primary key. The rows keep their hidden
+// row id, and the index is unique on NOT NULL columns. It requires cluster version 4.
+func (i *Index) IsAddedPrimaryKey() bool { return i.Name == "PRIMARY" }
+
+// ListShownPrimaryKeyIDs returns the columns of the primary key as SQL shows it, or nil.
+func (t *Table) ListShownPrimaryKeyIDs() []uint32 {
+	if !t.HasRowID() {
+		return t.PrimaryKeyColumnIds
+	}
+	for _, index := range t.Indexes {
+		if index.IsAddedPrimaryKey() && index.IsDefined() {
+			return index.ColumnIds
+		}
+	}
+	return nil
+}

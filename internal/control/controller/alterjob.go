@@ -201,7 +201,13 @@ func (j *schemaJob) checkRows() (refusal *sqlerror.Error, err error) {
 		}
 		for _, check := range catalog.ListRowChecks(catalog.RevertTransition(table), record.PendingAlter.Table) {
 			columnIndex := slices.Index(table.Columns, table.FindColumnByID(check.ColumnID))
-			if isFound, err := j.state.rows.HasRowWithNullness(ctx, schema, columnIndex, check.RejectsNull); err != nil {
+			var isFound bool
+			if check.StartsCounter {
+				isFound, err = j.state.rows.HasRowAtLeast(ctx, schema, columnIndex, record.PendingAlter.MinAutoIncrement)
+			} else {
+				isFound, err = j.state.rows.HasRowWithNullness(ctx, schema, columnIndex, check.RejectsNull)
+			}
+			if err != nil {
 				return err
 			} else if isFound {
 				refusal = check.Err

@@ -18,7 +18,9 @@ type RowCheck struct {
 	ColumnID uint32
 	// RejectsNull selects the rows in which the column is NULL. Otherwise those with a value are selected.
 	RejectsNull bool
-	Err         *sqlerror.Error
+	// StartsCounter selects only the values from protocol.AlterTable.MinAutoIncrement on, which the column would generate again.
+	StartsCounter bool
+	Err           *sqlerror.Error
 }
 
 // ListRowChecks returns the checks that the rows of current must pass before final replaces it.
@@ -26,29 +28,32 @@ func ListRowChecks(current, final *protocol.Table) (checks []RowCheck) {
 	for _, changed := range final.Columns {
 		column := current.FindColumnByID(changed.Id)
 		if changed.Generation != nil && !changed.Generation.EqualVT(column.GetGeneration()) {
-			checks = append(checks, RowCheck{current.PrimaryKeyColumnIds[0], false, sqlerror.New(sqlerror.NotSupported,
+			checks = append(checks, RowCheck{ColumnID: current.PrimaryKeyColumnIds[0], Err: sqlerror.New(sqlerror.NotSupported,
 				"hotsplit does not support adding or changing the generated column '%s' of a table with rows; copy them to a new table", changed.Name)})
 		}
 		if column == nil {
 			if LacksMissingValue(changed) || violatesCheck(changed) {
 				// Every row has a value in its primary key.
-				checks = append(checks, RowCheck{current.PrimaryKeyColumnIds[0], false, sqlerror.New(sqlerror.InvalidDefault,
+				checks = append(checks, RowCheck{ColumnID: current.PrimaryKeyColumnIds[0], Err: sqlerror.New(sqlerror.InvalidDefault,
 					"Column '%s' needs a valid DEFAULT or NULL for the existing rows", changed.Name)})
 			}
 			continue
 		}
 		if !IsWidening(column.Type, changed.Type) {
-			checks = append(checks, RowCheck{column.Id, false, sqlerror.New(sqlerror.NotSupported,
+			checks = append(checks, RowCheck{ColumnID: column.Id, Err: sqlerror.New(sqlerror.NotSupported,
 				"hotsplit does not support this change of column '%s': it has values, so its type can only be widened, "+
 					"with the same sign, scale and collation; add a column and copy the values", column.Name)})
 		} else if changed.RequiresValidJSON() && !column.RequiresValidJSON() {
-			checks = append(checks, RowCheck{column.Id, false, sqlerror.New(sqlerror.NotSupported,
+			checks = append(checks, RowCheck{ColumnID: column.Id, Err: sqlerror.New(sqlerror.NotSupported,
 				"hotsplit does not support adding a CHECK to column '%s', which has values; add a column and copy the values",
 				column.Name)})
 		}
+		if changed.AutoIncrement && !column.AutoIncrement {
+			checks = append(checks, RowCheck{ColumnID: column.Id, StartsCounter: true, Err: sqlerror.New(sqlerror.Retryable,
+				"a larger value was written to column '%s' as it became AUTO_INCREMENT; not applied, retry", column.Name)})
+		}
 		if column.Nullable && !changed.Nullable {
-			checks = append(checks, RowCheck{column.Id, true,
-				sqlerror.New(sqlerror.InvalidNull, "Invalid use of NULL value: column '%s' has one", column.Name)})
+			checks = append(checks, RowCheck{ColumnID: column.Id, RejectsNull: true, Err: sqlerror.New(sqlerror.InvalidNull, "Invalid use of NULL value: column '%s' has one", column.Name)})
 		}
 	}
 	return checks

@@ -57,7 +57,7 @@ func findObstacle(table *protocol.Table, changed *protocol.Column) string {
 		return nullMarkerObstacle
 	case current.Nullable && !changed.Nullable && !current.RejectsNewNulls:
 		return "its rows were not checked for NULL"
-	case current.AutoIncrement != changed.AutoIncrement ||
+	case current.AutoIncrement != changed.AutoIncrement && (current.AutoIncrement || !current.RejectsNewValues) ||
 		!isRetyped && !bytes.Equal(current.MissingValue, changed.MissingValue):
 		return "AUTO_INCREMENT and the value of older rows are fixed"
 	}

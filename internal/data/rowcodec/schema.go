@@ -121,6 +121,9 @@ func (s *Schema) compileKeys() error {
 		return err
 	}
 	primaryName := cmp.Or(s.Table.GetPromotedKeyName(), "PRIMARY")
+	if slices.ContainsFunc(s.Table.Indexes, (*protocol.Index).IsAddedPrimaryKey) && s.Table.HasRowID() {
+		primaryName = "GEN_CLUST_INDEX" // As in InnoDB.
+	}
 	s.Primary = &Index{ID: s.Table.GetId(), Name: primaryName, Columns: primaryColumns, KeyColumns: primaryColumns, Unique: true, Public: true}
 	if s.PartitionColumns, err = s.resolveColumnIDs(s.Table.GetPartitionColumnIds()); err != nil {
 		return err

@@ -14,6 +14,16 @@ func (c *Reader) HasRowWithNullness(ctx context.Context, schema *rowcodec.Schema
 	if !isNull {
 		condition = expression.NewCall(expression.Not, condition)
 	}
+	return c.hasMatchingRow(ctx, schema, condition)
+}
+
+// HasRowAtLeast is HasRowWithNullness for the rows in which an integer column is minimum or more.
+func (c *Reader) HasRowAtLeast(ctx context.Context, schema *rowcodec.Schema, columnIndex int, minimum uint64) (bool, error) {
+	bound := expression.NewConstant(rowcodec.NewUint(minimum))
+	return c.hasMatchingRow(ctx, schema, expression.NewCall(expression.GreaterOrEqual, expression.NewColumn(columnIndex), bound))
+}
+
+func (c *Reader) hasMatchingRow(ctx context.Context, schema *rowcodec.Schema, condition *expression.Node) (bool, error) {
 	filter, err := expression.CompileFilter(nil, schema, condition, nil)
 	if err != nil {
 		return false, err

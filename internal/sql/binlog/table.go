@@ -3,6 +3,7 @@ package binlog
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -176,10 +177,8 @@ func (t *tableFormat) appendOptionalFields(body []byte) []byte {
 			fields[collationField] = appendLength(fields[collationField], int(column.Collation.ID))
 		}
 	}
-	if !t.Table.HasRowID() {
-		for _, columnIndex := range t.Primary.Columns {
-			fields[primaryKeyField] = appendLength(fields[primaryKeyField], columnIndex)
-		}
+	for _, id := range t.Table.ListShownPrimaryKeyIDs() {
+		fields[primaryKeyField] = appendLength(fields[primaryKeyField], slices.Index(t.Table.Columns, t.Table.FindColumnByID(id)))
 	}
 	for code, field := range fields {
 		if len(field) > 0 {

@@ -82,6 +82,9 @@ func (w *transactionWriter) writeRows(schema *rowcodec.Schema, changes []changef
 	// The feed has the rows that referential actions change, and a transaction's rows in key order.
 	const noForeignKeyChecksFlag = 2
 	const statementEndFlag, flagsOffset = 1, headerLength + 6
+	if catalog.IsTemporaryName(schema.Table.Name) {
+		return nil
+	}
 	table, err := w.getTableFormat(schema)
 	if err != nil {
 		return err

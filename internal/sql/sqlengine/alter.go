@@ -3,6 +3,8 @@ package sqlengine
 import (
 	"cmp"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -31,6 +33,9 @@ func (x *execution) alterTable(node *syntax.AlterTable) error {
 		request, err := x.planAlter(current, node)
 		if err == nil && isFirstAttempt { // A statement that the present rows prevent restricts no write.
 			err = x.checkRows(current, catalog.ListRowChecks(current, request.Table))
+		}
+		if err == nil && request.Table.HasAutoIncrement() && !current.HasAutoIncrement() {
+			err = x.startCounterAboveRows(current, request)
 		}
 		if err == nil {
 			err = x.applyAlter(schema.Table, request)
@@ -97,8 +102,31 @@ func (x *execution) applyAlter(stored *protocol.Table, request *protocol.AlterTa
 	return err
 }
 
+// startCounterAboveRows completes a request that makes a column of table AUTO_INCREMENT.
+// The controller verifies the counter while the column accepts no writes.
+func (x *execution) startCounterAboveRows(table *protocol.Table, request *protocol.AlterTable) error {
+	if err := x.requireVersion4("adding AUTO_INCREMENT"); err != nil {
+		return err
+	}
+	columns := request.Table.Columns
+	name := ast.QuoteName(table.FindColumnByID(columns[slices.IndexFunc(columns, (*protocol.Column).GetAutoIncrement)].Id).Name)
+	items := fmt.Sprintf("CAST(GREATEST(MAX(%s), 0) AS UNSIGNED), MAX(%[1]s = 0)", name)
+	return x.queryTable(table, items, "TRUE", func(row []rowcodec.Value) error {
+		if row[1].IsTrue() && !x.settings.keepsZeroID {
+			return syntax.NewUnsupportedError("renumbering the rows in which %s is 0; change them, or keep them with NO_AUTO_VALUE_ON_ZERO", name)
+		} else if row[0].Uint() == math.MaxUint64 {
+			return newExhaustedError(table)
+		}
+		request.MinAutoIncrement = max(request.MinAutoIncrement, row[0].Uint()+1)
+		return nil
+	})
+}
+
 func (x *execution) checkRows(table *protocol.Table, checks []catalog.RowCheck) error {
 	for _, check := range checks {
+		if check.StartsCounter {
+			continue
+		}
 		condition := "IS NOT NULL"
 		if check.RejectsNull {
 			condition = "IS NULL"
@@ -107,21 +135,25 @@ func (x *execution) checkRows(table *protocol.Table, checks []catalog.RowCheck) 
 		if condition = ast.QuoteName(column.Name) + " " + condition; column.IsRowId {
 			condition = "TRUE"
 		}
-		parsed, err := syntax.Parse(fmt.Sprintf("SELECT 1 FROM %s.%s WHERE %s LIMIT 1",
-			ast.QuoteName(table.Database), ast.QuoteName(table.Name), condition), syntax.Options{})
-		if err != nil {
-			return err
-		}
-		err = x.retryWithNewerCatalog(func() error {
-			relation, err := x.newStatement().CompileSelect(parsed.Node.(ast.Query))
-			if err != nil {
-				return err
-			}
-			return relation.Run(func([]rowcodec.Value) error { return check.Err })
-		})
-		if err != nil {
+		if err := x.queryTable(table, "1", condition, func([]rowcodec.Value) error { return check.Err }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// queryTable passes the first row of a query, if it has one, to consume.
+func (x *execution) queryTable(table *protocol.Table, items, condition string, consume func([]rowcodec.Value) error) error {
+	parsed, err := syntax.Parse(fmt.Sprintf("SELECT %s FROM %s.%s WHERE %s LIMIT 1",
+		items, ast.QuoteName(table.Database), ast.QuoteName(table.Name), condition), syntax.Options{})
+	if err != nil {
+		return err
+	}
+	return x.retryWithNewerCatalog(func() error {
+		relation, err := x.newStatement().CompileSelect(parsed.Node.(ast.Query))
+		if err != nil {
+			return err
+		}
+		return relation.Run(consume)
+	})
 }

@@ -1,6 +1,8 @@
 package sqlengine
 
 import (
+	"slices"
+
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -20,6 +22,8 @@ func (x *execution) requireVersion4(feature string) error {
 func (x *execution) checkDefinitionVersion(table *protocol.Table) error {
 	if table.AutoIdCache != 0 {
 		return x.requireVersion4("AUTO_ID_CACHE")
+	} else if slices.ContainsFunc(table.Indexes, (*protocol.Index).IsAddedPrimaryKey) {
+		return x.requireVersion4("adding a primary key")
 	}
 	for _, column := range table.Columns {
 		if columnType, err := rowcodec.NewType(column.Type); err == nil && (columnType.IsBit() || columnType.IsFixedFloating()) {

@@ -80,7 +80,7 @@ func describeStoredColumn(table *protocol.Table, columnIndex int) Column {
 	if !definition.Nullable {
 		column.Flags |= flagNotNull
 	}
-	if slices.Contains(table.PrimaryKeyColumnIds, definition.Id) && !table.HasRowID() {
+	if slices.Contains(table.ListShownPrimaryKeyIDs(), definition.Id) {
 		column.Flags |= flagPrimaryKey
 	}
 	if definition.AutoIncrement {

@@ -10,6 +10,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // checkConstraints completes package ddl's checks of a new definition with those that need the session.
@@ -24,6 +25,9 @@ func (x *execution) checkConstraints(table *protocol.Table) error {
 			continue
 		}
 		parent := table
+		if catalog.IsTemporaryName(table.Name) || x.isSessionTable(ast.TableName{Database: key.ParentDatabase, Name: key.ParentTable}) {
+			return syntax.NewUnsupportedError("a foreign key of or to a temporary table")
+		}
 		if !catalog.IsParent(key, table) {
 			if err := x.checkTableAccess(ast.TableName{Database: key.ParentDatabase, Name: key.ParentTable}, accounts.PrivilegeReferences); err != nil {
 				return err

@@ -163,6 +163,7 @@ func (s *Session) startExecution(ctx context.Context, text string, err *error) (
 			x.releaseInstance()
 		}
 		x.treeMemory.ReleaseMemory()
+		s.dropUnnamedTables()
 		s.SetRunningText(nil)
 		if x.hasUsedTable && s.transaction == nil {
 			s.next = nil
@@ -287,6 +288,9 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 		return x.runMaintenance(node)
 	case *syntax.ShowGrants:
 		return x.showGrants(node)
+	}
+	if isHandled, err := x.runSessionTableChange(statement.Node); isHandled {
+		return err
 	}
 	if change := x.findSchemaChange(statement.Node); change != nil {
 		if x.tableLock != nil && x.tableLock.hasRead {

@@ -40,6 +40,10 @@ func (s *Session) resolveDatabase(snapshot *catalog.Snapshot, name string) (*pro
 
 // qualifyName returns the database and the table that name refers to.
 func (s *Session) qualifyName(name ast.TableName) (database, table string) {
+
+	if !s.tables.isEmpty() {
+		name = cmp.Or(s.tables.names[s.formatSessionTableKey(name)], name)
+	}
 	return cmp.Or(name.Database, s.database), name.Name
 }
 
@@ -53,6 +57,10 @@ func (s *Session) checkTableAccess(name ast.TableName, privilege Privilege) erro
 		return errNoDatabase
 	case isSystemDatabase(database):
 		return grants.NewDatabaseError(database)
+	case s.tables.isOwn(table): // As in MySQL, its creation needs the only privilege.
+		return nil
+	case catalog.IsTemporaryName(table):
+		return s.newUnknownTableError(name)
 	case privilege == 0 && !grants.CanSee(database, table):
 		return grants.NewTableError("SELECT", database, table)
 	}

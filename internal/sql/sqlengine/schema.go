@@ -153,6 +153,9 @@ func newUnknownGroupError(name string) error {
 }
 
 func (x *execution) createTable(node *syntax.CreateTable) error {
+	if x.isSessionTable(node.Table) {
+		return syntax.NewUnsupportedError("creating the table '%s' while a temporary table has its name", node.Table.Name)
+	}
 	if err := x.checkTableAccess(node.Table, accounts.PrivilegeCreate); err != nil {
 		return err
 	}
@@ -166,8 +169,18 @@ func (x *execution) createTable(node *syntax.CreateTable) error {
 			return x.tolerateError(err, node.IfNotExists && sqlerror.HasCode(err, sqlerror.TableExists))
 		}
 	}
+	if node.Insert != nil {
+		return x.createTableFromQuery(node)
+	}
 	request, err := x.defineTable(node)
-	if err == nil && node.CreatesGroup && x.snapshot.GetGroup(node.GroupName) == nil {
+	if err != nil {
+		return err
+	}
+	return x.sendCreateTable(node, request)
+}
+
+func (x *execution) sendCreateTable(node *syntax.CreateTable, request *protocol.CreateTable) (err error) {
+	if node.CreatesGroup && x.snapshot.GetGroup(node.GroupName) == nil {
 		err = x.createTableGroup(&syntax.CreateTableGroup{Name: node.GroupName, IfNotExists: true})
 	}
 	if err != nil {
@@ -231,6 +244,15 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 
 // dropTables drops all tables of node or none. It resolves the names again if one has passed to another table.
 func (x *execution) dropTables(node *syntax.DropTables) error {
+	permanent := &syntax.DropTables{Tables: slices.DeleteFunc(slices.Clone(node.Tables), x.isSessionTable), IfExists: node.IfExists}
+	err := x.dropPermanentTables(permanent)
+	if err == nil {
+		x.freeTemporaryNames(node.Tables)
+	}
+	return err
+}
+
+func (x *execution) dropPermanentTables(node *syntax.DropTables) error {
 	for {
 		var names []ast.TableName
 		drop := &protocol.DropTables{}
@@ -283,6 +305,9 @@ func (x *execution) truncateTable(name ast.TableName) error {
 const renamePrivileges = accounts.PrivilegeAlter | accounts.PrivilegeDrop
 
 func (x *execution) checkRenamePrivileges(from, to ast.TableName) error {
+	if _, name := x.qualifyName(to); x.isSessionTable(from) || catalog.FindSessionLockName(name) != "" {
+		return syntax.NewUnsupportedError("renaming a temporary table, or giving its name to another table")
+	}
 	if _, err := x.ResolveTable(from, renamePrivileges); err != nil {
 		return err
 	}
@@ -296,6 +321,10 @@ func (x *execution) renameTable(from, to ast.TableName) error {
 	if err := x.checkRenamePrivileges(from, to); err != nil {
 		return err
 	}
+	return x.sendRename(from, to)
+}
+
+func (x *execution) sendRename(from, to ast.TableName) error {
 	return x.changeNamedTable(from, renamePrivileges, func(tableID uint32) *protocol.ChangeSchemaRequest {
 		rename := &protocol.RenameTable{TableId: tableID}
 		rename.Database, rename.Name = x.qualifyName(to)

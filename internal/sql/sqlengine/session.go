@@ -59,6 +59,7 @@ type Session struct {
 	backoff        conflictBackoff
 	memory         scalar.MemoryBudget
 	namedLocks     namedlock.Set
+	tables         sessionTables
 	limits         sessionLimits
 	sessionState
 }
@@ -151,6 +152,7 @@ func (s *Session) Reset(ctx context.Context) {
 	s.releaseSessionMemory()
 	s.abandonTableLocks()
 	s.namedLocks.ReleaseAll(ctx)
+	s.abandonSessionTables(ctx)
 	s.sessionState = sessionState{settings: newSettings(s.loginCollation), rowCount: -1}
 	s.applyGlobalVariables()
 	s.reportCharacterSet()
@@ -165,6 +167,7 @@ func (s *Session) Close() {
 	s.releaseConnection()
 	s.abandonTableLocks()
 	s.namedLocks.ReleaseAll(context.Background())
+	s.abandonSessionTables(context.Background())
 }
 
 // GetDatabase returns the current database, or "".
@@ -195,8 +198,8 @@ func (s *Session) setDatabase(name string) {
 	s.reportDatabase()
 }
 
-// AllowsPlanCache reports whether the session may run a Plan.
-func (s *Session) AllowsPlanCache() bool { return s.settings.allowsPlanCache }
+// AllowsPlanCache reports whether the session may run a Plan. The cache resolves names without the session's tables.
+func (s *Session) AllowsPlanCache() bool { return s.settings.allowsPlanCache && s.tables.isEmpty() }
 
 // AllowsTemplates reports whether a query.Template means what it does in a new session.
 func (s *Session) AllowsTemplates() bool {

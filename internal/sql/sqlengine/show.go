@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
@@ -83,9 +84,15 @@ func (x *execution) buildShowResult(node *syntax.Show, database string) (*scalar
 			}
 			x.recordShownDefinition(schema)
 			text := ddl.FormatCreateTable(schema, x.snapshot.GetGroupByID(table.GroupId), nextValue, x.settings.location)
+			if x.tables.isOwn(table.Name) {
+				text = strings.Replace(text, "TABLE "+ast.QuoteName(table.Name), "TEMPORARY TABLE "+ast.QuoteName(node.Table.Name), 1)
+				table = &protocol.Table{Name: node.Table.Name}
+			}
 			return scalar.NewTable([]string{"Table", "Create Table"}, [][]any{{table.Name, text}}), nil
 		}
-		if err := view.Grants.CheckShowColumns(database, node.Table.Name); err != nil {
+		if x.tables.isOwn(schema.Table.Name) {
+			return view.Show(kind, node.IsFull, database, schema.Table.Name), nil
+		} else if err := view.Grants.CheckShowColumns(database, node.Table.Name); err != nil {
 			return nil, err
 		}
 	}

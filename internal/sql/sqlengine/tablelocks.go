@@ -147,6 +147,9 @@ func (s *Session) abandonTableLocks() {
 
 // checkLockedAccess admits a statement's use of a table name, and notes it for verifyLocksAfterQuery.
 func (x *execution) checkLockedAccess(table ast.TableName, privilege Privilege) error {
+	if x.globalLock == nil && x.isSessionTable(table) {
+		return nil
+	}
 	for _, lock := range x.listHeldLocks() {
 		name, isWrite := formatLockName(x.qualifyName(table)), privilege&writePrivileges != 0
 		target, isLocked := lock.targets[name]

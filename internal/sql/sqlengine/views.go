@@ -24,6 +24,9 @@ func (x *execution) createView(node *syntax.CreateView) error {
 	if err := cmp.Or(x.requireVersion4("views"), x.checkTableAccess(node.Name, privilege)); err != nil {
 		return err
 	}
+	if x.isSessionTable(node.Name) {
+		return syntax.NewUnsupportedError("creating the view '%s' while a temporary table has its name", node.Name.Name)
+	}
 	databaseName, name := x.qualifyName(node.Name)
 	database, err := x.resolveDatabase(x.snapshot, databaseName)
 	if err != nil {

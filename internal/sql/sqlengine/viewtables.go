@@ -46,7 +46,9 @@ func (t *viewTables) qualify(name ast.TableName) ast.TableName {
 }
 
 func (t *viewTables) checkSelect(name ast.TableName) error {
-	if t.grants == nil {
+	if t.isSessionTable(name) { // It would replace what the definer has selected.
+		return syntax.NewUnsupportedError("a view of '%s', which is the name of a temporary table", name.Name)
+	} else if t.grants == nil {
 		return nil
 	}
 	return t.hideError(t.grants.Check(name.Database, name.Name, PrivilegeSelect))

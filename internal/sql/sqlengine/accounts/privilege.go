@@ -31,7 +31,7 @@ const (
 	PrivilegeAlter
 	_ // SHOW DATABASES
 	PrivilegeSuper
-	privilegeCreateTemporaryTables
+	PrivilegeCreateTemporaryTables
 	PrivilegeLockTables
 	privilegeExecute
 	PrivilegeReplicationSlave
@@ -53,7 +53,7 @@ const (
 	tablePrivileges = PrivilegeSelect | PrivilegeInsert | PrivilegeUpdate | PrivilegeDelete | PrivilegeCreate |
 		PrivilegeDrop | PrivilegeReferences | PrivilegeIndex | PrivilegeAlter | PrivilegeCreateView |
 		PrivilegeShowView | privilegeTrigger
-	databasePrivileges = tablePrivileges | privilegeCreateTemporaryTables | PrivilegeLockTables | privilegeExecute |
+	databasePrivileges = tablePrivileges | PrivilegeCreateTemporaryTables | PrivilegeLockTables | privilegeExecute |
 		privilegeCreateRoutine | privilegeAlterRoutine | privilegeEvent
 	globalPrivileges = (privilegeDropRole<<1 - 1) &^ privilegeGrantOption
 )

@@ -149,7 +149,7 @@ func (a *alteration) alterIndexes() error {
 	a.final.Indexes = slices.DeleteFunc(a.final.Indexes, func(index *protocol.Index) bool { return len(index.ColumnIds) == 0 })
 	for _, clause := range a.clauses {
 		definition, _ := clause.(*syntax.IndexDefinition)
-		if column := getColumnDefinition(clause); column != nil && column.IsUnique {
+		if column := getColumnDefinition(clause); column != nil && (column.IsUnique || column.IsPrimary) {
 			definition = column.GetIndex()
 		}
 		if definition == nil || definition.IfNotExists && hasIndex(a.final, definition.Name) {

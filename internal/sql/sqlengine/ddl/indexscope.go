@@ -40,7 +40,9 @@ func setIndexScope(table *protocol.Table, index *protocol.Index, scope *syntax.I
 // formatIndex returns the definition of the secondary index at position. MySQL skips its extensions.
 func formatIndex(schema *rowcodec.Schema, position int) (text string) {
 	index := schema.AllIndexes[position]
-	if index.Unique {
+	if schema.Table.Indexes[position].IsAddedPrimaryKey() {
+		return "PRIMARY KEY " + formatColumnList(schema, index.Columns)
+	} else if index.Unique {
 		text = "UNIQUE "
 	}
 	if index.Global != nil {

@@ -92,11 +92,10 @@ func newUnknownColumnError(table *protocol.Table, name string) error {
 
 // redefineColumn replaces column in the final definition, and returns its replacement.
 func (a *alteration) redefineColumn(column *protocol.Column, node *syntax.ColumnDefinition) (*protocol.Column, error) {
-	isInPrimaryKey := slices.Contains(a.final.PrimaryKeyColumnIds, column.Id)
-	hasImplicitPrimaryKey := a.final.HasPromotedKey || a.final.HasRowID() // Only a declared one implies NOT NULL in MySQL.
-	if node.IsPrimary {
-		return nil, syntax.NewUnsupportedError("adding a primary key while changing column '%s'", column.Name)
-	} else if isInPrimaryKey && (node.IsExplicitlyNullable || hasImplicitPrimaryKey && !node.IsNotNull && !node.IsAutoIncrement) {
+	isDeclared := !a.final.HasPromotedKey && slices.Contains(a.final.ListShownPrimaryKeyIDs(), column.Id)
+	isInPrimaryKey := isDeclared || slices.Contains(a.final.PrimaryKeyColumnIds, column.Id)
+	// Only a declared primary key implies NOT NULL in MySQL.
+	if isInPrimaryKey && (node.IsExplicitlyNullable || !isDeclared && !node.IsNotNull && !node.IsAutoIncrement && !node.IsPrimary) {
 		return nil, syntax.NewUnsupportedError("NULL in column '%s', which is part of the primary key or serves as it; specify NOT NULL", column.Name)
 	}
 	changed, err := newColumn(node, a.final.Collation, a.evaluate)

@@ -41,7 +41,7 @@ func FormatCatalogChange(previous, next *catalog.Snapshot) []*protocol.SchemaSta
 		}
 	}
 	for _, table := range previous.Catalog.Tables {
-		if next.GetTableByID(table.Id) == nil && next.GetDatabase(table.Database) != nil && next.GetTable(table.Database, table.Name) == nil {
+		if !catalog.IsTemporaryName(table.Name) && next.GetTableByID(table.Id) == nil && next.GetDatabase(table.Database) != nil && next.GetTable(table.Database, table.Name) == nil {
 			statements.add(table.Database, "DROP TABLE "+quoteTableName(table))
 		}
 	}
@@ -52,7 +52,7 @@ func FormatCatalogChange(previous, next *catalog.Snapshot) []*protocol.SchemaSta
 	}
 	for _, table := range sortByReferences(previous, next) {
 		switch old, schema := previous.GetTableByID(table.Id), next.GetTableByID(table.Id); {
-		case old == schema:
+		case old == schema, catalog.IsTemporaryName(table.Name):
 		case old != nil:
 			statements.addAlteration(withPortableAutoIncrement(old), withPortableAutoIncrement(schema))
 		case previous.GetTable(table.Database, table.Name) != nil:

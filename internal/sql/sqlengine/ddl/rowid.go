@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -28,5 +29,23 @@ func addRowID(table *protocol.Table, partitionColumnNames []string) error {
 	}
 	appendColumn(table, rowID)
 	table.PrimaryKeyColumnIds = append(table.PrimaryKeyColumnIds, rowID.Id)
+	return nil
+}
+
+var errMultiplePrimaryKeys = sqlerror.New(sqlerror.MultiplePrimaryKeys, "Multiple primary key defined")
+
+// addPrimaryKeyIndex appends index as the primary key of a table with a row id. No row moves. A dump declares
+// the key with the table, so it must have the partition columns. See journal/added-primary-key.md.
+func addPrimaryKeyIndex(table *protocol.Table, index *protocol.Index) error {
+	if table.ListShownPrimaryKeyIDs() != nil {
+		return errMultiplePrimaryKeys
+	}
+	for _, id := range table.PartitionColumnIds {
+		if column := table.FindColumnByID(id); !column.IsRowId && !slices.Contains(index.ColumnIds, id) {
+			return sqlerror.New(sqlerror.KeyLacksPartitionColumn, "A PRIMARY KEY must include all partition columns, but lacks '%s'", column.Name)
+		}
+	}
+	index.Name = "PRIMARY"
+	table.Indexes = append(table.Indexes, index)
 	return nil
 }

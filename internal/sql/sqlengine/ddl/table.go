@@ -195,13 +195,17 @@ func addIndexDefinition(table *protocol.Table, node *syntax.IndexDefinition) err
 			return syntax.NewUnsupportedError("a unique key on a prefix of column '%s'", column.Name)
 		}
 		index.ColumnIds = append(index.ColumnIds, column.Id)
-		column.Nullable = column.Nullable && !node.IsPrimary
+		if node.IsPrimary && column.Nullable {
+			column.Nullable, column.KeepsNullMarker = false, table.HasRowID()
+		}
 	}
 	if node.IsPrimary {
 		if table.HasRowID() {
-			return syntax.NewUnsupportedError("adding a primary key; add a UNIQUE index, or copy the rows to a new table")
+			return addPrimaryKeyIndex(table, index)
+		} else if table.HasPromotedKey {
+			return syntax.NewUnsupportedError("adding a primary key to a table whose unique key serves as one")
 		} else if table.PrimaryKeyColumnIds != nil {
-			return sqlerror.New(sqlerror.MultiplePrimaryKeys, "Multiple primary key defined")
+			return errMultiplePrimaryKeys
 		}
 		table.PrimaryKeyColumnIds = index.ColumnIds
 		return nil
@@ -246,6 +250,8 @@ func sortUniqueIndexes(table *protocol.Table) {
 		}
 		if positions = append(positions, position); hasNullableColumn(table, index) {
 			nullable = append(nullable, index)
+		} else if index.IsAddedPrimaryKey() {
+			required = slices.Insert(required, 0, index)
 		} else {
 			required = append(required, index)
 		}

@@ -144,7 +144,7 @@ func (v *View) describeDefault(row Row, column *protocol.Column) {
 }
 
 func describeColumnKey(schema *rowcodec.Schema, columnIndex int) string {
-	if slices.Contains(schema.Primary.Columns, columnIndex) && !schema.Table.HasRowID() {
+	if slices.Contains(schema.Table.ListShownPrimaryKeyIDs(), schema.Table.Columns[columnIndex].Id) {
 		return "PRI"
 	}
 	key := ""

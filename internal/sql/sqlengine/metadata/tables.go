@@ -131,7 +131,8 @@ func (v *View) newRelation(rows []Row, columns ...string) *scalar.Relation {
 func (v *View) listSchemas(selected selection) []*rowcodec.Schema {
 	var schemas []*rowcodec.Schema
 	for _, table := range v.Snapshot.Catalog.Tables {
-		if v.includes(selected, table.Database, table.Name) {
+		// The caller has resolved the name of a temporary table.
+		if isTemporary := catalog.IsTemporaryName(table.Name); isTemporary && selected.name == table.Name || !isTemporary && v.includes(selected, table.Database, table.Name) {
 			schemas = append(schemas, v.Snapshot.GetTableByID(table.Id))
 		}
 	}

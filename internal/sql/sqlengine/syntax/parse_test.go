@@ -94,7 +94,7 @@ func TestParseRefusals(t *testing.T) {
 		"SELECT 1e999":                            sqlerror.IllegalValue,
 		"DELETE IGNORE FROM t":                    sqlerror.NotSupported,
 		"SELECT SUM(a) OVER (GROUPS 1 PRECEDING)": sqlerror.NotSupported,
-		"CREATE TEMPORARY TABLE t (a INT)":        sqlerror.NotSupported,
+		"CREATE TRIGGER t BEFORE INSERT ON u":     sqlerror.NotSupported,
 		"COMMIT RELEASE":                          sqlerror.Syntax,
 		"CREATE TABLE t (a INT) PARTITION BY KEY (a) PARTITIONS 0":       sqlerror.Syntax,
 		"CREATE TABLE t (a INT) PARTITION BY HASH (a + 1)":               sqlerror.NotSupported,

@@ -1,6 +1,10 @@
 package syntax
 
-import "github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+import (
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+)
 
 // CreateDatabase is CREATE DATABASE.
 type CreateDatabase struct {
@@ -25,12 +29,15 @@ type CreateTable struct {
 	ForeignKeys []*ForeignKeyDefinition
 	Options     ObjectOptions
 	Partitioning
+	IsTemporary bool
+	// Insert, unless nil, has the query of CREATE TABLE ... SELECT, and no table or columns.
+	Insert *ast.Insert
 }
 
 // DropTables is DROP TABLE.
 type DropTables struct {
-	Tables   []ast.TableName
-	IfExists bool
+	Tables                []ast.TableName
+	IfExists, IsTemporary bool
 }
 
 // TruncateTable is TRUNCATE.
@@ -106,7 +113,9 @@ type DropIndex struct {
 func parseCreate(p *parser) any {
 	switch {
 	case p.accept("TABLE"):
-		return parseCreateTable(p)
+		return parseCreateTable(p, false)
+	case p.accept("TEMPORARY TABLE"):
+		return parseCreateTable(p, true)
 	case p.accept("TABLEGROUP"):
 		return parseCreateTableGroup(p)
 	case p.acceptAny("DATABASE", "SCHEMA"):
@@ -145,8 +154,8 @@ func (p *parser) readIndexOptions(statement *AlterTable) *AlterTable {
 	return statement
 }
 
-func parseCreateTable(p *parser) any {
-	statement := &CreateTable{IfNotExists: p.accept("IF NOT EXISTS"), Table: p.readTableName()}
+func parseCreateTable(p *parser, isTemporary bool) any {
+	statement := &CreateTable{IsTemporary: isTemporary, IfNotExists: p.accept("IF NOT EXISTS"), Table: p.readTableName()}
 	if phrase := p.readChoice("LIKE", "( LIKE"); phrase != "" {
 		if statement.Like = p.readTableName(); phrase != "like" {
 			p.expect(")")
@@ -175,8 +184,12 @@ func parseCreateTable(p *parser) any {
 	for statement.Like.IsEmpty() && p.readObjectOption(&statement.Options) || p.readPartitioning(&statement.Partitioning) {
 		p.accept(",")
 	}
-	p.refuse("CREATE TABLE ... SELECT; use CREATE TABLE, then INSERT ... SELECT", "AS", "SELECT", "WITH", "(")
-	if statement.Columns == nil && statement.Like.IsEmpty() {
+	hasQuery := slices.ContainsFunc([]string{"IGNORE", "REPLACE", "AS", "SELECT", "WITH", "TABLE", "("}, p.Is)
+	if hasQuery && statement.Like.IsEmpty() {
+		mode := p.readChoice("IGNORE", "REPLACE")
+		p.accept("AS")
+		statement.Insert = &ast.Insert{IsIgnore: mode == "ignore", IsReplace: mode == "replace", Query: p.readQuery(p.readWith())}
+	} else if statement.Columns == nil && statement.Like.IsEmpty() {
 		p.failAtToken("a list of columns")
 	}
 	return statement
@@ -188,9 +201,11 @@ func parseDrop(p *parser) any {
 		return &DropTableGroup{IfExists: p.accept("IF EXISTS"), Name: p.readName()}
 	case p.acceptAny("DATABASE", "SCHEMA"):
 		return &DropDatabase{IfExists: p.accept("IF EXISTS"), Name: p.readIdentifier()}
-	case p.acceptAny("TABLE", "TABLES"):
+	case p.Is("TABLE") || p.Is("TABLES") || p.Is("TEMPORARY"):
+		isTemporary := p.accept("TEMPORARY")
+		p.expectTables()
 		defer p.acceptAny("RESTRICT", "CASCADE")
-		return &DropTables{IfExists: p.accept("IF EXISTS"), Tables: readList(p, p.readTableName)}
+		return &DropTables{IsTemporary: isTemporary, IfExists: p.accept("IF EXISTS"), Tables: readList(p, p.readTableName)}
 	case p.accept("VIEW"):
 		defer p.acceptAny("RESTRICT", "CASCADE")
 		return &DropViews{IfExists: p.accept("IF EXISTS"), Views: readList(p, p.readTableName)}

@@ -1,0 +1,92 @@
+package ddl
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// AddQueryColumns returns a copy of statement with a column for each of fields, the result of its query.
+// As in MySQL, those follow the columns that only statement declares. A declared column replaces the field of its name.
+func AddQueryColumns(statement *syntax.CreateTable, fields []scalar.Field, location *time.Location) (*syntax.CreateTable, error) {
+	if err := cmp.Or(catalog.ValidateColumnCount(len(fields)), catalog.ValidateColumnCount(len(statement.Columns))); err != nil {
+		return nil, err
+	}
+	declared := slices.Clone(statement.Columns)
+	var selected []*syntax.ColumnDefinition
+	for _, field := range fields {
+		index := slices.IndexFunc(declared, func(column *syntax.ColumnDefinition) bool { return strings.EqualFold(column.Name, field.Name) })
+		if index >= 0 {
+			selected, declared = append(selected, declared[index]), slices.Delete(declared, index, index+1)
+			continue
+		}
+		column, err := defineQueryColumn(field, location)
+		if err != nil {
+			return nil, err
+		}
+		selected = append(selected, column)
+	}
+	result := *statement
+	result.Columns = append(declared, selected...)
+	return &result, nil
+}
+
+func defineQueryColumn(field scalar.Field, location *time.Location) (*syntax.ColumnDefinition, error) {
+	if err := catalog.ValidateName(field.Name, sqlerror.WrongColumnName); err != nil {
+		return nil, sqlerror.New(sqlerror.WrongColumnName, "Incorrect column name '%.100s'; give the select item an alias", field.Name)
+	}
+	text := "`c` " + formatComputedType(field.Type)
+	if field.Schema != nil && (field.Source != nil || field.IsBit()) {
+		column := *field.Schema.Columns[field.SchemaColumnIndex]
+		original := column.Definition
+		column.Nullable = column.Nullable || field.IsNullable || field.Source == nil || field.Source.IsOptional
+		column.Definition = &protocol.Column{Type: original.Type, DefaultSql: original.DefaultSql, OnUpdateSql: original.OnUpdateSql, Comment: original.Comment}
+		if original.AutoIncrement {
+			column.Definition.DefaultSql = "0"
+		}
+		text = formatColumn(&column, "", location)
+	}
+	parsed, err := syntax.Parse("CREATE TABLE t ("+text+")", syntax.Options{})
+	if err != nil {
+		return nil, err
+	}
+	definition := parsed.Node.(*syntax.CreateTable).Columns[0]
+	definition.Name, definition.IsExplicitlyNullable = field.Name, false
+	return definition, nil
+}
+
+// formatComputedType returns the widest column type for the values of an expression, whose length is not derived.
+func formatComputedType(t scalar.Type) string {
+	switch {
+	case t.IsJSON:
+		return "json"
+	case t.Kind == rowcodec.KindNull:
+		return "varbinary(0)"
+	case t.Collation == rowcodec.BinaryCollation:
+		return "longblob"
+	case t.Kind.IsString():
+		return "longtext COLLATE " + t.Collation.Name
+	case t.Kind == rowcodec.KindDecimal:
+		return fmt.Sprintf("decimal(%d,%d)", rowcodec.MaxDecimalPrecision, min(t.Scale, rowcodec.MaxDecimalScale))
+	case t.Kind == rowcodec.KindDateTime:
+		return fmt.Sprintf("datetime(%d)", t.Scale)
+	case t.Kind == rowcodec.KindTime:
+		return fmt.Sprintf("time(%d)", t.Scale)
+	}
+	name := map[rowcodec.Kind]string{
+		rowcodec.KindInt: "bigint", rowcodec.KindUint: "bigint unsigned", rowcodec.KindFloat: "float", rowcodec.KindDouble: "double", rowcodec.KindDate: "date",
+	}[t.Kind]
+	if t.Scale > 0 {
+		name += fmt.Sprintf("(255,%d)", t.Scale)
+	}
+	return name
+}
