@@ -91,6 +91,11 @@ var schemaSteps = [][]string{
 	},
 	{"DROP VIEW relatives", "DROP TABLE kids"},
 	{
+		"CREATE TABLE pages (id INT PRIMARY KEY, body TEXT, UNIQUE KEY by_start (body(2)))", "INSERT INTO pages VALUES (1, 'abc'), (2, 'xyz')",
+		"BEGIN", "UPDATE pages SET body = 't' WHERE id = 2", "UPDATE pages SET body = 'xy!' WHERE id = 1", "UPDATE pages SET body = 'ab!' WHERE id = 2", "COMMIT",
+		"ALTER TABLE pages ADD KEY by_body (id, body(9))",
+	},
+	{
 		"CREATE TABLE totals SELECT seller, COUNT(*) AS sale_count FROM sales GROUP BY seller", "ALTER TABLE totals ADD PRIMARY KEY (seller)",
 		"ALTER TABLE totals MODIFY seller INT AUTO_INCREMENT", "CREATE TEMPORARY TABLE work SELECT sale_count FROM totals",
 		"BEGIN", "UPDATE work SET sale_count = 9", "INSERT INTO totals (sale_count) SELECT sale_count FROM work", "COMMIT", "DROP TABLE work", "DELETE FROM totals WHERE seller = 1",

@@ -13,13 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// unpreparablePattern matches the statements that MySQL cannot prepare.
-var unpreparablePattern = regexp.MustCompile(`^(LOAD|BEGIN$|(UN)?LOCK)`)
-
 // insertIDPattern matches the reported id, which differs between servers because both leave gaps.
 var insertIDPattern = regexp.MustCompile(`, id \d+$`)
 
-var unpreparablePattern = regexp.MustCompile(`^(LOAD|BEGIN$|ALTER VIEW)`)
+var unpreparablePattern = regexp.MustCompile(`^((UN)?LOCK|LOAD|BEGIN$|ALTER VIEW)`)
 
 // TestScriptsMatchMySQL runs each file of testdata, as text and as prepared statements.
 //

@@ -72,3 +72,13 @@ func (t *Table) ListShownPrimaryKeyIDs() []uint32 {
 	}
 	return nil
 }
+
+// FindPrefixLength returns zero unless the keys of the index have only the start of the column with id.
+func (i *Index) FindPrefixLength(columnID uint32) uint32 {
+	for _, prefix := range i.Prefixes {
+		if prefix.ColumnId == columnID {
+			return prefix.Length
+		}
+	}
+	return 0
+}

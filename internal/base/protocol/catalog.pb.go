@@ -353,6 +353,8 @@ type Column struct {
 	// Set by DROP DEFAULT on a nullable column, which then does not default to
 	// NULL. Requires cluster version 3.
 	HasNoDefault bool `protobuf:"varint,16,opt,name=has_no_default,json=hasNoDefault,proto3" json:"has_no_default,omitempty"`
+	// Set only in a table that holds index entries: its keys have this KeyPrefix.length of the column.
+	KeyPrefixLength uint32 `protobuf:"varint,140,opt,name=key_prefix_length,json=keyPrefixLength,proto3" json:"key_prefix_length,omitempty"`
 	// Requires cluster version 4.
 	Generation    *Generation `protobuf:"bytes,60,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -499,6 +501,13 @@ func (x *Column) GetHasNoDefault() bool {
 		return x.HasNoDefault
 	}
 	return false
+}
+
+func (x *Column) GetKeyPrefixLength() uint32 {
+	if x != nil {
+		return x.KeyPrefixLength
+	}
+	return 0
 }
 
 func (x *Column) GetGeneration() *Generation {
@@ -785,6 +794,8 @@ type Index struct {
 	// Set instead of public on a global index that an unfinished ALTER TABLE
 	// drops. It is complete, and still part of the table's definition.
 	IsRetiring bool `protobuf:"varint,7,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
+	// The columns of which keys have only the start. Requires cluster version 4.
+	Prefixes []*KeyPrefix `protobuf:"bytes,140,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	// The index was added for a foreign key, and goes once another one can serve that.
 	IsImplicit    bool `protobuf:"varint,60,opt,name=is_implicit,json=isImplicit,proto3" json:"is_implicit,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -870,11 +881,71 @@ func (x *Index) GetIsRetiring() bool {
 	return false
 }
 
+func (x *Index) GetPrefixes() []*KeyPrefix {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
 func (x *Index) GetIsImplicit() bool {
 	if x != nil {
 		return x.IsImplicit
 	}
 	return false
+}
+
+type KeyPrefix struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ColumnId uint32                 `protobuf:"varint,1,opt,name=column_id,json=columnId,proto3" json:"column_id,omitempty"`
+	// Characters, or bytes of a binary string.
+	Length        uint32 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyPrefix) Reset() {
+	*x = KeyPrefix{}
+	mi := &file_catalog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyPrefix) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyPrefix) ProtoMessage() {}
+
+func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyPrefix.ProtoReflect.Descriptor instead.
+func (*KeyPrefix) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *KeyPrefix) GetColumnId() uint32 {
+	if x != nil {
+		return x.ColumnId
+	}
+	return 0
+}
+
+func (x *KeyPrefix) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
 }
 
 // GlobalIndex places the entries of an index in a table group of their own.
@@ -890,7 +961,7 @@ type GlobalIndex struct {
 
 func (x *GlobalIndex) Reset() {
 	*x = GlobalIndex{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +973,7 @@ func (x *GlobalIndex) String() string {
 func (*GlobalIndex) ProtoMessage() {}
 
 func (x *GlobalIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +986,7 @@ func (x *GlobalIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GlobalIndex.ProtoReflect.Descriptor instead.
 func (*GlobalIndex) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GlobalIndex) GetGroupId() uint32 {
@@ -985,7 +1056,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1068,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1081,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Table) GetId() uint32 {
@@ -1205,7 +1276,7 @@ type TableGroup struct {
 
 func (x *TableGroup) Reset() {
 	*x = TableGroup{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1288,7 @@ func (x *TableGroup) String() string {
 func (*TableGroup) ProtoMessage() {}
 
 func (x *TableGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1301,7 @@ func (x *TableGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableGroup.ProtoReflect.Descriptor instead.
 func (*TableGroup) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TableGroup) GetId() uint32 {
@@ -1287,7 +1358,7 @@ type Database struct {
 
 func (x *Database) Reset() {
 	*x = Database{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1370,7 @@ func (x *Database) String() string {
 func (*Database) ProtoMessage() {}
 
 func (x *Database) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1383,7 @@ func (x *Database) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Database.ProtoReflect.Descriptor instead.
 func (*Database) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Database) GetName() string {
@@ -1357,7 +1428,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1440,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1453,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *View) GetName() string {
@@ -1474,7 +1545,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1557,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1570,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -1592,7 +1663,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05scale\x18\x04 \x01(\rR\x05scale\x12\x1c\n" +
 	"\tcollation\x18\x05 \x01(\tR\tcollation\x12\x1f\n" +
 	"\venum_values\x18\x06 \x03(\tR\n" +
-	"enumValues\"\xe9\x04\n" +
+	"enumValues\"\x96\x05\n" +
 	"\x06Column\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -1612,7 +1683,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"is_pending\x18\x0e \x01(\bR\tisPending\x12-\n" +
 	"\x06checks\x18\x0f \x03(\v2\x15.hotsplit.ColumnCheckR\x06checks\x12$\n" +
-	"\x0ehas_no_default\x18\x10 \x01(\bR\fhasNoDefault\x124\n" +
+	"\x0ehas_no_default\x18\x10 \x01(\bR\fhasNoDefault\x12+\n" +
+	"\x11key_prefix_length\x18\x8c\x01 \x01(\rR\x0fkeyPrefixLength\x124\n" +
 	"\n" +
 	"generation\x18< \x01(\v2\x14.hotsplit.GenerationR\n" +
 	"generation\"\\\n" +
@@ -1655,7 +1727,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\tNO_ACTION\x10\x00\x12\f\n" +
 	"\bRESTRICT\x10\x01\x12\v\n" +
 	"\aCASCADE\x10\x02\x12\f\n" +
-	"\bSET_NULL\x10\x03\"\xeb\x01\n" +
+	"\bSET_NULL\x10\x03\"\x9d\x02\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1665,9 +1737,13 @@ const file_catalog_proto_rawDesc = "" +
 	"\x06public\x18\x05 \x01(\bR\x06public\x12-\n" +
 	"\x06global\x18\x06 \x01(\v2\x15.hotsplit.GlobalIndexR\x06global\x12\x1f\n" +
 	"\vis_retiring\x18\a \x01(\bR\n" +
-	"isRetiring\x12\x1f\n" +
+	"isRetiring\x120\n" +
+	"\bprefixes\x18\x8c\x01 \x03(\v2\x13.hotsplit.KeyPrefixR\bprefixes\x12\x1f\n" +
 	"\vis_implicit\x18< \x01(\bR\n" +
-	"isImplicit\"X\n" +
+	"isImplicit\"@\n" +
+	"\tKeyPrefix\x12\x1b\n" +
+	"\tcolumn_id\x18\x01 \x01(\rR\bcolumnId\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\"X\n" +
 	"\vGlobalIndex\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12.\n" +
 	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xd3\a\n" +
@@ -1777,7 +1853,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_catalog_proto_goTypes = []any{
 	(TypeKind)(0),          // 0: hotsplit.TypeKind
 	(ColumnCheck_Kind)(0),  // 1: hotsplit.ColumnCheck.Kind
@@ -1788,14 +1864,15 @@ var file_catalog_proto_goTypes = []any{
 	(*ColumnCheck)(nil),    // 6: hotsplit.ColumnCheck
 	(*ForeignKey)(nil),     // 7: hotsplit.ForeignKey
 	(*Index)(nil),          // 8: hotsplit.Index
-	(*GlobalIndex)(nil),    // 9: hotsplit.GlobalIndex
-	(*Table)(nil),          // 10: hotsplit.Table
-	(*TableGroup)(nil),     // 11: hotsplit.TableGroup
-	(*Database)(nil),       // 12: hotsplit.Database
-	(*View)(nil),           // 13: hotsplit.View
-	(*Catalog)(nil),        // 14: hotsplit.Catalog
-	nil,                    // 15: hotsplit.Catalog.VersionTimestampsEntry
-	(*KeyLayout)(nil),      // 16: hotsplit.KeyLayout
+	(*KeyPrefix)(nil),      // 9: hotsplit.KeyPrefix
+	(*GlobalIndex)(nil),    // 10: hotsplit.GlobalIndex
+	(*Table)(nil),          // 11: hotsplit.Table
+	(*TableGroup)(nil),     // 12: hotsplit.TableGroup
+	(*Database)(nil),       // 13: hotsplit.Database
+	(*View)(nil),           // 14: hotsplit.View
+	(*Catalog)(nil),        // 15: hotsplit.Catalog
+	nil,                    // 16: hotsplit.Catalog.VersionTimestampsEntry
+	(*KeyLayout)(nil),      // 17: hotsplit.KeyLayout
 }
 var file_catalog_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.ColumnType.kind:type_name -> hotsplit.TypeKind
@@ -1805,24 +1882,25 @@ var file_catalog_proto_depIdxs = []int32{
 	1,  // 4: hotsplit.ColumnCheck.kind:type_name -> hotsplit.ColumnCheck.Kind
 	2,  // 5: hotsplit.ForeignKey.on_delete:type_name -> hotsplit.ForeignKey.Action
 	2,  // 6: hotsplit.ForeignKey.on_update:type_name -> hotsplit.ForeignKey.Action
-	9,  // 7: hotsplit.Index.global:type_name -> hotsplit.GlobalIndex
-	16, // 8: hotsplit.Table.layout:type_name -> hotsplit.KeyLayout
-	4,  // 9: hotsplit.Table.columns:type_name -> hotsplit.Column
-	8,  // 10: hotsplit.Table.indexes:type_name -> hotsplit.Index
-	7,  // 11: hotsplit.Table.foreign_keys:type_name -> hotsplit.ForeignKey
-	6,  // 12: hotsplit.Table.checks:type_name -> hotsplit.ColumnCheck
-	16, // 13: hotsplit.TableGroup.layout:type_name -> hotsplit.KeyLayout
-	3,  // 14: hotsplit.TableGroup.partition_column_types:type_name -> hotsplit.ColumnType
-	13, // 15: hotsplit.Database.views:type_name -> hotsplit.View
-	12, // 16: hotsplit.Catalog.databases:type_name -> hotsplit.Database
-	11, // 17: hotsplit.Catalog.groups:type_name -> hotsplit.TableGroup
-	10, // 18: hotsplit.Catalog.tables:type_name -> hotsplit.Table
-	15, // 19: hotsplit.Catalog.version_timestamps:type_name -> hotsplit.Catalog.VersionTimestampsEntry
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 7: hotsplit.Index.global:type_name -> hotsplit.GlobalIndex
+	9,  // 8: hotsplit.Index.prefixes:type_name -> hotsplit.KeyPrefix
+	17, // 9: hotsplit.Table.layout:type_name -> hotsplit.KeyLayout
+	4,  // 10: hotsplit.Table.columns:type_name -> hotsplit.Column
+	8,  // 11: hotsplit.Table.indexes:type_name -> hotsplit.Index
+	7,  // 12: hotsplit.Table.foreign_keys:type_name -> hotsplit.ForeignKey
+	6,  // 13: hotsplit.Table.checks:type_name -> hotsplit.ColumnCheck
+	17, // 14: hotsplit.TableGroup.layout:type_name -> hotsplit.KeyLayout
+	3,  // 15: hotsplit.TableGroup.partition_column_types:type_name -> hotsplit.ColumnType
+	14, // 16: hotsplit.Database.views:type_name -> hotsplit.View
+	13, // 17: hotsplit.Catalog.databases:type_name -> hotsplit.Database
+	12, // 18: hotsplit.Catalog.groups:type_name -> hotsplit.TableGroup
+	11, // 19: hotsplit.Catalog.tables:type_name -> hotsplit.Table
+	16, // 20: hotsplit.Catalog.version_timestamps:type_name -> hotsplit.Catalog.VersionTimestampsEntry
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -1837,7 +1915,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

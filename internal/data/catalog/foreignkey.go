@@ -187,7 +187,7 @@ func (c referenceChange) validateParentKey(hadParent bool) error {
 		parentColumnIDs = append(parentColumnIDs, parentColumn.Id)
 	}
 	isParentKey := func(index *protocol.Index) bool {
-		return index.Unique && slices.Equal(index.ColumnIds, parentColumnIDs)
+		return index.Unique && len(index.Prefixes) == 0 && slices.Equal(index.ColumnIds, parentColumnIDs)
 	}
 	switch {
 	case slices.Equal(c.parent.PrimaryKeyColumnIds, parentColumnIDs):

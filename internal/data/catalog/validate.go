@@ -183,17 +183,22 @@ func validateIndex(schema *rowcodec.Schema, index *rowcodec.Index) error {
 	}
 	var byteCount uint64
 	for position, columnIndex := range index.Columns {
+		prefixLength := uint64(index.GetPrefixLength(columnIndex))
 		switch column := schema.Columns[columnIndex]; {
 		case slices.Index(index.Columns, columnIndex) != position:
 			return sqlerror.New(sqlerror.DuplicateColumn, "Duplicate column name '%s'", column.Name)
 		case column.Kind == protocol.TypeKind_TYPE_JSON:
 			return sqlerror.New(sqlerror.JSONInKey, "JSON column '%s' cannot be used in key specification", column.Name)
-		case column.IsLargeObject():
-			return sqlerror.New(sqlerror.BlobInKey, "BLOB/TEXT column '%s' cannot be used in key specification; use VARCHAR or VARBINARY", column.Name)
+		case prefixLength != 0 && (prefixLength > column.Length || !column.ValueKind.IsString()):
+			return NewKeyPrefixError(column.Name, prefixLength)
+		case prefixLength != 0 && slices.Contains(schema.Primary.Columns, columnIndex): // An entry needs all of it to find its row.
+			return sqlerror.New(sqlerror.NotSupported, "hotsplit does not support a prefix of the primary key column '%s' in key '%s'", column.Name, index.Name)
+		case column.IsLargeObject() && prefixLength == 0:
+			return sqlerror.New(sqlerror.BlobInKey, "BLOB/TEXT column '%s' used in key specification without a key length", column.Name)
 		case column.Nullable && index == schema.Primary:
 			return sqlerror.New(sqlerror.NullablePrimaryKey, "All parts of a PRIMARY KEY must be NOT NULL, but '%s' is nullable", column.Name)
 		case column.ValueKind == rowcodec.KindString || column.ValueKind == rowcodec.KindBytes:
-			byteCount += column.Length * uint64(column.Collation.MaxCharacterBytes)
+			byteCount += cmp.Or(prefixLength, column.Length) * uint64(column.Collation.MaxCharacterBytes)
 		}
 	}
 	if byteCount > rowcodec.MaxDeclaredKeyBytes {
@@ -208,6 +213,11 @@ func validateIndex(schema *rowcodec.Schema, index *rowcodec.Index) error {
 		}
 	}
 	return nil
+}
+
+// NewKeyPrefixError refuses the prefix of a column in an index.
+func NewKeyPrefixError(columnName string, prefixLength uint64) error {
+	return sqlerror.New(sqlerror.WrongKeyPrefix, "Incorrect prefix key; column '%s' is no string, or is shorter than %d", columnName, prefixLength)
 }
 
 func validatePartitionColumns(schema *rowcodec.Schema) error {

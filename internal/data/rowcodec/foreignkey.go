@@ -61,7 +61,7 @@ func newColumnSet(columnIndexes []int) (set ColumnSet) {
 
 func (s *Schema) findPublicIndex(isMatch func(*Index) bool) *Index {
 	for _, index := range append([]*Index{s.Primary}, s.AllIndexes...) {
-		if index.Public && isMatch(index) {
+		if index.Public && !index.HasPrefixes() && isMatch(index) {
 			return index
 		}
 	}

@@ -49,7 +49,7 @@ func NewEntryTable(table *protocol.Table, index *protocol.Index) *protocol.Table
 		isKey := slices.Contains(entries.PrimaryKeyColumnIds, column.Id)
 		entries.Columns = append(entries.Columns, &protocol.Column{
 			Id: column.Id, Name: column.Name, Type: column.Type,
-			Nullable: column.Nullable || column.KeepsNullMarker || !isKey,
+			Nullable: column.Nullable || column.KeepsNullMarker || !isKey, KeyPrefixLength: index.FindPrefixLength(column.Id),
 		})
 	}
 	bucketType := &protocol.ColumnType{Kind: protocol.TypeKind_TYPE_SMALLINT, Unsigned: true}

@@ -27,7 +27,8 @@ const (
 // appendHash appends the hash of partition column position, using the space
 // after key for the canonical encoding.
 func (s *Schema) appendHash(key []byte, position int, value Value) []byte {
-	extended := s.Columns[s.PartitionColumns[position]].AppendKey(key, value)
+	column := s.Columns[s.PartitionColumns[position]]
+	extended := column.AppendKey(key, column.cutKeyPrefix(value))
 	return hashvector.AppendHash(extended[:len(key)], s.Table.Layout, position, hashvector.HashColumn(extended[len(key):]))
 }
 
@@ -48,7 +49,7 @@ func (c *Column) appendKeyColumn(key []byte, value Value) []byte {
 	if c.hasNullMarker {
 		key = append(key, notNullMarker)
 	}
-	return c.AppendKey(key, value)
+	return c.AppendKey(key, c.cutKeyPrefix(value))
 }
 
 // AppendKey appends the storage key of row, of which it reads only the primary
@@ -67,11 +68,12 @@ func (s *Schema) AppendIndexKey(key []byte, index *Index, row []Value) (result [
 	}
 	key = binary.BigEndian.AppendUint32(key, index.ID)
 	isUnique = index.Unique
+	columns := s.getKeyColumns(index)
 	for position, columnIndex := range index.KeyColumns {
 		if isUnique && position == len(index.Columns) {
 			break
 		}
-		key = s.Columns[columnIndex].appendKeyColumn(key, row[columnIndex])
+		key = columns[columnIndex].appendKeyColumn(key, row[columnIndex])
 		isUnique = isUnique && !row[columnIndex].IsNull()
 	}
 	return key, isUnique
@@ -85,7 +87,7 @@ func (s *Schema) AppendUniqueValue(key []byte, index *Index, row []Value) (resul
 		if row[columnIndex].IsNull() {
 			return nil, false
 		}
-		key = s.Columns[columnIndex].appendKeyColumn(key, row[columnIndex])
+		key = s.getKeyColumns(index)[columnIndex].appendKeyColumn(key, row[columnIndex])
 	}
 	return key, true
 }
@@ -123,6 +125,8 @@ type Range struct {
 // equalValues, where NULL selects NULLs, and whose next column is within the
 // bounds. If either bound is set, that column's NULLs are excluded.
 //
+// A column with a prefix selects all values with the same prefix, and cannot have bounds.
+//
 // Lower is not below Upper if the range is empty. NewRange panics if more
 // columns are constrained than index.GetRangeColumns returns.
 func (s *Schema) NewRange(index *Index, equalValues []Value, lower, upper Bound) Range {
@@ -140,7 +144,7 @@ func (s *Schema) NewRange(index *Index, equalValues []Value, lower, upper Bound)
 	}
 	common := binary.BigEndian.AppendUint32(make([]byte, 0, 32), index.ID)
 	for position, value := range equalValues {
-		common = s.Columns[columns[position]].appendKeyColumn(common, value)
+		common = s.getKeyColumns(index)[columns[position]].appendKeyColumn(common, value)
 	}
 	common = slices.Clip(common)
 	result := Range{Prefix: prefix, Lower: common, Upper: hashvector.GetPrefixEnd(common)}

@@ -23,6 +23,8 @@ type Column struct {
 	rejectsValues bool
 	isPending     bool
 	missingValue  Value
+	// keyPrefixLength is zero unless keys have only the start of the column.
+	keyPrefixLength int
 }
 
 // GetMissingValue returns the value of the column in the rows that were written before it was added.
@@ -40,6 +42,8 @@ type Index struct {
 	Unique, Public bool
 	// Global is nil for the primary key and a local index.
 	Global *GlobalIndex
+
+	prefixedColumns []*Column
 }
 
 // GetRangeColumns returns the leading KeyColumns that a Range may constrain.
@@ -105,7 +109,7 @@ func newColumn(definition *protocol.Column) (*Column, error) {
 		return nil, err
 	}
 	column := &Column{Type: columnType, Definition: definition, Name: definition.Name, Nullable: definition.Nullable, id: definition.Id}
-	column.hasNullMarker = definition.HasNullMarker()
+	column.hasNullMarker, column.keyPrefixLength = definition.HasNullMarker(), int(definition.KeyPrefixLength)
 	column.rejectsValues, column.isPending = definition.RejectsNewValues, definition.IsPending
 	if len(definition.MissingValue) > 0 {
 		if _, ok := column.readValue(&column.missingValue, definition.MissingValue); !ok {
@@ -139,7 +143,8 @@ func (s *Schema) compileKeys() error {
 				keyColumns = append(keyColumns, columnIndex)
 			}
 		}
-		index := &Index{definition.Id, definition.Name, columns, keyColumns, definition.Unique, definition.Public, nil}
+		index := &Index{ID: definition.Id, Name: definition.Name, Columns: columns, KeyColumns: keyColumns, Unique: definition.Unique, Public: definition.Public}
+		index.prefixedColumns = s.compileKeyPrefixes(definition, index)
 		if s.AllIndexes = append(s.AllIndexes, index); definition.Global == nil {
 			s.Indexes = append(s.Indexes, index)
 		}
@@ -191,7 +196,7 @@ func (s *Schema) IsDefined(index *Index) bool {
 func (s *Schema) NewDuplicateError(index *Index, row []Value) error {
 	texts := make([]string, len(index.Columns))
 	for position, columnIndex := range index.Columns {
-		texts[position] = formatForMessage(row[columnIndex])
+		texts[position] = formatForMessage(s.getKeyColumns(index)[columnIndex].cutKeyPrefix(row[columnIndex]))
 	}
 	name := s.Table.Name + "." + index.Name
 	if s.Table.HoldsIndexEntries {

@@ -24,6 +24,8 @@ func (x *execution) checkDefinitionVersion(table *protocol.Table) error {
 		return x.requireVersion4("AUTO_ID_CACHE")
 	} else if slices.ContainsFunc(table.Indexes, (*protocol.Index).IsAddedPrimaryKey) {
 		return x.requireVersion4("adding a primary key")
+	} else if slices.ContainsFunc(table.Indexes, func(index *protocol.Index) bool { return len(index.Prefixes) > 0 }) {
+		return x.requireVersion4("this index on a prefix")
 	}
 	for _, column := range table.Columns {
 		if columnType, err := rowcodec.NewType(column.Type); err == nil && (columnType.IsBit() || columnType.IsFixedFloating()) {

@@ -192,6 +192,11 @@ func (a *alteration) replaceDroppedColumns(index *protocol.Index) {
 		}
 		return finalIDs
 	}
+	index.Prefixes = slices.DeleteFunc(index.Prefixes, func(prefix *protocol.KeyPrefix) bool {
+		ids := replace([]uint32{prefix.ColumnId})
+		prefix.ColumnId = cmp.Or(ids...)
+		return ids == nil
+	})
 	if index.ColumnIds = replace(index.ColumnIds); index.Global != nil {
 		index.Global.CoveringColumnIds = replace(index.Global.CoveringColumnIds)
 	}

@@ -68,7 +68,7 @@ func startsWithColumns(columnIDs, prefix []uint32) bool {
 func hasIndexOn(table *protocol.Table, columnIDs []uint32, excluded *protocol.Index) bool {
 	return startsWithColumns(table.PrimaryKeyColumnIds, columnIDs) && !table.HasRowID() ||
 		slices.ContainsFunc(table.Indexes, func(index *protocol.Index) bool {
-			return index != excluded && startsWithColumns(index.ColumnIds, columnIDs)
+			return index != excluded && len(index.Prefixes) == 0 && startsWithColumns(index.ColumnIds, columnIDs)
 		})
 }
 

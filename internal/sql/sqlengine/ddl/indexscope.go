@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -50,7 +51,7 @@ func formatIndex(schema *rowcodec.Schema, position int) (text string) {
 	} else if isGlobalByDefault(index.Columns, schema.PartitionColumns, index.Unique) {
 		text += lexer.ExtensionCommentPrefix + " LOCAL */ "
 	}
-	text += "KEY " + ast.QuoteName(index.Name) + " " + formatColumnList(schema, index.Columns)
+	text += "KEY " + ast.QuoteName(index.Name) + " " + formatKeyParts(schema, index)
 	var covering []int
 	for columnIndex, column := range schema.Table.Columns {
 		if slices.Contains(schema.Table.Indexes[position].Global.GetCoveringColumnIds(), column.Id) {
@@ -62,4 +63,14 @@ func formatIndex(schema *rowcodec.Schema, position int) (text string) {
 		text += " " + lexer.ExtensionCommentPrefix + " COVERING " + list + " */"
 	}
 	return text
+}
+
+func formatKeyParts(schema *rowcodec.Schema, index *rowcodec.Index) string {
+	parts := make([]string, len(index.Columns))
+	for position, columnIndex := range index.Columns {
+		if parts[position] = ast.QuoteName(schema.Columns[columnIndex].Name); index.GetPrefixLength(columnIndex) != 0 {
+			parts[position] += fmt.Sprintf("(%d)", index.GetPrefixLength(columnIndex))
+		}
+	}
+	return "(" + strings.Join(parts, ",") + ")"
 }

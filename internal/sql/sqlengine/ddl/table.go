@@ -189,10 +189,12 @@ func addIndexDefinition(table *protocol.Table, node *syntax.IndexDefinition) err
 		case column == nil:
 			return sqlerror.New(sqlerror.UnknownKeyColumn, "Key column '%s' doesn't exist in table", field.Column)
 		case field.PrefixLength > column.Type.Length || field.PrefixLength != 0 && !hasPrefixes(column.Type):
-			return sqlerror.New(sqlerror.WrongKeyPrefix,
-				"Incorrect prefix key; column '%s' is no string, or is shorter than %d", column.Name, field.PrefixLength)
-		case index.Unique && field.PrefixLength != 0 && field.PrefixLength != column.Type.Length:
-			return syntax.NewUnsupportedError("a unique key on a prefix of column '%s'", column.Name)
+			return catalog.NewKeyPrefixError(column.Name, field.PrefixLength)
+		case field.PrefixLength == 0 || field.PrefixLength == column.Type.Length && !isLargeObject(column):
+		case node.IsPrimary:
+			return syntax.NewUnsupportedError("a primary key on a prefix of column '%s'", column.Name)
+		default:
+			index.Prefixes = append(index.Prefixes, &protocol.KeyPrefix{ColumnId: column.Id, Length: uint32(field.PrefixLength)})
 		}
 		index.ColumnIds = append(index.ColumnIds, column.Id)
 		if node.IsPrimary && column.Nullable {
@@ -210,6 +212,9 @@ func addIndexDefinition(table *protocol.Table, node *syntax.IndexDefinition) err
 		table.PrimaryKeyColumnIds = index.ColumnIds
 		return nil
 	}
+	if !index.Unique && fitsWholeColumns(table, index) {
+		index.Prefixes = nil
+	}
 	if index.Name == "" {
 		index.Name = chooseIndexName(table, findColumn(table, node.Parts[0].Column).Name)
 	} else if strings.EqualFold(index.Name, "primary") {
@@ -217,6 +222,19 @@ func addIndexDefinition(table *protocol.Table, node *syntax.IndexDefinition) err
 	}
 	table.Indexes = append(table.Indexes, index)
 	return nil
+}
+
+// fitsWholeColumns reports whether index needs no prefixes. It can then serve ranges and ORDER BY too.
+func fitsWholeColumns(table *protocol.Table, index *protocol.Index) bool {
+	var byteCount uint64
+	for _, id := range index.ColumnIds {
+		if columnType, err := rowcodec.NewType(table.FindColumnByID(id).Type); err != nil || columnType.IsLargeObject() {
+			return false
+		} else if columnType.Collation != nil {
+			byteCount += columnType.Length * uint64(columnType.Collation.MaxCharacterBytes)
+		}
+	}
+	return byteCount <= rowcodec.MaxDeclaredKeyBytes
 }
 
 func hasPrefixes(definition *protocol.ColumnType) bool {
@@ -265,7 +283,7 @@ func sortUniqueIndexes(table *protocol.Table) {
 // table that has none, as InnoDB does, unless that index lacks a partition column.
 func promoteUniqueIndex(table *protocol.Table, partitionColumnNames []string) {
 	position := slices.IndexFunc(table.Indexes, func(index *protocol.Index) bool {
-		return index.Unique && !hasNullableColumn(table, index)
+		return index.Unique && !hasNullableColumn(table, index) && len(index.Prefixes) == 0
 	})
 	isMissing := func(name string) bool {
 		return !slices.Contains(table.Indexes[position].ColumnIds, findColumn(table, name).GetId())

@@ -170,6 +170,9 @@ func describeIndexColumns(schema *rowcodec.Schema) []Row {
 				"NULLABLE": chooseText(column.Nullable, "YES", ""), "COMMENT": "", "INDEX_COMMENT": "", "IS_VISIBLE": "YES",
 				"CONSTRAINT_TYPE": chooseText(index.Name == "PRIMARY", "PRIMARY KEY", "UNIQUE"), "ENFORCED": "YES",
 			})
+			if prefixLength := index.GetPrefixLength(columnIndex); prefixLength != 0 {
+				rows[len(rows)-1]["SUB_PART"] = prefixLength
+			}
 		}
 	}
 	return rows

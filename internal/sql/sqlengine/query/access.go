@@ -262,7 +262,7 @@ func (t *table) findIndexBounds(index *rowcodec.Index, current alternative) inde
 		bounds.equalValues = append(bounds.equalValues, rowcodec.Value{})
 		bounds.equalValues = append(bounds.equalValues, current.listFixedValues(t.schema, columns[len(bounds.equalValues):])...)
 	}
-	if len(bounds.equalValues) < len(columns) {
+	if len(bounds.equalValues) < len(columns) && index.GetPrefixLength(columns[len(bounds.equalValues)]) == 0 {
 		bounds.span = current.getInterval(t.schema, columns[len(bounds.equalValues)])
 	}
 	return bounds
@@ -354,7 +354,7 @@ func (t *table) applyHints(path *accessPath, alternatives []alternative) {
 	order := slices.DeleteFunc(slices.Clone(t.order), func(key sortKey) bool { return isConstant(key.ColumnIndex) })
 	// Sort keys after all index columns cannot change the order.
 	for position, key := range order[:min(len(order), len(indexColumns))] {
-		if key.ColumnIndex != indexColumns[position] || key.isDescending != order[0].isDescending {
+		if key.ColumnIndex != indexColumns[position] || key.isDescending != order[0].isDescending || path.index.GetPrefixLength(key.ColumnIndex) != 0 {
 			return
 		}
 	}

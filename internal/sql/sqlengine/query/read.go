@@ -48,7 +48,7 @@ func (t *table) splitKeyEqualities(
 			return column.IsStoredColumnOf(t.source) && column.ColumnIndex == columnIndex &&
 				operand.IsIndependentOf(t.source) && isKey(t.schema.Columns[columnIndex], operand)
 		})
-		if position < 0 {
+		if position < 0 || index.GetPrefixLength(columnIndex) != 0 {
 			break
 		}
 		operands, remaining = append(operands, operand), slices.Delete(remaining, position, position+1)
