@@ -106,6 +106,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 
 - [Account limits and SET GLOBAL](account-limits.md)
 - [The barrier](barrier.md)
+- [Bulk loads that ingest table files](bulk-load.md)
 - [The change feed](change-feed.md)
 - [Continuous backup](continuous-backup.md)
 - [Commit timestamps](commit-timestamps.md)

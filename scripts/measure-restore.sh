@@ -4,7 +4,7 @@
 set -euo pipefail
 
 if (($# < 2)); then
-  echo "usage: [SQL_PORT=4000] [STORES=3] $0 BACKUP_DIRECTORY BINARY..." >&2
+  echo "usage: [SQL_PORT=4000] [STORES=3] [PARALLELISM=8] $0 BACKUP_DIRECTORY BINARY..." >&2
   exit 2
 fi
 backup_directory=$1
@@ -37,7 +37,7 @@ for binary in "$@"; do
   done
   start_ticks=$(get_node_ticks)
   TIMEFORMAT='%R %U %S'
-  { time "$binary" restore --dir "$directory/cluster" "$backup_directory" >"$directory/log" 2>&1; } 2>"$directory/time" ||
+  { time "$binary" restore --parallelism "${PARALLELISM:-8}" --dir "$directory/cluster" "$backup_directory" >"$directory/log" 2>&1; } 2>"$directory/time" ||
     { cat "$directory/log" >&2; exit 1; }
   ticks=$(get_node_ticks)
   while previous_ticks=$ticks && sleep 1 && ticks=$(get_node_ticks) && ((ticks - previous_ticks > 20)); do :; done
