@@ -3061,14 +3061,16 @@ func (x *GetStatusRequest) GetStoppedZones() []string {
 }
 
 type ClusterStatus struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId      uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Settings       *ClusterSettings       `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	Controllers    []*ControllerStatus    `protobuf:"bytes,3,rep,name=controllers,proto3" json:"controllers,omitempty"`
-	Stores         []*StoreStatus         `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"`
-	Operators      []*OperatorStatus      `protobuf:"bytes,5,rep,name=operators,proto3" json:"operators,omitempty"`
-	CatalogVersion uint64                 `protobuf:"varint,6,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	PartitionCount uint32                 `protobuf:"varint,7,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many steps of a bulk load may be in progress beside the routers' statements. Zero, for an idle cluster, is no limit.
+	BackgroundSlotCount uint32              `protobuf:"varint,150,opt,name=background_slot_count,json=backgroundSlotCount,proto3" json:"background_slot_count,omitempty"`
+	ClusterId           uint64              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Settings            *ClusterSettings    `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Controllers         []*ControllerStatus `protobuf:"bytes,3,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	Stores              []*StoreStatus      `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"`
+	Operators           []*OperatorStatus   `protobuf:"bytes,5,rep,name=operators,proto3" json:"operators,omitempty"`
+	CatalogVersion      uint64              `protobuf:"varint,6,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	PartitionCount      uint32              `protobuf:"varint,7,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	// Partitions with fewer working, caught-up voters than the replication factor.
 	UnderReplicatedCount uint32 `protobuf:"varint,8,opt,name=under_replicated_count,json=underReplicatedCount,proto3" json:"under_replicated_count,omitempty"`
 	// Partitions without a leader, or without a majority of working voters. A
@@ -3128,6 +3130,13 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
 	return file_controller_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ClusterStatus) GetBackgroundSlotCount() uint32 {
+	if x != nil {
+		return x.BackgroundSlotCount
+	}
+	return 0
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -4547,8 +4556,9 @@ const file_controller_proto_rawDesc = "" +
 	"\x10GetStatusRequest\x12\x19\n" +
 	"\bis_fresh\x18\x01 \x01(\bR\aisFresh\x12%\n" +
 	"\x0estopped_stores\x18\x02 \x03(\tR\rstoppedStores\x12#\n" +
-	"\rstopped_zones\x18\x03 \x03(\tR\fstoppedZones\"\xe8\a\n" +
-	"\rClusterStatus\x12\x1d\n" +
+	"\rstopped_zones\x18\x03 \x03(\tR\fstoppedZones\"\x9d\b\n" +
+	"\rClusterStatus\x123\n" +
+	"\x15background_slot_count\x18\x96\x01 \x01(\rR\x13backgroundSlotCount\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.hotsplit.ClusterSettingsR\bsettings\x12<\n" +

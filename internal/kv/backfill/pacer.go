@@ -24,7 +24,8 @@ type Pacer struct {
 	slots      *semaphore.Weighted
 }
 
-func newStepPacer(countSlots func() int) Pacer {
+// NewPacer returns a Pacer. See NewRunner for countSlots.
+func NewPacer(countSlots func() int) Pacer {
 	if countSlots == nil {
 		countSlots = func() int { return 0 }
 	}

@@ -13,7 +13,7 @@ func TestPacerSpacesStepsOnlyWithSlots(t *testing.T) {
 	const pacedTime = (1 + pauseFactor) * stepTime
 	for slotCount, expected := range map[int]time.Duration{0: stepTime, 1: 6 * pacedTime, 3: 2 * pacedTime} {
 		synctest.Test(t, func(t *testing.T) {
-			pacer, start := newStepPacer(func() int { return slotCount }), time.Now()
+			pacer, start := NewPacer(func() int { return slotCount }), time.Now()
 			err := kvclient.RunUntilError(stepCount, func(int) error {
 				return pacer.RunStep(t.Context(), func() error { time.Sleep(stepTime); return nil })
 			})

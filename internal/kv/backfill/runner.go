@@ -15,5 +15,5 @@ type Runner struct {
 // NewRunner returns a Runner that lasts until client is closed. CountSlots returns how many steps of backfills
 // and purges may be in progress or pausing. If it is nil or returns 0, they run at full speed.
 func NewRunner(client *kvclient.Client, countSlots func() int) *Runner {
-	return &Runner{Client: client, Pacer: newStepPacer(countSlots)}
+	return &Runner{Client: client, Pacer: NewPacer(countSlots)}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/backfill"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
 )
 
@@ -47,6 +48,8 @@ type Config struct {
 	SpillDirectory string
 	// FileBytes of keys and values end a table file.
 	FileBytes int
+	// CountSlots paces the requests like the steps of a backfill; see backfill.NewRunner.
+	CountSlots func() int
 	// OnProgress, if set, is called concurrently with the rows and the sources that were read since its last call.
 	OnProgress func(rowCount, sourceCount uint64)
 }
@@ -75,6 +78,7 @@ func (c Counts) Add(other Counts) {
 // Loader loads sources into the tables of one catalog. It is safe for concurrent use.
 type Loader struct {
 	config Config
+	pacer  backfill.Pacer
 	// schemas has the tables that are being loaded, and their entry tables, by table id and by local index id.
 	schemas map[uint32]*rowcodec.Schema
 }
@@ -84,7 +88,7 @@ func NewLoader(config Config) *Loader {
 	config.Parallelism = cmp.Or(config.Parallelism, runtime.GOMAXPROCS(0))
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, config.Parallelism*defaultWorkerBytes)
 	config.FileBytes = cmp.Or(config.FileBytes, defaultFileBytes)
-	l := &Loader{config: config, schemas: map[uint32]*rowcodec.Schema{}}
+	l := &Loader{config: config, pacer: backfill.NewPacer(config.CountSlots), schemas: map[uint32]*rowcodec.Schema{}}
 	for _, table := range config.Catalog.Catalog.Tables {
 		if table.LoadId == 0 {
 			continue

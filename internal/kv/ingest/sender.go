@@ -25,7 +25,9 @@ const (
 	// writtenFileDivisor relates Config.FileBytes to the files whose keys the stores write one by
 	// one. Such a file delays its partition by a few milliseconds. A smaller one is never linked.
 	writtenFileDivisor = 64
-	requestsPerWorker  = 2
+	// pacedFileDivisor shortens the log writes and the applies for which other requests wait.
+	pacedFileDivisor  = 4
+	requestsPerWorker = 2
 	// attemptTimeout is long, because a retry sends the whole file again.
 	attemptTimeout = 20 * time.Second
 	// retryTimeout is how long a load waits for an unavailable partition.
@@ -88,14 +90,15 @@ func (s *sender) startRequest(request *protocol.WriteRequest) error {
 func (s *sender) sendRequest(request *protocol.WriteRequest) error {
 	client, step := s.config.Client, request.GetIngest()
 	table, isSplit := s.schemas[step.Indexes[0].TableId].Table, false
-	err := retryWhileUnavailable(s.ctx, func() error {
+	attempt := func() error {
 		op := &kvclient.Operation{Ctx: s.ctx, Deadline: time.Now().Add(attemptTimeout)}
 		route, err := client.FindRoute(op, request.Key)
 		if isSplit = err == nil && !route.ContainsKey(step.LastKey); err == nil && !isSplit {
 			_, err = client.WriteIdempotent(op, request, nil)
 		}
 		return err
-	})
+	}
+	err := retryWhileUnavailable(s.ctx, func() error { return s.pacer.RunStep(s.ctx, attempt) })
 	if err != nil {
 		return describeFailure(table, err)
 	} else if !isSplit {
@@ -180,6 +183,9 @@ func (b *fileBuilder) startFile(key []byte) error {
 	b.step = &protocol.IngestStep{AllowsLinking: !isInUse && snapshot.Catalog.FeedEpoch == 0}
 	if b.maxBytes = uint64(b.config.FileBytes); !b.step.AllowsLinking {
 		b.maxBytes /= writtenFileDivisor
+	}
+	if b.pacer.CountSlots() > 0 {
+		b.maxBytes /= pacedFileDivisor
 	}
 	layout := tables[0].Table.Layout
 	b.firstKey, b.layout = bytes.Clone(key), layout

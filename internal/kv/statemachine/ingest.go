@@ -18,7 +18,7 @@ import (
 
 // ValidateIngest returns an error unless the file of request has what its IngestStep declares.
 // A leader must call it before it proposes the request, because a replica links the file unread.
-func ValidateIngest(layout *protocol.KeyLayout, request *protocol.WriteRequest) error {
+func ValidateIngest(layout *protocol.KeyLayout, request *protocol.WriteRequest, onKey func()) error {
 	step := request.GetIngest()
 	if layout == nil || request.Session != 0 || request.RequiredTerm != 0 || step.SizeBytes > maxWrittenBytes {
 		return fmt.Errorf("an ingest needs a table group, no request id, no required term and at most %d bytes", maxWrittenBytes)
@@ -26,6 +26,7 @@ func ValidateIngest(layout *protocol.KeyLayout, request *protocol.WriteRequest) 
 	var sizeBytes uint64
 	var hasLastKey bool
 	err := storage.VisitTableFile(step.File, func(key, value []byte) error {
+		onKey()
 		id, _ := rowcodec.GetIndexID(layout, key)
 		if hasLastKey || sizeBytes == 0 && !bytes.Equal(key, request.Key) || len(key) > rowcodec.MaxKeyBytes ||
 			!slices.ContainsFunc(step.Indexes, func(index *protocol.IngestedIndex) bool { return index.IndexId == id }) {
@@ -92,8 +93,15 @@ func (a *Applier) evaluateIngest(request *protocol.WriteRequest) error {
 		return nil
 	}
 	a.memory.addBytes(int(step.SizeBytes))
-	err := storage.VisitTableFile(step.File, func(key, value []byte) error {
-		oldValue, err := a.writeSet.get(state, key)
+	hasKeys, err := a.hasKeysIn(storage.Span{Start: request.Key, End: protocol.GetNextKey(step.LastKey)})
+	if err != nil {
+		return err
+	}
+	err = storage.VisitTableFile(step.File, func(key, value []byte) (err error) {
+		var oldValue []byte
+		if hasKeys {
+			oldValue, err = a.writeSet.get(state, key)
+		}
 		if err == nil && (oldValue == nil || !bytes.Equal(oldValue, value)) {
 			pair := slices.Concat(key, value)
 			a.addWrite(pair[:len(key):len(key)], oldValue, pair[len(key):])
@@ -104,6 +112,16 @@ func (a *Applier) evaluateIngest(request *protocol.WriteRequest) error {
 		return fmt.Errorf("write the keys of a table file: %w", err)
 	}
 	return nil
+}
+
+// hasKeysIn saves the seek for each key of a file whose span is still empty. It must precede the request's writes.
+func (a *Applier) hasKeysIn(span storage.Span) (bool, error) {
+	iterator, err := a.writeSet.newIterator()
+	if err != nil {
+		return false, err
+	}
+	hasKeys := iterator.SeekGE(span.Start) && bytes.Compare(iterator.Key(), span.End) < 0
+	return hasKeys, iterator.Close()
 }
 
 // countKeys reads one page for ScanRequest.CountsKeys. One pass costs about as much as the count of a single index.

@@ -63,7 +63,7 @@ func TestIngestIsRefusedAfterASplitOrAPublication(t *testing.T) {
 func TestValidateIngestRefusesWrongDeclarations(t *testing.T) {
 	f := newFixture(t, 1<<20)
 	valid := f.startLoad()
-	require.NoError(t, ValidateIngest(f.partition.Layout, valid))
+	require.NoError(t, ValidateIngest(f.partition.Layout, valid, func() {}))
 	for name, change := range map[string]func(*protocol.WriteRequest, *protocol.IngestStep){
 		"first key":  func(request *protocol.WriteRequest, _ *protocol.IngestStep) { request.Key = f.partition.Start },
 		"request id": func(request *protocol.WriteRequest, _ *protocol.IngestStep) { request.Session = 1 },
@@ -79,7 +79,7 @@ func TestValidateIngestRefusesWrongDeclarations(t *testing.T) {
 	} {
 		request := valid.CloneVT()
 		change(request, request.GetIngest())
-		require.Error(t, ValidateIngest(f.partition.Layout, request), name)
+		require.Error(t, ValidateIngest(f.partition.Layout, request, func() {}), name)
 	}
 }
 
@@ -89,7 +89,7 @@ func FuzzValidateIngest(fuzzer *testing.F) {
 	fuzzer.Fuzz(func(t *testing.T, file []byte) {
 		f := newFixture(t, 1<<20)
 		request := f.startLoad()
-		if request.GetIngest().File = file; ValidateIngest(f.partition.Layout, request) == nil {
+		if request.GetIngest().File = file; ValidateIngest(f.partition.Layout, request, func() {}) == nil {
 			require.Nil(t, f.write(request).Failure)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 )
@@ -28,8 +29,8 @@ const maxLinkSublevels = 12
 
 // dispatchIngest reads the whole file, so it does not run on the connection's goroutine.
 func (w *write) dispatchIngest() {
-	release := w.store.acquireCopySlot()
-	err := statemachine.ValidateIngest(w.replica.getPartition().Layout, &w.request)
+	release, task := w.store.acquireCopySlot(), w.store.cpu.NewTask(cpushare.Interactive)
+	err := statemachine.ValidateIngest(w.replica.getPartition().Layout, &w.request, func() { task.CountSteps(1) })
 	if release(); err != nil {
 		w.finish(&protocol.WriteResponse{Failure: newInvalidFailure(err)})
 	} else {

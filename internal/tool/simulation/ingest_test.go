@@ -86,6 +86,7 @@ func (l *loadRun) drawSource(sourceIndex int) ingest.Source {
 func (l *loadRun) newLoader() *ingest.Loader {
 	return ingest.NewLoader(ingest.Config{
 		Client: l.client.Reader, Catalog: l.snapshot, Parallelism: chooseOne(1, 2), MemoryBytes: chooseOne(16<<10, 1<<20), FileBytes: chooseOne(4<<10, 32<<10),
+		CountSlots: chooseOne(nil, func() int { return 2 }),
 	})
 }
 
