@@ -39,11 +39,30 @@ read cached that row's old value under the new epoch. The check of old values fa
 
 ## Measurements
 
-`scripts/measure-restore.sh BACKUP BINARY...`, three stores on a shared 32-CPU machine, one run each. Rows have 128 bytes, two local indexes and a global one. CPU time includes all nodes.
+`scripts/measure-restore.sh BACKUP BINARY...` with three stores. CPU time includes all nodes. Three alternate runs on an idle 32-CPU machine, with the flash sale's orders and items and one local index:
 
-MEASUREMENTS
+| Backup | eff73624: s | CPU s | ad8fddb9: s | CPU s | CPU ratio of the medians |
+|---|---|---|---|---|---|
+| 59 MiB | 3.8, 3.9, 4.0 | 35.1, 35.0, 35.8 | 0.8, 0.8, 0.8 | 4.1, 4.5, 4.0 | 8.6 |
+| 223 MiB | 12.7, 13.4, 12.6 | 152, 156, 146 | 1.8, 1.9, 1.9 | 12.5, 13.2, 13.0 | 11.7 |
 
-Counting all indexes in one scan took verification from 22% to 11% of the profile. The radix sort and the doubling of buffers were measured only together with it: 34.5 to 27.7 CPU s on four busy CPUs.
+Single runs on a busy 32-CPU machine, with rows of 128 bytes, two local indexes and a global one:
+
+| Backup | Case | s | CPU s |
+|---|---|---|---|
+| 242 MiB | eff73624 | 37.3 | 354 |
+| | Linked | 4.1 | 25 |
+| | Feed on, a seek for each key | 15.7 | 220 |
+| | Feed on, no seeks in an empty span | 15.6 | 151 |
+| 1,983 MiB | Linked | 21.7, 19.9 | 185, 182 |
+| | Linked, `--parallelism 32` | 17.6 | 225 |
+
+The best is 425 GB/h. Its CPU time would allow about 1 TB/h on 32 CPUs; what idles them was not traced. Unordered sources were not timed.
+
+Beside 8,000 requests/s on six stores of one CPU, an unpaced `restore --into` of 67 MiB took 7 s, and raised the write p99 from 15 to 110-200 ms. Loads now use the pacer of backfills while routers
+are busy, with files of a quarter of the size. 39 MiB then took 49 s. The machine was too busy to show whether the gates hold.
+
+On the rows with three indexes, counting all indexes in one scan took verification from 22% to 11% of the profile. The radix sort and the doubling of buffers were measured only together with it: 34.5 to 27.7 CPU s on four busy CPUs.
 What remains is spread: Pebble's writer 16%, the count 11%, the leader's validation 6%, global entries 6%, the log 6%.
 
 Not done: splitting at the sorted keys' quantiles. A table starts with equal hash ranges, each global index with half as many, and a large seller is split by size during the load.

@@ -64,7 +64,7 @@ func (f *spillFile) writeRun(pairs pairSequence) (runCount int, err error) {
 	var packed, compressed []byte
 	writeBlock := func() error {
 		first, _, _ := protocol.ReadPackedRow(packed)
-		compressed = s2.Encode(compressed[:cap(compressed)], packed)
+		compressed = s2.Encode(compressed[:cap(compressed)], packed) //nolint:staticcheck // MinLZ limits a block to 8 MiB, and a row can be larger.
 		offset := f.sizeBytes.Add(int64(len(compressed))) - int64(len(compressed))
 		run, packed = append(run, spillBlock{bytes.Clone(first.Key), offset, uint32(len(compressed)), crc32.ChecksumIEEE(compressed)}), packed[:0]
 		if _, err := f.file.WriteAt(compressed, offset); err != nil {
