@@ -49,7 +49,7 @@ def main() -> int:
     request_count = result["summary"]["requests_per_second"] * duration
     print(f"CPU time     {1e6 * cpu_seconds.total() / request_count:.0f} us a request:",
           ", ".join(f"{role} {1e6 * seconds / request_count:.0f}" for role, seconds in sorted(cpu_seconds.items())))
-    print(f"steal time   {steal_seconds / duration:.1f} CPUs")
+    print(f"steal time   {steal_seconds / max(1, len(list_values('cpu_seconds'))):.1f} CPUs on the mean machine")
     print("round trip  ", format_percentiles(list_values("round_trip_seconds"), 1e3, "ms"))
     print("feed lag    ", format_percentiles(list_values("feed_lag_seconds"), 1, "s"))
     print("unavailable ", [round(sample["time"] - load_start_time) for sample in samples if sample.get("unavailable")], "are the seconds with such partitions")
