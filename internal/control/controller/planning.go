@@ -143,6 +143,7 @@ func (t *storeTable) getPlacementState(state *storeState) placement.StoreState {
 func (s *scheduler) applyPlan(plan *placement.Plan) error {
 	s.state.mu.Lock()
 	s.hotValues.values = plan.HotValues
+	s.state.stores.recordOverloads(plan.OverloadedStoreIDs)
 	for _, running := range s.state.operators {
 		if !running.isManual && slices.Contains(plan.Cancellations, running.record.Partition.PartitionId) {
 			running.cancel(errCancelledByPlanner)

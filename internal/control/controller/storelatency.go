@@ -37,6 +37,15 @@ func (s *clusterState) recordStoreLatencies(latencies []*protocol.StoreLatency) 
 	return s.stores.probeRequest
 }
 
+// recordOverloads passes on the planner's list of overloaded stores. The caller holds mu.
+func (t *storeTable) recordOverloads(storeIDs []uint64) {
+	for _, storeID := range storeIDs {
+		if state := t.byID[storeID]; state != nil {
+			state.routerView.RecordOverload(time.Now())
+		}
+	}
+}
+
 // judgeStoreLatencies finds the stores that are slow for the routers, and those to probe. The caller holds mu.
 func (s *clusterState) judgeStoreLatencies() {
 	t, now := &s.stores, time.Now()

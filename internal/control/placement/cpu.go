@@ -46,6 +46,23 @@ func (s *store) isBusy() bool {
 	return s.history.utilization > busyUtilization || s.history.congestion > busyCongestion || s.HasRouterQueue
 }
 
+func (s *store) hasRouterQueue() bool { return s.HasRouterQueue }
+
+// listOverloadedStores finds the leaders of the hot values that needsCut leaves alone until a store is busy.
+func (r *round) listOverloadedStores() {
+	for _, v := range r.values {
+		if len(v.partitions) < largeValuePieceCount || len(v.partitions) >= len(r.activeStores) || r.config.DisableLoadSplits ||
+			v.totalLoad.getCertainCost() < r.getHotCost() {
+			continue
+		}
+		for index := range v.partitions {
+			if s := v.partitions[index].leader; s != nil && s.currentLoad > overloadFactor*r.meanCurrentLoad {
+				r.plan.OverloadedStoreIDs = append(r.plan.OverloadedStoreIDs, s.ID)
+			}
+		}
+	}
+}
+
 // mayBeBusy includes a store whose platform reports no CPU time.
 func (s *store) mayBeBusy() bool { return s.isBusy() || s.history.utilization == 0 }
 

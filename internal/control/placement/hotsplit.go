@@ -110,7 +110,11 @@ func (r *round) needsCut(v *value, ownLoad load) bool {
 		}
 		largestShare = max(largestShare, v.getKeyShare(p))
 	}
-	return ownLoad.scale(largestShare).getCertainCost() >= r.getHotCost()
+	maxPieceCost := r.getHotCost()
+	if v.hasStore((*store).hasRouterQueue) {
+		maxPieceCost = min(maxPieceCost, v.hotCost) // A network may saturate well below twice the mean load.
+	}
+	return ownLoad.scale(largestShare).getCertainCost() >= maxPieceCost
 }
 
 // getStepFactor predicts by how much a surge raises the value's share of the load.

@@ -85,6 +85,8 @@ type Plan struct {
 	// NeedsNextRound is set while an urgent split waits for its confirmation or its moves.
 	// The caller should not rest before the next round.
 	NeedsNextRound bool
+	// OverloadedStoreIDs lists the stores whose load can explain a queue in the network, and would then be cut. It may repeat ids.
+	OverloadedStoreIDs []uint64
 	// HotValues is sorted by descending load.
 	HotValues []HotValue
 }

@@ -53,6 +53,7 @@ func (p *Planner) PlanRound(cluster *Cluster) Plan {
 	r := p.startRound(cluster)
 	r.recordLoadChange()
 	r.measureValues()
+	r.listOverloadedStores()
 	r.splitHotValues()
 	r.spreadPieceSets(urgentClass)
 	r.splitLargeValues()

@@ -27,6 +27,10 @@ const (
 	minQueuedPeriods = windowPeriods / 2
 	// suspicionDuration is how long routers probe a store after its last outlier.
 	suspicionDuration = 5 * time.Second
+	// The planner has reliefTimeout to relieve an overloaded store with late probes. After that the store is slow.
+	reliefTimeout = 10 * time.Second
+	// overloadDuration lets the backlog of an overload drain, and its late probes leave the window.
+	overloadDuration = 5 * time.Second
 )
 
 // DivideProbes returns how many probes a router sends to each suspect in one period, and after which fraction of its reports.
@@ -88,6 +92,9 @@ type RouterView struct {
 	requests, probes responseWindow
 	outlierTime      time.Time
 	slowTime         time.Time
+	overloadTime     time.Time
+	// The probes have been late from lateStartTime to lateEndTime, without a gap of a whole window.
+	lateStartTime, lateEndTime time.Time
 }
 
 // Record adds one router's report. baseline is a recent result of GetBaseline.
@@ -111,10 +118,21 @@ func (v *RouterView) NeedsProbes(now time.Time) bool {
 	return now.Sub(v.outlierTime) < suspicionDuration || now.Sub(v.slowTime) < minHoldTime+suspicionDuration
 }
 
+// RecordOverload notes that the store has excess load that the planner can divide. That load can saturate its network, and
+// would saturate that of its successors too, until all stores are slow. See journal/router-queues.md.
+func (v *RouterView) RecordOverload(now time.Time) { v.overloadTime = now }
+
 // Judge returns why the store is slow, or "".
 func (v *RouterView) Judge(now time.Time, baseline float64) string {
 	total, latePeriodCount := v.probes.sum(now)
 	if latePeriodCount < minLatePeriods || !total.isOutlier(baseline) {
+		return ""
+	}
+	if now.Sub(v.lateEndTime) > windowPeriods*ProbePeriod {
+		v.lateStartTime = now
+	}
+	v.lateEndTime = now
+	if now.Sub(v.overloadTime) < overloadDuration && now.Sub(v.lateStartTime) < reliefTimeout {
 		return ""
 	}
 	v.slowTime = now
@@ -124,7 +142,8 @@ func (v *RouterView) Judge(now time.Time, baseline float64) string {
 // HasQueue reports whether the routers' requests wait, in the store or on the way to it.
 func (v *RouterView) HasQueue(now time.Time, baseline float64) bool {
 	total, latePeriodCount := v.requests.sum(now)
-	return latePeriodCount >= minQueuedPeriods && total.getLateShare() > minQueuedShare+lateShareFactor*baseline
+	awaitsRelief := now.Sub(v.lateEndTime) < ProbePeriod && v.slowTime.Before(v.lateEndTime)
+	return awaitsRelief || latePeriodCount >= minQueuedPeriods && total.getLateShare() > minQueuedShare+lateShareFactor*baseline
 }
 
 // GetBaseline returns the median store's share of late responses. Routers that are slow themselves

@@ -88,3 +88,16 @@ func TestProbeRateDoesNotGrowWithTheRouters(t *testing.T) {
 		require.LessOrEqual(t, probesPerPeriod, 2.51*ProbesPerPeriod, "%d routers", routerCount)
 	}
 }
+
+func TestOverloadedStoreIsSlowOnlyIfThePlannerCannotRelieveIt(t *testing.T) {
+	var view RouterView
+	startTime := time.Unix(1000, 0)
+	now := startTime
+	for ; view.Judge(now, 0) == ""; now = now.Add(ProbePeriod) {
+		require.Less(t, now.Sub(startTime), reliefTimeout+windowPeriods*ProbePeriod)
+		require.Equal(t, now.Sub(startTime) >= minLatePeriods*ProbePeriod, view.HasQueue(now, 0))
+		view.RecordOverload(now)
+		view.Record(now, Responses{}, Responses{Count: 100, LateCount: 2}, 0)
+	}
+	require.Greater(t, now.Sub(startTime), reliefTimeout)
+}

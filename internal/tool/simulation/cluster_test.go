@@ -37,7 +37,8 @@ type clusterOptions struct {
 	settings                                            *protocol.ClusterSettings
 	storeConfig                                         store.Config // Only the tuning fields are read.
 	syncDelay                                           time.Duration
-	reportsLatencies                                    bool // Routers report the stores' response times.
+	reportsLatencies                                    bool    // Routers report the stores' response times.
+	usedCoreCount                                       float64 // What a store reports unless it is saturated. The planner takes zero for unknown.
 }
 
 // newDefaultOptions makes flushes, log truncation and snapshots happen after

@@ -89,7 +89,7 @@ func (n *node) getTime() time.Time { return time.Now().Add(n.clockOffset) }
 
 func (n *node) getCPUTime() time.Duration {
 	if n.saturatedSince.IsZero() {
-		return 0
+		return time.Duration(n.cluster.options.usedCoreCount * float64(time.Since(time.Unix(0, 0))))
 	}
 	return time.Since(n.saturatedSince)
 }
