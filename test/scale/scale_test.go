@@ -36,6 +36,9 @@ var (
 // partitionWriteRate gives 240,000 writes/s at 60,000 partitions.
 const partitionWriteRate = 4
 
+// maxTablePartitionCount is the limit of a PARTITIONS clause. Further partitions get further table groups, whose routes no router loads.
+const maxTablePartitionCount = 65536
+
 // maxConcurrentLoads keeps this process, which holds both ends of each router's
 // connections to the stores, within its limit on open files.
 const maxConcurrentLoads = 200
@@ -150,15 +153,16 @@ func (e *experiment) measurePhase(name string, run func()) {
 }
 
 func (e *experiment) createTable() {
-	table := &protocol.Table{Database: "shop", Name: "orders", PrimaryKeyColumnIds: []uint32{1, 2}, PartitionColumnIds: []uint32{1, 2}, NextColumnId: 3}
+	table := &protocol.Table{Database: "shop", PrimaryKeyColumnIds: []uint32{1, 2}, PartitionColumnIds: []uint32{1, 2}, NextColumnId: 3}
 	for index, name := range []string{"seller_id", "order_id"} {
 		table.Columns = append(table.Columns, &protocol.Column{Id: uint32(index + 1), Name: name, Type: &protocol.ColumnType{Kind: protocol.TypeKind_TYPE_BIGINT}})
 	}
-	for _, request := range []*protocol.ChangeSchemaRequest{
-		{Operation: &protocol.ChangeSchemaRequest_CreateDatabase{CreateDatabase: &protocol.Database{Name: "shop"}}},
-		{Operation: &protocol.ChangeSchemaRequest_CreateTable{CreateTable: &protocol.CreateTable{Table: table, PartitionCount: uint32(*partitionCount)}}},
-	} {
-		require.NoError(e.t, e.client.ChangeSchema(e.t.Context(), request))
+	require.NoError(e.t, e.client.ChangeSchema(e.t.Context(), &protocol.ChangeSchemaRequest{
+		Operation: &protocol.ChangeSchemaRequest_CreateDatabase{CreateDatabase: &protocol.Database{Name: "shop"}}}))
+	for createdCount := 0; createdCount < *partitionCount; createdCount += maxTablePartitionCount {
+		table.Name = fmt.Sprint("orders", createdCount)
+		request := &protocol.CreateTable{Table: table, PartitionCount: uint32(min(maxTablePartitionCount, *partitionCount-createdCount))}
+		require.NoError(e.t, e.client.ChangeSchema(e.t.Context(), &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateTable{CreateTable: request}}))
 	}
 	require.EqualValues(e.t, *partitionCount, e.getStatus().PartitionCount)
 	e.groupID = hashvector.FirstUserGroupID
