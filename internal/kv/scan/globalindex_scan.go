@@ -42,7 +42,7 @@ func (c *Reader) newGlobalIndexScanner(
 	scanner := &Scanner{order: scan.Order, limit: scan.Limit, memory: scanMemory{account: scan.Memory}}
 	source := globalIndexSource{ctx: ctx, client: c, transaction: transaction, scan: scan, index: index}
 	source.memory = &scanner.memory
-	if selectsOneEntry(index, scan.Range) {
+	if selectsOneEntry(index, scan.Range) && len(scan.moreRanges) == 0 {
 		scanner.source = newUniqueEntrySource(source, entryScan)
 	} else {
 		source.entries, scanner.source = c.NewScanner(ctx, transaction, entryScan), &source

@@ -132,10 +132,10 @@ func (c *Reader) newScanContext(ctx context.Context, transaction Transaction, sc
 
 // NewScanner is Scan for transaction, which may be nil.
 func (c *Reader) NewScanner(ctx context.Context, transaction Transaction, scan Scan) *Scanner {
-	if len(scan.moreRanges) > 0 {
-		return c.newRangesScanner(ctx, transaction, scan)
-	} else if index := scan.findGlobalIndex(); index != nil {
+	if index := scan.findGlobalIndex(); index != nil {
 		return c.newGlobalIndexScanner(ctx, transaction, scan, index)
+	} else if len(scan.moreRanges) > 0 {
+		return c.newRangesScanner(ctx, transaction, scan)
 	}
 	s := &Scanner{order: scan.Order, limit: scan.Limit, transaction: transaction, memory: scanMemory{account: scan.Memory}}
 	base, isNonEmpty := c.newScanContext(ctx, transaction, scan)

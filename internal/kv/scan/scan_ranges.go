@@ -18,6 +18,8 @@ const (
 	NeedsSomeRows
 	// NeedsAllRows groups the ranges from the start.
 	NeedsAllRows
+	// NeedsAllLookups also groups the ranges of a global index. The commit then validates each entry of a unique one.
+	NeedsAllLookups
 )
 
 // GroupRanges yields copies of s that together read ranges, which are disjoint, in their order. If s is unordered and
@@ -26,8 +28,8 @@ func (s Scan) GroupRanges(ranges []rowcodec.Range, demand Demand) iter.Seq[Scan]
 	return func(yield func(Scan) bool) {
 		for start, end := 0, 0; start < len(ranges); start = end {
 			s.Range, end = ranges[start], start+1
-			readsAhead := demand == NeedsAllRows || demand == NeedsSomeRows && start > 0
-			if readsAhead && s.Order == Unordered && s.Limit == 0 && s.findGlobalIndex() == nil {
+			readsAhead := demand == NeedsAllLookups || (demand == NeedsAllRows || demand == NeedsSomeRows && start > 0) && s.findGlobalIndex() == nil
+			if readsAhead && s.Order == Unordered && s.Limit == 0 {
 				end = min(start+MaxPrefetchedBatches, len(ranges))
 			}
 			if s.moreRanges = ranges[start+1 : end]; !yield(s) {

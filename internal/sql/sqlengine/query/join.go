@@ -18,6 +18,8 @@ type blockPlan struct {
 	pushedConditions []*scalar.Expression
 	// isJoined says that an enclosing block has taken over the tables of this subquery, which then never runs.
 	isJoined bool
+	// isReadWhole says that the consumer of the block needs all its rows.
+	isReadWhole bool
 	// scans are the block's stored tables, in join order.
 	scans []*table
 }
@@ -34,6 +36,7 @@ func (s *scope) endBlock() {
 	if s.openBlockCount--; s.openBlockCount > 0 {
 		return
 	}
+	s.isReadWhole = s.isOutermost || s.IsWrite && s.parent == nil
 	for _, block := range slices.Backward(s.unplannedBlocks) {
 		if !block.isJoined && s.Err() == nil {
 			block.planBlock()
@@ -49,7 +52,7 @@ func (s *scope) endBlock() {
 func (s *scope) planBlock() {
 	joins := s.planJoins()
 	builder := operatorBuilder{scope: s, matches: joins}
-	if s.grouping != nil && s.grouping.isNeeded() {
+	if s.isGrouped() {
 		builder.matches = &plan.Aggregate{Input: joins, Keys: s.grouping.keys, Aggregates: s.grouping.aggregates}
 	}
 	root := &plan.Sort{Input: plan.NewFilter(builder.matches, s.having)}
@@ -73,6 +76,13 @@ func (s *scope) planBlock() {
 
 func (s *scope) hasWindows() bool { return s.windows != nil && len(s.windows.functions) > 0 }
 
+func (s *scope) isGrouped() bool { return s.grouping != nil && s.grouping.isNeeded() }
+
+// readsAllJoinedRows reports whether nothing ends the joins of the block early.
+func (s *scope) readsAllJoinedRows() bool {
+	return s.isReadWhole && !s.hasLimit || s.isGrouped() || s.hasWindows()
+}
+
 // planJoins returns the plan of FROM and WHERE.
 func (s *scope) planJoins() plan.Node {
 	group := &s.from.group
@@ -92,7 +102,7 @@ func (s *scope) newOrderer() *plan.Orderer { return &plan.Orderer{CheckInterrupt
 
 // findLimitedTable returns the table whose order lets the block's LIMIT end a join early, or nil.
 func (s *scope) findLimitedTable() plan.Table {
-	if !s.hasLimit || len(s.output.order) == 0 || s.hasWindows() || s.grouping != nil && s.grouping.isNeeded() {
+	if !s.hasLimit || len(s.output.order) == 0 || s.hasWindows() || s.isGrouped() {
 		return nil
 	}
 	for _, candidate := range s.from.tables {
@@ -150,6 +160,9 @@ func (b operatorBuilder) buildScan(node *plan.Scan, at position) exec.Operator {
 	if scanned.setConditions(node.Conditions, at); scanned.schema != nil {
 		b.scans = append(b.scans, scanned)
 	}
+	for _, block := range b.definitions[scanned.relation] {
+		block.isReadWhole = scanned.isHashed() || !at.isRepeated && b.readsAllJoinedRows()
+	}
 	if scanned.block != b.scope {
 		scanned.block.isJoined = true
 	}
@@ -175,8 +188,7 @@ func (b operatorBuilder) buildJoin(node *plan.Join, at position) exec.Operator {
 		if !inner.isLookup || slices.ContainsFunc(scans, func(scan *plan.Scan) bool { return scan.Table.(*table).skipsLockedRows() }) {
 			return nil
 		}
-		readsAllRows := !at.isRepeated && b.parent == nil && !b.hasLimit && (b.isOutermost || b.IsWrite)
-		return &tableLookup{table: inner, readsAllRows: readsAllRows}
+		return &tableLookup{table: inner, readsAllRows: !at.isRepeated && b.readsAllJoinedRows()}
 	}
 	return join.Run
 }

@@ -20,6 +20,9 @@ const (
 	maxPrefetchedBytes    = 128 << 10
 )
 
+// minGroupedGlobalLookups keeps a small transaction from validating the entries of a unique index, in further partitions.
+const minGroupedGlobalLookups = 64
+
 // prefetchedRows is the result of one lookup.
 type prefetchedRows struct {
 	rows [][]byte
@@ -39,6 +42,7 @@ type tableLookup struct {
 // rangeLookup is the scan of one outer row, and where to store its result.
 type rangeLookup struct {
 	scan.Scan
+	index    *rowcodec.Index
 	residual []*scalar.Expression
 	result   **prefetchedRows
 }
@@ -82,8 +86,8 @@ func (l *tableLookup) Prefetch(reservation *scalar.Reservation, outerRowCount in
 		case path.isLookup:
 			results[index] = &prefetchedRows{conditions: path.conditions}
 			keys, keyResults = append(keys, path.ranges[0].rowKey), append(keyResults, results[index])
-		case l.Transaction == nil || l.canGroupRanges(path):
-			lookup := rangeLookup{result: &results[index]}
+		case l.Transaction == nil || l.canGroupRanges(path, outerRowCount):
+			lookup := rangeLookup{index: path.index, result: &results[index]}
 			if lookup.Scan, lookup.residual, err = l.newScan(path); err != nil {
 				return nil, err
 			}
@@ -104,9 +108,12 @@ func (l *tableLookup) Prefetch(reservation *scalar.Reservation, outerRowCount in
 	return selectResult, l.scanInGroups(ranges)
 }
 
-// canGroupRanges reports whether path reads one hash vector, which seldom has more rows than the join needs.
-func (l *tableLookup) canGroupRanges(path *accessPath) bool {
-	return path.index.Global == nil && !l.hasLargeRanges && len(path.ranges[0].Prefix) == hashvector.GetVectorLength(l.schema.Table.Layout)
+// canGroupRanges reports whether path reads one hash vector or one value of a global index, which seldom has more rows than the join needs.
+func (l *tableLookup) canGroupRanges(path *accessPath, lookupCount int) bool {
+	if path.index.Global != nil {
+		return !l.hasLargeRanges && lookupCount >= minGroupedGlobalLookups
+	}
+	return !l.hasLargeRanges && len(path.ranges[0].Prefix) == hashvector.GetVectorLength(l.schema.Table.Layout)
 }
 
 func (l *tableLookup) scanConcurrently(lookups []rangeLookup) error {
@@ -130,11 +137,12 @@ func (l *tableLookup) scanConcurrently(lookups []rangeLookup) error {
 	return scans.Wait()
 }
 
-// scanInGroups overlaps the scans of a transaction, which is not safe for concurrent use, if they have one filter.
+// scanInGroups overlaps the scans of a transaction, which is not safe for concurrent use, if they have one index and filter.
 func (l *tableLookup) scanInGroups(lookups []rangeLookup) error {
 	for len(lookups) > 0 && !l.hasLargeRanges {
 		count := 1
-		for count < min(len(lookups), scan.MaxPrefetchedBatches) && bytes.Equal(lookups[count].Filter, lookups[0].Filter) {
+		for count < min(len(lookups), scan.MaxPrefetchedBatches) &&
+			lookups[count].index == lookups[0].index && bytes.Equal(lookups[count].Filter, lookups[0].Filter) {
 			count++
 		}
 		if err := l.scanGroup(lookups[:count]); err != nil {
@@ -155,40 +163,46 @@ func (l *tableLookup) scanGroup(lookups []rangeLookup) error {
 		}
 	}
 	var rows []scan.Row
-	for group := range lookups[0].GroupRanges(ranges, scan.NeedsAllRows) {
+	for group := range lookups[0].GroupRanges(ranges, scan.NeedsAllLookups) {
 		groupRows, isComplete, err := collectRows(l.getExecutor().Scan(l.Context, group), len(ranges))
 		if l.hasLargeRanges, rows = !isComplete, append(rows, groupRows...); !isComplete {
 			return err
 		}
 	}
-	isSeen := map[string]bool{} // Ranges can overlap.
-	rows = slices.DeleteFunc(rows, func(row scan.Row) (wasSeen bool) {
-		wasSeen, isSeen[string(row.Key)] = isSeen[string(row.Key)], true
-		return wasSeen
-	})
-	for _, lookup := range lookups {
-		selected, err := l.selectRows(rows, scan.NewSelection(lookup.Scan))
+	return l.distributeRows(rows, lookups)
+}
+
+// distributeRows sets the result of each of lookups to the rows in its range. Ranges can overlap, and then rows has duplicates.
+func (l *tableLookup) distributeRows(rows []scan.Row, lookups []rangeLookup) error {
+	selections, isSeen := make([]*protocol.Selection, len(lookups)), map[string]bool{}
+	for position, lookup := range lookups {
+		if global := lookup.index.Global; global != nil {
+			lookup.Schema = global.Entries
+		}
+		selections[position], *lookup.result = scan.NewSelection(lookup.Scan), &prefetchedRows{conditions: lookup.residual}
+	}
+	for _, row := range rows {
+		key, err := l.getScannedKey(lookups[0].index, selections[0], row)
 		if err != nil {
 			return err
 		}
-		*lookup.result = &prefetchedRows{rows: selected, conditions: lookup.residual}
+		for position, lookup := range lookups {
+			if result := *lookup.result; !isSeen[string(key)] && selections[position].ContainsKey(key) {
+				result.rows = append(result.rows, row.Value)
+			}
+		}
+		isSeen[string(key)] = true
 	}
 	return nil
 }
 
-// selectRows returns the values of those rows whose keys are in selection, which has one hash vector.
-func (l *tableLookup) selectRows(rows []scan.Row, selection *protocol.Selection) (values [][]byte, _ error) {
-	for _, row := range rows {
-		if !bytes.HasPrefix(row.Key, selection.Start) {
-			continue
-		}
-		if key, err := scan.GetScannedKey(l.schema, selection, row); err != nil {
-			return nil, err
-		} else if selection.ContainsKey(key) {
-			values = append(values, row.Value)
-		}
+// getScannedKey returns the key of row in index, of which selection is a range.
+func (l *tableLookup) getScannedKey(index *rowcodec.Index, selection *protocol.Selection, row scan.Row) ([]byte, error) {
+	if index.Global == nil {
+		return scan.GetScannedKey(l.schema, selection, row)
 	}
-	return values, nil
+	key, _, err := l.schema.DeriveEntry(index, row.Value)
+	return key, err
 }
 
 // collectRows reads and closes scanner. isComplete is false after an error, and if the rows are too many for lookupCount lookups.
