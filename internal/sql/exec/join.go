@@ -22,8 +22,8 @@ const (
 type Lookup interface {
 	// GetLookahead returns how many outer rows to collect before the first lookup.
 	GetLookahead() int
-	// AnnounceLookups precedes lookupCount runs.
-	AnnounceLookups(lookupCount int) error
+	// AnnounceLookups precedes lookupCount runs. hasMore says that the outer side has not ended.
+	AnnounceLookups(lookupCount int, hasMore bool) error
 	// Prefetch reads for each outer row that selectOuterRow makes current, and charges reservation.
 	// selectResult gives the rows of one of them to the next run.
 	Prefetch(reservation *scalar.Reservation, outerRowCount int, selectOuterRow func(index int)) (selectResult func(index int), err error)
@@ -91,8 +91,8 @@ func (j *Join) runInBatches(lookup Lookup, joinRow func() error) error {
 	defer reservation.Release()
 	var pending []outerRow
 	// flush ends on the newest rows, so that Outer can continue.
-	flush := func() error {
-		err := lookup.AnnounceLookups(len(pending))
+	flush := func(hasMore bool) error {
+		err := lookup.AnnounceLookups(len(pending), hasMore)
 		for batch := range slices.Chunk(pending, MaxBatchRowCount) {
 			if err == nil {
 				err = j.joinBatch(lookup, batch, joinRow)
@@ -115,12 +115,12 @@ func (j *Join) runInBatches(lookup Lookup, joinRow func() error) error {
 			return nil
 		}
 		flushedRowCount = min(flushedRowCount*batchGrowthFactor, MaxBatchRowCount)
-		return flush()
+		return flush(true)
 	})
 	if err != nil {
 		return err
 	}
-	return flush()
+	return flush(false)
 }
 
 func (j *Join) joinBatch(lookup Lookup, batch []outerRow, joinRow func() error) error {

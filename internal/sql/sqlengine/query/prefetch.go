@@ -10,6 +10,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/sql/exec"
 	"github.com/hotsplit/hotsplit/internal/sql/plan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
@@ -19,6 +20,9 @@ const (
 	maxPrefetchedRowCount = 128
 	maxPrefetchedBytes    = 128 << 10
 )
+
+// lookaheadExtrapolation is how many times as many rows are expected of an outer side that fills the lookahead.
+const lookaheadExtrapolation = 4
 
 // minGroupedGlobalLookups keeps a small transaction from validating the entries of a unique index, in further partitions.
 const minGroupedGlobalLookups = 64
@@ -60,8 +64,10 @@ func (l *tableLookup) GetLookahead() int {
 }
 
 // AnnounceLookups implements exec.Lookup.
-func (l *tableLookup) AnnounceLookups(lookupCount int) error {
-	l.budget.announcedCount = lookupCount
+func (l *tableLookup) AnnounceLookups(lookupCount int, hasMore bool) error {
+	if l.budget.announcedCount = lookupCount; hasMore && lookupCount > exec.MaxBatchRowCount && !l.isValidated() {
+		lookupCount *= lookaheadExtrapolation
+	}
 	return l.chargeLookups(lookupCount)
 }
 

@@ -29,7 +29,7 @@ func (s *scope) convertSubquery(condition *scalar.Expression) *plan.SubqueryJoin
 	for index, left := range test.Left {
 		item := block.selectList[index].Expression
 		// "NOT IN" is also not true if either side is NULL.
-		if !canEquate(left, item) || kind == plan.AntiJoin && !(isRequiredColumn(left) && isRequiredColumn(item)) {
+		if !canEquate(left, item) || kind == plan.AntiJoin && (!isRequiredColumn(left) || !isRequiredColumn(item)) {
 			return nil
 		}
 		group.Conditions = append(group.Conditions, s.getCompiler().NewComparison(expression.Equal, item, left))
