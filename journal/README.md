@@ -56,6 +56,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Cached plans for point statements](plan-cache.md)
 - [Cached plans from the engine's planner](templates.md)
 - [Reusing the engine's plans](plan-reuse.md)
+- [A logical plan and one cost function](logical-plan.md)
 - [Values and conversions, measured against MySQL 8.4](value-conversions.md)
 - [Comparing the structure of writes with MySQL](write-structures.md)
 - [Accounts](accounts.md)

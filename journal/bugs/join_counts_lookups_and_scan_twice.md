@@ -5,5 +5,5 @@
 - **Cause:** Since [an unreleased fix](small_statement_gets_1197.md), an inner table of over 100,000 keys was scanned only after 100,000 lookups. Each of those counts as three keys.
 - **Failed attempt:** Trying the scan whenever the lookups have doubled, with ten keys for each. The 16,000 lookups before it still passed the limit.
 - **Fix:** The keys for each lookup double too, so that table is scanned after 4,000 lookups. The statement takes 2.8 s.
-- **Still open:** The lookups count in addition to the scan, because their results need validation too. That is up to 24,000 keys, against 3,000 at 55885d9.
-- **Test:** `TestJoinNearLimitOfScannedKeys` in `test/clients`, whose second half is expected to fail.
+- **Second fix:** Those lookups, up to 24,000 keys, still counted in addition to the scan. The join now collects its outer rows first, and [chooses before any lookup](../logical-plan.md). A correlated scalar subquery cannot, so it still counts both.
+- **Test:** `TestJoinNearLimitOfScannedKeys` in `test/clients`.
