@@ -89,7 +89,7 @@ var schemaSteps = [][]string{
 		"ALTER TABLE kids ADD FOREIGN KEY (parent_id) REFERENCES elders (parent) ON DELETE SET NULL, ADD CHECK (id < 9)", "DELETE FROM elders WHERE parent = 3",
 		"CREATE VIEW family AS SELECT * FROM elders", "RENAME TABLE family TO relatives", "ALTER VIEW relatives AS SELECT id, label FROM kids JOIN elders ON parent = parent_id",
 	},
-	{"DROP VIEW relatives", "DROP TABLE kids"},
+	{"DROP VIEW relatives", "DROP TABLE kids", "ALTER TABLE elders ADD COLUMN next INT AS (twice + 1) STORED NOT NULL", "UPDATE elders SET n = 7"},
 	{
 		"CREATE TABLE pages (id INT PRIMARY KEY, body TEXT, UNIQUE KEY by_start (body(2)))", "INSERT INTO pages VALUES (1, 'abc'), (2, 'xyz')",
 		"BEGIN", "UPDATE pages SET body = 't' WHERE id = 2", "UPDATE pages SET body = 'xy!' WHERE id = 1", "UPDATE pages SET body = 'ab!' WHERE id = 2", "COMMIT",

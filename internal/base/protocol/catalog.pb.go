@@ -346,7 +346,7 @@ type Column struct {
 	// Set while ALTER TABLE checks that the column is NULL in every row.
 	RejectsNewValues bool `protobuf:"varint,13,opt,name=rejects_new_values,json=rejectsNewValues,proto3" json:"rejects_new_values,omitempty"`
 	// Set while ALTER TABLE builds an index on a column that it adds. SQL cannot
-	// name the column, and rows do not store it. Requires cluster version 3.
+	// name the column, and rows store it only if it is generated. Requires cluster version 3.
 	IsPending bool `protobuf:"varint,14,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	// Requires cluster version 3.
 	Checks []*ColumnCheck `protobuf:"bytes,15,rep,name=checks,proto3" json:"checks,omitempty"`

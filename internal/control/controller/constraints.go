@@ -85,7 +85,8 @@ func (j *schemaJob) fenceParents() error {
 	return nil
 }
 
-// validateConstraints searches for a row that violates a pending constraint. It follows fenceParents, and
+// validateConstraints fills the pending generated columns, and searches for a row that violates a pending constraint.
+// It follows fenceParents, and
 // fences the table first, so that every later write satisfies the constraint.
 func (j *schemaJob) validateConstraints() (*sqlerror.Error, error) {
 	record := j.state.getJobRecord(j.job)
@@ -113,8 +114,12 @@ func (j *schemaJob) validateConstraints() (*sqlerror.Error, error) {
 		} else if err := j.state.backfills.FenceTable(ctx, table); err != nil {
 			return err
 		}
-		if violation, err = j.findCheckViolation(ctx, schema); violation == nil && err == nil && !record.PendingAlter.SkipsForeignKeyValidation {
-			violation, err = j.findOrphan(ctx, schema)
+		steps := []func(context.Context, *rowcodec.Schema) (*sqlerror.Error, error){j.fillGeneratedColumns, j.findCheckViolation}
+		if violation = nil; !record.PendingAlter.SkipsForeignKeyValidation {
+			steps = append(steps, j.findOrphan)
+		}
+		for index := 0; index < len(steps) && violation == nil && err == nil; index++ {
+			violation, err = steps[index](ctx, schema)
 		}
 		return err
 	})
@@ -134,24 +139,34 @@ type rowViolation struct{ cause *sqlerror.Error }
 
 func (v rowViolation) Error() string { return v.cause.Message }
 
-func (j *schemaJob) findCheckViolation(ctx context.Context, schema *rowcodec.Schema) (*sqlerror.Error, error) {
-	if !slices.ContainsFunc(schema.Table.Checks, (*protocol.ColumnCheck).GetIsPending) {
-		return nil, nil
-	}
-	err := globalindex.NewBuilder(j.state.rows, j.state.backfills).VisitRows(ctx, schema, func(ctx context.Context, rows []scan.Row) error {
-		values := make([][]byte, len(rows))
-		for index, row := range rows {
-			values[index] = row.Value
-		}
-		if err := query.ValidatePendingChecks(ctx, schema, values); err != nil && ctx.Err() == nil {
-			return rowViolation{sqlerror.From(err)}
-		}
+// newRowViolation takes err, from the evaluation of a rule, for a violation unless ctx has interrupted that.
+func newRowViolation(ctx context.Context, err error) error {
+	if err == nil || ctx.Err() != nil {
 		return ctx.Err()
-	})
+	}
+	return rowViolation{sqlerror.From(err)}
+}
+
+// findViolation visits all rows of schema, until visit returns a rowViolation.
+func (j *schemaJob) findViolation(ctx context.Context, schema *rowcodec.Schema, visit func(context.Context, []scan.Row) error) (*sqlerror.Error, error) {
+	err := globalindex.NewBuilder(j.state.rows, j.state.backfills).VisitRows(ctx, schema, visit)
 	if violation, isFound := errors.AsType[rowViolation](err); isFound {
 		return violation.cause, nil
 	}
 	return nil, err
+}
+
+func (j *schemaJob) findCheckViolation(ctx context.Context, schema *rowcodec.Schema) (*sqlerror.Error, error) {
+	if !slices.ContainsFunc(schema.Table.Checks, (*protocol.ColumnCheck).GetIsPending) {
+		return nil, nil
+	}
+	return j.findViolation(ctx, schema, func(ctx context.Context, rows []scan.Row) error {
+		values := make([][]byte, len(rows))
+		for index, row := range rows {
+			values[index] = row.Value
+		}
+		return newRowViolation(ctx, query.ValidatePendingChecks(ctx, schema, values))
+	})
 }
 
 func (j *schemaJob) findOrphan(ctx context.Context, schema *rowcodec.Schema) (*sqlerror.Error, error) {

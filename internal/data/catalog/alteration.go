@@ -27,12 +27,12 @@ type RowCheck struct {
 func ListRowChecks(current, final *protocol.Table) (checks []RowCheck) {
 	for _, changed := range final.Columns {
 		column := current.FindColumnByID(changed.Id)
-		if changed.Generation != nil && !changed.Generation.EqualVT(column.GetGeneration()) {
+		if column != nil && changed.Generation != nil && !changed.Generation.EqualVT(column.Generation) {
 			checks = append(checks, RowCheck{ColumnID: current.PrimaryKeyColumnIds[0], Err: sqlerror.New(sqlerror.NotSupported,
-				"hotsplit does not support adding or changing the generated column '%s' of a table with rows; copy them to a new table", changed.Name)})
+				"hotsplit does not support a new expression for column '%s' of a table with rows; drop the column and add it again", changed.Name)})
 		}
 		if column == nil {
-			if LacksMissingValue(changed) || violatesCheck(changed) {
+			if changed.Generation == nil && (LacksMissingValue(changed) || violatesCheck(changed)) {
 				// Every row has a value in its primary key.
 				checks = append(checks, RowCheck{ColumnID: current.PrimaryKeyColumnIds[0], Err: sqlerror.New(sqlerror.InvalidDefault,
 					"Column '%s' needs a valid DEFAULT or NULL for the existing rows", changed.Name)})
@@ -89,6 +89,7 @@ func RestrictWrites(current *protocol.Table, checks []RowCheck) *protocol.Table 
 func NewTransitionalTable(current, final *protocol.Table) *protocol.Table {
 	table := RestrictWrites(current, ListRowChecks(current, final))
 	table.NextColumnId = final.NextColumnId
+	addPendingGenerations(table, final)
 	for _, index := range final.Indexes {
 		if current.FindIndexByID(index.Id) != nil {
 			continue

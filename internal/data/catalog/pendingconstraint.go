@@ -34,6 +34,30 @@ func addPendingConstraints(transitional, final *protocol.Table) {
 		check = check.CloneVT()
 		check.IsPending, transitional.Checks, columnIDs = true, append(transitional.Checks, check), append(columnIDs, check.ColumnIds...)
 	}
+	addPendingColumns(transitional, final, columnIDs)
+}
+
+// addPendingGenerations makes the writes to transitional store the generated columns that final adds. They keep their order.
+func addPendingGenerations(transitional, final *protocol.Table) {
+	var inputIDs []uint32
+	for _, added := range slices.Backward(final.Columns) {
+		if added.Generation != nil && transitional.FindColumnByID(added.Id) == nil {
+			addPendingColumn(transitional, added)
+			column := transitional.FindColumnByID(added.Id)
+			column.Generation, column.MissingValue, column.RejectsNewNulls, column.Checks = added.Generation, nil, !added.Nullable, added.Checks
+			inputIDs = append(inputIDs, added.Generation.ColumnIds...)
+		}
+	}
+	addPendingColumns(transitional, final, inputIDs)
+}
+
+// IsPendingGeneration reports whether ALTER TABLE is adding column, a generated one, to the rows.
+func IsPendingGeneration(column *protocol.Column) bool {
+	return column.IsPending && column.Generation != nil
+}
+
+// addPendingColumns adds those of columnIDs that transitional lacks.
+func addPendingColumns(transitional, final *protocol.Table, columnIDs []uint32) {
 	for _, id := range columnIDs {
 		if transitional.FindColumnByID(id) == nil {
 			addPendingColumn(transitional, final.FindColumnByID(id))
@@ -47,15 +71,15 @@ func addPendingColumn(table *protocol.Table, added *protocol.Column) {
 	})
 }
 
-// HasPendingConstraint reports whether ALTER TABLE is validating the rows of table against a foreign key or a CHECK.
+// HasPendingConstraint reports whether ALTER TABLE is validating the rows of table against a foreign key or a CHECK, or filling a generated column.
 func HasPendingConstraint(table *protocol.Table) bool {
-	return slices.ContainsFunc(table.ForeignKeys, (*protocol.ForeignKey).GetIsPending) ||
+	return slices.ContainsFunc(table.ForeignKeys, (*protocol.ForeignKey).GetIsPending) || slices.ContainsFunc(table.Columns, IsPendingGeneration) ||
 		slices.ContainsFunc(table.Checks, (*protocol.ColumnCheck).GetIsPending)
 }
 
 // NewPendingViolationError replaces the violation of a pending constraint, which may never exist.
 func NewPendingViolationError(violation *sqlerror.Error) error {
-	return sqlerror.New(sqlerror.Retryable, "%s; ALTER TABLE is adding that constraint; not applied, retry", violation.Message)
+	return sqlerror.New(sqlerror.Retryable, "%s; ALTER TABLE is adding that constraint or column; not applied, retry", violation.Message)
 }
 
 // NewCheckError returns the error for a row that violates check.

@@ -79,8 +79,18 @@ func ConvertStoreError(schemas []*rowcodec.Schema, err error) error {
 	return err
 }
 
+// UnfinishedIndexError is the retryable error for Cause, a duplicate in an index that is not public.
+type UnfinishedIndexError struct {
+	error
+	Cause *sqlerror.Error
+}
+
+// Unwrap returns the error for the client.
+func (e UnfinishedIndexError) Unwrap() error { return e.error }
+
 func newUnfinishedIndexError(err error) error {
-	return sqlerror.New(sqlerror.Retryable, "%s, which is being built or dropped; not applied, retry", sqlerror.From(err).Message)
+	cause := sqlerror.From(err)
+	return UnfinishedIndexError{sqlerror.New(sqlerror.Retryable, "%s, which is being built or dropped; not applied, retry", cause.Message), cause}
 }
 
 // FillIndex adds the entry of an existing row to index, if it is missing.

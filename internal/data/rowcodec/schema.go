@@ -110,7 +110,7 @@ func newColumn(definition *protocol.Column) (*Column, error) {
 	}
 	column := &Column{Type: columnType, Definition: definition, Name: definition.Name, Nullable: definition.Nullable, id: definition.Id}
 	column.hasNullMarker, column.keyPrefixLength = definition.HasNullMarker(), int(definition.KeyPrefixLength)
-	column.rejectsValues, column.isPending = definition.RejectsNewValues, definition.IsPending
+	column.rejectsValues, column.isPending = definition.RejectsNewValues, definition.IsPending && definition.Generation == nil
 	if len(definition.MissingValue) > 0 {
 		if _, ok := column.readValue(&column.missingValue, definition.MissingValue); !ok {
 			return nil, fmt.Errorf("missing value %x of column %s is not of type %s", definition.MissingValue, column.Name, column.GetName())

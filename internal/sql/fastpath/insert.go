@@ -48,6 +48,11 @@ func (i *insertOperation) run(ctx context.Context, e *execution) (result mysqlse
 		if mutation.Row, err = e.keepEncoded(e.schema.AppendRow(e.buffer, row)); err != nil {
 			return result, err
 		}
+		for _, filter := range i.ViolationFilters {
+			if isViolated, err := e.evaluator.Match(e.schema, filter, mutation.Row); isViolated || err != nil {
+				return result, ErrUnsupported
+			}
+		}
 		mutation.Key = e.keepAppended(e.schema.AppendKey(e.buffer, row))
 		e.mutations = append(e.mutations, mutation)
 	}

@@ -2,7 +2,9 @@ package sqlengine
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +20,7 @@ func TestConstraints(t *testing.T) {
 	for name, run := range map[string]func(*testing.T, *fixture, string){
 		"children_do_not_wait": testChildrenDoNotWait, "one_of_two_commits_fails": testOneOfTwoCommitsFails,
 		"outdated_router": testOutdatedRouter, "check_beside_writes": testCheckBesideWrites, "orphan_is_reported": testOrphanIsReported,
+		"generation_beside_writes": testGenerationBesideWrites,
 	} {
 		t.Run(name, func(t *testing.T) { run(t, f, name) })
 	}
@@ -108,25 +111,47 @@ func testCheckBesideWrites(t *testing.T, f *fixture, database string) {
 	altering, writing := startFamily(t, f, database)
 	altering.mustRun("INSERT INTO p WITH RECURSIVE s (n) AS (SELECT 3 UNION ALL SELECT n + 1 FROM s WHERE n < 900) SELECT n, 1 FROM s")
 	altering.mustRun("INSERT INTO p VALUES (1000, -1)")
-	done := make(chan struct{})
-	var writer sync.WaitGroup
-	writer.Go(func() {
-		for id := 1000; ; {
-			select {
-			case <-done:
-				return
-			default:
-			}
-			if _, err := writing.run(fmt.Sprintf("UPDATE p SET id = id + 1 WHERE id = %d", id)); err == nil {
-				id++
-			}
+	id := 1000
+	defer repeatInBackground(func() {
+		if _, err := writing.run(fmt.Sprintf("UPDATE p SET id = id + 1 WHERE id = %d", id)); err == nil {
+			id++
 		}
-	})
+	})()
 	for range 5 {
 		altering.expect("ALTER TABLE p ADD CHECK (stock > 0)", "error 3819")
 	}
-	close(done)
-	writer.Wait()
+}
+
+func repeatInBackground(step func()) (stop func()) {
+	var isStopped atomic.Bool
+	var running sync.WaitGroup
+	running.Go(func() {
+		for !isStopped.Load() {
+			step()
+		}
+	})
+	return func() {
+		isStopped.Store(true)
+		running.Wait()
+	}
+}
+
+func testGenerationBesideWrites(t *testing.T, f *fixture, database string) {
+	altering, writing := startFamily(t, f, database)
+	altering.mustRun("ALTER TABLE p ADD COLUMN other INT NOT NULL")
+	altering.mustRun("INSERT INTO p WITH RECURSIVE s (n) AS (SELECT 3 UNION ALL SELECT n + 1 FROM s WHERE n < 900) SELECT n, n, 0 FROM s")
+	random := rand.New(rand.NewPCG(1, 0))
+	stop := repeatInBackground(func() {
+		assignment := []string{"stock = stock + 1", "other = other + 1", "id = id + 1000"}[random.IntN(3)]
+		if output, err := writing.run(fmt.Sprintf("UPDATE p SET %s WHERE id = %d", assignment, random.IntN(900))); err != nil && output != "error 1213" {
+			t.Errorf("%s: %v", assignment, err)
+		}
+	})
+	altering.mustRun("ALTER TABLE p ADD COLUMN half INT AS (stock DIV 2) NOT NULL, ADD KEY (half), ADD LOCAL KEY (half, id)")
+	altering.mustRun("ALTER TABLE p ADD COLUMN code BIGINT AS (half * 10000 + id) UNIQUE")
+	stop()
+	altering.expect("SELECT COUNT(*), SUM(half = stock DIV 2 AND code = half * 10000 + id) FROM p", "900 | 900")
+	altering.expect("SELECT COUNT(*) FROM p a JOIN p b ON b.code = a.code AND b.half = a.half", "900")
 }
 
 func testOrphanIsReported(t *testing.T, f *fixture, database string) {

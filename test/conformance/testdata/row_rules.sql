@@ -80,3 +80,20 @@ ALTER TABLE keyed ADD COLUMN c INT AS (b + 1);
 INSERT INTO keyed (a) VALUES (1), (2);
 UPDATE keyed SET a = 5 WHERE b = 2;
 SELECT * FROM keyed ORDER BY b;
+-- Generated columns for existing rows.
+ALTER TABLE keyed ADD COLUMN d TINYINT AS (a * 100) STORED; -- error
+ALTER TABLE keyed ADD COLUMN d INT AS (a * 0) UNIQUE; -- error
+ALTER TABLE keyed ADD COLUMN d INT AS (a) STORED CHECK (d > 2); -- error
+ALTER TABLE keyed ADD COLUMN d INT AS (NULLIF(a, 2)) STORED NOT NULL; -- error
+ALTER TABLE keyed ADD COLUMN base INT NOT NULL DEFAULT 3, ADD COLUMN d INT AS (c + base) STORED NOT NULL, ADD COLUMN e DATE AS ('2020-01-01' + INTERVAL d DAY) STORED NOT NULL, ADD UNIQUE KEY (d);
+INSERT INTO keyed (a) VALUES (7);
+SELECT * FROM keyed WHERE d IN (8, 14, 18) ORDER BY b;
+ALTER TABLE keyed ADD COLUMN f INT AS (e > '2020-01-09') NOT NULL, ADD KEY (f);
+SELECT * FROM keyed WHERE f = 1 ORDER BY b;
+-- Conditions that cached plans evaluate.
+CREATE TABLE simple (id INT PRIMARY KEY, n DECIMAL(4, 1) CHECK (n > 0), state VARCHAR(9) CHECK (state IN ('new', 'paid')));
+INSERT INTO simple VALUES (1, 0.1, 'NEW'), (2, NULL, NULL);
+INSERT INTO simple VALUES (3, 0.04, 'new'); -- error
+INSERT INTO simple VALUES (3, 1, 'old'); -- error
+INSERT INTO simple VALUES (1, 1, 'new') ON DUPLICATE KEY UPDATE n = n - 1; -- error
+SELECT * FROM simple ORDER BY id;

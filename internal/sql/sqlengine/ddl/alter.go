@@ -58,7 +58,7 @@ func (a *alteration) checkAlgorithm() error {
 	scansRows := slices.ContainsFunc(catalog.ListRowChecks(a.current, a.final), func(check catalog.RowCheck) bool {
 		return check.Err.Code != sqlerror.InvalidDefault
 	})
-	addsConstraint := len(catalog.ListAddedForeignKeys(a.current, a.final))+len(catalog.ListAddedChecks(a.current, a.final)) > 0
+	addsConstraint := catalog.HasPendingConstraint(catalog.NewTransitionalTable(a.current, a.final))
 	if isInstant && (buildsIndex || scansRows || addsConstraint) {
 		return sqlerror.New(sqlerror.UnsupportedAlgorithm,
 			"ALGORITHM=INSTANT is not supported for this operation, which reads every row. Try ALGORITHM=INPLACE.")

@@ -1,16 +1,14 @@
 package query
 
 import (
-	"context"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
@@ -30,7 +28,7 @@ type rowRules struct {
 
 type compiledCheck struct {
 	*protocol.ColumnCheck
-	isViolated *scalar.Expression
+	condition *scalar.Expression
 }
 
 // ruleScope resolves the names of one rule, which may be those of a definition that ALTER TABLE has not yet installed.
@@ -58,8 +56,8 @@ func (s *Statement) compileRules(schema *rowcodec.Schema) *rowRules {
 	}
 	for _, check := range schema.Table.Checks {
 		compiler, node := rules.newCompiler(check.Sql, check.ColumnIds)
-		// A NULL satisfies the constraint.
-		condition := compiler.CompileCondition(&ast.Is{Operand: node, Value: "false"})
+		// Two negations turn any value into a truth value.
+		condition := compiler.Compile(&ast.Unary{Operator: "not", Operand: &ast.Unary{Operator: "not", Operand: node}})
 		if !check.IsNotEnforced {
 			rules.checks = append(rules.checks, compiledCheck{check, condition})
 		}
@@ -89,33 +87,44 @@ func (r *rowRules) apply(row []rowcodec.Value, rowNumber int) error {
 	}
 	r.source.Row = row
 	defer func() { r.source.Row = nil }()
-	for _, generation := range r.generations {
-		value, err := generation.value.Evaluate()
-		if err == nil {
-			row[generation.columnIndex], err = r.ConvertForStorage(r.schema.Columns[generation.columnIndex], value, rowNumber)
-		}
-		if err != nil {
-			return err
-		}
-	}
 	for index, column := range r.schema.Columns {
 		if column.Definition.IsPending {
 			row[index] = column.GetMissingValue()
 		}
 	}
+	for _, generation := range r.generations {
+		if err := r.generate(generation, rowNumber); err != nil {
+			return convertRuleError(err, r.schema.Columns[generation.columnIndex].Definition.IsPending)
+		}
+	}
 	for _, check := range r.checks {
-		if err := check.verify(); err != nil && check.IsPending && sqlerror.HasCode(err, sqlerror.CheckViolated) {
-			return catalog.NewPendingViolationError(sqlerror.From(err))
-		} else if err != nil {
-			return err
+		if err := check.verify(); err != nil {
+			return convertRuleError(err, check.IsPending)
 		}
 	}
 	return nil
 }
 
+func convertRuleError(err error, isPending bool) error {
+	if isPending && kvclient.MayDependOnRows(err) {
+		return catalog.NewPendingViolationError(sqlerror.From(err))
+	}
+	return err
+}
+
+// generate sets one column of the current row.
+func (r *rowRules) generate(generation assignment, rowNumber int) error {
+	value, err := generation.value.Evaluate()
+	if err == nil {
+		r.source.Row[generation.columnIndex], err = r.ConvertForStorage(r.schema.Columns[generation.columnIndex], value, rowNumber)
+	}
+	return err
+}
+
+// verify accepts a condition that is NULL.
 func (c compiledCheck) verify() error {
-	isViolated, err := c.isViolated.Evaluate()
-	if err == nil && isViolated.IsTrue() {
+	value, err := c.condition.Evaluate()
+	if err == nil && !value.IsNull() && !value.IsTrue() {
 		return catalog.NewCheckError(c.ColumnCheck)
 	}
 	return err
@@ -152,34 +161,4 @@ func (s *Statement) refuseGeneratedValue(schema *rowcodec.Schema, columnIndex in
 func (s *Statement) CheckRules(schema *rowcodec.Schema) error {
 	s.compileRules(schema)
 	return s.Err()
-}
-
-// ruleSession is the session of rules that are evaluated outside a statement. They use none of its other methods.
-type ruleSession struct{ scalar.Session }
-
-func (ruleSession) GetInformation(string) (rowcodec.Value, bool) { return rowcodec.Value{}, false }
-func (ruleSession) AddWarnings(int, *sqlerror.Error)             {}
-
-// ValidatePendingChecks returns the error of the first of the encoded rows that violates a pending CHECK of schema, in UTC.
-func ValidatePendingChecks(ctx context.Context, schema *rowcodec.Schema, rows [][]byte) (err error) {
-	const memoryBytes = 256 << 20
-	collation, _ := rowcodec.LookupCollation(rowcodec.DefaultCollationName)
-	s := &Statement{Environment: &scalar.Environment{
-		Context: ctx, Session: ruleSession{}, Location: time.UTC, Collation: collation, IsWrite: true,
-		Memory: &scalar.MemoryBudget{StatementBytes: memoryBytes, Account: (*memorybudget.Budget)(nil).NewAccount()},
-	}}
-	defer s.ReleaseMemory()
-	rules := s.compileRules(schema)
-	if err = s.Err(); rules == nil {
-		return err
-	}
-	for index := 0; index < len(rows) && err == nil; index++ {
-		rules.source.Row, err = schema.DecodeRow(rules.source.Row[:0], rows[index])
-		for _, check := range rules.checks {
-			if check.IsPending && err == nil {
-				err = check.verify()
-			}
-		}
-	}
-	return err
 }

@@ -47,6 +47,8 @@ type InsertTemplate struct {
 	// Rows holds a value index for every column of the table.
 	Rows        [][]int
 	Assignments []expression.Assignment
+	// ViolationFilters match the rows that violate a CHECK.
+	ViolationFilters [][]byte
 	// AutoIncrementColumn is a column index, or -1.
 	AutoIncrementColumn int
 }

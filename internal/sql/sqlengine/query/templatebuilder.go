@@ -181,8 +181,13 @@ func (b *templateBuilder) buildInsert(
 	// The id that the other kinds report depends on which rows were inserted.
 	b.require(rows.autoIncrementIndex < 0 || kind == kvclient.Insert || kind == kvclient.Replace)
 	b.require(len(b.storedTables) == 0 && len(tuples)*columnCount <= maxValueCount)
-	b.require(!catalog.HasRowRules(b.Schema.Table))
 	b.Insert = &InsertTemplate{Kind: kind, AutoIncrementColumn: rows.autoIncrementIndex}
+	if catalog.HasRowRules(b.Schema.Table) {
+		var err error
+		b.Insert.ViolationFilters, err = compileViolationFilters(b.Schema)
+		b.require(err == nil)
+		b.EstimatedBytes += len(b.Insert.ViolationFilters) * templateNodeBytes
+	}
 	if onDuplicate != nil && b.require(!onDuplicate.needsRouter()) {
 		b.Insert.Assignments = b.translateAssignments(onDuplicate.target, onDuplicate.inserted.source)
 	}
