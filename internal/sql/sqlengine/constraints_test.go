@@ -39,6 +39,8 @@ func startFamily(t *testing.T, f *fixture, database string) (first, second *clie
 
 func testChildrenDoNotWait(t *testing.T, f *fixture, database string) {
 	first, second := startFamily(t, f, database)
+	first.mustRun("ALTER TABLE p ADD CHECK (stock >= 7)")
+	second.mustRun("SHOW TABLES")
 	for index, session := range []*client{first, second} {
 		session.mustRun("SET innodb_lock_wait_timeout = 1")
 		session.mustRun("BEGIN")
@@ -48,6 +50,7 @@ func testChildrenDoNotWait(t *testing.T, f *fixture, database string) {
 	first.mustRun("COMMIT")
 	second.mustRun("COMMIT")
 	first.expect("SELECT stock, COUNT(*) FROM p JOIN c ON p_id = p.id GROUP BY p.id", "7 | 2")
+	first.expect("UPDATE p SET stock = stock - 1 WHERE id = 1", "error 3819")
 }
 
 func testOneOfTwoCommitsFails(t *testing.T, f *fixture, database string) {

@@ -97,3 +97,21 @@ INSERT INTO simple VALUES (3, 0.04, 'new'); -- error
 INSERT INTO simple VALUES (3, 1, 'old'); -- error
 INSERT INTO simple VALUES (1, 1, 'new') ON DUPLICATE KEY UPDATE n = n - 1; -- error
 SELECT * FROM simple ORDER BY id;
+-- Updates by key that the stores check.
+CREATE TABLE stock (id INT PRIMARY KEY, n INT CHECK (n >= 0), reserved INT, CHECK (reserved <= n));
+INSERT INTO stock VALUES (1, 3, 1), (2, NULL, 1);
+UPDATE stock SET n = n - 1 WHERE id = 1;
+UPDATE stock SET n = n - 2 WHERE id = 1; -- error
+UPDATE stock SET n = n - 2 WHERE id = 1 AND reserved = 0;
+UPDATE stock SET n = n - 1, reserved = n WHERE id = 1;
+UPDATE stock SET n = n + 1, n = n - 2 WHERE id = 1; -- error
+UPDATE stock SET reserved = reserved + 0.4 WHERE id = 1;
+UPDATE stock SET reserved = reserved + 0.6 WHERE id = 1; -- error
+UPDATE stock SET reserved = reserved + 5 WHERE id = 2;
+UPDATE stock SET n = n - 1 WHERE id = 3;
+UPDATE stock SET n = n + 1 WHERE id IN (1, 2);
+BEGIN;
+UPDATE stock SET n = n - 1 WHERE id = 1;
+UPDATE stock SET n = n - 1 WHERE id = 1; -- error
+COMMIT;
+SELECT * FROM stock ORDER BY id;

@@ -86,6 +86,11 @@ func (t *target) compileStoreAssignments(inserted *scalar.Source) []byte {
 	if t.changesRuleInput() {
 		return nil
 	}
+	return t.compileUncheckedAssignments(inserted)
+}
+
+// compileUncheckedAssignments is compileStoreAssignments without regard for the table's rules.
+func (t *target) compileUncheckedAssignments(inserted *scalar.Source) []byte {
 	nodes := make([]expression.Assignment, len(t.assignments))
 	for index, current := range t.assignments {
 		node, err := current.value.ToStoreNode(t.source, inserted)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
@@ -150,7 +151,8 @@ func (c *change) run() (WriteResult, error) {
 	var counts kvclient.Result
 	if isBlind {
 		counts, err = c.mutateBlindly(mutations)
-	} else if err == nil {
+	}
+	if err == nil && (!isBlind || counts.FoundRows == 0 && !c.isDelete && c.targets[0].changesRuleInput()) { // See translateChecks.
 		counts, err = c.readAndChangeRows()
 	}
 	result := WriteResult{Result: counts}
@@ -172,14 +174,25 @@ func (c *change) buildBlindMutations() (mutations []kvclient.Mutation, ok bool, 
 		return nil, false, err
 	}
 	mutation := kvclient.Mutation{Kind: kvclient.Delete, Schema: only.schema}
+	var checks []*expression.Node
 	if !c.isDelete {
-		if mutation.Kind, mutation.Assignments = kvclient.Update, only.compileStoreAssignments(nil); mutation.Assignments == nil {
+		if only.changesRuleInput() {
+			if checks = only.translateChecks(); checks == nil || len(path.ranges) != 1 {
+				return nil, false, nil
+			}
+		}
+		if mutation.Kind, mutation.Assignments = kvclient.Update, only.compileUncheckedAssignments(nil); mutation.Assignments == nil {
 			return nil, false, nil
 		}
 	}
-	filter, residual, err := only.compileFilter(path)
+	filter, conditions, residual, err := only.compileFilterNodes(path)
 	if err != nil || len(residual) > 0 || len(path.ranges) > 1 && (len(c.matches.order) > 0 || len(filter)*len(path.ranges) > maxTotalFilterBytes) {
 		return nil, false, err
+	}
+	if checks != nil {
+		if filter, err = expression.CompileFilter(nil, only.schema, expression.NewCall(expression.And, append(conditions, checks...)...), nil); err != nil {
+			return nil, false, nil //nolint:nilerr // The router evaluates what the stores cannot.
+		}
 	}
 	for _, current := range path.ranges {
 		mutation.Key, mutation.Filter = current.rowKey, filter

@@ -65,13 +65,18 @@ func isKeyValue(column *rowcodec.Column, operand *scalar.Expression) bool {
 // compileFilter divides the conditions that the ranges of path do not imply. It returns the
 // code of those that stores can evaluate exactly, and the others.
 func (t *table) compileFilter(path *accessPath) (filter []byte, residual []*scalar.Expression, err error) {
+	filter, _, residual, err = t.compileFilterNodes(path)
+	return filter, residual, err
+}
+
+// compileFilterNodes is compileFilter that also returns the operands of the filter's conjunction.
+func (t *table) compileFilterNodes(path *accessPath) (filter []byte, accepted []*expression.Node, residual []*scalar.Expression, err error) {
 	_, conditions := t.splitKeyEqualities(path.index, path.conditions, isKeyValue)
-	var accepted []*expression.Node
 	isRepeated := !path.isLookup && t.isValidated()
 	for _, condition := range conditions {
 		node, err := condition.ToStoreNode(t.source, nil)
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 		if node != nil && len(accepted) < expression.MaxDepth {
 			extended := append(slices.Clip(accepted), node)
@@ -88,7 +93,7 @@ func (t *table) compileFilter(path *accessPath) (filter []byte, residual []*scal
 		}
 		residual = append(residual, condition)
 	}
-	return filter, residual, nil
+	return filter, accepted, residual, nil
 }
 
 // readStoredRows calls emit for each row of path that satisfies its conditions.

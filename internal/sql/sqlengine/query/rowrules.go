@@ -15,7 +15,7 @@ import (
 )
 
 // Invariant: every row that a statement writes has passed rowRules.apply, unless the write leaves the primary key and
-// all columns that the rules read unchanged. Only those writes are left to the stores.
+// all columns that the rules read unchanged. Only those writes, and those of translateChecks, are left to the stores.
 
 // rowRules computes the generated columns of a table's rows, and checks its CHECK constraints.
 type rowRules struct {
@@ -132,21 +132,10 @@ func (c compiledCheck) verify() error {
 
 // changesRuleInput reports whether the assignments can change a column that a rule of the table reads.
 func (t *target) changesRuleInput() bool {
-	table := t.schema.Table
-	if !catalog.HasRowRules(table) {
-		return false
-	}
-	for index, column := range t.schema.Columns {
-		id := column.Definition.Id
-		if (t.assigns(index) || hasOnUpdate(column)) && (column.Definition.Generation != nil ||
-			slices.ContainsFunc(table.Checks, func(check *protocol.ColumnCheck) bool {
-				return !check.IsNotEnforced && slices.Contains(check.ColumnIds, id)
-			}) ||
-			slices.ContainsFunc(table.Columns, func(other *protocol.Column) bool { return slices.Contains(other.Generation.GetColumnIds(), id) })) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(t.schema.Table.Checks, func(check *protocol.ColumnCheck) bool { return !check.IsNotEnforced && t.changesAny(check.ColumnIds) }) ||
+		slices.ContainsFunc(t.schema.Table.Columns, func(column *protocol.Column) bool {
+			return column.Generation != nil && t.changesAny(append([]uint32{column.Id}, column.Generation.ColumnIds...))
+		})
 }
 
 // refuseGeneratedValue fails the compilation of a value for a generated column.
