@@ -36,8 +36,9 @@ var (
 // partitionWriteRate gives 240,000 writes/s at 60,000 partitions.
 const partitionWriteRate = 4
 
-// maxTablePartitionCount is the limit of a PARTITIONS clause. Further partitions get further table groups, whose routes no router loads.
-const maxTablePartitionCount = 65536
+// maxPlacementCost bounds partitions times stores for one table group, whose placement must end within
+// the client's timeout. Further partitions get further table groups, whose routes no router loads.
+const maxPlacementCost = 60_000 * 300
 
 // maxConcurrentLoads keeps this process, which holds both ends of each router's
 // connections to the stores, within its limit on open files.
@@ -159,6 +160,7 @@ func (e *experiment) createTable() {
 	}
 	require.NoError(e.t, e.client.ChangeSchema(e.t.Context(), &protocol.ChangeSchemaRequest{
 		Operation: &protocol.ChangeSchemaRequest_CreateDatabase{CreateDatabase: &protocol.Database{Name: "shop"}}}))
+	maxTablePartitionCount := min(60_000, maxPlacementCost / *storeCount)
 	for createdCount := 0; createdCount < *partitionCount; createdCount += maxTablePartitionCount {
 		table.Name = fmt.Sprint("orders", createdCount)
 		request := &protocol.CreateTable{Table: table, PartitionCount: uint32(min(maxTablePartitionCount, *partitionCount-createdCount))}
