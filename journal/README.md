@@ -84,6 +84,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [A benchmark that varies](varied-benchmark.md)
 - [Comparing with other databases](peers.md)
 - [Runs on separate machines](real-machines.md)
+- [What grows with the fleet](fleet-limits.md)
 - [One-machine measurements of f897b38](measurements-f897b38.md)
 - [Scale measurements up to f897b38](scale-f897b38.md)
 - [What the fixes of cluster version 3 cost the sale](cost-of-fixes.md)
@@ -113,6 +114,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Commit timestamps](commit-timestamps.md)
 - [Zones, reboots and crash loops](fleet-liveness.md)
 - [Lossy stores, and majorities beside missing stores](gray-failures.md)
+- [Queues that only the routers see](router-queues.md)
 - [The held rate of a step, against the last release](held-rate.md)
 - [History on demand](history-on-demand.md)
 - [The time for which a transaction holds a contended lock](lock-handoff.md)

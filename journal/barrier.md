@@ -27,7 +27,7 @@ Twelve omissions were planted, with 5,000 schedules each. The first fault mix wa
 Drawing the fault rates for each seed finds the eight that the test keeps. Only the first mix found the missing durable ceiling and the unwatched votes.
 Neither found unwatched membership changes or a confirmation by other stores than participants, so those two rules rest on reasoning.
 
-The effect on write latency, and a barrier at 60,000 partitions, are not measured.
+[On large fleets](fleet-limits.md#the-barriers-timeout-ignored-the-fleet) the first timeout grows with the round trips.
 
 In the simulation of the real stores, 12 random runs missed a pause that stopped nothing, because Raft messages keep the clocks of a small cluster together.
 `TestBarrierOrdersWritesThatExchangeNoClock` finds that omission: it separates two partitions' stores and skews their clocks.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs a large cluster as processes on this machine, and prints each role's resource use and the delays of its phases.
-# 300 stores need about 40 GB of memory and 16,000 threads. See docs/scale.md.
+# 300 stores need 50 GB of memory, 20 GB of disk and 16,000 threads. See docs/scale.md.
 #
 #   scripts/measure-scale.sh STORES [PHASES [further flags of test/scale]]
 #
