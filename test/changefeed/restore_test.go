@@ -203,6 +203,7 @@ func TestFailedRestoreChangesNothing(t *testing.T) {
 	requireRefusal("there was no table", "--table", "shop.absent")
 	requireRefusal("already has the table", "--into", "items")
 	requireRefusal("invalid name", "--into", "other.")
+	requireRefusal("system database", "--into", "mysql.orders")
 	requireRefusal("invalid value", "--value", "42x")
 	requireRefusal("invalid value", "--value", "42.5")
 	requireRefusal("pass --cluster-id with one of", "--cluster-id", "1")

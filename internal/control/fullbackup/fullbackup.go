@@ -175,7 +175,11 @@ func (r *Runner) waitForPosition(ctx context.Context, timestamp uint64) (*protoc
 // Invariant: every commit up to the position is resolved, so each later read has it. The collector's read of an
 // interval waits for that. The epoch's start follows no such read, so a commit below it may still be prepared.
 func (r *Runner) chooseStart(ctx context.Context) (*protocol.FeedPosition, *catalog.Snapshot, error) {
-	for minTimestamp := uint64(0); ; {
+	if _, err := r.waitForPosition(ctx, 0); err != nil { // Its response raises the clock.
+		return nil, nil, err
+	}
+	// A lagging position would lack the newest tables, and leave more changes to each restore.
+	for minTimestamp := uint64(r.Stores.Config.Pool.GetClock().Get()); ; {
 		record, err := r.waitForPosition(ctx, minTimestamp)
 		if err != nil {
 			return nil, nil, err

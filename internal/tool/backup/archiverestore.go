@@ -22,6 +22,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/kv/archive"
 	"github.com/hotsplit/hotsplit/internal/kv/ingest"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/metadata"
 )
 
 // maxArchiveLag is how long after its time a restore waits for a running collector to reach it.
@@ -116,12 +118,17 @@ func (s *session) newArchiveJob(ctx context.Context, rows *pointRows, request Ar
 	}
 	table := rows.selection.tables[rows.selection.filter.TableID].Table
 	job.catalog = newPartialCatalog(rows.source, table, request.Into, existing, point.ClusterID == s.Pool.GetClusterID())
-	if table = job.catalog.Tables[0]; request.Into != "" {
-		if err := cmp.Or(catalog.ValidateName(table.Database, sqlerror.WrongDatabaseName), catalog.ValidateName(table.Name, sqlerror.WrongTableName)); err != nil {
-			return nil, fmt.Errorf("invalid name %q: %w", request.Into, err)
-		}
+	if err := validateTableName(job.catalog.Tables[0]); err != nil {
+		return nil, fmt.Errorf("invalid name %q: %w", request.Into, err)
 	}
 	return job, nil
+}
+
+func validateTableName(table *protocol.Table) error {
+	if strings.EqualFold(table.Database, metadata.InformationSchemaName) || strings.EqualFold(table.Database, accounts.DatabaseName) {
+		return fmt.Errorf("%s is a system database", table.Database)
+	}
+	return cmp.Or(catalog.ValidateName(table.Database, sqlerror.WrongDatabaseName), catalog.ValidateName(table.Name, sqlerror.WrongTableName))
 }
 
 // openRows verifies the backup's files and sorts the changes, unless check fails. The caller closes the changes.

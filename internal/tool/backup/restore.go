@@ -72,7 +72,7 @@ func (s *session) checkTarget(ctx context.Context, job *restoreJob) (*catalog.Sn
 	isForeign := func(table *protocol.Table) bool { return table.LoadId != job.loadID }
 	if tables := existing.Catalog.Tables; job.isPartial {
 		table := job.catalog.Tables[0]
-		if other := existing.GetTable(table.Database, table.Name); other != nil && isForeign(other.Table) {
+		if other := existing.GetTable(table.Database, table.Name); other != nil && isForeign(other.Table) || existing.GetView(table.Database, table.Name) != nil {
 			return nil, fmt.Errorf("the cluster already has the table %s; choose another name with --into", table.FormatName())
 		}
 	} else if index := slices.IndexFunc(tables, isForeign); index >= 0 {
