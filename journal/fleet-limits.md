@@ -30,6 +30,15 @@ The controller's idle work is linear in the partitions. At 60,000, a third is th
 
 ## 1,000 stores
 
+`go test ./test/scale -v -run ControllerAtScale -stores 1000 -routers 1200 -partitions 200000 -phase 10s` runs three real controllers with modelled stores and routers. One run, on the busy machine:
+
+| Phase | Leading controller | |
+|---|---|---|
+| Creating 12 table groups | 2.1 cores, 1.0 GiB | 58 s |
+| Idle | 0.96 cores, 0.9 GiB | |
+| 800,000 writes/s reported, and two splits a second | 2.0 cores, 1.3 GiB | A split reaches the routers in 68 ms, and 0.40 s at p99 |
+| Failover | 1.7 cores | A new leader answers after 3.6 s; 20 s later it lists all stores and routers |
+
 Placing a new table group takes time in proportion to partitions times stores, and holds the controller's update lock: 2.6 s for 60,000 partitions on 300 stores, and 11.8 s on 1,000.
 On the busy machine the third such group got no answer within the client's 30 s. The default is at most 1,024 partitions, so that was not changed.
 
