@@ -59,6 +59,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [A logical plan and one cost function](logical-plan.md)
 - [Values and conversions, measured against MySQL 8.4](value-conversions.md)
 - [Comparing the structure of writes with MySQL](write-structures.md)
+- [Foreign keys, CHECK constraints, generated columns and views](constraints.md)
 - [Accounts](accounts.md)
 - [Connection ids and character sets](connection-ids-and-character-sets.md)
 - [Router memory](router-memory.md)

@@ -55,9 +55,10 @@ func TestConstrainedWritesMatchMySQL(t *testing.T) {
 			contents = append(contents, "(SELECT GROUP_CONCAT(r ORDER BY r) FROM (SELECT CAST(JSON_ARRAY("+strings.Replace(columns, ")", ") AS CHAR) r", 1)+") d)")
 		}
 		for index := range *constrainedWriteCount {
-			if index%20 == 0 {
+			switch index % 20 {
+			case 0:
 				c.requireEqual(c.run("BEGIN", false))
-			} else if index%20 == 5 {
+			case 5:
 				c.requireEqual(c.run("COMMIT", false))
 			}
 			for _, routed := range c.connections[1:] {

@@ -36,7 +36,7 @@ func getParentName(key *protocol.ForeignKey) tableName {
 func (s *Snapshot) hasSameLinks(previous *Snapshot) bool {
 	return previous != nil && len(s.isLinked) == len(previous.isLinked) &&
 		!slices.ContainsFunc(s.Catalog.GetTables(), func(table *protocol.Table) bool {
-			return s.isLinked[table.Id] && !(previous.isLinked[table.Id] && previous.tablesByID[table.Id].Table.EqualVT(table))
+			return s.isLinked[table.Id] && (!previous.isLinked[table.Id] || !previous.tablesByID[table.Id].Table.EqualVT(table))
 		})
 }
 

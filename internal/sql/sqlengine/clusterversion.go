@@ -12,7 +12,7 @@ import (
 
 // requireVersion4 refuses feature while a node may be of a release that lacks it.
 func (x *execution) requireVersion4(feature string) error {
-	if clusterversion.Decode(x.snapshot.Catalog.ClusterVersion) < clusterversion.V4 {
+	if x.engine.kv.GetClusterVersion() < clusterversion.V4 {
 		return syntax.NewUnsupportedError("%s until the upgrade to cluster version 4 has ended", feature)
 	}
 	return nil

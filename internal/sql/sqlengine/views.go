@@ -197,7 +197,7 @@ func (x *execution) newMissingTableError(name ast.TableName, privilege Privilege
 	switch {
 	case x.findView(name) == nil || privilege == accounts.PrivilegeDrop:
 		return x.newUnknownTableError(name)
-	case privilege&PrivilegeInsert != 0:
+	case privilege&(PrivilegeInsert|PrivilegeSelect) == PrivilegeInsert:
 		return syntax.NewUnsupportedError("writes through the view '%s'; write its table", table)
 	}
 	return newWrongObjectError(database, table, "BASE TABLE")

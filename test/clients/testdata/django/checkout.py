@@ -7,7 +7,6 @@ import django
 from django.conf import settings
 from django.core.management import call_command
 from django.db import OperationalError, models, transaction
-from django.db.backends.mysql.features import DatabaseFeatures
 from django.test import Client
 from django.urls import path
 
@@ -16,7 +15,6 @@ CHECKOUT_COUNT = 40
 RETRYABLE_ERROR_CODE = 1213
 CONTRIB_APPLICATIONS = "admin auth contenttypes flatpages messages redirects sessions sites".split()
 
-DatabaseFeatures.supports_foreign_keys = False
 settings.configure(
     DATABASES={"default": {
         "ENGINE": "django.db.backends.mysql", "HOST": sys.argv[1], "PORT": sys.argv[2], "USER": "root", "NAME": "shop",

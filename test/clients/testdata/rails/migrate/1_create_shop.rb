@@ -15,15 +15,15 @@ class CreateShop < ActiveRecord::Migration[6.1]
     create_table(:tags) { |t| t.string :name }
     create_join_table(:products, :tags) { |t| t.index %i[product_id tag_id] }
     create_table :orders do |t|
-      t.references :customer, null: false
+      t.references :customer, null: false, foreign_key: true
       t.string :payment
       t.integer :state
       t.integer :lock_version, null: false, default: 0
       t.timestamps
     end
     create_table :items do |t|
-      t.references :order, null: false
-      t.references :product, null: false
+      t.references :order, null: false, foreign_key: true
+      t.references :product, null: false, foreign_key: true
       t.integer :quantity, null: false
     end
   end

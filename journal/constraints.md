@@ -1,0 +1,44 @@
+# Foreign keys, CHECK constraints, generated columns and views
+
+One of six tables of an ordinary shop dump loaded, and GORM, Django and Rails each needed a setting that turned their foreign keys off.
+The requirements were no orphan under any interleaving, no further round trip for an order's items, and no queue on a hot parent.
+
+## Where foreign keys are enforced
+
+| Option | Verdict |
+|---|---|
+| In the stores' apply | Covers only parents in the same partition, and changes how entries are applied. Not built |
+| In the SQL engine, as subqueries | The fast path would lose the order's items, and each kind of write would need its own code. Not built |
+| A shared lock on the parent, as in InnoDB | It excludes the increments of a product's stock, so two checkouts that each insert an item and then decrement would deadlock. Not built |
+| In `txn.Transaction.Mutate`, through the validation of reads | Chosen. Every write passes there, and the stores need nothing new |
+
+A child validates its parent with an empty column set, whose digest depends only on the key. So updates of the parent cause no conflict. The digest is also known
+without a read: an autocommit insert sends it with its row, and runs as a transaction only if that fails. The parent's side validates the range of its children.
+
+Points that were found by reading, each with a test:
+
+- Under `READ COMMITTED`, error 1062 exempts empty scans from validation. A transaction could delete a parent, meet another's new child as a duplicate, and commit. The scans for children are now always required.
+- A router with an old catalog knows of no children. So a new foreign key raises the parent's version, and the job fences that before it validates rows.
+- After `DROP FOREIGN KEY`, such a router found the parent missing before any store had seen the child's version. It now reads the child's key before it reports 1452.
+- A change of a primary key moves a row behind the validation's scan. It therefore checks all foreign keys and conditions.
+
+The catalog names the parent instead of storing its id. A dump's child precedes its parent, and `TRUNCATE` and a restore change ids.
+The controller rewrites the names on a rename without raising the child's version: waiting for the child's running `ALTER TABLE` would deadlock with that job's reads of the fenced parent.
+
+I assumed that deleting a row which references itself passes `RESTRICT`. InnoDB refuses it, and the comparison with MySQL showed that.
+
+MySQL has no foreign keys between partitioned tables, so their `PARTITION BY` is in an extension comment. The feed has the rows that actions change, so its events turn the replica's checks off.
+
+## CHECK constraints and generated columns
+
+The stores' bytecode covers few functions, and must give the same result in every release. So routers evaluate both, and the controller links package `query` to validate and fill existing rows.
+Virtual columns are stored, which keeps reads, indexes, backups and the feed as they are, and costs space and a backfill.
+
+The first version sent every write of a checked column through a read and an exclusive lock. With 32 Python clients on one row, `stock = stock - 1` fell from 3,085 to 310 a second under `CHECK (stock >= 0)`.
+The condition, with the assignments substituted, is now part of the update's filter; only an update that matches nothing takes the general path.
+Cached inserts evaluate their conditions as filters at the router.
+
+## Views
+
+A view has no partition that could refuse an outdated router. Asking the controller for each query would put it on the data path, and raising the versions of the view's tables would fail the open orders.
+A change therefore ends with a revocation that changes no account, and a query compares the accounts' version after its first read.
