@@ -55,6 +55,12 @@ Three stores and a router on a shared, busy 32-CPU machine; one client; median o
 The budget alone made whole-table joins slower than the thresholds, 2.7 to 4.8 s against 1.7 to 2.4 s, because thousands of lookups came first, twice if the query restarted on a snapshot.
 Collecting 16,000 outer rows first gave 1.3 s for the anti-join. Expecting four times as many when more follow took the join by key from 2.4 to 1.0 s.
 
+Vendure 3.9.1, without its full-text search plugin, completed 18 of 18 checkouts of six concurrent buyers in three runs, if each bought another product. With one product for all it completed 12 to 14:
+`addItemToOrder` got 1213 at `COMMIT`, probably because it reads stock that another checkout changes, and Vendure does not retry that.
+
+The first search kept a set of sources for each step, and estimated the outer join again for each `IN`. A query with 200 of those took 5.2 s to plan, and one of 61 tables 0.3 s.
+With bit sets and one estimate they take 91 and 29 ms. The access path of a list, which is on the order path, has the same 23 allocations: 1.8 to 2.5 µs before and 2.4 to 2.5 µs after, in three alternate runs.
+
 ## What still grows with the table
 
 - A range or order on the first column of a global index, such as that poll. The column is hashed, so it needs an index that is partitioned by range.

@@ -46,18 +46,3 @@ func (g *Group) ListConditions() []*scalar.Expression {
 	}
 	return conditions
 }
-
-// sourceSet holds the sources of some tables.
-type sourceSet map[*scalar.Source]bool
-
-func newSourceSet(tables []Table) sourceSet {
-	sources := make(sourceSet, len(tables))
-	for _, table := range tables {
-		sources[table.GetSource()] = true
-	}
-	return sources
-}
-
-func (s sourceSet) isReadBy(term *scalar.Expression) bool {
-	return slices.ContainsFunc(term.Sources, func(source *scalar.Source) bool { return s[source] })
-}

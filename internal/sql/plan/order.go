@@ -28,14 +28,34 @@ type Orderer struct {
 	nested map[*Group]*prefix
 }
 
+// memberSet has one bit for each member of a group, of which there are at most MaxTableCount.
+type memberSet uint64
+
+// search finds the join order of one group.
+type search struct {
+	*Orderer
+	members []*Member
+	// owners holds the member of each source in the group, and prerequisites the members that the conditions within each member read.
+	owners        map[*scalar.Source]memberSet
+	prerequisites []memberSet
+}
+
+// waitingCondition is a condition with the members that must precede it.
+type waitingCondition struct {
+	*scalar.Expression
+	prerequisites memberSet
+}
+
 // prefix is the plan for some members of a group.
 type prefix struct {
 	Estimate
 	// root is nil before the first member.
 	root    Node
-	pending []*Member
-	// waiting are the conditions that root does not check.
-	waiting []*scalar.Expression
+	pending memberSet
+	// conditions are those of the group. root checks those that have no pending prerequisite.
+	conditions []waitingCondition
+	// hasCheckedConditions is false until a member has taken the conditions without prerequisites.
+	hasCheckedConditions bool
 	// isConnected says that the last member has formed no cross product.
 	isConnected bool
 }
@@ -59,16 +79,54 @@ func (o *Orderer) orderNested(group *Group) *prefix {
 	return o.nested[group]
 }
 
+func (o *Orderer) newSearch(group *Group) *search {
+	s := &search{Orderer: o, members: group.Members, owners: map[*scalar.Source]memberSet{}, prerequisites: make([]memberSet, len(group.Members))}
+	for index, member := range group.Members {
+		for _, table := range member.ListTables() {
+			s.owners[table.GetSource()] = 1 << index
+		}
+	}
+	for index, member := range group.Members {
+		if member.Kind != InnerJoin {
+			s.prerequisites[index] = s.findReadMembers(member.Group.ListConditions()...) &^ (1 << index)
+		}
+	}
+	return s
+}
+
+func (s *search) findReadMembers(terms ...*scalar.Expression) (members memberSet) {
+	for _, term := range terms {
+		for _, source := range term.Sources {
+			members |= s.owners[source]
+		}
+	}
+	return members
+}
+
+// newEmptyPrefix makes a volatile condition wait for all members, so that it runs once for each row.
+func (s *search) newEmptyPrefix(conditions []*scalar.Expression) *prefix {
+	empty := &prefix{Estimate: Estimate{RowCount: 1}, pending: 1<<len(s.members) - 1}
+	for _, condition := range conditions {
+		waiting := waitingCondition{condition, s.findReadMembers(condition)}
+		if condition.IsVolatile {
+			waiting.prerequisites = empty.pending
+		}
+		empty.conditions = append(empty.conditions, waiting)
+	}
+	return empty
+}
+
 // searchOrders completes each of the most promising starts greedily.
 func (o *Orderer) searchOrders(group *Group, limited Table) (best *prefix) {
-	empty := &prefix{Estimate: Estimate{RowCount: 1}, pending: group.Members, waiting: group.Conditions}
+	s := o.newSearch(group)
+	empty := s.newEmptyPrefix(group.Conditions)
 	var starts []*prefix
 	for index, member := range group.Members {
 		if o.CheckInterrupt() != nil {
 			break
 		} else if member.Kind == InnerJoin {
-			starts = append(starts, o.addMember(empty, index))
-		} else if start := o.startWithSubquery(empty, index); start != nil {
+			starts = append(starts, s.addMember(empty, index))
+		} else if start := s.startWithSubquery(group.Conditions, index); start != nil {
 			starts = append(starts, start)
 		}
 	}
@@ -80,11 +138,11 @@ func (o *Orderer) searchOrders(group *Group, limited Table) (best *prefix) {
 	}
 	var bestCost float64
 	for _, current := range starts {
-		for len(current.pending) > 0 {
-			current = o.addBestMember(current)
+		for current.pending != 0 {
+			current = s.addBestMember(current)
 		}
 		if current.root == nil {
-			current.root = NewFilter(SingleRow{}, current.waiting)
+			current.root = NewFilter(SingleRow{}, group.Conditions)
 		}
 		cost := current.Cost
 		if leading, _ := FindLeadingScan(current.root); leading != nil && leading.Table == limited {
@@ -99,47 +157,33 @@ func (o *Orderer) searchOrders(group *Group, limited Table) (best *prefix) {
 
 // addBestMember prefers a member that forms no cross product, and then the one that leaves the least work.
 // The first pending member is always possible, because a join condition reads only members that are written before it.
-func (o *Orderer) addBestMember(current *prefix) *prefix {
+func (s *search) addBestMember(current *prefix) (best *prefix) {
 	getRank := func(p *prefix) float64 { return p.Cost + p.RowCount*RangeLookupCost }
-	best := o.addMember(current, 0)
-	for index := 1; index < len(current.pending) && o.CheckInterrupt() == nil; index++ {
-		if member := current.pending[index]; member.Kind != InnerJoin &&
-			slices.ContainsFunc(member.Group.ListConditions(), current.listSourcesWithout(index).isReadBy) {
+	for index := range s.members {
+		if current.pending&(1<<index) == 0 || best != nil && (current.pending&s.prerequisites[index] != 0 || s.CheckInterrupt() != nil) {
 			continue
 		}
-		next := o.addMember(current, index)
-		if next.isConnected && !best.isConnected || next.isConnected == best.isConnected && getRank(next) < getRank(best) {
+		next := s.addMember(current, index)
+		if best == nil || next.isConnected && !best.isConnected || next.isConnected == best.isConnected && getRank(next) < getRank(best) {
 			best = next
 		}
 	}
 	return best
 }
 
-// listSourcesWithout returns the sources of the pending members other than the one at index.
-func (p *prefix) listSourcesWithout(index int) sourceSet {
-	return newSourceSet((&Group{Members: p.listMembersWithout(index)}).ListTables())
-}
-
-func (p *prefix) listMembersWithout(index int) []*Member {
-	return slices.Concat(p.pending[:index], p.pending[index+1:])
-}
-
-// addMember joins the pending member at index to current, with each condition whose sources then all have a row.
-// A volatile condition waits for all members, so that it runs once for each row.
-func (o *Orderer) addMember(current *prefix, index int) *prefix {
-	member, missing := current.pending[index], current.listSourcesWithout(index)
-	next := &prefix{pending: current.listMembersWithout(index), isConnected: true}
+// addMember joins the member at index to current, with each condition for which it is the last prerequisite.
+func (s *search) addMember(current *prefix, index int) *prefix {
+	member, next := s.members[index], &prefix{pending: current.pending &^ (1 << index), conditions: current.conditions, isConnected: true}
 	var ready []*scalar.Expression
-	for _, condition := range current.waiting {
-		if missing.isReadBy(condition) || condition.IsVolatile && len(next.pending) > 0 {
-			next.waiting = append(next.waiting, condition)
-		} else {
-			ready = append(ready, condition)
+	for _, condition := range current.conditions {
+		if condition.prerequisites&next.pending == 0 && (condition.prerequisites&current.pending != 0 || !current.hasCheckedConditions) {
+			ready = append(ready, condition.Expression)
 		}
 	}
+	next.hasCheckedConditions = true
 	join := &Join{Kind: member.Kind, Outer: current.root, OuterRowCount: current.RowCount}
 	if member.Kind != InnerJoin {
-		inner := o.orderNested(member.Group)
+		inner := s.orderNested(member.Group)
 		if join.Inner = inner.root; join.Outer == nil {
 			join.Outer = SingleRow{}
 		}
@@ -161,38 +205,39 @@ func (o *Orderer) addMember(current *prefix, index int) *prefix {
 // It returns nil unless only equalities connect the two.
 //
 // Invariant: a row of the other members equals at most one of those keys, because both are compared as HashTypes.
-func (o *Orderer) startWithSubquery(empty *prefix, index int) *prefix {
-	member := empty.pending[index]
+func (s *search) startWithSubquery(conditions []*scalar.Expression, index int) *prefix {
+	member, own := s.members[index], memberSet(1)<<index
 	if member.Kind != SemiJoin {
 		return nil
 	}
-	own, others := newSourceSet(member.ListTables()), empty.listSourcesWithout(index)
 	distinct, independent := &Distinct{}, &Group{Members: member.Group.Members}
 	var equalities []*scalar.Expression
 	for _, condition := range member.Group.Conditions {
-		if key, hashType := findEqualityKey(condition, own, others); key != nil {
+		if key, hashType := s.findEqualityKey(condition, own); key != nil {
 			distinct.Keys, distinct.HashTypes = append(distinct.Keys, key), append(distinct.HashTypes, hashType)
 			equalities = append(equalities, condition)
 		} else {
 			independent.Conditions = append(independent.Conditions, condition)
 		}
 	}
-	if len(equalities) == 0 || slices.ContainsFunc(independent.ListConditions(), others.isReadBy) {
+	if len(equalities) == 0 || s.findReadMembers(independent.ListConditions()...)&^own != 0 {
 		return nil
 	}
-	input := o.orderNested(independent)
+	input, start := s.orderNested(independent), s.newEmptyPrefix(slices.Concat(equalities, conditions))
 	distinct.Input = input.root
-	return &prefix{Estimate: input.Estimate, root: distinct, pending: empty.listMembersWithout(index), waiting: slices.Concat(equalities, empty.waiting)}
+	start.Estimate, start.root, start.pending = input.Estimate, distinct, start.pending&^own
+	return start
 }
 
-// findEqualityKey returns the operand of an equality that reads none of others, if the second one reads others and none of own.
-func findEqualityKey(condition *scalar.Expression, own, others sourceSet) (key *scalar.Expression, hashType scalar.Type) {
+// findEqualityKey returns the operand of an equality that reads no member but own, if the second operand reads only other members.
+func (s *search) findEqualityKey(condition *scalar.Expression, own memberSet) (key *scalar.Expression, hashType scalar.Type) {
 	if condition.Operator != expression.Equal {
 		return nil, hashType
 	}
 	for side, key := range condition.Operands {
 		other := condition.Operands[1-side]
-		if hashType, ok := scalar.GetHashType(key.Type, other.Type); ok && !others.isReadBy(key) && others.isReadBy(other) && !own.isReadBy(other) {
+		read := s.findReadMembers(other)
+		if hashType, ok := scalar.GetHashType(key.Type, other.Type); ok && s.findReadMembers(key)&^own == 0 && read != 0 && read&own == 0 {
 			return key, hashType
 		}
 	}

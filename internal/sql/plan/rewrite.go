@@ -43,24 +43,27 @@ func (r *Rewriter) rewriteJoins(group *Group) *Group {
 			result.Members[index] = &Member{Kind: member.Kind, Group: r.rewriteJoins(member.Group)}
 		}
 	}
-	for index := 0; index < len(result.Conditions) && len(result.Members) > 0 && r.Orderer.CheckInterrupt() == nil; index++ {
-		join := r.ConvertSubquery(result.Conditions[index])
-		if join == nil || len(result.ListTables())+len(join.ListTables()) > MaxTableCount {
-			continue
-		}
-		others := &Group{Members: result.Members, Conditions: slices.Delete(slices.Clone(result.Conditions), index, index+1)}
-		if join.Alone == nil || r.isLookupCheaper(others, join) {
-			others.Members = append(others.Members, &Member{Kind: join.Kind, Group: r.rewriteJoins(join.Group)})
-			result, index = others, index-1
-		}
+	if len(result.Members) == 0 {
+		return result
 	}
-	return result
+	return r.convertSubqueries(result)
 }
 
-// isLookupCheaper reports whether running join for each row of outer costs less than one run of its whole subquery.
-func (r *Rewriter) isLookupCheaper(outer *Group, join *SubqueryJoin) bool {
+// convertSubqueries keeps a subquery that can run alone, unless a lookup for each row of group costs less.
+func (r *Rewriter) convertSubqueries(group *Group) *Group {
+	result, tableCount := &Group{Members: slices.Clip(group.Members)}, len(group.ListTables())
 	estimate := func(group *Group) Estimate { return r.Orderer.orderNested(group).Estimate }
-	return max(estimate(outer).RowCount, 1)*estimate(join.Group).Cost < estimate(join.Alone).Cost
+	for _, condition := range group.Conditions {
+		join := r.ConvertSubquery(condition)
+		if join == nil || r.Orderer.CheckInterrupt() != nil || tableCount+len(join.ListTables()) > MaxTableCount ||
+			join.Alone != nil && max(estimate(group).RowCount, 1)*estimate(join.Group).Cost >= estimate(join.Alone).Cost {
+			result.Conditions = append(result.Conditions, condition)
+			continue
+		}
+		result.Members = append(result.Members, &Member{Kind: join.Kind, Group: r.rewriteJoins(join.Group)})
+		tableCount += len(join.ListTables())
+	}
+	return result
 }
 
 // simplifyOuterJoins merges into a copy of group each optional member whose rows without a match its conditions reject.
@@ -82,7 +85,10 @@ func simplifyOuterJoins(group *Group) *Group {
 // propagateConstants adds "b = 1" for "a = b" and "a = 1" or "a IN (...)". The latter can also be among enclosing,
 // the conditions of the groups around group, because those drop the outer rows for which it is false.
 func propagateConstants(group *Group, enclosing []*scalar.Expression) *Group {
-	result, own := &Group{Conditions: slices.Clip(group.Conditions)}, newSourceSet(group.ListTables())
+	result, isOwn := &Group{Conditions: slices.Clip(group.Conditions)}, map[*scalar.Source]bool{}
+	for _, table := range group.ListTables() {
+		isOwn[table.GetSource()] = true
+	}
 	known := slices.DeleteFunc(slices.Concat(enclosing, group.Conditions), func(condition *scalar.Expression) bool { return findFixedColumn(condition) == nil })
 	equalities := slices.DeleteFunc(slices.Clone(group.Conditions), func(condition *scalar.Expression) bool { return !equatesColumns(condition) })
 	for index := 0; index < len(known) && len(result.Conditions)-len(group.Conditions) < maxDerivedConditionCount; index++ {
@@ -93,7 +99,7 @@ func propagateConstants(group *Group, enclosing []*scalar.Expression) *Group {
 				continue
 			}
 			other := equality.Operands[1-side]
-			if !own[other.Source] || slices.ContainsFunc(known, func(condition *scalar.Expression) bool { return scalar.AreIdentical(other, findFixedColumn(condition)) }) {
+			if !isOwn[other.Source] || slices.ContainsFunc(known, func(condition *scalar.Expression) bool { return scalar.AreIdentical(other, findFixedColumn(condition)) }) {
 				continue
 			}
 			if derived := known[index].ReplaceColumns(fixed.Source, func(int) *scalar.Expression { return other }); derived != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // fromClause is a compiled FROM clause or one operand of a join.
@@ -176,6 +177,9 @@ func (s *scope) combineClauses(left, right fromClause, isRightOptional bool) fro
 	}
 	if len(result.tables) > plan.MaxTableCount {
 		s.Fail(sqlerror.New(sqlerror.TooManyTables, "Too many tables; a join can use at most %d", plan.MaxTableCount))
+	}
+	if isRightOptional && len(right.tables) == 0 { // The limit on tables must also limit the members of a plan.Group.
+		s.Fail(syntax.NewUnsupportedError("an outer join with DUAL"))
 	}
 	if isRightOptional {
 		right.group = plan.Group{Members: []*plan.Member{{Kind: plan.LeftJoin, Group: new(right.group)}}}
