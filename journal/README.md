@@ -108,6 +108,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 ## Cluster version 4
 
 - [Account limits and SET GLOBAL](account-limits.md)
+- [A primary key that is added after the rows](added-primary-key.md)
 - [The barrier](barrier.md)
 - [Bulk loads that ingest table files](bulk-load.md)
 - [The change feed](change-feed.md)
@@ -121,7 +122,9 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [The time for which a transaction holds a contended lock](lock-handoff.md)
 - [Ending rolling upgrades from cluster versions 1 and 2](old-cluster-versions.md)
 - [AUTO_INCREMENT values that ascend across routers](ordered-auto-increment.md)
+- [Prefix indexes](prefix-indexes.md)
 - [Scheduling classes](scheduling-classes.md)
+- [Temporary tables and CREATE TABLE ... SELECT](session-tables.md)
 - [One Go processor for a lightly loaded process](single-processor.md)
 - [Snapshot transactions](snapshot-transactions.md)
 - [Statement summaries of all routers](statement-summaries.md)
@@ -129,3 +132,4 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Stalls of a store on one CPU](store-scheduling.md)
 - [Table locks](table-locks.md)
 - [Types of placeholders](type-resolution.md)
+- [Window frames and ROLLUP](window-frames.md)

@@ -1,8 +1,6 @@
 package scalar
 
 import (
-	"slices"
-
 	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 )
 
@@ -31,14 +29,40 @@ func (e *Environment) discardIfInterrupted(value Value, err error) (Value, error
 
 // SortInterruptibly is slices.SortStableFunc. After an error the order is unspecified.
 func SortInterruptibly[T any](e *Environment, items []T, compare func(left, right T) int) (err error) {
-	slices.SortStableFunc(items, func(left, right T) int {
+	isBefore := func(left, right T) bool {
 		if err == nil {
 			err = e.CheckInterrupt()
 		}
-		if err != nil {
-			return 0
+		return err == nil && compare(left, right) < 0
+	}
+	var mergeSort func(items, buffer []T)
+	mergeSort = func(items, buffer []T) {
+		const maxRunLength = 12
+		if len(items) <= maxRunLength {
+			for index := 1; index < len(items); index++ {
+				for position := index; position > 0 && isBefore(items[position], items[position-1]); position-- {
+					items[position], items[position-1] = items[position-1], items[position]
+				}
+			}
+			return
 		}
-		return compare(left, right)
-	})
+		middle := len(items) / 2
+		mergeSort(items[:middle], buffer)
+		mergeSort(items[middle:], buffer)
+		if !isBefore(items[middle], items[middle-1]) {
+			return
+		}
+		left, right, merged := append(buffer[:0], items[:middle]...), items[middle:], items[:0]
+		for len(left) > 0 && len(right) > 0 {
+			if isBefore(right[0], left[0]) {
+				merged, right = append(merged, right[0]), right[1:]
+			} else {
+				merged, left = append(merged, left[0]), left[1:]
+			}
+		}
+		copy(items[len(merged):], left)
+	}
+	// slices.SortStableFunc merges in place, with O(n log² n) moves.
+	mergeSort(items, make([]T, len(items)/2))
 	return err
 }

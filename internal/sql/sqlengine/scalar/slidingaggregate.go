@@ -3,6 +3,7 @@ package scalar
 import (
 	"cmp"
 	"math"
+	"slices"
 	"unsafe"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -16,7 +17,7 @@ const maxOrderedFrameRows = 128
 // It never subtracts a row, which would keep its rounding error and is impossible for MIN.
 type SlidingAccumulator struct {
 	aggregate *Aggregate
-	// rows holds one accumulator for each row of the queue.
+	// rows holds one accumulator for each row of the queue. Unless dependsOnOrder, it starts with suffixes itself.
 	rows []accumulator
 	// suffixes[i] has merged rows[i:len(suffixes)], and tail the tailRowCount rows after those.
 	suffixes     []accumulator
@@ -52,11 +53,14 @@ func (s *SlidingAccumulator) AddRow() error {
 
 // RemoveRow removes the oldest row.
 func (s *SlidingAccumulator) RemoveRow() {
-	removed := &s.rows[0]
+	removed, byteCount := &s.rows[0], accumulatorSize+len(s.rows[0].memberIndexes)*entryOverheadBytes
+	if s.aggregate.ExtremeOperand != nil {
+		byteCount += len(removed.value.Text())
+	}
 	for _, row := range removed.rows {
 		s.rowMemory.ReleaseRow(row)
 	}
-	_ = s.rowMemory.addBytes(-accumulatorSize) // A release cannot exceed the budget.
+	_ = s.rowMemory.addBytes(-byteCount) // A release cannot exceed the budget.
 	if s.rows = s.rows[1:]; len(s.suffixes) > 0 {
 		s.suffixes = s.suffixes[1:]
 	}
@@ -66,8 +70,7 @@ func (s *SlidingAccumulator) RemoveRow() {
 func (s *SlidingAccumulator) GetResult() (Value, error) {
 	s.resultMemory.Release()
 	result := accumulator{aggregate: s.aggregate, reservation: s.resultMemory}
-	if s.aggregate.name == "json_arrayagg" || s.aggregate.Kind == rowcodec.KindDouble && s.aggregate.ExtremeOperand == nil &&
-		len(s.rows) <= maxOrderedFrameRows || len(s.rows) == 0 {
+	if s.aggregate.name == "json_arrayagg" || s.dependsOnOrder() && len(s.rows) <= maxOrderedFrameRows || len(s.rows) == 0 {
 		if err := result.mergeAll(s.rows); err != nil {
 			return Value{}, err
 		}
@@ -90,19 +93,23 @@ func (s *SlidingAccumulator) GetResult() (Value, error) {
 func (s *SlidingAccumulator) mergeSuffixes() error {
 	s.mergedMemory.Release()
 	s.tail, s.tailRowCount = accumulator{aggregate: s.aggregate, reservation: s.mergedMemory}, 0
-	if err := s.mergedMemory.addBytes(len(s.rows) * accumulatorSize); err != nil {
-		return err
-	}
-	s.suffixes = make([]accumulator, len(s.rows))
-	for index, next := len(s.rows)-1, &s.tail; index >= 0; index-- {
-		suffix := &s.suffixes[index]
-		*suffix = s.tail
-		if err := cmp.Or(suffix.merge(&s.rows[index]), suffix.merge(next)); err != nil {
+	if s.suffixes = s.rows; s.dependsOnOrder() { // GetResult needs the single rows again once the queue is short.
+		if err := s.mergedMemory.addBytes(len(s.rows) * accumulatorSize); err != nil {
 			return err
 		}
-		next = suffix
+		s.suffixes = slices.Clone(s.rows)
+	}
+	for index := len(s.suffixes) - 2; index >= 0; index-- {
+		if err := s.suffixes[index].merge(&s.suffixes[index+1]); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// dependsOnOrder reports whether the aggregate adds floating-point numbers.
+func (s *SlidingAccumulator) dependsOnOrder() bool {
+	return s.aggregate.Kind == rowcodec.KindDouble && s.aggregate.ExtremeOperand == nil
 }
 
 func (s *accumulator) mergeAll(later []accumulator) error {
