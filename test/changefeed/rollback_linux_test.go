@@ -14,11 +14,12 @@ import (
 func TestClusterFromOldDisksStartsNewFeed(t *testing.T) {
 	t.Parallel()
 	for _, lostSegmentCount := range []int{1, 2} {
-		t.Run(strconv.Itoa(lostSegmentCount), func(t *testing.T) { verifyRollbackStartsNewFeed(t, lostSegmentCount) })
+		t.Run(strconv.Itoa(lostSegmentCount), func(t *testing.T) { verifyRollbackStartsNewFeed(t, lostSegmentCount, true) })
 	}
+	t.Run("OnlyStores", func(t *testing.T) { verifyRollbackStartsNewFeed(t, 1, false) })
 }
 
-func verifyRollbackStartsNewFeed(t *testing.T, lostSegmentCount int) {
+func verifyRollbackStartsNewFeed(t *testing.T, lostSegmentCount int, includesController bool) {
 	t.Parallel()
 	markerDirectory, err := os.MkdirTemp("/dev/shm", "hotsplit-test-") //nolint:usetesting // It must be on tmpfs.
 	require.NoError(t, err)
@@ -29,7 +30,10 @@ func verifyRollbackStartsNewFeed(t *testing.T, lostSegmentCount int) {
 		ExtraArguments: map[cluster.Role][]string{cluster.RoleController: arguments, cluster.RoleStore: arguments},
 	})
 	f.insertInSegments(1)
-	copyDirectory, dataNodes := t.TempDir(), []*cluster.Node{f.Controllers[0], f.Stores[0]}
+	copyDirectory, dataNodes := t.TempDir(), []*cluster.Node{f.Stores[0]}
+	if includesController {
+		dataNodes = append(dataNodes, f.Controllers[0])
+	}
 	cluster.KillNodes(f.ListNodes()...)
 	for _, node := range dataNodes {
 		require.NoError(t, os.CopyFS(filepath.Join(copyDirectory, node.Name), os.DirFS(node.DataDirectory)))

@@ -36,7 +36,7 @@ const (
 	// Routers mark the requests of a transaction that others wait for (WriteRequest.is_urgent).
 	// It stores account limits and the values of SET GLOBAL.
 	// Bulk loads ingest table files (IngestStep, Table.load_id).
-	// Partitions can record changes for the feed (RecordingStep), and stores upload full backups (MethodUpload).
+	// Partitions can record changes for the feed (RecordingStep, MethodReadStoreChanges), and stores upload full backups (MethodUpload).
 	// Routers enforce foreign keys and CHECK constraints, compute generated columns and expand views.
 	// It accepts BIT, FLOAT(M,D), DOUBLE(M,D), prefix indexes, an added primary key or AUTO_INCREMENT, and session tables.
 	V4 Version = 4

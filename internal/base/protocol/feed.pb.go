@@ -125,8 +125,10 @@ type FeedRecord struct {
 	Position *FeedPosition `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
 	// The segment after position has one of these ids, unless it has commits that this cluster lacks.
 	ReservedSegmentIds []uint64 `protobuf:"fixed64,5,rep,packed,name=reserved_segment_ids,json=reservedSegmentIds,proto3" json:"reserved_segment_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Each store's Raft log when it last gave changes, in the order of the store ids.
+	DiskMarks     []*DiskMark `protobuf:"bytes,6,rep,name=disk_marks,json=diskMarks,proto3" json:"disk_marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedRecord) Reset() {
@@ -190,6 +192,13 @@ func (x *FeedRecord) GetPosition() *FeedPosition {
 func (x *FeedRecord) GetReservedSegmentIds() []uint64 {
 	if x != nil {
 		return x.ReservedSegmentIds
+	}
+	return nil
+}
+
+func (x *FeedRecord) GetDiskMarks() []*DiskMark {
+	if x != nil {
+		return x.DiskMarks
 	}
 	return nil
 }
@@ -472,8 +481,10 @@ type SyncFeedRequest struct {
 	ReservedSegmentId uint64 `protobuf:"fixed64,11,opt,name=reserved_segment_id,json=reservedSegmentId,proto3" json:"reserved_segment_id,omitempty"`
 	// The archive has another catalog of a version that the collector was about to store.
 	HasCatalogConflict bool `protobuf:"varint,12,opt,name=has_catalog_conflict,json=hasCatalogConflict,proto3" json:"has_catalog_conflict,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With position: the marks that the stores have returned with the changes after the record's position.
+	DiskMarks     []*DiskMark `protobuf:"bytes,13,rep,name=disk_marks,json=diskMarks,proto3" json:"disk_marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncFeedRequest) Reset() {
@@ -597,12 +608,21 @@ func (x *SyncFeedRequest) GetHasCatalogConflict() bool {
 	return false
 }
 
+func (x *SyncFeedRequest) GetDiskMarks() []*DiskMark {
+	if x != nil {
+		return x.DiskMarks
+	}
+	return nil
+}
+
 type SyncFeedResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status *FeedStatus            `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	// Other collectors should stand by. Safety does not depend on it.
-	HasLease      bool           `protobuf:"varint,2,opt,name=has_lease,json=hasLease,proto3" json:"has_lease,omitempty"`
-	Change        *CatalogChange `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	HasLease bool           `protobuf:"varint,2,opt,name=has_lease,json=hasLease,proto3" json:"has_lease,omitempty"`
+	Change   *CatalogChange `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	// For the collector that has the lease: the ids and addresses of the stores that may be running.
+	Stores        []*Replica `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +674,13 @@ func (x *SyncFeedResponse) GetHasLease() bool {
 func (x *SyncFeedResponse) GetChange() *CatalogChange {
 	if x != nil {
 		return x.Change
+	}
+	return nil
+}
+
+func (x *SyncFeedResponse) GetStores() []*Replica {
+	if x != nil {
+		return x.Stores
 	}
 	return nil
 }
@@ -883,7 +910,7 @@ var File_feed_proto protoreflect.FileDescriptor
 const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"feed.proto\x12\bhotsplit\x1a\rcatalog.proto\"\xe3\x01\n" +
+	"feed.proto\x12\bhotsplit\x1a\rcatalog.proto\x1a\x0fpartition.proto\x1a\x12storechanges.proto\"\xe3\x01\n" +
 	"\fFeedPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12'\n" +
@@ -891,14 +918,16 @@ const file_feed_proto_rawDesc = "" +
 	"\x11transaction_count\x18\x04 \x01(\x04R\x10transactionCount\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x05 \x01(\x06R\tsegmentId\x12$\n" +
-	"\x0eclock_jump_end\x18\x06 \x01(\x06R\fclockJumpEnd\"\xcd\x01\n" +
+	"\x0eclock_jump_end\x18\x06 \x01(\x06R\fclockJumpEnd\"\x80\x02\n" +
 	"\n" +
 	"FeedRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\blocation\x18\x02 \x01(\tR\blocation\x12'\n" +
 	"\x0fstart_timestamp\x18\x03 \x01(\x06R\x0estartTimestamp\x122\n" +
 	"\bposition\x18\x04 \x01(\v2\x16.hotsplit.FeedPositionR\bposition\x120\n" +
-	"\x14reserved_segment_ids\x18\x05 \x03(\x06R\x12reservedSegmentIds\"\xb6\x02\n" +
+	"\x14reserved_segment_ids\x18\x05 \x03(\x06R\x12reservedSegmentIds\x121\n" +
+	"\n" +
+	"disk_marks\x18\x06 \x03(\v2\x12.hotsplit.DiskMarkR\tdiskMarks\"\xb6\x02\n" +
 	"\n" +
 	"FeedStatus\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.hotsplit.FeedRecordR\x06record\x123\n" +
@@ -920,7 +949,7 @@ const file_feed_proto_rawDesc = "" +
 	"\achanged\x18\x02 \x01(\v2\x11.hotsplit.CatalogR\achanged\x12*\n" +
 	"\x11dropped_table_ids\x18\x03 \x03(\rR\x0fdroppedTableIds\x12*\n" +
 	"\x11dropped_group_ids\x18\x04 \x03(\rR\x0fdroppedGroupIds\x12)\n" +
-	"\x10unix_nanoseconds\x18\x05 \x01(\x06R\x0funixNanoseconds\"\xf8\x03\n" +
+	"\x10unix_nanoseconds\x18\x05 \x01(\x06R\x0funixNanoseconds\"\xab\x04\n" +
 	"\x0fSyncFeedRequest\x12!\n" +
 	"\fcollector_id\x18\x01 \x01(\x06R\vcollectorId\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12\x14\n" +
@@ -935,11 +964,14 @@ const file_feed_proto_rawDesc = "" +
 	"\tis_urgent\x18\n" +
 	" \x01(\bR\bisUrgent\x12.\n" +
 	"\x13reserved_segment_id\x18\v \x01(\x06R\x11reservedSegmentId\x120\n" +
-	"\x14has_catalog_conflict\x18\f \x01(\bR\x12hasCatalogConflict\"\x8e\x01\n" +
+	"\x14has_catalog_conflict\x18\f \x01(\bR\x12hasCatalogConflict\x121\n" +
+	"\n" +
+	"disk_marks\x18\r \x03(\v2\x12.hotsplit.DiskMarkR\tdiskMarks\"\xb9\x01\n" +
 	"\x10SyncFeedResponse\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.hotsplit.FeedStatusR\x06status\x12\x1b\n" +
 	"\thas_lease\x18\x02 \x01(\bR\bhasLease\x12/\n" +
-	"\x06change\x18\x03 \x01(\v2\x17.hotsplit.CatalogChangeR\x06change\"\xbf\x02\n" +
+	"\x06change\x18\x03 \x01(\v2\x17.hotsplit.CatalogChangeR\x06change\x12)\n" +
+	"\x06stores\x18\x04 \x03(\v2\x11.hotsplit.ReplicaR\x06stores\"\xbf\x02\n" +
 	"\rSegmentHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
@@ -985,26 +1017,31 @@ var file_feed_proto_goTypes = []any{
 	(*SegmentHeader)(nil),    // 7: hotsplit.SegmentHeader
 	(*SegmentBlock)(nil),     // 8: hotsplit.SegmentBlock
 	(*SchemaStatement)(nil),  // 9: hotsplit.SchemaStatement
-	(*Catalog)(nil),          // 10: hotsplit.Catalog
+	(*DiskMark)(nil),         // 10: hotsplit.DiskMark
+	(*Catalog)(nil),          // 11: hotsplit.Catalog
+	(*Replica)(nil),          // 12: hotsplit.Replica
 }
 var file_feed_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.FeedRecord.position:type_name -> hotsplit.FeedPosition
-	1,  // 1: hotsplit.FeedStatus.record:type_name -> hotsplit.FeedRecord
-	3,  // 2: hotsplit.FeedStatus.backups:type_name -> hotsplit.BackupStatus
-	10, // 3: hotsplit.CatalogChange.changed:type_name -> hotsplit.Catalog
-	3,  // 4: hotsplit.SyncFeedRequest.backups:type_name -> hotsplit.BackupStatus
-	0,  // 5: hotsplit.SyncFeedRequest.position:type_name -> hotsplit.FeedPosition
-	2,  // 6: hotsplit.SyncFeedResponse.status:type_name -> hotsplit.FeedStatus
-	4,  // 7: hotsplit.SyncFeedResponse.change:type_name -> hotsplit.CatalogChange
-	0,  // 8: hotsplit.SegmentHeader.start:type_name -> hotsplit.FeedPosition
-	0,  // 9: hotsplit.SegmentHeader.end:type_name -> hotsplit.FeedPosition
-	9,  // 10: hotsplit.SegmentHeader.statements:type_name -> hotsplit.SchemaStatement
-	8,  // 11: hotsplit.SegmentHeader.blocks:type_name -> hotsplit.SegmentBlock
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 1: hotsplit.FeedRecord.disk_marks:type_name -> hotsplit.DiskMark
+	1,  // 2: hotsplit.FeedStatus.record:type_name -> hotsplit.FeedRecord
+	3,  // 3: hotsplit.FeedStatus.backups:type_name -> hotsplit.BackupStatus
+	11, // 4: hotsplit.CatalogChange.changed:type_name -> hotsplit.Catalog
+	3,  // 5: hotsplit.SyncFeedRequest.backups:type_name -> hotsplit.BackupStatus
+	0,  // 6: hotsplit.SyncFeedRequest.position:type_name -> hotsplit.FeedPosition
+	10, // 7: hotsplit.SyncFeedRequest.disk_marks:type_name -> hotsplit.DiskMark
+	2,  // 8: hotsplit.SyncFeedResponse.status:type_name -> hotsplit.FeedStatus
+	4,  // 9: hotsplit.SyncFeedResponse.change:type_name -> hotsplit.CatalogChange
+	12, // 10: hotsplit.SyncFeedResponse.stores:type_name -> hotsplit.Replica
+	0,  // 11: hotsplit.SegmentHeader.start:type_name -> hotsplit.FeedPosition
+	0,  // 12: hotsplit.SegmentHeader.end:type_name -> hotsplit.FeedPosition
+	9,  // 13: hotsplit.SegmentHeader.statements:type_name -> hotsplit.SchemaStatement
+	8,  // 14: hotsplit.SegmentHeader.blocks:type_name -> hotsplit.SegmentBlock
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -1013,6 +1050,8 @@ func file_feed_proto_init() {
 		return
 	}
 	file_catalog_proto_init()
+	file_partition_proto_init()
+	file_storechanges_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -108,6 +108,7 @@ type session struct {
 	catalog  *catalog.Snapshot // Of position.
 	// maxLength limits an interval while the feed catches up.
 	maxLength hlc.Timestamp
+	list      storeList
 }
 
 func (c *Collector) runSession(ctx context.Context) error {
@@ -116,6 +117,7 @@ func (c *Collector) runSession(ctx context.Context) error {
 		return err
 	}
 	s := &session{Collector: c, maxLength: hlc.Timestamp(time.Second)}
+	s.list = storeList{stores: response.Stores, marks: response.Status.Record.DiskMarks, timeoutTimes: map[uint64]time.Time{}}
 	if err := s.open(ctx, response.Status); err != nil {
 		return err
 	}
@@ -169,7 +171,7 @@ func (s *session) startEpoch(ctx context.Context) (*protocol.FeedStatus, error) 
 		return nil, err
 	}
 	now := s.getClock()
-	read := &intervalRead{stores: s.config.Stores, after: now, until: now, epoch: s.feed.Epoch, maxBytes: s.config.MaxSegmentBytes}
+	read := &intervalRead{stores: s.config.Stores, after: now, until: now, list: &storeList{}, epoch: s.feed.Epoch, maxBytes: s.config.MaxSegmentBytes}
 	if err := read.readTables(ctx, definition.Tables); err != nil {
 		return nil, err
 	} else if read.hasOtherEpoch {
@@ -189,8 +191,14 @@ func (s *session) archiveInterval(ctx context.Context) error {
 		s.config.Stores.Config.Pool.GetClock().Raise(after)
 		now = after
 	}
-	read := &intervalRead{stores: s.config.Stores, after: after, until: after + min(now-after, s.maxLength), maxBytes: s.config.MaxSegmentBytes}
-	switch err := read.readTables(ctx, s.catalog.Catalog.Tables); {
+	read := &intervalRead{stores: s.config.Stores, after: after, until: after + min(now-after, s.maxLength), maxBytes: s.config.MaxSegmentBytes, list: &s.list}
+	err := read.readTables(ctx, s.catalog.Catalog.Tables)
+	if read.hasRolledBackStore() { // That may be why the read has failed.
+		if _, err := s.syncFeed(ctx, s.newReport(read)); err != nil {
+			return err
+		}
+	}
+	switch {
 	case errors.Is(err, errTooLarge):
 		s.maxLength = max((read.until-after)/4, 1)
 		return nil
@@ -199,9 +207,12 @@ func (s *session) archiveInterval(ctx context.Context) error {
 	case read.byteCount < read.maxBytes/3 && read.until < now:
 		s.maxLength *= 2
 	}
-	response, err := s.syncFeed(ctx, &protocol.SyncFeedRequest{
-		Epoch: s.feed.Epoch, UntilTimestamp: uint64(read.until), CatalogVersion: s.position.CatalogVersion,
-	})
+	request := &protocol.SyncFeedRequest{Epoch: s.feed.Epoch}
+	if read.byteCount > 0 {
+		request = s.newReservation(read)
+	}
+	request.UntilTimestamp, request.CatalogVersion = uint64(read.until), s.position.CatalogVersion
+	response, err := s.syncFeed(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -209,11 +220,14 @@ func (s *session) archiveInterval(ctx context.Context) error {
 	if released := response.Status.Record.Position; !response.HasLease || released.Timestamp > s.position.Timestamp || released.Sequence > s.position.Sequence {
 		return errSuperseded
 	}
+	if slices.Contains(response.Status.Record.ReservedSegmentIds, request.ReservedSegmentId) {
+		read.segmentID = request.ReservedSegmentId
+	}
 	if err := s.publish(ctx, read, response.Change); err != nil {
 		return err
 	}
 	s.lastError = ""
-	report := &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Position: s.position}
+	report := s.newReport(read)
 	if read.until == now && response.Change == nil {
 		report.WaitNanoseconds = int64(segmentInterval - time.Since(startTime))
 	}
@@ -221,7 +235,18 @@ func (s *session) archiveInterval(ctx context.Context) error {
 		return err
 	}
 	s.recordLease(response.Status)
+	s.list.stores, s.list.marks = response.Stores, response.Status.Record.DiskMarks
 	return nil
+}
+
+func (s *session) newReport(read *intervalRead) *protocol.SyncFeedRequest {
+	return &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Position: s.position, DiskMarks: read.marks}
+}
+
+func (s *session) newReservation(read *intervalRead) *protocol.SyncFeedRequest {
+	request := s.newReport(read)
+	request.ReservedSegmentId = rand.Uint64() | 1
+	return request
 }
 
 // publish advances the position to change or, if that is nil, to the end of read. An empty interval needs no segment, unless it shows a clock jump.
@@ -245,7 +270,7 @@ func (s *session) publish(ctx context.Context, read *intervalRead, change *proto
 	}
 	if builder.CommitCount > 0 || change != nil || end.ClockJumpEnd > s.position.ClockJumpEnd {
 		end.Sequence, end.TransactionCount = end.Sequence+1, end.TransactionCount+builder.CommitCount+uint64(len(header.Statements))
-		if end.SegmentId, err = s.reserveSegment(ctx); err == nil && change != nil {
+		if end.SegmentId, err = s.reserveSegment(ctx, read); err == nil && change != nil {
 			err = s.archiveCatalog(ctx, nextCatalog.Catalog)
 		}
 		if err != nil {
@@ -265,13 +290,16 @@ func (s *session) publish(ctx context.Context, read *intervalRead, change *proto
 }
 
 // reserveSegment returns an id that the controller has saved for the segment after the position.
-func (s *session) reserveSegment(ctx context.Context) (uint64, error) {
-	id := rand.Uint64() | 1
-	response, err := s.syncFeed(ctx, &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Position: s.position, ReservedSegmentId: id})
-	if err == nil && !slices.Contains(response.Status.Record.ReservedSegmentIds, id) {
+func (s *session) reserveSegment(ctx context.Context, read *intervalRead) (uint64, error) {
+	if read.segmentID != 0 {
+		return read.segmentID, nil
+	}
+	request := s.newReservation(read)
+	response, err := s.syncFeed(ctx, request)
+	if err == nil && !slices.Contains(response.Status.Record.ReservedSegmentIds, request.ReservedSegmentId) {
 		err = errSuperseded
 	}
-	return id, err
+	return request.ReservedSegmentId, err
 }
 
 // archiveCatalog ends the epoch if a lost history of the cluster has left another catalog of that version.

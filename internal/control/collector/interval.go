@@ -25,12 +25,15 @@ type intervalRead struct {
 	after, until hlc.Timestamp
 	epoch        uint64 // For hasOtherEpoch.
 	maxBytes     int
+	segmentID    uint64     // Set once the controller has reserved it.
+	list         *storeList // Empty to read each partition singly.
 
 	mu            sync.Mutex // Guards the rest.
 	pages         [][]byte
 	byteCount     int
 	hasOtherEpoch bool
 	clockJumpEnd  uint64
+	marks         []*protocol.DiskMark
 	// mergedGroupIDs are the table groups in which a merge is above until.
 	mergedGroupIDs map[uint32]bool
 }
@@ -45,7 +48,7 @@ func (r *intervalRead) readTables(ctx context.Context, tables []*protocol.Table)
 	for _, table := range tables {
 		groupIDs[table.GroupId] = true
 	}
-	for range 2 {
+	for pass := 0; pass < 2 && len(groupIDs) > 0; pass++ {
 		r.mergedGroupIDs = map[uint32]bool{}
 		if err := r.readGroups(ctx, slices.Sorted(maps.Keys(groupIDs))); err != nil {
 			return fmt.Errorf("read the changes of the stores: %w", err)
@@ -55,21 +58,47 @@ func (r *intervalRead) readTables(ctx context.Context, tables []*protocol.Table)
 	return nil
 }
 
+// pendingSpan is a span of anchors to read, from cursor on.
+type pendingSpan struct {
+	*protocol.KeySpan
+	cursor []byte
+}
+
+// readGroups asks each store for the partitions that it leads, and then reads the rest singly.
 func (r *intervalRead) readGroups(ctx context.Context, groupIDs []uint32) error {
-	var spans []*protocol.KeySpan
+	answers, failedStores := r.askStores(ctx, r.list.stores, groupIDs)
+	var groups, answered []*protocol.KeySpan
+	var pending []pendingSpan
+	for _, answer := range answers {
+		span := &protocol.KeySpan{Start: answer.Start, End: answer.End}
+		if answered = append(answered, span); answer.Page == nil {
+			continue
+		} else if err := r.addPage(hashvector.GetGroupID(span.Start), &protocol.ReadResponse{ChangePage: answer.Page}); err != nil {
+			return err
+		} else if len(answer.Page.Cursor) > 0 {
+			pending = append(pending, pendingSpan{span, answer.Page.Cursor})
+		}
+	}
 	for _, groupID := range groupIDs {
 		start, end := hashvector.GetGroupSpan(groupID)
-		pieces, err := r.stores.DivideSpan(ctx, start, end)
+		groups = append(groups, &protocol.KeySpan{Start: start, End: end})
+	}
+	for _, gap := range protocol.SubtractSpans(groups, answered) {
+		pieces, err := r.stores.DivideSpan(ctx, gap.Start, gap.End)
 		if err != nil {
 			return err
 		}
-		spans = append(spans, pieces...)
+		for _, piece := range pieces {
+			pending = append(pending, pendingSpan{KeySpan: piece})
+		}
 	}
-	return kvclient.RunOnWorkers(len(spans), maxConcurrentReads, func(index int) error { return r.readSpan(ctx, spans[index]) })
+	err := kvclient.RunOnWorkers(len(pending), maxConcurrentReads, func(index int) error { return r.readSpan(ctx, pending[index]) })
+	r.askStores(ctx, failedStores, nil) // One that has started meanwhile may have an old disk.
+	return err
 }
 
-func (r *intervalRead) readSpan(ctx context.Context, span *protocol.KeySpan) (err error) {
-	query := &protocol.ChangeQuery{AfterTimestamp: uint64(r.after), End: span.End}
+func (r *intervalRead) readSpan(ctx context.Context, span pendingSpan) (err error) {
+	query := &protocol.ChangeQuery{AfterTimestamp: uint64(r.after), End: span.End, Cursor: span.cursor}
 	request := &protocol.ReadRequest{Key: span.Start, ReadTimestamp: uint64(r.until), ChangeQuery: query}
 	for err == nil && bytes.Compare(request.Key, span.End) < 0 {
 		response := &protocol.ReadResponse{}

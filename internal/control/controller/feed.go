@@ -157,7 +157,12 @@ func (u *update) applyCollectorRequest(request *protocol.SyncFeedRequest) {
 		if id := request.ReservedSegmentId; id != 0 && !slices.Contains(record.ReservedSegmentIds, id) {
 			record.ReservedSegmentIds = append(record.ReservedSegmentIds[max(len(record.ReservedSegmentIds)+1-maxReservedSegments, 0):], id)
 		}
-		if !record.EqualVT(feed.record) {
+		if len(request.DiskMarks) > 0 && request.CollectorId == feed.holder.GetCollectorId() {
+			record.DiskMarks = u.state.mergeDiskMarks(record.DiskMarks, request.DiskMarks)
+		}
+		if partitionID := u.state.findRolledBackPartition(record.DiskMarks); partitionID != 0 {
+			u.restartFeed(fmt.Sprintf("most voters of partition %d have started from old disks, so it may lack changes that the archive has", partitionID))
+		} else if !record.EqualVT(feed.record) {
 			u.putFeed(record)
 		}
 	}
@@ -192,7 +197,9 @@ func (s *clusterState) syncFeed(ctx context.Context, request *protocol.SyncFeedR
 		feed.urgentRequests.wait(ctx, time.Until(deadline))
 		s.mu.Lock()
 	}
-	response.Status = s.getFeedStatus()
+	if response.Status = s.getFeedStatus(); response.HasLease && response.Status != nil {
+		response.Stores = s.listFeedStores()
+	}
 	index := slices.IndexFunc(feed.changes, func(change *protocol.CatalogChange) bool { return change.Changed.Version > request.CatalogVersion })
 	if index >= 0 && feed.changes[index].Timestamp <= request.UntilTimestamp {
 		response.Change = feed.changes[index]

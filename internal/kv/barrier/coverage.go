@@ -1,7 +1,6 @@
 package barrier
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -75,35 +74,11 @@ func (c *Coordinator) findGaps(ctx context.Context, timestamp uint64, groupIDs [
 		for _, received := range replies {
 			covered = append(covered, received.Spans...)
 		}
-		if gaps = subtractSpans(gaps, covered); len(gaps) == 0 || delay > maxCoverDelay {
+		if gaps = protocol.SubtractSpans(gaps, covered); len(gaps) == 0 || delay > maxCoverDelay {
 			return gaps, nil
 		}
 		if err := wait.Sleep(ctx, delay); err != nil {
 			return nil, err
 		}
 	}
-}
-
-// subtractSpans returns the parts of spans, which are ascending and disjoint, that are in none of removed. It sorts removed.
-func subtractSpans(spans, removed []*protocol.KeySpan) (rest []*protocol.KeySpan) {
-	slices.SortFunc(removed, func(left, right *protocol.KeySpan) int { return bytes.Compare(left.Start, right.Start) })
-	var position []byte // All keys below it are handled.
-	advance := func(key []byte) {
-		if bytes.Compare(key, position) > 0 {
-			position = key
-		}
-	}
-	keepUpTo := func(end []byte) {
-		if bytes.Compare(position, end) < 0 {
-			rest = append(rest, &protocol.KeySpan{Start: position, End: end})
-		}
-	}
-	for _, span := range spans {
-		for advance(span.Start); len(removed) > 0 && bytes.Compare(removed[0].Start, span.End) < 0; removed = removed[1:] {
-			keepUpTo(removed[0].Start)
-			advance(removed[0].End)
-		}
-		keepUpTo(span.End)
-	}
-	return rest
 }

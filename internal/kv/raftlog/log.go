@@ -19,6 +19,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
@@ -68,6 +69,7 @@ type Log struct {
 	background    sync.WaitGroup
 
 	recoveredRecordNumber uint64 // Immutable after Open.
+	syncedRecordNumber    atomic.Uint64
 
 	// writeLock is a semaphore of capacity 1 that guards writer. Unlike a
 	// sync.Mutex, it may be held across I/O in a synctest bubble.

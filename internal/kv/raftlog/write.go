@@ -152,6 +152,7 @@ func (l *Log) writeRecord(changes []change, firstSequence uint32, class reserveC
 		return l.failWriter(err)
 	}
 	w.lastRecordNumber++
+	l.syncedRecordNumber.Store(w.lastRecordNumber)
 	if onSync := l.directory.options.OnSync; onSync != nil {
 		onSync(w.lastRecordNumber)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 )
 
@@ -20,6 +21,12 @@ const (
 type changeRecords struct {
 	order     atomic.Pointer[protocol.RecordingOrder] // Nil in a cluster that has never had a feed.
 	sizeBytes atomic.Uint64
+	boots     bootHistory
+}
+
+func (s *Store) serveChangeFeed(server *transport.Server) {
+	s.recordBoot()
+	handleTask(s, server, protocol.MethodReadStoreChanges, s.serveStoreChanges)
 }
 
 // setRecordingOrder takes order, which may be nil or stale, from a heartbeat.

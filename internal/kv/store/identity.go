@@ -28,6 +28,7 @@ const (
 	ballastFileName       = "ballast"
 	startBallastFileName  = "ballast-start"
 	soleVoterFileName     = "sole-voter"
+	bootHistoryFileName   = "boot-history"
 	salvagedDirectoryName = "salvaged"
 	tablesDirectoryName   = "tables"
 	logDirectoryName      = "log"

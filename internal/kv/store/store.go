@@ -192,6 +192,7 @@ func (s *Store) registerHandlers(server *transport.Server) {
 	server.Handle(protocol.MethodWrite, s.handleWrite)
 	server.Handle(protocol.MethodRead, s.handleRead)
 	s.serveBarriers(server)
+	s.serveChangeFeed(server)
 	server.Handle(protocol.MethodLock, s.handleLock)
 	server.Handle(protocol.MethodGetLoad, s.handleGetLoad)
 	server.Handle(protocol.MethodAdvanceSequence, s.handleSequence)

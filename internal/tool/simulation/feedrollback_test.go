@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
+)
+
+// copyStoreDisks returns copies that lack commits which the feed has archived.
+func (f *feedRun) copyStoreDisks() (disks []*simdisk.Disk, epoch uint64) {
+	f.waitForStart()
+	f.workloads.start(30 * time.Millisecond)
+	f.workloads.requireProgress()
+	for _, n := range f.stores {
+		disks = append(disks, n.disk.CloneAfterPowerLoss(0))
+	}
+	f.workloads.requireProgress()
+	f.workloads.stop()
+	return disks, f.waitForPresent().Record.Epoch
+}
+
+func (f *feedRun) waitForPresent() *protocol.FeedStatus {
+	now := time.Now()
+	return f.waitForFeed("reach the present", func(status *protocol.FeedStatus) bool {
+		return status.Record.Position.Sequence > 0 && status.Record.Position.Timestamp > uint64(now.UnixNano())
+	})
+}
+
+// The stores start twice before a collector asks them, and meanwhile write past the marks.
+func TestChangeFeedReportsGapWhenStoresStartFromOldDisks(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 2, func() {
+		c := startCluster(newDefaultOptions())
+		f := c.startFeed(1)
+		disks, epoch := f.copyStoreDisks()
+		c.commits = nil // The cluster loses them.
+		f.collectors[0].kill()
+		for index, n := range c.stores {
+			n.restoreDisk(disks[index])
+			n.memory = nil
+		}
+		c.elections = newElectionMonitor()
+		for _, n := range c.stores {
+			n.start()
+		}
+		waitUntil("recover", recoveryTimeout, c.checkHealth)
+		for _, n := range c.stores {
+			n.kill()
+			n.start()
+		}
+		f.collectors[0].start()
+		if status := f.waitForPresent(); status.Record.Epoch == epoch {
+			failf("the feed continues with %v", status)
+		}
+	})
+}
+
+func TestChangeFeedContinuesAfterOldDisksInTurn(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 2, func() {
+		c := startCluster(newDefaultOptions())
+		f := c.startFeed(1)
+		disks, epoch := f.copyStoreDisks()
+		for index, n := range c.stores {
+			n.restoreDisk(disks[index])
+			n.start()
+			waitUntil("recover", recoveryTimeout, c.checkHealth)
+			time.Sleep(5 * time.Second)
+		}
+		for _, n := range c.stores {
+			n.kill()
+		}
+		for _, n := range c.stores {
+			n.start()
+		}
+		if status := f.waitForPresent(); status.Record.Epoch != epoch {
+			failf("epoch %d has ended: %v", epoch, status)
+		}
+		f.verifyFeed()
+	})
+}
