@@ -73,6 +73,7 @@ func addClusterFlags(command *cobra.Command, options *cluster.Options) {
 	flags.Var((*byteSize)(&options.StoreMemoryBytes), "memory", memoryUsage)
 	addSplitFlags(command, &options.MaxPartitionBytes, &options.DisableAutoSplit)
 	addSpreadFlag(command, &options.SpreadValueBytes)
+	addLogVotersFlag(command, &options.LogVoterMode)
 }
 
 // startLocalCluster starts a cluster of this executable and reports it on output.

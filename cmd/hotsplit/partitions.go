@@ -21,6 +21,7 @@ type partitionView struct {
 	LeaderStoreID   uint64   `json:"leader"`
 	Voters          []uint64 `json:"voters"`
 	Learners        []uint64 `json:"learners"`
+	LogVoters       []uint64 `json:"log_voters,omitempty"`
 	SizeBytes       uint64   `json:"size_bytes"`
 	WritesPerSecond float64  `json:"writes_per_second"`
 	ReadsPerSecond  float64  `json:"reads_per_second"`
@@ -70,7 +71,9 @@ func newPartitionView(snapshot *catalog.Snapshot, status *protocol.PartitionStat
 		WritesPerSecond: status.Load.GetWritesPerSecond(), ReadsPerSecond: status.Load.GetReadsPerSecond(),
 	}
 	for _, replica := range partition.Replicas {
-		if replica.Role == protocol.ReplicaRole_ROLE_LEARNER {
+		if replica.IsLogOnly() {
+			view.LogVoters = append(view.LogVoters, replica.StoreId)
+		} else if replica.Role == protocol.ReplicaRole_ROLE_LEARNER {
 			view.Learners = append(view.Learners, replica.StoreId)
 		} else {
 			view.Voters = append(view.Voters, replica.StoreId)

@@ -23,6 +23,7 @@ type settingsView struct {
 	HistoryRetentionSeconds float64 `json:"history_retention_seconds"`
 	Archive                 string  `json:"archive"`
 	ArchiveRetentionSeconds float64 `json:"archive_retention_seconds"`
+	LogVoters               string  `json:"log_voters"`
 }
 
 func newSettingsView(settings *protocol.ClusterSettings) settingsView {
@@ -30,7 +31,7 @@ func newSettingsView(settings *protocol.ClusterSettings) settingsView {
 		settings.ReplicationFactor, settings.MaxPartitionBytes, controller.GetSpreadValueBytes(settings),
 		!settings.AutoSplitDisabled, time.Duration(settings.StoreDeadTimeoutNanoseconds).Seconds(),
 		controller.GetZoneDeadTimeout(settings).Seconds(), time.Duration(settings.HistoryRetentionNanoseconds).Seconds(),
-		settings.ArchiveLocation, controller.GetArchiveRetention(settings).Seconds(),
+		settings.ArchiveLocation, controller.GetArchiveRetention(settings).Seconds(), controller.FormatLogVoterMode(settings.LogVoterMode),
 	}
 }
 
@@ -46,6 +47,7 @@ type settingsFlags struct {
 	// Only "settings" has these flags.
 	archive          *string
 	archiveRetention time.Duration
+	logVoterMode     *protocol.LogVoterMode
 }
 
 func (f *settingsFlags) addSettingsFlags(command *cobra.Command) {
@@ -78,6 +80,20 @@ func addSpreadFlag(command *cobra.Command, spreadValueBytes **uint64) {
 	})
 }
 
+// addLogVotersFlag leaves *mode nil unless the flag is given.
+func addLogVotersFlag(command *cobra.Command, mode **protocol.LogVoterMode) {
+	const usage = "give each partition two voters without rows, so that a power loss with one missing store needs no operator: `off`, lazy or eager"
+	command.Flags().Func("log-voters", usage, func(text string) error {
+		for number := range protocol.LogVoterMode_name {
+			if candidate := protocol.LogVoterMode(number); controller.FormatLogVoterMode(candidate) == text {
+				*mode = &candidate
+				return nil
+			}
+		}
+		return errors.New("expected off, lazy or eager")
+	})
+}
+
 // applyTo overwrites the settings whose flags were given.
 func (f *settingsFlags) applyTo(command *cobra.Command, settings *protocol.ClusterSettings) *protocol.ClusterSettings {
 	flags := command.Flags()
@@ -102,6 +118,9 @@ func (f *settingsFlags) applyTo(command *cobra.Command, settings *protocol.Clust
 	if flags.Changed("zone-dead-timeout") {
 		settings.ZoneDeadTimeoutNanoseconds = int64(f.zoneDeadTimeout)
 	}
+	if f.logVoterMode != nil {
+		settings.LogVoterMode = *f.logVoterMode
+	}
 	if f.archive != nil {
 		settings.ArchiveLocation = *f.archive
 	}
@@ -120,6 +139,7 @@ func newSettingsCommand() *cobra.Command {
 	}
 	f.addSettingsFlags(command)
 	addArchiveFlag(command, &f.archive)
+	addLogVotersFlag(command, &f.logVoterMode)
 	command.Flags().DurationVar(&f.archiveRetention, "archive-retention", controller.DefaultArchiveRetention, "keep changes in the archive for this long")
 	return newAdminCommand(command, func(ctx context.Context, session *adminSession, _ []string) error {
 		ctx, cancel := session.limitTime(ctx)

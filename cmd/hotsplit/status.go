@@ -23,22 +23,23 @@ const (
 )
 
 type statusView struct {
-	ClusterID            string           `json:"cluster_id"`
-	ClusterVersion       uint32           `json:"cluster_version"`
-	UpgradeBlockers      []string         `json:"upgrade_blockers"`
-	Settings             settingsView     `json:"settings"`
-	PartitionCount       uint32           `json:"partitions"`
-	UnderReplicatedCount uint32           `json:"under_replicated"`
-	UnavailableCount     uint32           `json:"unavailable"`
-	StoreRiskCount       uint32           `json:"at_store_risk"`
-	ZoneRiskCount        uint32           `json:"at_zone_risk"`
-	Zones                []zoneView       `json:"zones"`
-	RouterCount          uint32           `json:"routers"`
-	Controllers          []controllerView `json:"controllers"`
-	Stores               []storeView      `json:"stores"`
-	Operators            []operatorView   `json:"operators"`
-	Jobs                 []string         `json:"jobs"`
-	Feed                 *feedView        `json:"feed"`
+	ClusterID             string           `json:"cluster_id"`
+	ClusterVersion        uint32           `json:"cluster_version"`
+	UpgradeBlockers       []string         `json:"upgrade_blockers"`
+	Settings              settingsView     `json:"settings"`
+	PartitionCount        uint32           `json:"partitions"`
+	UnderReplicatedCount  uint32           `json:"under_replicated"`
+	UnavailableCount      uint32           `json:"unavailable"`
+	StoreRiskCount        uint32           `json:"at_store_risk"`
+	ZoneRiskCount         uint32           `json:"at_zone_risk"`
+	LogVoterShortageCount uint32           `json:"without_log_voters"`
+	Zones                 []zoneView       `json:"zones"`
+	RouterCount           uint32           `json:"routers"`
+	Controllers           []controllerView `json:"controllers"`
+	Stores                []storeView      `json:"stores"`
+	Operators             []operatorView   `json:"operators"`
+	Jobs                  []string         `json:"jobs"`
+	Feed                  *feedView        `json:"feed"`
 
 	UnavailablePartitions []unavailableView `json:"unavailable_partitions"`
 	DownNodes             []downNodeView    `json:"down_nodes"`
@@ -158,7 +159,8 @@ func newStatusView(status *protocol.ClusterStatus) *statusView {
 		ClusterID: fmt.Sprintf("%016x", status.ClusterId), Settings: newSettingsView(status.Settings), RouterCount: status.RouterCount,
 		ClusterVersion: max(status.ClusterVersion, 1), UpgradeBlockers: append([]string{}, status.UpgradeBlockers...),
 		PartitionCount: status.PartitionCount, UnderReplicatedCount: status.UnderReplicatedCount, UnavailableCount: status.UnavailableCount,
-		StoreRiskCount: status.StoreRiskCount, ZoneRiskCount: status.ZoneRiskCount, Zones: newZoneViews(status.Zones), Feed: newFeedView(status),
+		LogVoterShortageCount: status.LogVoterShortageCount,
+		StoreRiskCount:        status.StoreRiskCount, ZoneRiskCount: status.ZoneRiskCount, Zones: newZoneViews(status.Zones), Feed: newFeedView(status),
 		Stores: []storeView{}, Operators: []operatorView{}, Jobs: append([]string{}, status.Jobs...), UnavailablePartitions: []unavailableView{},
 	}
 	for _, partition := range status.UnavailablePartitions {

@@ -49,6 +49,9 @@ func printZones(output io.Writer, zones []zoneView) error {
 }
 
 func (v *statusView) printRisks(output io.Writer) {
+	if v.LogVoterShortageCount > 0 {
+		fmt.Fprintf(output, "without two working log-only voters: %d\n", v.LogVoterShortageCount)
+	}
 	if len(v.Zones) == 0 { // There is no store, or the leading controller is too old to count.
 		return
 	}

@@ -33,6 +33,7 @@ const (
 	// It keeps AUTO_INCREMENT counters in partitions, and accepts AUTO_ID_CACHE.
 	// It can list prepared transactions, and resolves old increments with TransactionStep.SkipsNoIncrement.
 	// It replicates table locks.
+	// Partitions can have log-only voters (Replica.log_voter_mode).
 	// Routers mark the requests of a transaction that others wait for (WriteRequest.is_urgent).
 	// It stores account limits and the values of SET GLOBAL.
 	// Bulk loads ingest table files (IngestStep, Table.load_id).

@@ -3096,6 +3096,8 @@ type ClusterStatus struct {
 	Zones         []*ZoneStatus `protobuf:"bytes,52,rep,name=zones,proto3" json:"zones,omitempty"`
 	// Present if the request names stores to stop.
 	StopCheck *StopCheck `protobuf:"bytes,53,opt,name=stop_check,json=stopCheck,proto3" json:"stop_check,omitempty"`
+	// While the setting is on: the partitions without two working log-only voters.
+	LogVoterShortageCount uint32 `protobuf:"varint,140,opt,name=log_voter_shortage_count,json=logVoterShortageCount,proto3" json:"log_voter_shortage_count,omitempty"`
 	// Absent while the change feed is off.
 	Feed          *FeedStatus `protobuf:"bytes,120,opt,name=feed,proto3" json:"feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3277,6 +3279,13 @@ func (x *ClusterStatus) GetStopCheck() *StopCheck {
 		return x.StopCheck
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetLogVoterShortageCount() uint32 {
+	if x != nil {
+		return x.LogVoterShortageCount
+	}
+	return 0
 }
 
 func (x *ClusterStatus) GetFeed() *FeedStatus {
@@ -4556,7 +4565,7 @@ const file_controller_proto_rawDesc = "" +
 	"\x10GetStatusRequest\x12\x19\n" +
 	"\bis_fresh\x18\x01 \x01(\bR\aisFresh\x12%\n" +
 	"\x0estopped_stores\x18\x02 \x03(\tR\rstoppedStores\x12#\n" +
-	"\rstopped_zones\x18\x03 \x03(\tR\fstoppedZones\"\x9d\b\n" +
+	"\rstopped_zones\x18\x03 \x03(\tR\fstoppedZones\"\xd7\b\n" +
 	"\rClusterStatus\x123\n" +
 	"\x15background_slot_count\x18\x96\x01 \x01(\rR\x13backgroundSlotCount\x12\x1d\n" +
 	"\n" +
@@ -4582,7 +4591,8 @@ const file_controller_proto_rawDesc = "" +
 	"\x0fzone_risk_count\x183 \x01(\rR\rzoneRiskCount\x12*\n" +
 	"\x05zones\x184 \x03(\v2\x14.hotsplit.ZoneStatusR\x05zones\x122\n" +
 	"\n" +
-	"stop_check\x185 \x01(\v2\x13.hotsplit.StopCheckR\tstopCheck\x12(\n" +
+	"stop_check\x185 \x01(\v2\x13.hotsplit.StopCheckR\tstopCheck\x128\n" +
+	"\x18log_voter_shortage_count\x18\x8c\x01 \x01(\rR\x15logVoterShortageCount\x12(\n" +
 	"\x04feed\x18x \x01(\v2\x14.hotsplit.FeedStatusR\x04feed\"\x84\x01\n" +
 	"\fNodeLiveness\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +

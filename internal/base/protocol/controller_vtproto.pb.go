@@ -2874,6 +2874,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.LogVoterShortageCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogVoterShortageCount))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Feed != nil {
 		size, err := m.Feed.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5303,6 +5310,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if m.Feed != nil {
 		l = m.Feed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LogVoterShortageCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogVoterShortageCount))
 	}
 	if m.BackgroundSlotCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackgroundSlotCount))
@@ -12858,6 +12868,25 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogVoterShortageCount", wireType)
+			}
+			m.LogVoterShortageCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogVoterShortageCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackgroundSlotCount", wireType)

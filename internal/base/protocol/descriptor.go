@@ -25,6 +25,14 @@ func (d *Descriptor) FindReplicaOnStore(storeID uint64) *Replica {
 	return nil
 }
 
+// FindDataReplicaOnStore returns the member on storeID if it has rows, or nil.
+func (d *Descriptor) FindDataReplicaOnStore(storeID uint64) *Replica {
+	if replica := d.FindReplicaOnStore(storeID); replica.HasRows() {
+		return replica
+	}
+	return nil
+}
+
 // FindReplica returns the member with replicaID, or nil.
 func (d *Descriptor) FindReplica(replicaID uint64) *Replica {
 	for _, replica := range d.Replicas {

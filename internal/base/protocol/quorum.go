@@ -63,14 +63,19 @@ func (t *QuorumTally) Add(member *Replica, isCounted bool) {
 	}
 }
 
+// AddVoter is Add for a tally of one half of a configuration, in which member votes.
+func (t *QuorumTally) AddVoter(member *Replica, isCounted bool) {
+	t.Add(&Replica{LogVoterMode: member.LogVoterMode}, isCounted)
+}
+
 // HasDataQuorum reports whether the set is a majority of the voters with rows, in both halves.
-func (t *QuorumTally) HasDataQuorum() bool { return t.oldDataMargin > 0 && t.newDataMargin > 0 }
+func (t QuorumTally) HasDataQuorum() bool { return t.oldDataMargin > 0 && t.newDataMargin > 0 }
 
 // HasNewQuorum reports whether the set is a quorum once any joint configuration ends.
-func (t *QuorumTally) HasNewQuorum() bool { return t.newMargin > 0 && t.newDataMargin > 0 }
+func (t QuorumTally) HasNewQuorum() bool { return t.newMargin > 0 && t.newDataMargin > 0 }
 
 // HasQuorum reports whether the set can elect and commit: it is a data quorum and a majority of all voters.
-func (t *QuorumTally) HasQuorum() bool {
+func (t QuorumTally) HasQuorum() bool {
 	return t.HasDataQuorum() && t.oldMargin > 0 && t.newMargin > 0
 }
 
@@ -88,7 +93,7 @@ func IsQuorumOfHalf(replicas []*Replica, isVoter, isCounted func(*Replica) bool)
 	var tally QuorumTally
 	for _, replica := range replicas {
 		if isVoter(replica) {
-			tally.Add(&Replica{LogVoterMode: replica.LogVoterMode}, isCounted(replica))
+			tally.AddVoter(replica, isCounted(replica))
 		}
 	}
 	return tally.HasQuorum()

@@ -493,8 +493,10 @@ type SnapshotRequest struct {
 	// A large value may be sent in parts. value_offset bytes of the value at resume_key have arrived.
 	AcceptsValueParts bool   `protobuf:"varint,20,opt,name=accepts_value_parts,json=acceptsValueParts,proto3" json:"accepts_value_parts,omitempty"`
 	ValueOffset       uint64 `protobuf:"varint,21,opt,name=value_offset,json=valueOffset,proto3" json:"value_offset,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The replica is log-only. The response is the whole snapshot, and opens no session.
+	OmitsRows     bool `protobuf:"varint,40,opt,name=omits_rows,json=omitsRows,proto3" json:"omits_rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotRequest) Reset() {
@@ -623,6 +625,13 @@ func (x *SnapshotRequest) GetValueOffset() uint64 {
 		return x.ValueOffset
 	}
 	return 0
+}
+
+func (x *SnapshotRequest) GetOmitsRows() bool {
+	if x != nil {
+		return x.OmitsRows
+	}
+	return false
 }
 
 type SnapshotResponse struct {
@@ -1067,7 +1076,7 @@ const file_replica_proto_rawDesc = "" +
 	"\fchange_index\x18\x05 \x01(\x04R\vchangeIndex\x12.\n" +
 	"\x13partial_write_count\x18\x06 \x01(\rR\x11partialWriteCount\x12)\n" +
 	"\x10newest_timestamp\x18\a \x01(\x06R\x0fnewestTimestamp\x12#\n" +
-	"\rdeleted_bytes\x18\x14 \x01(\x03R\fdeletedBytes\"\xed\x03\n" +
+	"\rdeleted_bytes\x18\x14 \x01(\x03R\fdeletedBytes\"\x8c\x04\n" +
 	"\x0fSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -1090,7 +1099,9 @@ const file_replica_proto_rawDesc = "" +
 	"\vfile_offset\x18\f \x01(\x04R\n" +
 	"fileOffset\x12.\n" +
 	"\x13accepts_value_parts\x18\x14 \x01(\bR\x11acceptsValueParts\x12!\n" +
-	"\fvalue_offset\x18\x15 \x01(\x04R\vvalueOffset\"\x8f\x03\n" +
+	"\fvalue_offset\x18\x15 \x01(\x04R\vvalueOffset\x12\x1d\n" +
+	"\n" +
+	"omits_rows\x18( \x01(\bR\tomitsRows\"\x8f\x03\n" +
 	"\x10SnapshotResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12\x1d\n" +
 	"\n" +

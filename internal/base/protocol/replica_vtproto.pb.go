@@ -185,6 +185,7 @@ func (m *SnapshotRequest) CloneVT() *SnapshotRequest {
 	r.FileOffset = m.FileOffset
 	r.AcceptsValueParts = m.AcceptsValueParts
 	r.ValueOffset = m.ValueOffset
+	r.OmitsRows = m.OmitsRows
 	if rhs := m.ResumeKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -673,6 +674,9 @@ func (this *SnapshotRequest) EqualVT(that *SnapshotRequest) bool {
 		return false
 	}
 	if this.ValueOffset != that.ValueOffset {
+		return false
+	}
+	if this.OmitsRows != that.OmitsRows {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1225,6 +1229,18 @@ func (m *SnapshotRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmitsRows {
+		i--
+		if m.OmitsRows {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ValueOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValueOffset))
@@ -1924,6 +1940,9 @@ func (m *SnapshotRequest) SizeVT() (n int) {
 	}
 	if m.ValueOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ValueOffset))
+	}
+	if m.OmitsRows {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3039,6 +3058,26 @@ func (m *SnapshotRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsRows", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsRows = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4945,6 +4984,26 @@ func (m *SnapshotRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsRows", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsRows = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -166,15 +166,22 @@ func (r *operatorRunner) newReconfigure(record *protocol.OperatorRecord) (*proto
 	r.state.mu.Lock()
 	defer r.state.mu.Unlock()
 	reconfigure := &protocol.Reconfigure{LeaderStoreId: record.LeaderStoreId, Urgent: record.Urgent}
-	for role, storeIDs := range [][]uint64{protocol.ReplicaRole_ROLE_VOTER: record.Voters, protocol.ReplicaRole_ROLE_LEARNER: record.Learners} {
-		for _, storeID := range storeIDs {
+	for _, members := range []struct {
+		storeIDs []uint64
+		role     protocol.ReplicaRole
+		mode     protocol.LogVoterMode
+	}{
+		{storeIDs: record.Voters}, {storeIDs: record.Learners, role: protocol.ReplicaRole_ROLE_LEARNER},
+		{storeIDs: record.LogVoters, mode: record.LogVoterMode},
+	} {
+		for _, storeID := range members.storeIDs {
 			address := record.Partition.FindReplicaOnStore(storeID).GetAddress()
 			if state := r.state.stores.byID[storeID]; state != nil {
 				address = state.record.Address
 			} else if address == "" {
 				return nil, fmt.Errorf("store %d was removed", storeID)
 			}
-			reconfigure.Replicas = append(reconfigure.Replicas, &protocol.Replica{StoreId: storeID, Address: address, Role: protocol.ReplicaRole(role)})
+			reconfigure.Replicas = append(reconfigure.Replicas, &protocol.Replica{StoreId: storeID, Address: address, Role: members.role, LogVoterMode: members.mode})
 		}
 	}
 	return reconfigure, nil
@@ -206,7 +213,8 @@ func (r *operatorRunner) callPartitionLeader(ctx context.Context, partition *pro
 		}
 		replica := partition.FindReplicaOnStore(route.LeaderStoreId)
 		if replica == nil || replica.StoreId == failedStoreID {
-			replica = partition.Replicas[attempt%len(partition.Replicas)]
+			replicas := partition.ListDataReplicas()
+			replica = replicas[attempt%len(replicas)]
 		}
 		response, err := r.state.callStore(ctx, replica, timeout, request)
 		switch code := response.GetFailure().GetCode(); {

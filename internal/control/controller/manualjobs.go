@@ -182,16 +182,31 @@ func newMove(partition *protocol.Descriptor, voters []uint64, leaderStoreID uint
 	if hasExactVoters(partition, voters) {
 		kind = placement.TransferLeader
 	}
-	return &protocol.OperatorRecord{
+	move := &protocol.OperatorRecord{
 		Kind: uint32(kind), Partition: partition, LeaderStoreId: leaderStoreID,
 		Voters: voters, Learners: listSubstitutes(partition, voters),
+	}
+	keepLogVoters(move)
+	return move
+}
+
+// keepLogVoters adds the partition's log-only voters to move if both can stay. Otherwise the planner selects new ones afterwards.
+func keepLogVoters(move *protocol.OperatorRecord) {
+	var kept []*protocol.Replica
+	for _, replica := range move.Partition.Replicas {
+		if replica.IsLogOnly() && replica.IsNewVoter() && !slices.Contains(move.Voters, replica.StoreId) {
+			kept = append(kept, replica)
+		}
+	}
+	if len(kept) == protocol.LogVoterCount && len(move.Voters) == protocol.LogVoterDataCount {
+		move.LogVoters, move.LogVoterMode = []uint64{kept[0].StoreId, kept[1].StoreId}, kept[0].LogVoterMode
 	}
 }
 
 // listSubstitutes returns the learners that a move to voters must keep: with only two voters,
 // a demoted store that returns can substitute for one that fails.
 func listSubstitutes(partition *protocol.Descriptor, voters []uint64) (storeIDs []uint64) {
-	for _, replica := range partition.Replicas {
+	for _, replica := range partition.ListDataReplicas() {
 		if len(voters) == 2 && !replica.IsNewVoter() && !slices.Contains(voters, replica.StoreId) {
 			storeIDs = append(storeIDs, replica.StoreId)
 		}
@@ -199,9 +214,9 @@ func listSubstitutes(partition *protocol.Descriptor, voters []uint64) (storeIDs 
 	return storeIDs
 }
 
-// hasExactVoters reports whether partition has these voters and no other member.
+// hasExactVoters reports whether partition has these voters and no other member with rows.
 func hasExactVoters(partition *protocol.Descriptor, voters []uint64) bool {
-	return !partition.IsJoint() && len(partition.Replicas) == len(voters) && len(subtractIDs(voters, partition.ListVoterStoreIDs())) == 0
+	return !partition.IsJoint() && len(partition.ListDataReplicas()) == len(voters) && len(subtractIDs(voters, partition.ListVoterStoreIDs())) == 0
 }
 
 // planMergeStep moves the second partition to the first one's stores, then merges them.
@@ -231,7 +246,21 @@ func (j *manualJob) planMergeStep(span *protocol.KeySpan) (next *protocol.Operat
 			return newMove(partition, voters, 0), false
 		}
 	}
+	for _, partition := range []*protocol.Descriptor{left, right} {
+		if partition.HasLogOnlyReplica() && !j.state.stores.canMergeLogVoters(left, right) { // The planner adds them again.
+			return &protocol.OperatorRecord{Kind: uint32(placement.Move), Partition: partition, Voters: voters}, false
+		}
+	}
 	return &protocol.OperatorRecord{Kind: uint32(placement.Merge), Partition: left, Right: right}, false
+}
+
+// canMergeLogVoters reports whether two partitions with the same voters have the same log-only members, which vote and run.
+func (t *storeTable) canMergeLogVoters(left, right *protocol.Descriptor) bool {
+	return len(left.Replicas) == len(right.Replicas) && !slices.ContainsFunc(left.Replicas, func(replica *protocol.Replica) bool {
+		other := right.FindReplicaOnStore(replica.StoreId)
+		return replica.IsLogOnly() &&
+			(other.GetLogVoterMode() != replica.LogVoterMode || !other.IsNewVoter() || !replica.IsNewVoter() || !t.isRunning(replica.StoreId))
+	})
 }
 
 func (j *manualJob) planMoveStep(record *protocol.JobRecord) (next *protocol.OperatorRecord, isReached bool) {

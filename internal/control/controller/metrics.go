@@ -34,7 +34,7 @@ func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
 		}, []string{"kind", "outcome"}),
 		leader:       prometheus.NewDesc(prefix+"leader", "1 on the leading controller, otherwise 0.", nil, nil),
 		stores:       prometheus.NewDesc(prefix+"stores", "Stores in each state.", []string{"state"}, nil),
-		partitions:   prometheus.NewDesc(prefix+"partitions", "Partitions: all, under_replicated, unavailable, at_store_risk or at_zone_risk.", []string{"state"}, nil),
+		partitions:   prometheus.NewDesc(prefix+"partitions", "Partitions: all, under_replicated, unavailable, at_store_risk, at_zone_risk or without_log_voters.", []string{"state"}, nil),
 		routers:      prometheus.NewDesc(prefix+"routers", "Routers that watch the catalog.", nil, nil),
 		operators:    prometheus.NewDesc(prefix+"operators", "Splits, merges and moves in progress.", nil, nil),
 		faultyStores: prometheus.NewDesc(prefix+"faulty_stores", "Stores that are slow, keep failing or cannot reach their peers.", nil, nil),
@@ -104,6 +104,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	sendGauge(m.partitions, status.UnavailableCount, "unavailable")
 	sendGauge(m.partitions, status.StoreRiskCount, "at_store_risk")
 	sendGauge(m.partitions, status.ZoneRiskCount, "at_zone_risk")
+	sendGauge(m.partitions, status.LogVoterShortageCount, "without_log_voters")
 	sendGauge(m.routers, status.RouterCount)
 	sendGauge(m.operators, uint32(len(status.Operators)))
 }

@@ -40,6 +40,7 @@ func convertFromPlacement(planned *placement.Operator) *protocol.OperatorRecord 
 		Kind: uint32(planned.Kind), Partition: planned.Partition, Reason: planned.Reason, Urgent: planned.IsUrgent,
 		SplitKeys: planned.SplitKeys, PieceBytes: planned.PieceBytes, HotKey: planned.HotKey, HotColumnCount: uint32(planned.HotColumnCount),
 		Voters: planned.Voters, Learners: planned.Learners, LeaderStoreId: planned.LeaderStoreID, Right: planned.Right,
+		LogVoters: planned.LogVoters, LogVoterMode: planned.LogVoterMode,
 	}
 }
 
@@ -48,6 +49,7 @@ func convertToPlacement(record *protocol.OperatorRecord) placement.Operator {
 		Kind: placement.Kind(record.Kind), Partition: record.Partition, Reason: record.Reason, IsUrgent: record.Urgent,
 		SplitKeys: record.SplitKeys, PieceBytes: record.PieceBytes, HotKey: record.HotKey, HotColumnCount: int(record.HotColumnCount),
 		Voters: record.Voters, Learners: record.Learners, LeaderStoreID: record.LeaderStoreId, Right: record.Right,
+		LogVoters: record.LogVoters, LogVoterMode: record.LogVoterMode,
 	}
 }
 
@@ -133,8 +135,13 @@ func (s *clusterState) checkRequiredStores(record *protocol.OperatorRecord, maxS
 		partition = entry.route.Partition
 	}
 	storeIDs := subtractIDs(record.Voters, partition.ListVoterStoreIDs())
+	for _, storeID := range record.LogVoters {
+		if member := partition.FindReplicaOnStore(storeID); member == nil || !member.IsNewVoter() {
+			storeIDs = append(storeIDs, storeID)
+		}
+	}
 	if record.Right != nil {
-		storeIDs = record.Right.ListVoterStoreIDs()
+		storeIDs = append(record.Right.ListVoterStoreIDs(), record.Right.ListLogOnlyStoreIDs()...)
 	} else if record.LeaderStoreId != 0 {
 		storeIDs = append(storeIDs, record.LeaderStoreId)
 	}
@@ -219,6 +226,10 @@ func describeOperator(record *protocol.OperatorRecord, pieceCount int) string {
 		return fmt.Sprintf("add %s to the voters of p%d", formatStores(targets), partitionID)
 	case len(sources) > 0:
 		return fmt.Sprintf("remove %s from the voters of p%d", formatStores(sources), partitionID)
+	case len(subtractIDs(record.LogVoters, record.Partition.ListLogOnlyStoreIDs())) > 0:
+		return fmt.Sprintf("place the log-only voters of p%d on %s", partitionID, formatStores(record.LogVoters))
+	case len(record.LogVoters) == 0 && record.Partition.HasLogOnlyReplica():
+		return fmt.Sprintf("remove the log-only voters of p%d", partitionID)
 	case record.LeaderStoreId != 0:
 		return fmt.Sprintf("move the leader of p%d to store %d", partitionID, record.LeaderStoreId)
 	default:

@@ -41,6 +41,7 @@ func completeSettings(settings *protocol.ClusterSettings) (*protocol.ClusterSett
 		HistoryRetentionNanoseconds: settings.GetHistoryRetentionNanoseconds(),
 		ArchiveLocation:             settings.GetArchiveLocation(),
 		ArchiveRetentionNanoseconds: settings.GetArchiveRetentionNanoseconds(),
+		LogVoterMode:                settings.GetLogVoterMode(),
 	}
 	if err := archive.CheckLocation(settings.ArchiveLocation); err != nil && settings.ArchiveLocation != "" {
 		return nil, sqlerror.New(sqlerror.WrongArguments, "%v", err)
@@ -48,6 +49,10 @@ func completeSettings(settings *protocol.ClusterSettings) (*protocol.ClusterSett
 	switch factor := settings.ReplicationFactor; {
 	case factor != 1 && factor != 3 && factor != 5:
 		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid replication factor %d: expected 3 or 5, or 1 for development", factor)
+	case FormatLogVoterMode(settings.LogVoterMode) == "":
+		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid log voter mode %d: expected off, lazy or eager", settings.LogVoterMode)
+	case settings.LogVoterMode != protocol.LogVoterMode_LOG_VOTER_NONE && factor != protocol.LogVoterDataCount:
+		return nil, sqlerror.New(sqlerror.WrongArguments, "log-only voters require replication factor 3, not %d; set --log-voters off", factor)
 	case settings.MaxPartitionBytes < minPartitionBytes:
 		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid maximum partition size %d: expected at least %d bytes", settings.MaxPartitionBytes, minPartitionBytes)
 	case spreadValueBytes != 0 && spreadValueBytes < minPartitionBytes:
@@ -83,7 +88,15 @@ func newPlacementConfig(settings *protocol.ClusterSettings) placement.Config {
 		MaxPartitionBytes: settings.MaxPartitionBytes,
 		SpreadValueBytes:  GetSpreadValueBytes(settings),
 		DisableLoadSplits: settings.AutoSplitDisabled,
+		LogVoterMode:      settings.LogVoterMode,
 	}
+}
+
+// FormatLogVoterMode returns the value of the flag --log-voters, or "" for an unknown mode.
+func FormatLogVoterMode(mode protocol.LogVoterMode) string {
+	return map[protocol.LogVoterMode]string{
+		protocol.LogVoterMode_LOG_VOTER_NONE: "off", protocol.LogVoterMode_LOG_VOTER_LAZY: "lazy", protocol.LogVoterMode_LOG_VOTER_EAGER: "eager",
+	}[mode]
 }
 
 // FormatSettings describes settings in one line.
@@ -93,6 +106,9 @@ func FormatSettings(settings *protocol.ClusterSettings) string {
 		humanize.IBytes(GetSpreadValueBytes(settings)),
 		!settings.GetAutoSplitDisabled(), time.Duration(settings.GetStoreDeadTimeoutNanoseconds()), GetZoneDeadTimeout(settings),
 		time.Duration(settings.GetHistoryRetentionNanoseconds()))
+	if mode := settings.GetLogVoterMode(); mode != protocol.LogVoterMode_LOG_VOTER_NONE {
+		text += ", log voters " + FormatLogVoterMode(mode)
+	}
 	if location := settings.GetArchiveLocation(); location != "" {
 		text += fmt.Sprintf(", archive %s, archive retention %v", location, GetArchiveRetention(settings))
 	}
@@ -110,6 +126,9 @@ func (s *clusterState) setSettings(ctx context.Context, request *protocol.Cluste
 		}
 		if settings.ArchiveLocation != "" && s.getClusterVersion() < clusterversion.V4 {
 			return sqlerror.New(sqlerror.WrongArguments, "an archive requires cluster version 4; finish the upgrade first")
+		}
+		if settings.LogVoterMode != protocol.LogVoterMode_LOG_VOTER_NONE && s.getClusterVersion() < clusterversion.V4 {
+			return sqlerror.New(sqlerror.WrongArguments, "log-only voters require cluster version 4; finish the upgrade first")
 		}
 		storeCount := s.stores.countUsableStores(nil)
 		if factor := int(settings.ReplicationFactor); factor > int(s.cluster.Settings.ReplicationFactor) && factor > storeCount {

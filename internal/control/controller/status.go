@@ -132,24 +132,27 @@ func (e *directoryEntry) getCurrentLoad(
 func (t *storeTable) addPartitionStatus(status *protocol.ClusterStatus, stores map[uint64]*protocol.StoreStatus, entry *directoryEntry, now time.Time) {
 	partition, load := entry.route.Partition, entry.getCurrentLoad(stores, now)
 	status.PartitionCount++
-	var voterCount, laggingCount, oldVoterCount, workingOldVoterCount int
+	var laggingCount, logVoterCount int
+	var working protocol.QuorumTally
 	var leaderStoreID uint64
 	workingStoreIDs := make([]uint64, 0, 8) // Stays on the stack.
 	for _, replica := range partition.Replicas {
-		if replica.IsNewVoter() {
-			voterCount++
-		}
 		storeStatus, state := stores[replica.StoreId], t.byID[replica.StoreId]
 		if storeStatus == nil || state == nil {
+			working.Add(replica, false)
 			continue
 		}
 		isRunning := isStoreRunning(storeStatus)
 		isWorking := isRunning && !state.isRecovering(partition.PartitionId)
-		if replica.IsOldVoter() { // A joint configuration needs a majority of these too.
-			oldVoterCount++
-			if isWorking {
-				workingOldVoterCount++
+		working.Add(replica, isWorking)
+		if !isRunning && t.isRequired(partition, replica) {
+			storeStatus.RequiredReplicaCount++
+		}
+		if storeStatus.ReplicaCount++; replica.IsLogOnly() {
+			if isWorking && replica.Role == protocol.ReplicaRole_ROLE_VOTER && !entry.isLagging(state, now) {
+				logVoterCount++
 			}
+			continue
 		}
 		if replica.IsNewVoter() && isWorking {
 			workingStoreIDs = append(workingStoreIDs, replica.StoreId)
@@ -158,10 +161,6 @@ func (t *storeTable) addPartitionStatus(status *protocol.ClusterStatus, stores m
 				storeStatus.LaggingCount++
 			}
 		}
-		if !isRunning && t.isRequired(partition, replica) {
-			storeStatus.RequiredReplicaCount++
-		}
-		storeStatus.ReplicaCount++
 		storeStatus.SizeBytes += entry.sizeBytes
 		if isRunning {
 			storeStatus.WritesPerSecond += load.GetWritesPerSecond()
@@ -177,9 +176,12 @@ func (t *storeTable) addPartitionStatus(status *protocol.ClusterStatus, stores m
 	if len(workingStoreIDs)-laggingCount < int(status.Settings.ReplicationFactor) {
 		status.UnderReplicatedCount++
 	}
+	if status.Settings.LogVoterMode != protocol.LogVoterMode_LOG_VOTER_NONE && logVoterCount < protocol.LogVoterCount {
+		status.LogVoterShortageCount++
+	}
 	// The piece of a split has no leader hint until its first report.
 	isNewPiece := entry.route.LeaderStoreId == 0 && partition.Generation > 1 && entry.isSizeEstimated && now.Sub(entry.hintTime) < leaderChangeTimeout
-	hasMajority := 2*len(workingStoreIDs) > voterCount && 2*workingOldVoterCount > oldVoterCount
+	hasMajority := working.HasQuorum()
 	if leaderStoreID == 0 && !isNewPiece || !hasMajority {
 		status.UnavailableCount++
 		if !hasMajority {

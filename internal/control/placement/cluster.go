@@ -105,6 +105,8 @@ type Config struct {
 	SpreadValueBytes uint64
 	// DisableLoadSplits leaves only size splits. Moves and merges continue.
 	DisableLoadSplits bool
+	// LogVoterMode is protocol.ClusterSettings.LogVoterMode.
+	LogVoterMode protocol.LogVoterMode
 }
 
 // DefaultMaxPartitionBytes is the default of Config.MaxPartitionBytes.

@@ -27,7 +27,7 @@ func (r *round) demoteVoters(p *partition) bool {
 	}
 	var target placement
 	var learnerIDs []uint64
-	for _, replica := range p.descriptor.Replicas {
+	for _, replica := range p.descriptor.ListDataReplicas() {
 		switch s := r.getStore(replica.StoreId); {
 		case replica.IsNewVoter() && !slices.Contains(demotable, s):
 			target.voters = append(target.voters, s)
@@ -71,7 +71,7 @@ func (p *partition) getVoterCount() int { return p.group.ReplicaCount - len(p.aw
 // canPromote reports whether s is a member of the partition that may become a voter beyond maxCopiesPerStore.
 func (p *partition) canPromote(s *store) bool {
 	return s.isActive() && !s.Statistics.GetIsCatchingUp() && s.copyCount < maxPromotionsPerStore &&
-		p.descriptor.FindReplicaOnStore(s.ID) != nil
+		p.descriptor.FindDataReplicaOnStore(s.ID) != nil
 }
 
 func (r *round) canPromoteLearner(p *partition) bool {

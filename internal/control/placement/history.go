@@ -58,7 +58,9 @@ type partitionHistory struct {
 	repairStartTime time.Duration
 
 	nextRepairTime, nextSpreadTime time.Duration
-	cooldown, cooldownEndTime      time.Duration
+	// nextLogVoterTime follows a search for log-only voters that found none.
+	nextLogVoterTime          time.Duration
+	cooldown, cooldownEndTime time.Duration
 }
 
 // operatorClass separates the retry delays, so that a failing routine operator

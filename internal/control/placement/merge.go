@@ -44,7 +44,7 @@ func (r *round) mergeColdPartitions() {
 	for _, needsColocation := range []bool{false, true} {
 		for _, index := range pairIndexes {
 			left, right := &r.partitions[index], &r.partitions[index+1]
-			if isPaired[index] || isPaired[index+1] || (countNewVoters(left.placement, right.placement) > 0) != needsColocation {
+			if isPaired[index] || isPaired[index+1] || isColocated(left, right) == needsColocation {
 				continue
 			}
 			isPaired[index], isPaired[index+1] = true, true
@@ -95,7 +95,7 @@ func (r *round) canMerge(left, right *partition) bool {
 // canStartMerge requires every replica to be up, because a merge freezes the
 // right partition until all its replicas have applied the freeze.
 func (r *round) canStartMerge(p *partition) bool {
-	return p.isStable && !p.isDegraded() && r.canStartOperator(p, routineClass) &&
+	return p.isStable && !p.isDegraded() && r.canMergeLogVoters(p) && r.canStartOperator(p, routineClass) &&
 		!slices.ContainsFunc(p.voters, func(s *store) bool { return s.mergingCount >= maxMergingReplicas })
 }
 
@@ -115,8 +115,10 @@ func (r *round) colocatePair(left, right *partition) {
 		return !slices.Contains(moved.voters, s) && !s.canReceive(moved.SizeBytes)
 	})
 	if !lacksSpace && isSafeMove(moved, target) && canStartCopies(moved, target) {
-		r.addMove(moved, target,
-			Operator{Reason: fmt.Sprintf("colocation for a merge with partition %d", fixed.descriptor.PartitionId)})
+		r.addMove(moved, target, Operator{
+			LogVoters: fixed.descriptor.ListLogOnlyStoreIDs(),
+			Reason:    fmt.Sprintf("colocation for a merge with partition %d", fixed.descriptor.PartitionId),
+		})
 		fixed.history.cooldownEndTime = max(fixed.history.cooldownEndTime, r.now+minCooldown)
 	}
 }

@@ -41,8 +41,9 @@ type Operator struct {
 	HotKey         []byte
 	HotColumnCount int
 
-	// Voters and Learners are the store ids of the whole target membership.
-	Voters, Learners []uint64
+	// These store ids are the whole target membership. Voters and Learners have rows.
+	Voters, Learners, LogVoters []uint64
+	LogVoterMode                protocol.LogVoterMode
 	// LeaderStoreID is the target leader; zero means any.
 	LeaderStoreID uint64
 

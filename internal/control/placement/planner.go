@@ -61,6 +61,7 @@ func (p *Planner) PlanRound(cluster *Cluster) Plan {
 	r.repairPartitions()
 	r.freeDiskSpace()
 	r.spreadPieceSets(routineClass)
+	r.repairLogVoters()
 	if r.now >= r.routineStartTime {
 		r.mergeColdPartitions()
 		r.balanceStores()

@@ -110,7 +110,7 @@ func (r *round) getMinConflictCount(replicaCount int) int {
 // or undoes an abandoned move, and corrects the number of replicas.
 func (r *round) repairMembership(p *partition) {
 	var kept, draining, absent, learners []*store
-	for _, replica := range p.descriptor.Replicas {
+	for _, replica := range p.descriptor.ListDataReplicas() {
 		switch s := r.getStore(replica.StoreId); {
 		case s.State == StoreLost:
 		case s.State == StoreDead || (s.State != StoreUp && !replica.IsNewVoter()):
@@ -178,18 +178,18 @@ func findWorstVoter(voters []*store) *store {
 func hasMembership(descriptor *protocol.Descriptor, voters, learners []*store) bool {
 	hasRole := func(stores []*store, role protocol.ReplicaRole) bool {
 		return !slices.ContainsFunc(stores, func(s *store) bool {
-			replica := descriptor.FindReplicaOnStore(s.ID)
+			replica := descriptor.FindDataReplicaOnStore(s.ID)
 			return replica == nil || replica.Role != role
 		})
 	}
-	return len(descriptor.Replicas) == len(voters)+len(learners) &&
+	return len(descriptor.ListDataReplicas()) == len(voters)+len(learners) &&
 		hasRole(voters, protocol.ReplicaRole_ROLE_VOTER) && hasRole(learners, protocol.ReplicaRole_ROLE_LEARNER)
 }
 
 func (r *round) describeDamage(p *partition, lacksStore bool) string {
 	reason := fmt.Sprintf("partition has %d voters among %d replicas; the replication factor is %d",
-		len(p.voters), len(p.descriptor.Replicas), p.group.ReplicaCount)
-	for _, replica := range p.descriptor.Replicas {
+		len(p.voters), len(p.descriptor.ListDataReplicas()), p.group.ReplicaCount)
+	for _, replica := range p.descriptor.ListDataReplicas() {
 		switch s := r.getStore(replica.StoreId); {
 		case s.State == StoreLost:
 			reason = fmt.Sprintf("store %d is lost", s.ID)

@@ -189,6 +189,7 @@ func (r *round) addRunningOperators() {
 					r.cancelMove(p)
 				}
 			}
+			r.countLogVoterAdditions(p, p.operator)
 			r.applyPlacement(p, target)
 			if p.operator.IsUrgent {
 				p.history.measurementStartTime = r.now + settlingTime
@@ -293,8 +294,8 @@ func (r *round) addMove(p *partition, target placement, operator Operator) {
 	if operator.Learners == nil {
 		operator.Learners = listStoreIDs(p.awaitedLearners)
 	}
-	isNew := func(s *store) bool { return p.descriptor.FindReplicaOnStore(s.ID) == nil }
-	if p.isStable && !slices.ContainsFunc(target.voters, isNew) {
+	isNew := func(s *store) bool { return p.descriptor.FindDataReplicaOnStore(s.ID) == nil }
+	if !r.completeLogVoters(p, target.voters, &operator) && p.isStable && !slices.ContainsFunc(target.voters, isNew) {
 		operator.Kind = TransferLeader
 	}
 	if target.leader != nil {

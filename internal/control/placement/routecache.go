@@ -12,7 +12,8 @@ type cachedRoute struct {
 	descriptor                 *protocol.Descriptor
 	partitionID, leaderStoreID uint64
 	groupID                    uint32
-	replicas                   []cachedReplica
+	replicas                   []cachedReplica // Those with rows.
+	logOnlyReplicas            []*protocol.Replica
 	valuePrefix                []byte // See findContainingValue.
 	// nextHistory belongs to the partition that followed this one in the last round.
 	nextHistory *partitionHistory
@@ -50,8 +51,9 @@ func (r *round) findHistory(reports []Partition, previous *partitionHistory) (*p
 	history.route, history.descriptor, history.groupID = route, descriptor, groupID
 	history.partitionID, history.leaderStoreID = descriptor.PartitionId, route.LeaderStoreId
 	history.valuePrefix = findContainingValue(descriptor)
-	history.replicas = make([]cachedReplica, len(descriptor.Replicas))
-	for index, replica := range descriptor.Replicas {
+	replicas := descriptor.ListDataReplicas()
+	history.replicas, history.logOnlyReplicas = make([]cachedReplica, len(replicas)), listLogOnlyReplicas(descriptor)
+	for index, replica := range replicas {
 		isStableVoter := replica.Role == protocol.ReplicaRole_ROLE_VOTER
 		history.replicas[index] = cachedReplica{replica.StoreId, isStableVoter, replica.IsNewVoter()}
 	}

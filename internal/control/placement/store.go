@@ -34,6 +34,8 @@ type store struct {
 	copyCount int
 	// mergingCount is the number of its replicas that are in a merge.
 	mergingCount int
+	// logVoterAdditionCount is the number of log-only replicas that operators are adding to it.
+	logVoterAdditionCount int
 
 	// These are set by round.indexReplicas.
 	partitions []*partition

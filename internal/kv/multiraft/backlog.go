@@ -23,7 +23,7 @@ func (g *Group) handOverIfBacklogged() {
 		return
 	}
 	for _, m := range g.members {
-		if m.peer != nil && m.isLive() && m.IsNewVoter() && m.applied >= start.index {
+		if m.peer != nil && m.isLive() && m.IsNewVoter() && m.HasRows() && m.applied >= start.index {
 			g.startTransfer(m.ReplicaId)
 			return
 		}

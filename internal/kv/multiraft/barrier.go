@@ -35,15 +35,9 @@ func containsStore(storeIDs []uint64, storeID uint64) bool {
 	return isFound
 }
 
-// IsQuorum reports whether storeIDs, which are ascending, are a quorum of partition.
+// IsQuorum reports whether storeIDs, which are ascending, intersect every quorum of partition.
 func IsQuorum(storeIDs []uint64, partition *protocol.Descriptor) bool {
-	for _, voters := range listVoterSets(partition) {
-		absent := slices.DeleteFunc(voters, func(voter *protocol.Replica) bool { return containsStore(storeIDs, voter.StoreId) })
-		if 2*len(absent) >= len(voters) {
-			return false
-		}
-	}
-	return true
+	return partition.HasDataQuorum(func(storeID uint64) bool { return containsStore(storeIDs, storeID) })
 }
 
 func (b *barrierState) findWatch(id uint64) int {

@@ -25,10 +25,10 @@ const (
 	outcomeRejected
 )
 
-// hasQuorum reports whether the local replica and the members in set are a quorum.
+// hasQuorum reports whether the local replica and the members in set are a data quorum.
 func (c *confirmation) hasQuorum(set memberSet) bool {
 	index := -1
-	return hasQuorum(c.members, func(m *member) bool {
+	return hasDataQuorum(c.members, func(m *member) bool {
 		index++
 		return m.peer == nil || set.contains(index)
 	})
@@ -40,7 +40,7 @@ func (c *confirmation) hasAskedQuorum() bool { return c.hasQuorum(c.asked) }
 
 func (c *confirmation) canAsk(index int) bool {
 	m := c.members[index]
-	return !c.isDone() && m.peer != nil && m.Role != protocol.ReplicaRole_ROLE_LEARNER && !(c.asked | c.answered).contains(index)
+	return !c.isDone() && m.peer != nil && m.HasRows() && m.Role != protocol.ReplicaRole_ROLE_LEARNER && !(c.asked | c.answered).contains(index)
 }
 
 func (c *confirmation) recordRequest(index int) { c.asked |= 1 << index }

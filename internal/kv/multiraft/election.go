@@ -47,7 +47,12 @@ func (g *Group) tickLeader() bool {
 	} else {
 		g.settledTicks = 0
 	}
-	g.handOverIfBacklogged()
+	if g.lazy.isTickDue = true; g.hasRows() {
+		g.handOverIfBacklogged()
+	} else {
+		g.handOverFromLogVoter()
+		g.settledTicks = 0
+	}
 	g.raw.Tick()
 	g.markDirty()
 	if len(g.pending) > 0 {
@@ -151,7 +156,7 @@ func (g *Group) resolveConcurrentPreVote(request *protocol.RaftMessage) {
 
 func (g *Group) canCampaign() bool {
 	self := g.findMember(g.replicaID)
-	return self != nil && self.Role != protocol.ReplicaRole_ROLE_LEARNER &&
+	return self != nil && self.Role != protocol.ReplicaRole_ROLE_LEARNER && g.logVoterMode != protocol.LogVoterMode_LOG_VOTER_LAZY &&
 		!g.node.draining && !g.node.stalled.Load() && g.recovery.admitsLog(g.storage.lastTerm, g.storage.lastIndex)
 }
 
@@ -161,14 +166,18 @@ func (g *Group) canCampaign() bool {
 func (g *Group) getElectionRank() int {
 	voterCount, position := 0, 0
 	for _, m := range g.members {
-		if m.Role != protocol.ReplicaRole_ROLE_LEARNER && m.isLive() {
+		if m.Role != protocol.ReplicaRole_ROLE_LEARNER && m.isLive() && m.HasRows() == g.hasRows() {
 			if m.ReplicaId == g.replicaID {
 				position = voterCount
 			}
 			voterCount++
 		}
 	}
-	return (position + int(g.id*fibonacciMultiplier>>33)) % max(voterCount, 1)
+	rank := (position + int(g.id*fibonacciMultiplier>>33)) % max(voterCount, 1)
+	if !g.hasRows() {
+		rank += protocol.LogVoterDataCount
+	}
+	return rank
 }
 
 // forgetLeader makes a follower of replicaID seek another leader.

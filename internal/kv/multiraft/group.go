@@ -54,7 +54,7 @@ type Status struct {
 	Term uint64
 	// LeaderStoreID is zero if no live leader is known.
 	LeaderStoreID uint64
-	// Leading is true on a leader that has a quorum of live voters which are not recovering.
+	// Leading is true on a leader that has rows, and a quorum of live voters which are not recovering.
 	Leading    bool
 	Recovering bool
 	// ReadIndex is the applied index that a leader needs before it serves reads:
@@ -90,6 +90,9 @@ type member struct {
 	hasStartedPull bool
 	// isWaiting is set from a probe that says so until the member's next Raft message. It acknowledges nothing meanwhile.
 	isWaiting bool
+	// These are maintained only beside a log-only member.
+	held       heldMessages
+	matchIndex uint64
 }
 
 func (m *member) canAcknowledge() bool { return m.isLive() && (m.peer == nil || !m.isWaiting) }
@@ -103,6 +106,7 @@ type Group struct {
 	node           *Node
 	id             uint64
 	replicaID      uint64
+	logVoterMode   protocol.LogVoterMode
 	stateMachine   StateMachine
 	recordsHistory func() bool // May be nil.
 	startTime      time.Time
@@ -120,6 +124,9 @@ type Group struct {
 	storage   storage
 	partition *protocol.Descriptor
 	members   []*member
+	// hasLogOnlyMember counts learners and the local replica too.
+	hasLogOnlyMember bool
+	lazy             lazySchedule
 	// pendingPartitions holds the memberships in the log that are not applied.
 	pendingPartitions []*protocol.Descriptor
 	// logGeneration is the highest generation that an entry of the log could give.
@@ -180,6 +187,7 @@ func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 		node:           n,
 		id:             partition.PartitionId,
 		replicaID:      partition.FindReplicaOnStore(n.config.Identity.StoreId).ReplicaId,
+		logVoterMode:   partition.FindReplicaOnStore(n.config.Identity.StoreId).LogVoterMode,
 		stateMachine:   config.StateMachine,
 		recordsHistory: config.RecordsHistory,
 		partition:      partition,
@@ -295,6 +303,8 @@ func (n *Node) listGroups() []*Group {
 	return slices.SortedFunc(maps.Values(n.groups), func(a, b *Group) int { return cmp.Compare(a.id, b.id) })
 }
 
+func (g *Group) hasRows() bool { return g.logVoterMode == protocol.LogVoterMode_LOG_VOTER_NONE }
+
 func (g *Group) markDirty() {
 	if !g.dirty {
 		g.dirty = true
@@ -334,7 +344,7 @@ func (g *Group) publishStatus() {
 		g.term.Store(status.Term)
 	}
 	if g.state == raft.StateLeader {
-		status.Leading = !g.node.stalled.Load() && (status.SubstituteID != 0 || hasQuorum(g.members, (*member).canAcknowledge))
+		status.Leading = g.hasRows() && !g.node.stalled.Load() && (status.SubstituteID != 0 || hasQuorum(g.members, (*member).canAcknowledge))
 		if status.Leading {
 			status.LeaderStoreID = g.node.config.Identity.StoreId
 		}

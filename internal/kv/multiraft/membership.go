@@ -49,7 +49,7 @@ func (g *Group) setMembers(partition *protocol.Descriptor) {
 		m := &member{Replica: replica}
 		if previous := g.findMember(replica.ReplicaId); previous != nil {
 			m.applied, m.lag, m.hasStartedPull = previous.applied, previous.lag, previous.hasStartedPull
-			m.isWaiting = previous.isWaiting
+			m.isWaiting, m.held = previous.isWaiting, previous.held
 		}
 		if replica.ReplicaId != g.replicaID && !g.isProxied(partition, replica) {
 			m.peer = g.node.getPeer(replica.StoreId, replica.Address)
@@ -58,7 +58,7 @@ func (g *Group) setMembers(partition *protocol.Descriptor) {
 		members[index] = m
 	}
 	g.releaseMembers()
-	g.partition, g.members = partition, members
+	g.partition, g.members, g.hasLogOnlyMember = partition, members, partition.HasLogOnlyReplica()
 	g.newcomers = slices.DeleteFunc(g.newcomers, func(m *member) bool { return m.ReplicaId < partition.NextReplicaId })
 	if g.substitution.learnerID != 0 {
 		g.setSubstitute(g.substitution.learnerID)
@@ -101,23 +101,21 @@ func listVoterSets(partition *protocol.Descriptor) (sets [2][]*protocol.Replica)
 	return sets
 }
 
-// hasQuorum reports whether the members that satisfy isCounted are a majority of
-// both halves of the configuration.
-func hasQuorum(members []*member, isCounted func(*member) bool) bool {
-	oldBalance, newBalance := 0, 0
+func tallyMembers(members []*member, isCounted func(*member) bool) (tally protocol.QuorumTally) {
 	for _, m := range members {
-		vote := -1
-		if isCounted(m) {
-			vote = 1
-		}
-		if m.IsOldVoter() {
-			oldBalance += vote
-		}
-		if m.IsNewVoter() {
-			newBalance += vote
-		}
+		tally.Add(m.Replica, isCounted(m))
 	}
-	return oldBalance > 0 && newBalance > 0
+	return tally
+}
+
+// hasQuorum reports whether the members that satisfy isCounted can elect and commit.
+func hasQuorum(members []*member, isCounted func(*member) bool) bool {
+	return tallyMembers(members, isCounted).HasQuorum()
+}
+
+// hasDataQuorum reports whether the members that satisfy isCounted intersect every quorum.
+func hasDataQuorum(members []*member, isCounted func(*member) bool) bool {
+	return tallyMembers(members, isCounted).HasDataQuorum()
 }
 
 func buildConfState(partition *protocol.Descriptor) *raftpb.ConfState {

@@ -120,6 +120,7 @@ type Node struct {
 	activeGroups    []*Group // Need ticks.
 	dirtyGroups     []*Group // May have a Ready.
 	proposerGroups  []*Group // Have proposals that are not in the log.
+	lateGroups      []*Group // Wait for lateAckTimeout.
 	dirtyPeers      []*peer  // Have output.
 	earlyMessages   []earlyMessage
 	tombstones      map[uint64]*protocol.Descriptor // For the batch being received.
@@ -242,6 +243,9 @@ func (n *Node) flush() {
 		g.dirty = false
 		if !g.removed {
 			g.processReady()
+			if g.hasLogOnlyMember {
+				g.releaseHeldMessages()
+			}
 			g.queuePages()
 		}
 	}

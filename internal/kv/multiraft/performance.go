@@ -185,7 +185,7 @@ func (g *Group) listSuccessors() (candidates []*member) {
 		return nil
 	}
 	for _, m := range g.members {
-		if m.peer != nil && m.peer.live && m.IsNewVoter() && !m.lag.needsSnapshot &&
+		if m.peer != nil && m.peer.live && m.IsNewVoter() && m.HasRows() && !m.lag.needsSnapshot &&
 			m.applied >= g.announceIndex && g.node.config.Log.GetBytesAfter(g.id, m.applied) <= maxInflightBytes {
 			candidates = append(candidates, m)
 		}

@@ -80,13 +80,13 @@ func (g *Group) startLeading(entries []*raftpb.Entry) {
 		m.applied, m.lag = 0, lagTracker{}
 	}
 	g.publishLaggingStores()
-	g.settledTicks = 0
+	g.settledTicks, g.lazy = 0, lazySchedule{isWaiting: g.lazy.isWaiting}
 }
 
 func (g *Group) handleStorageAppend(m *raftpb.Message, previous raftlog.HardState) {
 	// Reads wait for the writes of an election, and for the empty entry that follows it.
 	isElection := g.hardState.Term != previous.Term || g.hardState.Vote != previous.Vote
-	if isElection || (len(m.Entries) > 0 && len(m.Entries[0].Data) == 0) {
+	if isElection || (g.hasRows() && len(m.Entries) > 0 && len(m.Entries[0].Data) == 0) {
 		g.node.skipPacing()
 	}
 	// A commit index is saved only together with entries. That suffices for
@@ -128,6 +128,20 @@ func (g *Group) sendMessage(m *raftpb.Message) {
 		g.answerAsProxy(m)
 		return
 	}
+	switch m.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		to.held.grant = nil
+	case raftpb.MsgApp:
+		if to.LogVoterMode == protocol.LogVoterMode_LOG_VOTER_LAZY {
+			to.held.holdAppend(m)
+			return
+		}
+	}
+	g.transmitMessage(to, m)
+}
+
+// transmitMessage queues m for the store of to, and returns its wire form.
+func (g *Group) transmitMessage(to *member, m *raftpb.Message) *protocol.RaftMessage {
 	wire := g.node.appendMessage(to.peer, g.id, m)
 	switch m.GetType() {
 	case raftpb.MsgAppResp:
@@ -151,4 +165,5 @@ func (g *Group) sendMessage(m *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		wire.Applied = g.applied
 	}
+	return wire
 }

@@ -71,6 +71,9 @@ func (n *Node) receiveMessage(p *peer, wire *protocol.RaftMessage) {
 		if kind := raftpb.MessageType(wire.Type); (kind == raftpb.MsgApp || kind == raftpb.MsgVote) && wire.Term >= g.hardState.Term {
 			n.barrier.recordContact(p.storeID)
 		}
+		if g.holdResponse(sender, wire) {
+			return
+		}
 		g.step(decodeMessage(wire))
 		if repeated := g.substitution.repeatResponse(wire); repeated != nil {
 			g.step(repeated)
@@ -285,7 +288,9 @@ func (g *Group) receiveMemberNotice(p *peer, notice *protocol.RaftNotice) {
 		g.forgetLeader(notice.From)
 		// A voter of a new group is about to be created by its own store.
 		isDue := sender.Role == protocol.ReplicaRole_ROLE_LEARNER || g.node.lastTick.Sub(g.startTime) > earlyMessageTimeout
-		if isDue && !slices.Contains(g.newcomers, sender) && notice.Partition.GetGeneration() <= g.partition.Generation {
+		// The log of a log-only follower may start after what the sources of a snapshot have applied.
+		canOffer := g.hasRows() || g.state == raft.StateLeader
+		if isDue && canOffer && !slices.Contains(g.newcomers, sender) && notice.Partition.GetGeneration() <= g.partition.Generation {
 			g.requestPull(sender)
 			g.wake()
 		}

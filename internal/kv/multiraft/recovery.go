@@ -181,7 +181,7 @@ func (r *recovery) isSoleVoter(partition *protocol.Descriptor) bool {
 // canUseSubstitute reports whether the replica is one of two voters and has a learner; see substitution.
 func (r *recovery) canUseSubstitute(partition *protocol.Descriptor) bool {
 	voters := listVoterSets(partition)[0]
-	return len(voters) == 2 && len(partition.Replicas) > 2 && slices.Contains(voters, partition.FindReplica(r.replicaID))
+	return len(voters) == 2 && len(partition.ListDataReplicas()) > 2 && slices.Contains(voters, partition.FindReplica(r.replicaID))
 }
 
 // needsLearners reports whether the replica may have committed entries without any other voter.
@@ -208,7 +208,7 @@ func (r *recovery) listProbeTargets(local localState) (targets []*protocol.Repli
 	storeIDs := []uint64{local.partition.FindReplica(r.replicaID).GetStoreId()}
 	for _, partition := range r.listPossibleMemberships(local) {
 		for _, replica := range partition.Replicas {
-			canMatter := replica.Role != protocol.ReplicaRole_ROLE_LEARNER || r.needsLearners(partition)
+			canMatter := replica.Role != protocol.ReplicaRole_ROLE_LEARNER || replica.HasRows() && r.needsLearners(partition)
 			if canMatter && !slices.Contains(storeIDs, replica.StoreId) {
 				storeIDs, targets = append(storeIDs, replica.StoreId), append(targets, replica)
 			}
@@ -271,6 +271,9 @@ func (r *recovery) listVoterReports(partition *protocol.Descriptor) (reports []*
 // countReports reports whether the reports intersect every quorum of voters, and
 // whether a voter that may hold this replica's vote is silent.
 func (r *recovery) countReports(voters []*protocol.Replica) (isSufficient, hasSilentVoter bool) {
+	if slices.ContainsFunc(voters, (*protocol.Replica).IsLogOnly) {
+		return r.countReportsWithLogVoters(voters)
+	}
 	var selfCount, silentCount, unfencedCount, unverifiedCount, forgottenCount, waivedCount int
 	for _, replica := range voters {
 		switch report := r.reports[replica.StoreId]; {
@@ -308,7 +311,7 @@ func countOtherOldDisks(voterCount, unverifiedCount int) int {
 // checkReports is countReports for every half of every possible membership.
 func (r *recovery) checkReports(memberships []*protocol.Descriptor) (isSufficient, needsFence bool) {
 	for _, partition := range memberships {
-		if r.needsLearners(partition) && slices.ContainsFunc(partition.Replicas, r.isSilent) {
+		if r.needsLearners(partition) && slices.ContainsFunc(partition.ListDataReplicas(), r.isSilent) {
 			return false, false
 		}
 		for _, voters := range listVoterSets(partition) {
@@ -360,23 +363,32 @@ func (r *recovery) isClaimConfirmed(memberships []*protocol.Descriptor) bool {
 	}
 	for _, partition := range memberships {
 		for _, voters := range listVoterSets(partition) {
-			var confirmedCount, unverifiedCount int
-			for _, replica := range voters {
-				report := r.reports[replica.StoreId]
-				isConfirmed := report.GetLineageConfirmed() && !r.isSilent(replica) && !r.forgotten[replica.StoreId]
-				if isConfirmed || replica.ReplicaId == r.replicaID {
-					confirmedCount++
-				}
-				if isConfirmed && report.Unverified {
-					unverifiedCount++
-				}
-			}
-			if confirmedCount-countOtherOldDisks(len(voters), unverifiedCount) <= len(voters)/2 {
+			if !r.hasConfirmingQuorum(voters) {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+func (r *recovery) hasConfirmingQuorum(voters []*protocol.Replica) bool {
+	var tally protocol.QuorumTally
+	var confirmedCount, unverifiedCount int
+	for _, replica := range voters {
+		report := r.reports[replica.StoreId]
+		isConfirmed := report.GetLineageConfirmed() && !r.isSilent(replica) && !r.forgotten[replica.StoreId]
+		isCounted := isConfirmed || replica.ReplicaId == r.replicaID
+		if tally.AddVoter(replica, isCounted); isCounted {
+			confirmedCount++
+		}
+		if isConfirmed && report.Unverified {
+			unverifiedCount++
+		}
+	}
+	if slices.ContainsFunc(voters, (*protocol.Replica).IsLogOnly) {
+		return tally.HasQuorum() // They tolerate one old disk, and the claim is false only if that is the local one.
+	}
+	return confirmedCount-countOtherOldDisks(len(voters), unverifiedCount) > len(voters)/2
 }
 
 // evaluate sets the floors, and ends the wait, once the reports suffice.

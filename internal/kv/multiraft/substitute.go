@@ -34,7 +34,7 @@ func findAbsentVoter(members []*member, voterID, learnerID uint64) *member {
 	newBalance := 0
 	for _, m := range members {
 		hasVoter = hasVoter || (m.ReplicaId == voterID && m.IsOldVoter())
-		hasLearner = hasLearner || (m.ReplicaId == learnerID && !m.IsOldVoter() && m.peer != nil && m.isLive())
+		hasLearner = hasLearner || (m.ReplicaId == learnerID && !m.IsOldVoter() && m.HasRows() && m.peer != nil && m.isLive())
 		isJoint = isJoint || m.IsOldVoter() != m.IsNewVoter()
 		if m.IsNewVoter() && (m.ReplicaId == voterID || m.ReplicaId == learnerID) {
 			newBalance++

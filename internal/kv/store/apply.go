@@ -20,7 +20,9 @@ var (
 func (r *replica) Apply(entries []multiraft.Entry) {
 	for len(entries) > 0 && !r.stopped.Load() {
 		count := 0
-		if entries[0].Control == nil {
+		if r.isLogOnly && !isAppliedWithoutRows(entries[0].Control) {
+			count = r.skipEntries(entries)
+		} else if entries[0].Control == nil {
 			run, start := r.store.writeRuns.Get().(*writeRun), time.Now()
 			count = run.apply(r, r.store.applySlices.limitRun(entries))
 			r.store.writeRuns.Put(run)
@@ -68,7 +70,7 @@ func (r *replica) applyUnlessStopped(first *multiraft.Entry, apply func() (int, 
 func (r *replica) commitEntry(entry *multiraft.Entry, evaluate func() error) error {
 	return r.commitEntries(r.store.applier, func() (*multiraft.Entry, error) {
 		// The left neighbour may absorb a frozen replica at any later index.
-		if entry.RecordsHistory && r.state.Load().FrozenFor == 0 {
+		if entry.RecordsHistory && !r.isLogOnly && r.state.Load().FrozenFor == 0 {
 			r.store.applier.StartHistory(r.machine)
 		}
 		err := evaluate()

@@ -163,7 +163,9 @@ func (s *Store) inspect(ctx context.Context, request *protocol.InspectRequest) (
 		owned = s.replicas.listReserved()
 		for _, r := range s.replicas.list() {
 			if !r.isDestroyed {
-				owned = append(owned, r.getPartition())
+				if !r.isLogOnly {
+					owned = append(owned, r.getPartition())
+				}
 				response.Routes = append(response.Routes, r.getRoute())
 			}
 		}

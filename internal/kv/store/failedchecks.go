@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"sync/atomic"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -32,4 +33,9 @@ func (r *replica) canSkipChecks(entry *multiraft.Entry) bool {
 }
 
 // GetHint implements multiraft.StateMachine.
-func (r *replica) GetHint() uint64 { return r.checks.failedIndex.Load() }
+func (r *replica) GetHint() uint64 {
+	if r.isLogOnly {
+		return math.MaxUint64 // It has made no check.
+	}
+	return r.checks.failedIndex.Load()
+}

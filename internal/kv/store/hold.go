@@ -25,7 +25,7 @@ const (
 func (s *reconfigureStep) holdIfCongested() {
 	isCopying := slices.ContainsFunc(s.target.Replicas, func(expected *protocol.Replica) bool {
 		member := s.partition.FindReplicaOnStore(expected.StoreId)
-		return expected.IsNewVoter() && (member == nil || member.Role == protocol.ReplicaRole_ROLE_LEARNER)
+		return expected.IsNewVoter() && expected.HasRows() && (member == nil || member.Role == protocol.ReplicaRole_ROLE_LEARNER)
 	})
 	gates, queues := &s.store.gates, &s.queues
 	if s.target.Urgent && isCopying && s.sizeBytes.Load() <= maxHeldBytes &&

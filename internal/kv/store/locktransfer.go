@@ -56,8 +56,8 @@ func (r *replica) recordFormerMembers(next *protocol.Descriptor) {
 	l, partition, now := &r.store.rowLocks, r.getPartition(), time.Since(r.store.start)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, member := range partition.Replicas {
-		if next.FindReplicaOnStore(member.StoreId) == nil {
+	for _, member := range partition.ListDataReplicas() {
+		if next.FindDataReplicaOnStore(member.StoreId) == nil {
 			l.removed = append(l.removed, removedReplica{member, partition, now + rowlock.Lease})
 		}
 	}
@@ -68,14 +68,14 @@ func (r *replica) fetchRowLocks(continuation func()) {
 	s, l := r.store, &r.store.rowLocks
 	mergeCount := r.locks.mergeCount.Load()
 	partition, term := r.getPartition(), r.group.GetStatus().Term
-	members := partition.Replicas
+	members := partition.ListDataReplicas()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if r.locks.continuations = append(r.locks.continuations, continuation); len(r.locks.continuations) > 1 {
 		return
 	}
 	for _, former := range l.removed {
-		if former.partition.Overlaps(partition) && partition.FindReplicaOnStore(former.StoreId) == nil {
+		if former.partition.Overlaps(partition) && partition.FindDataReplicaOnStore(former.StoreId) == nil {
 			members = append(slices.Clip(members), former.Replica)
 		}
 	}

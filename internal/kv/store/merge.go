@@ -102,7 +102,7 @@ func validateMerge(left, right *protocol.Descriptor) error {
 	}
 	isSeparate := func(replica *protocol.Replica) bool {
 		other := left.FindReplicaOnStore(replica.StoreId)
-		return other == nil || other.Role != protocol.ReplicaRole_ROLE_VOTER || replica.Role != protocol.ReplicaRole_ROLE_VOTER
+		return other == nil || other.LogVoterMode != replica.LogVoterMode || other.Role != protocol.ReplicaRole_ROLE_VOTER || replica.Role != protocol.ReplicaRole_ROLE_VOTER
 	}
 	if len(left.Replicas) != len(right.Replicas) || slices.ContainsFunc(right.Replicas, isSeparate) {
 		return fmt.Errorf("partitions %d and %d do not have only voters on the same stores", left.PartitionId, right.PartitionId)

@@ -77,7 +77,7 @@ func (r *replica) hasAppliedLog() bool {
 
 // isSettled reports whether a pin gains nothing by waiting for the replica.
 func (r *replica) isSettled() bool {
-	return r.hasAppliedLog() || r.stopped.Load() ||
+	return r.hasAppliedLog() || r.stopped.Load() || r.isLogOnly ||
 		r.getPartition().FindReplica(r.replicaID).GetRole() == protocol.ReplicaRole_ROLE_LEARNER
 }
 
@@ -90,7 +90,7 @@ func (e *exports) pinReplicas(backupID uint64) error {
 	for _, r := range replicas {
 		r.applyMu.Lock()
 		defer r.applyMu.Unlock() // After the snapshot.
-		if r.stopped.Load() {
+		if r.stopped.Load() || r.isLogOnly {
 			continue
 		}
 		if last := len(spans) - 1; last >= 0 && bytes.Equal(spans[last].End, r.start) {
@@ -131,7 +131,7 @@ func (e *exports) reportPin(request *protocol.PinRequest) (*protocol.PinResponse
 	}
 	for _, state := range pinned.replicas {
 		r := e.replicas.get(state.Partition.PartitionId)
-		if r == nil || slices.ContainsFunc(r.getPartition().Replicas, isUnpaused) &&
+		if r == nil || slices.ContainsFunc(r.getPartition().ListDataReplicas(), isUnpaused) &&
 			(!r.hasAppliedLog() || r.appliedIndex.Load() != state.AppliedIndex) {
 			response.UnverifiedPartitionIds = append(response.UnverifiedPartitionIds, state.Partition.PartitionId)
 		}

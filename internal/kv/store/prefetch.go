@@ -15,7 +15,7 @@ func (r *replica) startPrefetch(request *protocol.WriteRequest, checksDuplicates
 
 // Prefetch implements multiraft.StateMachine. The leader will state whether the inserts found duplicates.
 func (r *replica) Prefetch(writes [][]byte) {
-	if !r.store.workers.IsDiskActive() {
+	if r.isLogOnly || !r.store.workers.IsDiskActive() {
 		return
 	}
 	for _, payload := range writes {

@@ -18,7 +18,7 @@ func (s *Store) isAwaitingPromotion() bool {
 	}
 	isMissingVoter := func(partition *protocol.Descriptor) bool {
 		member := partition.FindReplicaOnStore(s.config.Identity.StoreId)
-		return member.GetRole() == protocol.ReplicaRole_ROLE_LEARNER && len(partition.ListVoterStoreIDs()) == 2
+		return member.GetRole() == protocol.ReplicaRole_ROLE_LEARNER && member.HasRows() && len(partition.ListVoterStoreIDs()) == 2
 	}
 	// The pulls come first, because one ends after its replica has been loaded.
 	return s.pulls.isCopying(func(notice *protocol.RaftNotice) bool { return isMissingVoter(notice.Partition) }) ||

@@ -72,7 +72,7 @@ func (r *replica) reconfigure(ctx context.Context, generation uint64, target *pr
 				return isAtTarget(partition, target) && cmp.Or(target.LeaderStoreId, status.LeaderStoreID) == status.LeaderStoreID, nil, nil
 			}
 		} else {
-			step := reconfigureStep{replica: r, target: target, partition: partition, readyTime: &readyTime}
+			step := reconfigureStep{replica: r, target: findInterimTarget(partition, target), partition: partition, readyTime: &readyTime}
 			if status.SubstituteID != 0 { // No other step can restore the quorum.
 				step.target = newSettledTarget(partition, status.SubstituteID)
 			}
@@ -117,18 +117,18 @@ func validateTarget(target *protocol.Reconfigure) error {
 			return fmt.Errorf("target member %v is repeated, has no store or address, or is neither voter nor learner", member)
 		}
 		hasVoter = hasVoter || member.IsNewVoter()
-		hasLeader = hasLeader || (member.IsNewVoter() && member.StoreId == target.LeaderStoreId)
+		hasLeader = hasLeader || (member.IsNewVoter() && member.HasRows() && member.StoreId == target.LeaderStoreId)
 	}
 	if !hasVoter || !hasLeader || len(target.Replicas) > maxReplicaCount {
 		return fmt.Errorf("the target must have 1 to %d members, a voter, and its leader among the voters", maxReplicaCount)
 	}
-	return nil
+	return validateLogVoters(target.Replicas)
 }
 
 func isAtTarget(partition *protocol.Descriptor, target *protocol.Reconfigure) bool {
 	return len(partition.Replicas) == len(target.Replicas) && !slices.ContainsFunc(target.Replicas, func(expected *protocol.Replica) bool {
 		member := partition.FindReplicaOnStore(expected.StoreId)
-		return member == nil || member.Role != expected.Role
+		return member == nil || member.Role != expected.Role || member.LogVoterMode != expected.LogVoterMode
 	})
 }
 
@@ -143,8 +143,13 @@ type reconfigureStep struct {
 	readyTime *time.Time
 }
 
-func (s *reconfigureStep) findTarget(storeID uint64) *protocol.Replica {
-	return (&protocol.Descriptor{Replicas: s.target.Replicas}).FindReplicaOnStore(storeID)
+// findTarget returns what member is to become, or nil if it is to leave.
+func (s *reconfigureStep) findTarget(member *protocol.Replica) *protocol.Replica {
+	expected := (&protocol.Descriptor{Replicas: s.target.Replicas}).FindReplicaOnStore(member.StoreId)
+	if expected.GetLogVoterMode() != member.LogVoterMode {
+		return nil
+	}
+	return expected
 }
 
 // choose returns the next membership to propose, or nil to wait. It starts any
@@ -184,7 +189,7 @@ func (s *reconfigureStep) isSlow(storeID uint64) bool {
 // changeLearners removes from next the learners that the target lacks, and adds the members that next lacks.
 func (s *reconfigureStep) changeLearners(next *protocol.Descriptor) (isChanged bool) {
 	next.Replicas = slices.DeleteFunc(next.Replicas, func(member *protocol.Replica) bool {
-		if member.Role != protocol.ReplicaRole_ROLE_LEARNER || s.findTarget(member.StoreId) != nil {
+		if member.Role != protocol.ReplicaRole_ROLE_LEARNER || s.findTarget(member) != nil {
 			return false
 		}
 		isChanged = true
@@ -196,7 +201,7 @@ func (s *reconfigureStep) changeLearners(next *protocol.Descriptor) (isChanged b
 		}
 		next.Replicas = append(next.Replicas, &protocol.Replica{
 			ReplicaId: next.NextReplicaId, StoreId: expected.StoreId, Address: expected.Address,
-			Role: protocol.ReplicaRole_ROLE_LEARNER,
+			Role: protocol.ReplicaRole_ROLE_LEARNER, LogVoterMode: expected.LogVoterMode,
 		})
 		next.NextReplicaId++
 		isChanged = true
@@ -216,11 +221,12 @@ func leaveJoint(next *protocol.Descriptor) {
 }
 
 // enterJoint sets the joint roles in next. It returns false until every new voter
-// has caught up and a majority of the target's voters is live.
+// has caught up and a quorum of the target's voters is live.
 func (s *reconfigureStep) enterJoint(next *protocol.Descriptor) bool {
-	isReady, liveBalance := true, 0
+	var live protocol.QuorumTally
+	isReady := true
 	for _, progress := range s.members {
-		member, expected := next.FindReplica(progress.ReplicaId), s.findTarget(progress.StoreId)
+		member, expected := next.FindReplica(progress.ReplicaId), s.findTarget(progress.Replica)
 		switch {
 		case member == nil:
 			return false
@@ -236,13 +242,9 @@ func (s *reconfigureStep) enterJoint(next *protocol.Descriptor) bool {
 			// configuration and needs this one's vote.
 			member.Role = protocol.ReplicaRole_ROLE_DEMOTING
 		}
-		if member.IsNewVoter() && progress.Live {
-			liveBalance++
-		} else if member.IsNewVoter() {
-			liveBalance--
-		}
+		live.Add(member, progress.Live)
 	}
-	if !isReady || liveBalance <= 0 || len(s.members) != len(next.Replicas) {
+	if !isReady || !live.HasNewQuorum() || len(s.members) != len(next.Replicas) {
 		*s.readyTime = time.Time{}
 		return false
 	}
@@ -256,9 +258,11 @@ func (s *reconfigureStep) isConfirmedByVoters(joint *protocol.Descriptor) bool {
 	if s.readyTime.IsZero() {
 		*s.readyTime = time.Now()
 	}
-	var oldCount, newCount, liveCount, answerCount int
+	var answers protocol.QuorumTally
+	var oldCount, newCount, liveCount int
 	for _, progress := range s.members {
 		member := joint.FindReplica(progress.ReplicaId)
+		answers.Add(member, member.ReplicaId == s.replicaID || progress.ResponseTime.After(*s.readyTime))
 		if member.IsOldVoter() {
 			oldCount++
 		}
@@ -268,19 +272,16 @@ func (s *reconfigureStep) isConfirmedByVoters(joint *protocol.Descriptor) bool {
 		if newCount++; progress.Live {
 			liveCount++
 		}
-		if member.ReplicaId == s.replicaID || progress.ResponseTime.After(*s.readyTime) {
-			answerCount++
-		}
 	}
 	toleratedCrashCount := liveCount - (newCount/2 + 1)
-	return toleratedCrashCount >= max((oldCount-1)/2, 1) || 2*answerCount > newCount
+	return toleratedCrashCount >= max((oldCount-1)/2, 1) && !joint.HasLogOnlyReplica() || answers.HasNewQuorum()
 }
 
 // transferLeadership hands over to the target's leader if it is a live voter, and
 // otherwise to any voter, once that has caught up.
 func (s *reconfigureStep) transferLeadership() {
 	candidates := slices.DeleteFunc(slices.Clone(s.members), func(member multiraft.MemberProgress) bool {
-		return !member.Live || !member.IsNewVoter() || member.ReplicaId == s.replicaID
+		return !member.Live || !member.IsNewVoter() || member.IsLogOnly() || member.ReplicaId == s.replicaID
 	})
 	preferred := slices.IndexFunc(candidates, func(member multiraft.MemberProgress) bool { return member.StoreId == s.target.LeaderStoreId })
 	if preferred >= 0 && !candidates[preferred].IsSlow {
@@ -303,6 +304,9 @@ func (s *reconfigureStep) transferLeadership() {
 func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 	if !member.Live || member.AppliedIndex == 0 {
 		return false
+	}
+	if member.IsLogOnly() {
+		return true // Nothing waits for its applier.
 	}
 	now, lagBytes := time.Now(), s.store.log.GetBytesAfter(s.id, member.AppliedIndex)
 	state := s.catchUp[member.ReplicaId]
@@ -349,7 +353,7 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 func (s *reconfigureStep) getCatchUpTarget(member multiraft.MemberProgress, lagBytes uint64) uint64 {
 	var index uint64
 	for _, other := range s.members {
-		if other.Live && other.IsOldVoter() && other.ReplicaId != s.replicaID && other.ReplicaId != member.ReplicaId {
+		if other.Live && other.IsOldVoter() && other.HasRows() && other.ReplicaId != s.replicaID && other.ReplicaId != member.ReplicaId {
 			index = max(index, other.AppliedIndex)
 		}
 	}
@@ -427,6 +431,6 @@ func (r *replica) handOver() bool {
 		r.preemptMerge()
 	}
 	return slices.ContainsFunc(step.members, func(member multiraft.MemberProgress) bool {
-		return member.Live && member.IsNewVoter() && member.ReplicaId != r.replicaID
+		return member.Live && member.IsNewVoter() && member.HasRows() && member.ReplicaId != r.replicaID
 	})
 }

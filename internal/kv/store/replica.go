@@ -33,6 +33,7 @@ type replica struct {
 	store      *Store
 	id         uint64
 	replicaID  uint64
+	isLogOnly  bool
 	start      []byte
 	appliedKey []byte
 	group      *multiraft.Group
@@ -116,7 +117,11 @@ func (r *replica) isReplaying() bool {
 
 func (r *replica) getRoute() *protocol.Route {
 	status := r.group.GetStatus()
-	return &protocol.Route{Partition: r.getPartition(), LeaderStoreId: status.LeaderStoreID, LeaderTerm: status.Term}
+	route := &protocol.Route{Partition: r.getPartition(), LeaderStoreId: status.LeaderStoreID, LeaderTerm: status.Term}
+	if route.Partition.FindReplicaOnStore(route.LeaderStoreId).IsLogOnly() {
+		route.LeaderStoreId = 0 // It is about to hand over.
+	}
+	return route
 }
 
 func (r *replica) getAppliedState() *protocol.AppliedState {
@@ -161,6 +166,7 @@ func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.App
 		appliedKey: getRecordKey(partition.PartitionId, kindApplied), machine: machine, appliedTerm: applied.Term,
 		changeIndex: cmp.Or(applied.ChangeIndex, applied.Index), partialWriteCount: int(applied.PartialWriteCount),
 	}
+	r.isLogOnly = partition.FindReplica(r.replicaID).IsLogOnly()
 	s.layouts.addPartition(partition)
 	stored, _ := s.log.GetState(r.id)
 	r.replayIndex = stored.LastIndex

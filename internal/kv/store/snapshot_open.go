@@ -21,11 +21,15 @@ const (
 // errSourceCopying reports a source that is itself copying the partition.
 var errSourceCopying = errors.New("the source is copying the partition")
 
-// listLearners returns the learners in the order of their replica ids.
+// listLearners returns the learners with rows, in the order of their replica ids.
 func listLearners(partition *protocol.Descriptor) []*protocol.Replica {
 	return slices.DeleteFunc(slices.Clone(partition.Replicas), func(member *protocol.Replica) bool {
-		return member.Role != protocol.ReplicaRole_ROLE_LEARNER
+		return member.Role != protocol.ReplicaRole_ROLE_LEARNER || member.IsLogOnly()
 	})
+}
+
+func isForLogOnlyReplica(notice *protocol.RaftNotice) bool {
+	return notice.Partition.FindReplica(notice.To).IsLogOnly()
 }
 
 // openEarlierLearner opens a snapshot on the first learner of an urgent move, which relays
@@ -65,11 +69,11 @@ func (p *snapshotPull) openVoter(ctx context.Context) (*protocol.Replica, *proto
 	if err := p.checkRequired(notice.Index); err != nil {
 		return nil, nil, err
 	}
-	candidates := slices.DeleteFunc(slices.Clone(notice.Partition.Replicas), func(member *protocol.Replica) bool {
+	candidates := slices.DeleteFunc(slices.Clone(notice.Partition.ListDataReplicas()), func(member *protocol.Replica) bool {
 		return member.ReplicaId == notice.To || member.ReplicaId == notice.From || !member.IsOldVoter() || !p.store.node.IsStoreLive(member.StoreId)
 	})
 	rotatedCount := len(candidates)
-	if requester := notice.Partition.FindReplica(notice.From); requester != nil {
+	if requester := notice.Partition.FindReplica(notice.From); requester != nil && (requester.HasRows() || isForLogOnlyReplica(notice)) {
 		if candidates = append(candidates, requester); notice.Urgent && len(listLearners(notice.Partition)) > 1 {
 			rotatedCount++
 		}
@@ -93,6 +97,7 @@ func (p *snapshotPull) openVoter(ctx context.Context) (*protocol.Replica, *proto
 func (p *snapshotPull) openSnapshot(ctx context.Context, source *protocol.Replica, timeout time.Duration) (*protocol.SnapshotResponse, error) {
 	s, notice := p.store, p.notice.Load()
 	request := &protocol.SnapshotRequest{ClusterId: s.config.Identity.ClusterId, PartitionId: notice.PartitionId, ReplicaId: notice.To, MinIndex: notice.Index}
+	request.OmitsRows = isForLogOnlyReplica(notice)
 	request.AcceptsFiles = source.Role == protocol.ReplicaRole_ROLE_LEARNER
 	if old := s.replicas.get(notice.PartitionId); old != nil {
 		// A replica that stopped at an entry needs a snapshot that includes it.
@@ -109,6 +114,9 @@ func (p *snapshotPull) openSnapshot(ctx context.Context, source *protocol.Replic
 		return nil, errors.New(header.Failure.Message)
 	case !s.pulls.isPulledBy(header.State.GetPartition(), notice) || header.Applied.GetTerm() == 0 || header.Applied.Index == 0:
 		return nil, fmt.Errorf("store %d sent the invalid snapshot header %v, %v", source.StoreId, header.State, header.Applied)
+	}
+	if header.State.Partition.FindReplica(notice.To).IsLogOnly() != request.OmitsRows {
+		return nil, fmt.Errorf("store %d has another log voter mode for replica %d", source.StoreId, notice.To)
 	}
 	// The state outlives the response, whose buffer it would keep in memory.
 	return header.CloneVT(), nil

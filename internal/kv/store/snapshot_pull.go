@@ -53,7 +53,9 @@ type snapshotPulls struct {
 	pool         *transport.Pool
 	routineSlots *semaphore.Weighted
 	urgentSlots  *semaphore.Weighted
-	routineRate  *rate.Limiter
+	// descriptorSlots is for the snapshots of log-only replicas.
+	descriptorSlots *semaphore.Weighted
+	routineRate     *rate.Limiter
 
 	mu     sync.Mutex
 	active map[uint64]*snapshotPull // By partition id.
@@ -80,6 +82,7 @@ func (p *snapshotPulls) initialize(s *Store) {
 	config := &s.config
 	p.store, p.pool = s, transport.NewClusterPool(config.Network, s.getCluster())
 	p.routineSlots, p.urgentSlots = semaphore.NewWeighted(maxRoutinePulls), semaphore.NewWeighted(maxUrgentPulls)
+	p.descriptorSlots = semaphore.NewWeighted(maxUrgentPulls)
 	p.routineRate = rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), maxChunkGrowth*config.SnapshotChunkBytes)
 	p.active, p.retryTimes = map[uint64]*snapshotPull{}, map[uint64]time.Time{}
 }
@@ -154,6 +157,9 @@ func (p *snapshotPull) run(ctx context.Context) error {
 	if err := s.installer.waitForSpan(ctx, notice.Partition, notice.Index, nil); err != nil {
 		return err
 	}
+	if isForLogOnlyReplica(notice) {
+		return p.copyDescriptor(ctx)
+	}
 	// A copy from another learner holds no slot, or two stores could wait for each other's queued
 	// copies. That learner's slots bound such copies.
 	source, header := p.openEarlierLearner(ctx)
@@ -201,6 +207,27 @@ func (p *snapshotPull) run(ctx context.Context) error {
 	s.logger.Info("installed snapshot", "partition", notice.PartitionId, "source", source.StoreId, "index", applied.Index,
 		"bytes", spool.rowBytes, "copy", copyDuration, "install", time.Since(start)-copyDuration)
 	return nil
+}
+
+// copyDescriptor is run for a log-only replica. It does not queue behind copies of rows.
+func (p *snapshotPull) copyDescriptor(ctx context.Context) error {
+	s := p.store
+	if err := s.pulls.descriptorSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.pulls.descriptorSlots.Release(1)
+	source, header, err := p.openVoter(ctx)
+	if err != nil {
+		return err
+	}
+	s.node.RecordSnapshotSource(source.StoreId)
+	spool := s.newSpool(header.State.Partition)
+	defer spool.discard()
+	if err := spool.startFile(); err != nil {
+		return err
+	}
+	header.Applied.ReplicaId = p.notice.Load().To
+	return s.installer.installSnapshot(ctx, header.State, header.Applied, spool)
 }
 
 // checkRequired returns an error if a snapshot at index is of no use any more.

@@ -86,9 +86,9 @@ func (s *snapshotSources) serveSnapshot(ctx context.Context, request *protocol.S
 	return reply, nil
 }
 
-// openReader prefers the files of a copy in progress to the store's replica.
+// openReader prefers the files of a copy in progress to the store's replica. A snapshot without rows has no reader.
 func (s *snapshotSources) openReader(request *protocol.SnapshotRequest) (snapshotReader, *protocol.SnapshotResponse, error) {
-	if pull := s.store.pulls.find(request.PartitionId); pull != nil && request.AcceptsFiles {
+	if pull := s.store.pulls.find(request.PartitionId); pull != nil && request.AcceptsFiles && !request.OmitsRows {
 		if relay := pull.relay.Load(); relay != nil && relay.addReference() {
 			return relay, &protocol.SnapshotResponse{State: relay.state, Applied: relay.applied}, nil
 		}
@@ -97,6 +97,10 @@ func (s *snapshotSources) openReader(request *protocol.SnapshotRequest) (snapsho
 	if r == nil {
 		storeID := s.store.config.Identity.StoreId
 		return nil, nil, fmt.Errorf("store %d has no replica of partition %d", storeID, request.PartitionId)
+	}
+	if request.OmitsRows {
+		header, err := r.openDescriptorSnapshot()
+		return nil, header, err
 	}
 	opened, err := r.openView()
 	return viewReader{s.store, opened}, &protocol.SnapshotResponse{State: opened.state, Applied: opened.applied}, err
@@ -113,6 +117,7 @@ func (s *snapshotSources) openSnapshot(request *protocol.SnapshotRequest) (*prot
 	case header.Applied.Index < request.MinIndex || header.State.Partition.FindReplica(request.ReplicaId) == nil:
 		err = fmt.Errorf("partition %d at index %d is too old for replica %d",
 			request.PartitionId, header.Applied.Index, request.ReplicaId)
+	case request.OmitsRows:
 	case len(s.sessions) >= maxSnapshotSessions:
 		err = fmt.Errorf("store %d already serves %d snapshots", s.store.config.Identity.StoreId, maxSnapshotSessions)
 	default:
@@ -120,11 +125,10 @@ func (s *snapshotSources) openSnapshot(request *protocol.SnapshotRequest) (*prot
 		s.sessions[header.SessionId] = &snapshotSession{snapshotReader: reader, sequence: s.openedCount, lastUse: time.Now()}
 	}
 	s.mu.Unlock()
-	if err != nil {
+	if err != nil && reader != nil {
 		reader.close()
-		return nil, err
 	}
-	return header, nil
+	return header, err
 }
 
 func (s *snapshotSources) readSnapshot(ctx context.Context, request *protocol.SnapshotRequest, reply *snapshotReply) error {

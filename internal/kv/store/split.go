@@ -48,7 +48,7 @@ func (r *replica) filterPromptVoters(storeIDs []uint64) []uint64 {
 	_, members := r.group.PollProgress(false)
 	return slices.DeleteFunc(storeIDs, func(storeID uint64) bool {
 		return !slices.ContainsFunc(members, func(m multiraft.MemberProgress) bool {
-			return m.StoreId == storeID && m.Role == protocol.ReplicaRole_ROLE_VOTER && m.Live && !m.IsSlow &&
+			return m.StoreId == storeID && m.Role == protocol.ReplicaRole_ROLE_VOTER && m.HasRows() && m.Live && !m.IsSlow &&
 				m.AppliedIndex > 0 && r.store.log.GetBytesAfter(r.id, m.AppliedIndex) <= maxReportLagBytes
 		})
 	})

@@ -20,6 +20,9 @@ func (r *replica) openView() (view, error) {
 	if r.stopped.Load() {
 		return view{}, fmt.Errorf("the replica of partition %d has stopped", r.id)
 	}
+	if r.isLogOnly {
+		return view{}, fmt.Errorf("the replica of partition %d is log-only", r.id)
+	}
 	if r.partialWriteCount > 0 {
 		return view{}, fmt.Errorf("the replica of partition %d has yet to finish an entry", r.id)
 	}

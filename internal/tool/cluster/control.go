@@ -67,6 +67,9 @@ func (c *Cluster) updateSettings(ctx context.Context) error {
 	if c.options.SpreadValueBytes != nil {
 		settings.SpreadValueBytes = c.options.SpreadValueBytes
 	}
+	if c.options.LogVoterMode != nil {
+		settings.LogVoterMode = *c.options.LogVoterMode
+	}
 	if c.options.Archive != nil {
 		settings.ArchiveLocation = *c.options.Archive
 	}

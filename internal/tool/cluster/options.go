@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 
 	"github.com/hotsplit/hotsplit/internal/kv/archive"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
 // DefaultSQLPort is the port of the first router unless a flag sets another.
@@ -42,6 +44,8 @@ type Options struct {
 	DisableAutoSplit  bool
 	// SpreadValueBytes is nil for the cluster's current or default setting.
 	SpreadValueBytes *uint64
+	// LogVoterMode is nil for the cluster's current setting.
+	LogVoterMode *protocol.LogVoterMode
 	// Archive is nil for the cluster's current setting, and empty to turn the change feed off.
 	Archive *string
 

@@ -84,6 +84,7 @@ func getAddress(nodeName string) string { return nodeName + ":7000" }
 func startCluster(options clusterOptions) *cluster {
 	c := &cluster{options: options, network: simnet.New(), counts: map[string]int{}, elections: newElectionMonitor(), commits: newCommitMonitor()}
 	c.workloads, logStateAtTimeout = newWorkloads(c), c.logState
+	c.elections.allowsOmittedWrites = options.settings.LogVoterMode != protocol.LogVoterMode_LOG_VOTER_NONE
 	c.network.SetInterceptor(c.observeFrame)
 	c.controllers = c.createNodes("controller", options.controllerCount, runController)
 	c.stores = c.createNodes("store", options.storeCount, runStore)

@@ -14,6 +14,9 @@ type electionMonitor struct {
 	candidates map[ballot]uint64
 	leaders    map[ballot]leaderProcess // The keys have no voter.
 	entries    map[entryPosition]entryDigest
+	// previousTerms covers the entries that a lazy voter gets without their writes, if allowsOmittedWrites is set.
+	previousTerms       map[entryPosition]uint64
+	allowsOmittedWrites bool
 }
 
 type ballot struct{ partitionID, term, voterID uint64 }
@@ -33,6 +36,7 @@ type entryDigest struct {
 func newElectionMonitor() *electionMonitor {
 	return &electionMonitor{
 		candidates: map[ballot]uint64{}, leaders: map[ballot]leaderProcess{}, entries: map[entryPosition]entryDigest{},
+		previousTerms: map[entryPosition]uint64{},
 	}
 }
 
@@ -55,7 +59,13 @@ func (e *electionMonitor) checkEntries(m *protocol.RaftMessage) {
 	previousTerm := m.LogTerm
 	for _, entry := range m.Entries {
 		digest := entryDigest{previousTerm, entry.Type, crc32.ChecksumIEEE(entry.Data)}
-		recordOnce(e.entries, entryPosition{m.PartitionId, entry.Term, entry.Index}, digest, "one index and term named")
+		position := entryPosition{m.PartitionId, entry.Term, entry.Index}
+		if e.allowsOmittedWrites {
+			recordOnce(e.previousTerms, position, previousTerm, "one index and term followed")
+		}
+		if len(entry.Data) > 0 || !e.allowsOmittedWrites {
+			recordOnce(e.entries, position, digest, "one index and term named")
+		}
 		previousTerm = entry.Term
 	}
 }

@@ -53,11 +53,7 @@ func runRandomFaults() {
 		startOptions.settings = proto.CloneOf(options.settings)
 		startOptions.settings.ReplicationFactor = 1
 	}
-	c := startCluster(startOptions)
-	j := &injector{cluster: c, isBusy: map[string]bool{}, dataLosses: map[string]*node{}}
-	j.conditions = simnet.Conditions{Delay: chooseOne(50*time.Microsecond, 500*time.Microsecond, 2*time.Millisecond)}
-	c.network.SetConditions(j.conditions)
-	c.workloads.start(chooseOne(30*time.Millisecond, 100*time.Millisecond))
+	j := startInjector(startOptions)
 	faults := drawFaults()
 	if j.hasSoleVoters = startOptions.settings != options.settings; j.hasSoleVoters {
 		j.growUnderFaults(options.settings, faults)
@@ -65,7 +61,16 @@ func runRandomFaults() {
 	}
 	j.injectFaults(faults, faultPeriod)
 	j.forgetLostDisksIfBlocked()
-	c.verifyAndReport()
+	j.verifyAndReport()
+}
+
+// startInjector starts a cluster with a random network delay, and its clients.
+func startInjector(options clusterOptions) *injector {
+	j := &injector{cluster: startCluster(options), isBusy: map[string]bool{}, dataLosses: map[string]*node{}}
+	j.conditions = simnet.Conditions{Delay: chooseOne(50*time.Microsecond, 500*time.Microsecond, 2*time.Millisecond)}
+	j.network.SetConditions(j.conditions)
+	j.workloads.start(chooseOne(30*time.Millisecond, 100*time.Millisecond))
+	return j
 }
 
 func drawFaults() (faults []fault) {
