@@ -84,6 +84,8 @@ type session struct {
 	driver        *mysqlclient.Driver
 	start         time.Time
 	isLoadStopped atomic.Bool // Before its scheduled end.
+	// isRepartitioningPaused keeps further manual splits, merges and moves from starting.
+	isRepartitioningPaused atomic.Bool
 
 	mu     sync.Mutex
 	report Report           // Guarded by mu.

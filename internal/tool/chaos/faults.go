@@ -41,6 +41,7 @@ var allFaults = []fault{
 	{name: "restart-controller-in-outage", inject: (*injector).restartControllerInOutage},
 	{name: "restart-all-but-two", inject: (*injector).restartAllButTwo, isDelayAllowed: true},
 	{name: "reboot-all", inject: (*injector).rebootAll, isDelayAllowed: true},
+	{name: "reboot-without-store", inject: (*injector).rebootWithoutStore, isDelayAllowed: true},
 	{name: "starve-store", inject: (*injector).starveStore},
 	{name: "slow-disk", inject: (*injector).throttleDisk},
 	{name: "pause-store", inject: pauseNodes((*injector).selectStore)},

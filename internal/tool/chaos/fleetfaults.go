@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -93,6 +95,47 @@ func (i *injector) rebootBesideDeadStore(ctx context.Context) error {
 		})
 	}
 	return errors.Join(err, dead.Start())
+}
+
+// rebootWithoutStore requires that log-only voters, which it turns on for the fault if necessary,
+// let every partition serve after a power loss from which one store does not return.
+func (i *injector) rebootWithoutStore(ctx context.Context) error {
+	status, err := i.readStatus(ctx)
+	if err != nil {
+		return err
+	}
+	sound, err := i.listSoundStores(ctx, i.cluster.Stores)
+	if err != nil || len(sound) < protocol.LogVoterDataCount+protocol.LogVoterCount || status.Settings.ReplicationFactor != protocol.LogVoterDataCount {
+		i.describef("skipped: log-only voters need replication factor 3 and five sound stores")
+		return err
+	}
+	// A move to the store of a log-only voter leaves its partition without them until it has ended.
+	i.session.isRepartitioningPaused.Store(true)
+	defer i.session.isRepartitioningPaused.Store(false)
+	settings := proto.CloneOf(status.Settings)
+	settings.LogVoterMode = cmp.Or(settings.LogVoterMode, protocol.LogVoterMode_LOG_VOTER_LAZY)
+	if err := retryUntilTimeout(ctx, func() error { return i.addLogVoters(ctx, settings) }); err != nil {
+		return err
+	}
+	missing := i.selectStore(ctx)
+	i.describef("power loss of all nodes, after which %s stays away", formatNames(missing))
+	cluster.KillNodes(i.cluster.ListNodes()...)
+	if err := errors.Join(os.RemoveAll(i.runtimeDirectory), i.startWithout(ctx, missing, i.readAllPartitions)); err != nil {
+		return err
+	}
+	return retryUntilTimeout(ctx, func() error { return i.cluster.Control.SetSettings(ctx, status.Settings) })
+}
+
+// addLogVoters saves settings, and fails until every partition has its log-only voters and no change is in progress.
+func (i *injector) addLogVoters(ctx context.Context, settings *protocol.ClusterSettings) error {
+	if err := i.cluster.Control.SetSettings(ctx, settings); err != nil {
+		return err
+	}
+	status, err := i.readStatus(ctx)
+	if err == nil && int(status.LogVoterShortageCount)+len(status.Operators) > 0 {
+		return fmt.Errorf("%d partitions lack log-only voters, and %d operators run", status.LogVoterShortageCount, len(status.Operators))
+	}
+	return err
 }
 
 func (i *injector) checkNoVoter(ctx context.Context, node *cluster.Node) error {

@@ -35,7 +35,7 @@ func (s *session) startRepartitioning(ctx context.Context, group *sync.WaitGroup
 			for wait.Sleep(ctx, time.Duration(random.Int64N(int64(maxRepartitionPause)))) == nil {
 				connection.SetDeadline(time.Now().Add(statementTimeout))
 				table := tables[random.IntN(len(tables))]
-				if name, clause := s.drawRepartition(connection, table, random); name != "" {
+				if name, clause := s.drawRepartition(connection, table, random); name != "" && !s.isRepartitioningPaused.Load() {
 					// A statement may name a partition that has just changed, so a refusal is no violation.
 					s.countOutcome(s.report.Repartitions, name, connection.ExecuteText("ALTER TABLE "+table+" "+clause))
 				}

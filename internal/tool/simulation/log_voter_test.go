@@ -32,7 +32,9 @@ func (c *cluster) checkLogVoters() error {
 	ctx, cancel := newCallContext()
 	defer cancel()
 	status, err := c.control.GetStatus(ctx)
-	if err == nil && (status.LogVoterShortageCount > 0 || len(status.Operators) > 0) {
+	// The controller drains a store that crashed too often, which may leave too few.
+	hasFault := slices.ContainsFunc(status.GetStores(), func(s *protocol.StoreStatus) bool { return s.Fault != "" })
+	if err == nil && (status.LogVoterShortageCount > 0 && !hasFault || len(status.Operators) > 0) {
 		return fmt.Errorf("%d partitions lack log-only voters; operators %v", status.LogVoterShortageCount, status.Operators)
 	}
 	return err
