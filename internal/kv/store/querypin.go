@@ -65,7 +65,7 @@ func (q *read) startPinStep() {
 			q.replica = q.store.replicas.get(step.PartitionId)
 		}
 		switch {
-		case q.replica == nil:
+		case q.replica == nil || q.replica.isLogOnly:
 			q.refuse(newPinLostFailure())
 		case step.Action == protocol.PinStep_COPY:
 			q.Confirm(step.ChangeIndex)
