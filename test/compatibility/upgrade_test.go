@@ -50,7 +50,7 @@ func buildRelease(t *testing.T, version clusterversion.Version) string {
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	const oldVersion = clusterversion.Oldest
 	oldBinary := buildRelease(t, oldVersion)
-	c := clustertest.Start(t, cluster.Options{Executable: oldBinary, StoreCount: 4, RouterCount: 2})
+	c := clustertest.Start(t, cluster.Options{Executable: oldBinary, StoreCount: 5, RouterCount: 2})
 	db := c.OpenDatabase(0, "shop")
 	c.Execute(db, "CREATE TABLE t (id BIGINT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 8",
 		"CREATE USER reader IDENTIFIED BY 'example'", "GRANT SELECT ON shop.* TO reader")
@@ -58,6 +58,8 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 
 	upgradeNodes(t, c, slices.Concat(c.Controllers, c.Stores[1:])...)
 	waitForVersion(t, c, oldVersion, 2) // A store and the routers.
+	refusal, _ := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "settings", "--log-voters=lazy", "--dir", c.Directory).CombinedOutput()
+	require.Contains(t, string(refusal), "log-only voters require cluster version 4")
 	for _, binary := range []string{oldBinary, clustertest.BuildBinary(t)} {
 		// Under load and beside splits, a partition may stay uncompared.
 		output, _ := exec.CommandContext(t.Context(), binary, "check", "--dir", c.Directory).CombinedOutput()
@@ -75,12 +77,20 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	snapshots.runAround(true, func() { // These transactions begin at the old version, and end at the new one.
 		upgradeNodes(t, c, c.Routers[1])
 		waitForVersion(t, c, clusterversion.Latest, 0)
+		runCommand(t, c, "settings", "--log-voters=lazy")
 		time.Sleep(stageDuration)
 	})
 	snapshots.runAround(false, func() { time.Sleep(time.Second) }) // The transfers no longer fail them.
 	snapshots.waitForCommits()
 	snapshots.stop()
 	stopLoad()
+	clustertest.WaitUntil(t, time.Minute, func() error {
+		status, err := c.Control.GetStatus(t.Context())
+		if err == nil && status.LogVoterShortageCount > 0 {
+			err = fmt.Errorf("%d partitions lack log-only voters", status.LogVoterShortageCount)
+		}
+		return err
+	})
 	verifyKeyNameIsUnknown(t, c, "t")
 
 	reader, err := sql.Open("mysql", "reader:example@tcp("+c.Routers[1].Address+")/shop")

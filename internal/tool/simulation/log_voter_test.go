@@ -225,3 +225,23 @@ func TestLogVotersFollowSplitsMovesAndMerges(t *testing.T) {
 		s.waitForDirectRead(3, 5)
 	})
 }
+
+// Two missing log-only voters need no operator. One of them and a voter with rows could have had a write alone with an old disk.
+func TestTwoMissingStoresWithLogVoters(t *testing.T) {
+	runWithLogVoters(t, func(s *scenario) {
+		restoreFifth := s.getStore(5).cutPower()
+		restoreFourth := s.cutSitePower(s.stores[:4], s.getStore(4))
+		s.waitForDirectRead(1, 2, 3)
+		restoreFourth()
+		s.writeWatchedRow()
+		defer combineFunctions(s.cutSitePower(s.stores[:4], s.getStore(3)), restoreFifth)()
+		s.startControllers()
+		if time.Sleep(15 * time.Second); s.findLeader(s.parentID) != nil {
+			failf("the partition has a leader without the operator")
+		}
+		for _, storeID := range []uint64{3, 5} {
+			s.changeStore(s.getStore(storeID), protocol.StoreAction_STORE_ACTION_PARTIAL_FORGET)
+		}
+		s.waitForDirectRead(1, 2)
+	})
+}
