@@ -34,6 +34,7 @@ const (
 	// It can list prepared transactions, and resolves old increments with TransactionStep.SkipsNoIncrement.
 	// It replicates table locks.
 	// Partitions can have log-only voters (Replica.log_voter_mode).
+	// Demoted learners are marked (Replica.was_voter), and can be retired (Reconfigure.retired_learner_id).
 	// Routers mark the requests of a transaction that others wait for (WriteRequest.is_urgent).
 	// It stores account limits and the values of SET GLOBAL.
 	// Bulk loads ingest table files (IngestStep, Table.load_id).

@@ -423,14 +423,16 @@ func (x *Split) GetLeaderStoreIds() []uint64 {
 // the returned generation until done is set. A new target cancels the old one.
 type Reconfigure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only store_id, address and role (voter or learner) are read.
+	// Only store_id, address, role (voter or learner) and log_voter_mode are read.
 	Replicas []*Replica `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Zero keeps the current leader if it remains a voter.
 	LeaderStoreId uint64 `protobuf:"varint,2,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"`
 	// Urgent snapshots are copied ahead of routine ones.
-	Urgent        bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Urgent bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// The learner with this replica id leaves, even if its store joins again. Requires cluster version 4.
+	RetiredLearnerId uint64 `protobuf:"varint,40,opt,name=retired_learner_id,json=retiredLearnerId,proto3" json:"retired_learner_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Reconfigure) Reset() {
@@ -482,6 +484,13 @@ func (x *Reconfigure) GetUrgent() bool {
 		return x.Urgent
 	}
 	return false
+}
+
+func (x *Reconfigure) GetRetiredLearnerId() uint64 {
+	if x != nil {
+		return x.RetiredLearnerId
+	}
+	return 0
 }
 
 // Merge absorbs the right neighbour, whose replicas must be voters on the same
@@ -1187,11 +1196,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x05Split\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1b\n" +
 	"\tchild_ids\x18\x02 \x03(\x04R\bchildIds\x12(\n" +
-	"\x10leader_store_ids\x18\x03 \x03(\x04R\x0eleaderStoreIds\"|\n" +
+	"\x10leader_store_ids\x18\x03 \x03(\x04R\x0eleaderStoreIds\"\xaa\x01\n" +
 	"\vReconfigure\x12-\n" +
 	"\breplicas\x18\x01 \x03(\v2\x11.hotsplit.ReplicaR\breplicas\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\x04R\rleaderStoreId\x12\x16\n" +
-	"\x06urgent\x18\x03 \x01(\bR\x06urgent\"3\n" +
+	"\x06urgent\x18\x03 \x01(\bR\x06urgent\x12,\n" +
+	"\x12retired_learner_id\x18( \x01(\x04R\x10retiredLearnerId\"3\n" +
 	"\x05Merge\x12*\n" +
 	"\x05right\x18\x01 \x01(\v2\x14.hotsplit.DescriptorR\x05right\"3\n" +
 	"\x10ComputeSplitKeys\x12\x1f\n" +

@@ -188,6 +188,7 @@ func (m *Reconfigure) CloneVT() *Reconfigure {
 	r := new(Reconfigure)
 	r.LeaderStoreId = m.LeaderStoreId
 	r.Urgent = m.Urgent
+	r.RetiredLearnerId = m.RetiredLearnerId
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*Replica, len(rhs))
 		for k, v := range rhs {
@@ -791,6 +792,9 @@ func (this *Reconfigure) EqualVT(that *Reconfigure) bool {
 		return false
 	}
 	if this.Urgent != that.Urgent {
+		return false
+	}
+	if this.RetiredLearnerId != that.RetiredLearnerId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1534,6 +1538,13 @@ func (m *Reconfigure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetiredLearnerId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetiredLearnerId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Urgent {
 		i--
@@ -2356,6 +2367,9 @@ func (m *Reconfigure) SizeVT() (n int) {
 	}
 	if m.Urgent {
 		n += 2
+	}
+	if m.RetiredLearnerId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetiredLearnerId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3480,6 +3494,25 @@ func (m *Reconfigure) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Urgent = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredLearnerId", wireType)
+			}
+			m.RetiredLearnerId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetiredLearnerId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5746,6 +5779,25 @@ func (m *Reconfigure) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Urgent = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredLearnerId", wireType)
+			}
+			m.RetiredLearnerId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetiredLearnerId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -410,10 +410,12 @@ type OperatorRecord struct {
 	// The children of a split at split_keys have consecutive ids from this one.
 	FirstChildId uint64 `protobuf:"varint,15,opt,name=first_child_id,json=firstChildId,proto3" json:"first_child_id,omitempty"`
 	// The stores of the target's log-only voters. voters and learners have rows.
-	LogVoters     []uint64     `protobuf:"varint,40,rep,packed,name=log_voters,json=logVoters,proto3" json:"log_voters,omitempty"`
-	LogVoterMode  LogVoterMode `protobuf:"varint,41,opt,name=log_voter_mode,json=logVoterMode,proto3,enum=hotsplit.LogVoterMode" json:"log_voter_mode,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogVoters    []uint64     `protobuf:"varint,40,rep,packed,name=log_voters,json=logVoters,proto3" json:"log_voters,omitempty"`
+	LogVoterMode LogVoterMode `protobuf:"varint,41,opt,name=log_voter_mode,json=logVoterMode,proto3,enum=hotsplit.LogVoterMode" json:"log_voter_mode,omitempty"`
+	// See Reconfigure.
+	RetiredLearnerId uint64 `protobuf:"varint,42,opt,name=retired_learner_id,json=retiredLearnerId,proto3" json:"retired_learner_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OperatorRecord) Reset() {
@@ -563,6 +565,13 @@ func (x *OperatorRecord) GetLogVoterMode() LogVoterMode {
 		return x.LogVoterMode
 	}
 	return LogVoterMode_LOG_VOTER_NONE
+}
+
+func (x *OperatorRecord) GetRetiredLearnerId() uint64 {
+	if x != nil {
+		return x.RetiredLearnerId
+	}
+	return 0
 }
 
 // JobRecord is a schema or partition change. Each of its steps can be
@@ -1032,7 +1041,7 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\fblocks_start\x18\x03 \x01(\x04R\vblocksStart\x12#\n" +
 	"\rskipped_count\x18\x04 \x01(\x04R\fskippedCount\x12&\n" +
 	"\x0fis_in_partition\x18\n" +
-	" \x01(\bR\risInPartition\"\xf3\x04\n" +
+	" \x01(\bR\risInPartition\"\xa1\x05\n" +
 	"\x0eOperatorRecord\x12\x1f\n" +
 	"\voperator_id\x18\x01 \x01(\x04R\n" +
 	"operatorId\x12\x12\n" +
@@ -1055,7 +1064,8 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\x0efirst_child_id\x18\x0f \x01(\x04R\ffirstChildId\x12\x1d\n" +
 	"\n" +
 	"log_voters\x18( \x03(\x04R\tlogVoters\x12<\n" +
-	"\x0elog_voter_mode\x18) \x01(\x0e2\x16.hotsplit.LogVoterModeR\flogVoterModeJ\x04\b\x10\x10\x11\"\xb4\t\n" +
+	"\x0elog_voter_mode\x18) \x01(\x0e2\x16.hotsplit.LogVoterModeR\flogVoterMode\x12,\n" +
+	"\x12retired_learner_id\x18* \x01(\x04R\x10retiredLearnerIdJ\x04\b\x10\x10\x11\"\xb4\t\n" +
 	"\tJobRecord\x12/\n" +
 	"\x13published_table_ids\x18\x96\x01 \x03(\rR\x11publishedTableIds\x12\x1d\n" +
 	"\n" +

@@ -383,6 +383,13 @@ func (m *OperatorRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetiredLearnerId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetiredLearnerId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.LogVoterMode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogVoterMode))
 		i--
@@ -1222,6 +1229,9 @@ func (m *OperatorRecord) SizeVT() (n int) {
 	}
 	if m.LogVoterMode != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogVoterMode))
+	}
+	if m.RetiredLearnerId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetiredLearnerId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2871,6 +2881,25 @@ func (m *OperatorRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogVoterMode |= LogVoterMode(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredLearnerId", wireType)
+			}
+			m.RetiredLearnerId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetiredLearnerId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

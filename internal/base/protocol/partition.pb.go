@@ -320,7 +320,9 @@ type Replica struct {
 	Address   string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Role      ReplicaRole            `protobuf:"varint,4,opt,name=role,proto3,enum=hotsplit.ReplicaRole" json:"role,omitempty"`
 	// Fixed for a replica id. Requires cluster version 4.
-	LogVoterMode  LogVoterMode `protobuf:"varint,5,opt,name=log_voter_mode,json=logVoterMode,proto3,enum=hotsplit.LogVoterMode" json:"log_voter_mode,omitempty"`
+	LogVoterMode LogVoterMode `protobuf:"varint,5,opt,name=log_voter_mode,json=logVoterMode,proto3,enum=hotsplit.LogVoterMode" json:"log_voter_mode,omitempty"`
+	// The learner has been demoted, so its leader may promote it without the controllers. Requires cluster version 4.
+	WasVoter      bool `protobuf:"varint,6,opt,name=was_voter,json=wasVoter,proto3" json:"was_voter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +390,13 @@ func (x *Replica) GetLogVoterMode() LogVoterMode {
 		return x.LogVoterMode
 	}
 	return LogVoterMode_LOG_VOTER_NONE
+}
+
+func (x *Replica) GetWasVoter() bool {
+	if x != nil {
+		return x.WasVoter
+	}
+	return false
 }
 
 // Descriptor states which keys a partition owns and where its replicas are.
@@ -699,14 +708,15 @@ const file_partition_proto_rawDesc = "" +
 	"\x0fpartition.proto\x12\bhotsplit\"T\n" +
 	"\tKeyLayout\x12!\n" +
 	"\fcolumn_count\x18\x01 \x01(\rR\vcolumnCount\x12$\n" +
-	"\x0elast_hash_bits\x18\x02 \x01(\rR\flastHashBits\"\xc6\x01\n" +
+	"\x0elast_hash_bits\x18\x02 \x01(\rR\flastHashBits\"\xe3\x01\n" +
 	"\aReplica\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12)\n" +
 	"\x04role\x18\x04 \x01(\x0e2\x15.hotsplit.ReplicaRoleR\x04role\x12<\n" +
-	"\x0elog_voter_mode\x18\x05 \x01(\x0e2\x16.hotsplit.LogVoterModeR\flogVoterMode\"\xfb\x01\n" +
+	"\x0elog_voter_mode\x18\x05 \x01(\x0e2\x16.hotsplit.LogVoterModeR\flogVoterMode\x12\x1b\n" +
+	"\twas_voter\x18\x06 \x01(\bR\bwasVoter\"\xfb\x01\n" +
 	"\n" +
 	"Descriptor\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1e\n" +

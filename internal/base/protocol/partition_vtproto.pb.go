@@ -49,6 +49,7 @@ func (m *Replica) CloneVT() *Replica {
 	r.Address = m.Address
 	r.Role = m.Role
 	r.LogVoterMode = m.LogVoterMode
+	r.WasVoter = m.WasVoter
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -203,6 +204,9 @@ func (this *Replica) EqualVT(that *Replica) bool {
 		return false
 	}
 	if this.LogVoterMode != that.LogVoterMode {
+		return false
+	}
+	if this.WasVoter != that.WasVoter {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -433,6 +437,16 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WasVoter {
+		i--
+		if m.WasVoter {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.LogVoterMode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogVoterMode))
@@ -759,6 +773,9 @@ func (m *Replica) SizeVT() (n int) {
 	}
 	if m.LogVoterMode != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogVoterMode))
+	}
+	if m.WasVoter {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1095,6 +1112,26 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasVoter", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasVoter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1992,6 +2029,26 @@ func (m *Replica) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasVoter", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasVoter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -165,7 +165,7 @@ func (r *operatorRunner) executeMove(running *operator) error {
 func (r *operatorRunner) newReconfigure(record *protocol.OperatorRecord) (*protocol.Reconfigure, error) {
 	r.state.mu.Lock()
 	defer r.state.mu.Unlock()
-	reconfigure := &protocol.Reconfigure{LeaderStoreId: record.LeaderStoreId, Urgent: record.Urgent}
+	reconfigure := &protocol.Reconfigure{LeaderStoreId: record.LeaderStoreId, Urgent: record.Urgent, RetiredLearnerId: record.RetiredLearnerId}
 	for _, members := range []struct {
 		storeIDs []uint64
 		role     protocol.ReplicaRole

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
@@ -60,7 +61,7 @@ func (s *scheduler) runPlanner() {
 		plan := planner.PlanRound(view)
 		duration = time.Since(startTime)
 		s.state.controller.metrics.planSeconds.Observe(duration.Seconds())
-		if err := s.applyPlan(&plan); err != nil && s.state.ctx.Err() == nil {
+		if err := errors.Join(s.applyPlan(&plan), s.retireUnusedGrants()); err != nil && s.state.ctx.Err() == nil {
 			s.state.logger.Error("cannot start the planned operators", "error", err)
 		}
 		if !plan.NeedsNextRound {

@@ -136,9 +136,8 @@ func (j *schemaJob) createReplicas(groupID uint32, isNeeded func() bool) error {
 	err := j.runStep(isNeeded, func(ctx context.Context) error {
 		var creations errgroup.Group
 		creations.SetLimit(concurrency)
-		checker := &stopChecker{network: j.state.controller.config.Network}
 		for _, route := range groupByStores(routes) {
-			creations.Go(func() error { return j.createMajority(ctx, route, checker) })
+			creations.Go(func() error { return j.createMajority(ctx, route) })
 		}
 		return creations.Wait()
 	})
@@ -174,7 +173,7 @@ func groupByStores(routes []*protocol.Route) []*protocol.Route {
 
 // createMajority creates a partition on its running stores until a majority has
 // it. The leader sends the others a snapshot when they return.
-func (j *schemaJob) createMajority(ctx context.Context, route *protocol.Route, checker *stopChecker) error {
+func (j *schemaJob) createMajority(ctx context.Context, route *protocol.Route) error {
 	request := newCreateReplicaRequest(route.Partition, route.LeaderStoreId)
 	missing := slices.Clone(route.Partition.Replicas)
 	for attempt := 0; ctx.Err() == nil; attempt++ {
@@ -195,7 +194,7 @@ func (j *schemaJob) createMajority(ctx context.Context, route *protocol.Route, c
 		calls.Wait()
 		missing = slices.DeleteFunc(missing, func(replica *protocol.Replica) bool { return replica == nil })
 		if 2*len(missing) < len(route.Partition.Replicas) {
-			j.addAbsentLearner(ctx, route.Partition, missing, checker)
+			j.demoteAbsentVoter(ctx, route.Partition, missing)
 			return nil
 		}
 		// A dropped group's partitions are created only to be fenced, which skips a lost one. fillIndex refuses one.

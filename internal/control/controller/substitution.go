@@ -1,13 +1,16 @@
 package controller
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/control/placement"
 )
 
 // grantSubstitutions saves the requested grants; see protocol.Substitution.
@@ -45,16 +48,18 @@ func (u *update) grantSubstitutions(queries []*protocol.WitnessQuery) error {
 func (u *update) deleteEndedSubstitutions() {
 	s := u.state
 	for _, partitionID := range slices.Sorted(maps.Keys(s.substitutions)) {
-		if s.hasSubstitutionEnded(s.substitutions[partitionID].Partition) {
+		if s.hasSubstitutionEnded(s.substitutions[partitionID]) {
 			u.deleteRecord(newIDKey(substitutionTag, partitionID))
 			u.afterCommit(func() { delete(s.substitutions, partitionID) })
 		}
 	}
 }
 
-// hasSubstitutionEnded reports whether granted was dropped, or is saved as merged away or with other
-// voters. The caller holds mu.
-func (s *clusterState) hasSubstitutionEnded(granted *protocol.Descriptor) bool {
+// hasSubstitutionEnded reports whether the partition of grant was dropped, or is saved as merged away, with other
+// voters or without the learner. No substitution commits its learner's removal, so both voters have that
+// entry and all earlier ones. The caller holds mu.
+func (s *clusterState) hasSubstitutionEnded(grant *protocol.WitnessQuery) bool {
+	granted := grant.Partition
 	owner := s.directory.findOwner(granted.Start)
 	if owner == nil {
 		return !s.acceptDescriptor(granted, nil)
@@ -64,5 +69,49 @@ func (s *clusterState) hasSubstitutionEnded(granted *protocol.Descriptor) bool {
 		previous := granted.FindReplica(replica.ReplicaId)
 		return replica.IsOldVoter() && (previous == nil || !previous.IsOldVoter())
 	})
-	return (hasNewVoter || current.PartitionId != granted.PartitionId) && s.directory.unsaved[string(owner.start)] == nil
+	isLearnerRemoved := current.Generation > granted.Generation && current.FindReplica(grant.Substitution.LearnerId) == nil
+	return (hasNewVoter || isLearnerRemoved || current.PartitionId != granted.PartitionId) &&
+		s.directory.unsaved[string(owner.start)] == nil
+}
+
+// retireUnusedGrants gives a new replica id to each granted learner that has failed before its promotion, once both
+// voters run again. That ends the grant, which would keep the learner from substituting for the other voter.
+func (s *scheduler) retireUnusedGrants() error {
+	s.state.mu.Lock()
+	isDue := len(s.state.listRetirements()) > 0
+	s.state.mu.Unlock()
+	if !isDue {
+		return nil
+	}
+	return s.state.commitUpdate(s.state.ctx, func(u *update) error {
+		for _, record := range s.state.listRetirements() {
+			s.operators.addOperator(u, record, nil)
+		}
+		return nil
+	})
+}
+
+// listRetirements returns the operators for retireUnusedGrants. The caller holds mu.
+func (s *clusterState) listRetirements() (records []*protocol.OperatorRecord) {
+	if len(s.substitutions) == 0 || s.getClusterVersion() < clusterversion.V4 {
+		return nil
+	}
+	busyPartitions := s.mapBusyPartitions()
+	for _, partitionID := range slices.Sorted(maps.Keys(s.substitutions)) {
+		entry := s.directory.byID[partitionID]
+		if entry == nil || busyPartitions[partitionID] != nil {
+			continue
+		}
+		partition := entry.route.Partition
+		learner, voters := partition.FindReplica(s.substitutions[partitionID].Substitution.LearnerId), partition.ListVoterStoreIDs()
+		if learner.GetRole() != protocol.ReplicaRole_ROLE_LEARNER || partition.IsJoint() || s.stores.isRunning(learner.StoreId) ||
+			slices.ContainsFunc(voters, func(storeID uint64) bool { return !s.stores.isRunning(storeID) }) {
+			continue
+		}
+		records = append(records, &protocol.OperatorRecord{
+			Kind: uint32(placement.Move), Partition: partition, Voters: voters, Learners: listSubstitutes(partition, voters),
+			RetiredLearnerId: learner.ReplicaId, Reason: fmt.Sprintf("store %d failed before it could substitute for a voter", learner.StoreId),
+		})
+	}
+	return records
 }

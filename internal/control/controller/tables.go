@@ -182,7 +182,7 @@ func (u *update) placeGroup(group *protocol.TableGroup, partitionCount int) erro
 	routes := make([]*protocol.Route, len(placed))
 	for index, initial := range placed {
 		partition := &protocol.Descriptor{PartitionId: firstID + uint64(index), Generation: 1, Start: initial.Start, End: initial.End, Layout: group.Layout, NextReplicaId: 1}
-		for _, storeID := range initial.StoreIDs {
+		for _, storeID := range s.addAbsentStore(initial.StoreIDs, partition.PartitionId) {
 			partition.Replicas = append(partition.Replicas, &protocol.Replica{ReplicaId: partition.NextReplicaId, StoreId: storeID, Address: s.stores.byID[storeID].record.Address})
 			partition.NextReplicaId++
 		}

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/restartmarker"
@@ -97,4 +98,24 @@ func (l *lineage) inheritClaim(parentID, index uint64, childIDs []uint64) {
 	}
 	parent.InheritIndex = index
 	l.marker.SetReplica(parentID, parent)
+}
+
+// ClaimUnusedReplica records in the restart marker that a replica has never run, so that the proof outlives the process.
+//
+// Invariant: the partition exists already. Any other lineage therefore starts later, and
+// runs the replica only after reports from voters that intersect every quorum.
+func (n *Node) ClaimUnusedReplica(partitionID, replicaID uint64) {
+	n.mu.Lock()
+	defer n.unlock()
+	if _, hasLog := n.config.Log.GetState(partitionID); !hasLog && !n.halted && n.groups[partitionID] == nil {
+		n.lineage.addClaim(partitionID, restartmarker.Replica{ReplicaID: replicaID})
+	}
+}
+
+// ListUnusedClaims returns the partitions that have a claim but no log. DropLog deletes such a claim.
+func (n *Node) ListUnusedClaims() []uint64 {
+	return slices.DeleteFunc(n.config.Marker.ListPartitionIDs(), func(partitionID uint64) bool {
+		_, hasLog := n.config.Log.GetState(partitionID)
+		return hasLog
+	})
 }

@@ -144,6 +144,7 @@ func (h *heartbeater) send(request *protocol.StoreHeartbeatRequest) {
 		return
 	}
 	h.lookupTime = time.Now()
+	h.heartbeatAnswerTime.Store(int64(time.Since(h.start)))
 	for _, newer := range response.NewerDescriptors {
 		newer = newer.CloneVT()
 		h.destroyer.learnDescriptor(newer.PartitionId, newer, false)

@@ -155,7 +155,7 @@ func (m *maintainer) truncateLogs() error {
 		m.orphanSince = nil
 	}
 	orphanSince := map[uint64]time.Time{}
-	for _, partitionID := range m.log.ListGroups() {
+	for _, partitionID := range slices.Concat(m.log.ListGroups(), m.node.ListUnusedClaims()) {
 		if r := m.replicas.get(partitionID); r != nil {
 			var applied protocol.AppliedState
 			if stored, _ := m.log.GetState(partitionID); stored.LastIndex > stored.BaseIndex &&

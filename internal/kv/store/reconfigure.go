@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
@@ -128,8 +129,12 @@ func validateTarget(target *protocol.Reconfigure) error {
 func isAtTarget(partition *protocol.Descriptor, target *protocol.Reconfigure) bool {
 	return len(partition.Replicas) == len(target.Replicas) && !slices.ContainsFunc(target.Replicas, func(expected *protocol.Replica) bool {
 		member := partition.FindReplicaOnStore(expected.StoreId)
-		return member == nil || member.Role != expected.Role || member.LogVoterMode != expected.LogVoterMode
+		return member == nil || isRetired(member, target) || member.Role != expected.Role || member.LogVoterMode != expected.LogVoterMode
 	})
+}
+
+func isRetired(member *protocol.Replica, target *protocol.Reconfigure) bool {
+	return member.ReplicaId == target.RetiredLearnerId && member.Role == protocol.ReplicaRole_ROLE_LEARNER
 }
 
 // reconfigureStep is a leader's view when it chooses the next step toward target.
@@ -146,7 +151,7 @@ type reconfigureStep struct {
 // findTarget returns what member is to become, or nil if it is to leave.
 func (s *reconfigureStep) findTarget(member *protocol.Replica) *protocol.Replica {
 	expected := (&protocol.Descriptor{Replicas: s.target.Replicas}).FindReplicaOnStore(member.StoreId)
-	if expected.GetLogVoterMode() != member.LogVoterMode {
+	if expected.GetLogVoterMode() != member.LogVoterMode || isRetired(member, s.target) {
 		return nil
 	}
 	return expected
@@ -161,6 +166,10 @@ func (s *reconfigureStep) choose() (next *protocol.Descriptor, isDone bool) {
 		if !s.partition.FindReplica(s.replicaID).IsNewVoter() {
 			s.transferLeadership()
 			return nil, false
+		}
+		for _, member := range next.Replicas {
+			member.WasVoter = member.Role == protocol.ReplicaRole_ROLE_DEMOTING && s.store.version.Get() >= clusterversion.V4 ||
+				member.Role == protocol.ReplicaRole_ROLE_LEARNER && member.WasVoter
 		}
 		leaveJoint(next)
 		return next, false

@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -14,9 +16,21 @@ const (
 	// mergeResumeInterval applies while a local replica has a merge in progress. If
 	// its leader fails, the right partition stays frozen until the next leader acts.
 	mergeResumeInterval = 20 * time.Millisecond
+	// After controllerOutageTimeout without an answered heartbeat, leaders promote their demoted learners.
+	controllerOutageTimeout = 10 * time.Second
+	// maxSelfPromotions limits those in progress.
+	maxSelfPromotions = 16
 )
 
 var errMergeInterrupted = errors.New("the attempt that began it has ended")
+
+func (s *Store) runSelfPromotions() {
+	for s.config.Controller != nil && wait.Sleep(s.ctx, idleResumeInterval) == nil {
+		if time.Since(s.start)-time.Duration(s.heartbeatAnswerTime.Load()) >= controllerOutageTimeout {
+			s.promoteReturnedLearners()
+		}
+	}
+}
 
 func (s *Store) runResumer() {
 	ticker := time.NewTicker(idleResumeInterval)
@@ -53,6 +67,30 @@ func (s *Store) resumeOperations() (isMerging bool) {
 		})
 	}
 	return isMerging
+}
+
+// promoteReturnedLearners restores the third voter of the partitions that the store leads, while no controller would.
+//
+// Invariant: it promotes only a learner that has voted before. The promotion that first made it one has
+// met the condition of saveSoleVoterRoute in package controller, which another learner may not have.
+func (s *Store) promoteReturnedLearners() {
+	var promotions sync.WaitGroup
+	count := 0
+	for _, r := range s.replicas.list() {
+		partition := r.getPartition()
+		index := slices.IndexFunc(partition.Replicas, func(member *protocol.Replica) bool { return member.WasVoter && member.HasRows() })
+		if index < 0 || partition.IsJoint() || len(partition.ListVoterStoreIDs()) != 2 || !r.group.GetStatus().Leading ||
+			r.isBusy.Load() || !s.node.IsStoreLive(partition.Replicas[index].StoreId) {
+			continue
+		}
+		target := newSettledTarget(partition, partition.Replicas[index].ReplicaId)
+		target.Urgent = false
+		promotions.Go(func() { r.reconfigure(s.ctx, partition.Generation, target) })
+		if count++; count%maxSelfPromotions == 0 {
+			promotions.Wait()
+		}
+	}
+	promotions.Wait()
 }
 
 // finishMembershipChange ends a joint configuration whose requester has gone away, and promotes

@@ -82,6 +82,7 @@ func (i *snapshotInstaller) waitForSpan(ctx context.Context, partition *protocol
 				r.applyMu.Lock()
 				defer r.applyMu.Unlock()
 			}
+			i.claimIfUnused(partition)
 			err := i.checkSpan(partition, index)
 			if err == nil && onFree != nil {
 				onFree()
@@ -127,9 +128,27 @@ func (i *snapshotInstaller) isCreatedSinceStart(partitionID uint64) bool {
 // start. A partition keeps its start key for life, so a newer one that starts
 // inside such a parent was split off afterwards.
 func (i *snapshotInstaller) isChildOfMissedSplit(partition *protocol.Descriptor) bool {
-	return slices.ContainsFunc(i.missedParents, func(parent *protocol.Descriptor) bool {
-		return partition.Generation > parent.Generation && parent.ContainsKey(partition.Start) && !bytes.Equal(parent.Start, partition.Start)
-	})
+	return slices.ContainsFunc(i.missedParents, func(parent *protocol.Descriptor) bool { return isSplitFrom(partition, parent) })
+}
+
+func isSplitFrom(child, parent *protocol.Descriptor) bool {
+	return child.Generation > parent.Generation && parent.ContainsKey(child.Start) && !bytes.Equal(parent.Start, child.Start)
+}
+
+// claimIfUnused saves the proof that a voter which has yet to be copied has never run. A restart before the end
+// of the copy would otherwise make it wait for all other voters. It runs on the applier.
+func (i *snapshotInstaller) claimIfUnused(partition *protocol.Descriptor) {
+	s := i.store
+	self := partition.FindReplicaOnStore(s.config.Identity.StoreId)
+	if self.Role == protocol.ReplicaRole_ROLE_LEARNER || s.replicas.get(partition.PartitionId) != nil || s.getTombstone(partition.PartitionId) != nil {
+		return
+	}
+	// A parent that no snapshot has replaced yet gives the same proof as one of missedParents.
+	parent := s.replicas.find(partition.Start)
+	if !i.mustRecover(partition) || parent != nil && !parent.stopped.Load() && parent.state.Load().FrozenFor == 0 &&
+		isSplitFrom(partition, parent.getPartition()) && !parent.group.MustChildRecover(parent.appliedIndex.Load()+1) {
+		s.node.ClaimUnusedReplica(partition.PartitionId, self.ReplicaId)
+	}
 }
 
 // installSnapshot atomically replaces the partition's replica with the spooled one.

@@ -37,6 +37,9 @@ const (
 	snapshotOpenTimeout  = 2 * time.Second
 	snapshotChunkTimeout = 15 * time.Second
 	chunkRetryDelay      = 50 * time.Millisecond
+	// childClaimDelay keeps a replica that has missed a split until the children's leaders have asked for
+	// their snapshots; see claimIfUnused. It decides only whether they wait for all voters after a restart.
+	childClaimDelay = 250 * time.Millisecond
 	// pullAbandonTimeout cancels a copy that no member has asked for lately.
 	pullAbandonTimeout = 30 * time.Second
 	// A full store repeats a copy that did not fit after one to two times fullDiskBackoff.
@@ -199,6 +202,10 @@ func (p *snapshotPull) run(ctx context.Context) error {
 	applied := &protocol.AppliedState{
 		ReplicaId: notice.To, Index: header.Applied.Index, Term: header.Applied.Term, SizeBytes: spool.rowBytes,
 		ChangeIndex: header.Applied.ChangeIndex, NewestTimestamp: header.Applied.NewestTimestamp,
+	}
+	if old := s.replicas.get(notice.PartitionId); old != nil && !p.notice.Load().IsNeededForQuorum &&
+		bytes.Compare(old.getPartition().End, header.State.Partition.End) > 0 {
+		_ = wait.Sleep(ctx, childClaimDelay-time.Since(start))
 	}
 	if err := s.installer.installSnapshot(ctx, header.State, applied, spool); err != nil {
 		return err

@@ -94,6 +94,8 @@ type Store struct {
 	stopping          atomic.Bool
 	requestCount      atomic.Uint64 // Requests of any kind that named a key.
 	latestLoad        atomic.Pointer[protocol.CpuLoad]
+	// heartbeatAnswerTime is when a controller last answered, since lifecycle.start.
+	heartbeatAnswerTime atomic.Int64
 }
 
 // Open starts the store in config.Directory.
@@ -164,6 +166,7 @@ func Open(config Config) (*Store, error) {
 	s.spawn(s.destroyer.run)
 	s.spawn(maintainer.runMaintenance)
 	s.spawn(s.runResumer)
+	s.spawn(s.runSelfPromotions)
 	s.spawn(s.runReclaimer)
 	s.spawn(s.runHistoryCollector)
 	s.spawn(s.runHeartbeats)

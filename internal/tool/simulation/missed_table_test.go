@@ -2,12 +2,10 @@ package simulation
 
 import (
 	"context"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
@@ -55,22 +53,15 @@ func TestTableThatARunningStoreMissedFailsOverWithoutControllers(t *testing.T) {
 }
 
 func TestTableThatAStoppedStoreMissedFailsOverWithoutControllers(t *testing.T) {
-	const symptom = "the new table has no leader"
 	t.Parallel()
-	output, err := runSeed(t, *firstSeed, func() {
+	runSeeds(t, 1, func() {
 		killStore := func(n *node) func() {
 			n.kill()
 			return func() { n.start() }
 		}
 		if !newScenario(newDefaultOptions()).failOverMissedTable(killStore) {
-			failf(symptom)
+			failf("the new table has no leader")
 		}
-	})
-	knownissue.Expect(t, "new_table_loses_failover_without_controllers", func() error {
-		if strings.Contains(output, symptom) {
-			return knownissue.NewViolation(symptom)
-		}
-		return err
 	})
 }
 
@@ -190,9 +181,8 @@ func TestSplitThatARestartedStoreMissedSurvivesALostDisk(t *testing.T) {
 
 // Store 3 restarts once more between the snapshots of the parent and of the child.
 func TestMissedSplitSurvivesASecondRestartAndALostDisk(t *testing.T) {
-	const symptom = "the child waits for the lost store"
 	t.Parallel()
-	output, err := runSeed(t, *firstSeed, func() {
+	runSeeds(t, 1, func() {
 		s := startScenario(newDefaultOptions())
 		s.workloads.stop()
 		third := s.getStore(3)
@@ -211,13 +201,7 @@ func TestMissedSplitSurvivesASecondRestartAndALostDisk(t *testing.T) {
 		s.intercept = nil
 		third.start()
 		if time.Sleep(stepTimeout); s.tryWriteWatchedRow() != nil {
-			failf(symptom)
+			failf("the child waits for the lost store")
 		}
-	})
-	knownissue.Expect(t, "restart_needs_forget", func() error {
-		if strings.Contains(output, symptom) {
-			return knownissue.NewViolation(symptom)
-		}
-		return err
 	})
 }

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func shortenDeadTimeout(o *clusterOptions) {
@@ -106,9 +104,8 @@ func TestDiskFromBeforeASubstitutionServesNothing(t *testing.T) {
 
 // Store 1 gets a grant, but loses its learner before the promotion, and continues with store 2.
 func TestSubstitutionFollowsAnUnusedGrant(t *testing.T) {
-	const symptom = "store 2 gets no grant"
 	t.Parallel()
-	output, err := runSeed(t, *firstSeed, func() {
+	runSeeds(t, 1, func() {
 		options := newDefaultOptions()
 		shortenDeadTimeout(&options)
 		s := newScenario(options)
@@ -134,14 +131,8 @@ func TestSubstitutionFollowsAnUnusedGrant(t *testing.T) {
 		first.kill()
 		heal()
 		if time.Sleep(stepTimeout); s.tryWriteWatchedRow() != nil {
-			failf(symptom)
+			failf("store 2 gets no grant")
 		}
-	})
-	knownissue.Expect(t, "unused_grant_blocks_substitution", func() error {
-		if strings.Contains(output, symptom) {
-			return knownissue.NewViolation(symptom)
-		}
-		return err
 	})
 }
 
