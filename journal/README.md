@@ -120,6 +120,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [The held rate of a step, against the last release](held-rate.md)
 - [History on demand](history-on-demand.md)
 - [The time for which a transaction holds a contended lock](lock-handoff.md)
+- [Log-only voters](log-only-voters.md)
 - [Ending rolling upgrades from cluster versions 1 and 2](old-cluster-versions.md)
 - [AUTO_INCREMENT values that ascend across routers](ordered-auto-increment.md)
 - [Prefix indexes](prefix-indexes.md)

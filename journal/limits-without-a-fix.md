@@ -30,7 +30,7 @@ they confirm each other's markers exactly as two current disks do, and the third
 saved grant excludes that, so it needs the controllers, and the controller group has none. A rebooted A may also have lost writes that only B has.
 
 **A grant that was not used.** If B returns just after A was granted a substitute, and A fails before the learner is promoted, B gets no grant. The controllers cannot tell this from an A
-that has used its grant and promoted C, whose disk was then rolled back. The grant ends with the next promotion. Only A could end it earlier, while it runs; that part is an
-[open bug](bugs/unused_grant_blocks_substitution.md).
+that has used its grant and promoted C, whose disk was then rolled back. The grant ends with the next promotion. While A runs, the controllers
+[end it within seconds](bugs/unused_grant_blocks_substitution.md).
 
 **A ring of one-way cuts.** If A cannot send to B, B to C and C to A, no two of the three have a connection, so each is a minority. Serving would need a relay of Raft's traffic, not another rule.

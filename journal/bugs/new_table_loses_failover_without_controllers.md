@@ -13,12 +13,16 @@ demotion, because it can prove that the partition is newer than itself.
 
 **Cost.** A store that is unreachable during the creation, and then restarts, waits for both other voters again.
 
-**Still open.** A store that was stopped during the creation votes only after the controllers have promoted it, like one that was already down.
+**What remained.** A store that was stopped during the creation voted only after the controllers had promoted it, like one that was already down.
 
 | Option | Why it was not built |
 |---|---|
 | Never demote | A lost disk would again block the table until `store forget`, which is worse than waiting for the controllers. |
 | The leader promotes by itself | It cannot tell this learner from one that the controllers have demoted on purpose or are moving, without a new field in the replicated descriptor. |
 
+**Second fix.** The leader does promote by itself, after 10 s without an answered heartbeat. Why a learner was demoted turned out not to matter: three voters are never worse than two, and returning
+controllers can undo it. What matters is that the saved directory names each learner that a possible sole voter promotes. That holds for one that has voted before, which `Replica.was_voter` records.
+A store that is already down therefore starts as a voter of the saved first descriptor, and is then demoted. The dial is gone: every store that misses a creation is demoted.
+
 **Tests.** `TestTableThatARunningStoreMissedFailsOverWithoutControllers` and `TestStoreThatMissedATableIsReadyOnlyAfterItsPromotion` in the simulation.
-The marked `TestTableThatAStoppedStoreMissedFailsOverWithoutControllers` shows the open part.
+`TestTableThatAStoppedStoreMissedFailsOverWithoutControllers` tests the second fix.

@@ -1,6 +1,6 @@
 # An unused substitution grant blocks a later one
 
-**Found by** a model that did not write the code, by pausing and killing processes. **Open.**
+**Found by** a model that did not write the code, by pausing and killing processes.
 
 **Symptom.** Of three stores, C is dead and demoted. B pauses for 2 s, during which C runs for 0.1 s. A and B then serve. When A dies and C returns, the partitions are
 unavailable until A returns. No row is lost.
@@ -20,4 +20,11 @@ The last one needs a new request from cluster version 3, and rules for a release
 The grant is also what makes a restarted voter wait for its learner, and what `store forget` consults. A mistake there loses acknowledged writes, so it needs its own
 round of random simulations. It would not cover a failure of A before the release.
 
-**Test.** `TestSubstitutionFollowsAnUnusedGrant` in the simulation, expected to fail.
+**Fix.** None of those. A grant names its learner's replica id, and no substitution commits that learner's removal. So once both voters run and the learner's store
+does not, the controller replaces the learner by a new replica id on the same store, in one entry. When it has saved that descriptor, it deletes the grant.
+
+*Safety.* Both voters have that entry, and so all earlier ones. A delayed reply names an old generation and a replica that is no member. No rule of voting or recovery changes.
+
+**Cost.** The returning store copies those partitions instead of catching up from the log. A failure of A in the seconds before the replacement still blocks them.
+
+**Test.** `TestSubstitutionFollowsAnUnusedGrant` in the simulation.
