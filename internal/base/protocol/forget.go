@@ -14,12 +14,12 @@ func (d *Descriptor) CanProxy(member *Replica, isForgotten func(storeID uint64) 
 }
 
 // HasQuorumWithProxies reports whether the running stores that are not forgotten can elect a leader and,
-// in a joint configuration, keep one after its end.
+// in a joint configuration, keep one after its end. They answer for a forgotten log-only voter.
 func (d *Descriptor) HasQuorumWithProxies(isRunning, isForgotten func(storeID uint64) bool) bool {
 	isWorking := func(replica *Replica) bool { return isRunning(replica.StoreId) && !isForgotten(replica.StoreId) }
 	hasMajority := func(isVoter func(*Replica) bool, canCountProxies bool) bool {
 		isCounted := func(replica *Replica) bool {
-			return isWorking(replica) || canCountProxies && d.CanProxy(replica, isForgotten)
+			return isWorking(replica) || replica.IsLogOnly() && isForgotten(replica.StoreId) || canCountProxies && d.CanProxy(replica, isForgotten)
 		}
 		return IsQuorumOfHalf(d.GetReplicas(), isVoter, isCounted)
 	}

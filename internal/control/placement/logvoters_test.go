@@ -19,10 +19,13 @@ func settleLogVoters(t *testing.T, planner *Planner, cluster *Cluster) (moveCoun
 		for _, operator := range planner.PlanRound(cluster).Operators {
 			index := slices.IndexFunc(cluster.Partitions, func(p Partition) bool { return p.Route.Partition == operator.Partition })
 			next := operator.Partition.CloneVT()
-			setMembership(next, operator.Voters, operator.Learners)
-			for _, storeID := range operator.LogVoters {
-				require.Nil(t, next.FindReplicaOnStore(storeID))
-				next.Replicas = append(next.Replicas, &protocol.Replica{StoreId: storeID, LogVoterMode: operator.LogVoterMode})
+			if operator.Kind == Merge {
+				require.ElementsMatch(t, next.ListLogOnlyStoreIDs(), operator.Right.ListLogOnlyStoreIDs())
+				next.End, cluster.Partitions = operator.Right.End, slices.Delete(cluster.Partitions, index+1, index+2)
+			} else {
+				require.False(t, slices.ContainsFunc(operator.LogVoters, func(id uint64) bool { return slices.Contains(operator.Voters, id) }))
+				setMembership(next, operator.Voters, operator.Learners)
+				addLogVoters(next, operator.LogVoters, operator.LogVoterMode)
 			}
 			next.Generation++
 			leaderID := operator.LeaderStoreID
@@ -96,4 +99,25 @@ func TestLogVotersNeverConcentrateInAZone(t *testing.T) {
 	}
 	settleLogVoters(t, NewPlanner(Config{LogVoterMode: protocol.LogVoterMode_LOG_VOTER_LAZY}), &m.cluster)
 	countLogVoters(t, m, 0)
+}
+
+func TestColdNeighboursGetTheSameLogVotersBeforeTheyMerge(t *testing.T) {
+	m := newModel(t, modelOptions{storeCount: 7, partitionCount: 2})
+	m.cluster.Groups[modelGroupID] = Group{ReplicaCount: 3, InitialPartitionCount: 1}
+	for index, logStoreIDs := range [][]uint64{{4, 5}, {6, 7}} {
+		partition := m.cluster.Partitions[index].Route.Partition.CloneVT()
+		setMembership(partition, []uint64{1, 2, 3}, nil)
+		addLogVoters(partition, logStoreIDs, protocol.LogVoterMode_LOG_VOTER_LAZY)
+		m.cluster.Partitions[index].Route = &protocol.Route{Partition: partition, LeaderStoreId: 1}
+	}
+	planner := NewPlanner(Config{LogVoterMode: protocol.LogVoterMode_LOG_VOTER_LAZY})
+	for start := m.cluster.Now; len(m.cluster.Partitions) > 1; settleLogVoters(t, planner, &m.cluster) {
+		require.Less(t, m.cluster.Now.Sub(start), 2*coldDuration, "the partitions do not merge")
+	}
+}
+
+func addLogVoters(partition *protocol.Descriptor, storeIDs []uint64, mode protocol.LogVoterMode) {
+	for _, storeID := range storeIDs {
+		partition.Replicas = append(partition.Replicas, &protocol.Replica{StoreId: storeID, LogVoterMode: mode})
+	}
 }

@@ -19,6 +19,11 @@ func (n *Node) ForgetStores(storeIDs []uint64) {
 		n.forgotten[storeID] = true
 		for _, g := range n.listGroups() {
 			g.recovery.discardWitness()
+			for _, m := range g.members {
+				if m.StoreId == storeID && m.IsLogOnly() {
+					m.isAssumed = true
+				}
+			}
 			if g.proxy.check != nil || g.partition.FindReplicaOnStore(storeID) != nil {
 				g.proxy.check = nil // Its answers precede the loss of that store.
 				g.tickProxy(time.Now())

@@ -93,6 +93,8 @@ type member struct {
 	// These are maintained only beside a log-only member.
 	held       heldMessages
 	matchIndex uint64
+	// isAssumed is set for a log-only member on a forgotten store; see assumeResponse.
+	isAssumed bool
 }
 
 func (m *member) canAcknowledge() bool { return m.isLive() && (m.peer == nil || !m.isWaiting) }

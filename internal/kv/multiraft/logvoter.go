@@ -59,6 +59,19 @@ func (g *Group) holdResponse(sender *member, wire *protocol.RaftMessage) bool {
 	return sender.IsLogOnly()
 }
 
+// assumeResponse holds the consent of a log-only member on a forgotten store, so that two voters with rows can
+// replace it. It needs no proxyCheck: it counts only beside a data quorum, and a recovery never relies on its report.
+func (g *Group) assumeResponse(to *member, request *raftpb.Message) {
+	switch response := g.newConsent(request); {
+	case response == nil:
+	case response.GetType() == raftpb.MsgAppResp:
+		to.held.ack = response
+	default:
+		to.held.grant = response
+		g.markDirty()
+	}
+}
+
 // holdAppend joins m to the held append, or replaces that as if it were lost.
 func (h *heldMessages) holdAppend(m *raftpb.Message) {
 	if held := h.append; held.GetTerm() == m.GetTerm() && held.GetIndex()+uint64(len(held.Entries)) == m.GetIndex() {
@@ -231,7 +244,9 @@ func (r *recovery) countReportsWithLogVoters(voters []*protocol.Replica) (isSuff
 	}
 	if !slices.ContainsFunc(voters, isAwaited) ||
 		!slices.ContainsFunc(voters, func(replica *protocol.Replica) bool { return isAwaited(replica) && !isWaived(replica) }) &&
-			isQuorum(func(replica *protocol.Replica) bool { return !isWaived(replica) && !r.forgotten[replica.StoreId] }) {
+			isQuorum(func(replica *protocol.Replica) bool {
+				return !isWaived(replica) && (replica.IsLogOnly() || !r.forgotten[replica.StoreId])
+			}) {
 		return true, false
 	}
 	isSelf := func(replica *protocol.Replica) bool { return replica.ReplicaId == r.replicaID }

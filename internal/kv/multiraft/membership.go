@@ -46,7 +46,7 @@ func (g *Group) SetPartition(partition *protocol.Descriptor) {
 func (g *Group) setMembers(partition *protocol.Descriptor) {
 	members := make([]*member, len(partition.Replicas))
 	for index, replica := range partition.Replicas {
-		m := &member{Replica: replica}
+		m := &member{Replica: replica, isAssumed: replica.IsLogOnly() && g.node.forgotten[replica.StoreId]}
 		if previous := g.findMember(replica.ReplicaId); previous != nil {
 			m.applied, m.lag, m.hasStartedPull = previous.applied, previous.lag, previous.hasStartedPull
 			m.isWaiting, m.held = previous.isWaiting, previous.held
@@ -110,7 +110,7 @@ func tallyMembers(members []*member, isCounted func(*member) bool) (tally protoc
 
 // hasQuorum reports whether the members that satisfy isCounted can elect and commit.
 func hasQuorum(members []*member, isCounted func(*member) bool) bool {
-	return tallyMembers(members, isCounted).HasQuorum()
+	return tallyMembers(members, func(m *member) bool { return isCounted(m) || m.isAssumed }).HasQuorum()
 }
 
 // hasDataQuorum reports whether the members that satisfy isCounted intersect every quorum.

@@ -91,8 +91,15 @@ func (g *Group) stopProxying(storeID uint64) {
 	}
 }
 
-// answerAsProxy steps the response that an up-to-date voter would give to request.
+// answerAsProxy steps the consent to request.
 func (g *Group) answerAsProxy(request *raftpb.Message) {
+	if response := g.newConsent(request); response != nil {
+		g.step(response)
+	}
+}
+
+// newConsent returns the response of an up-to-date voter to request, or nil.
+func (g *Group) newConsent(request *raftpb.Message) *raftpb.Message {
 	response := &raftpb.Message{From: request.To, To: request.From, Term: request.Term}
 	switch request.GetType() {
 	case raftpb.MsgPreVote:
@@ -102,7 +109,7 @@ func (g *Group) answerAsProxy(request *raftpb.Message) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		response.Type, response.Index = raftpb.MsgAppResp.Enum(), new(g.lastProposed)
 	default:
-		return
+		return nil
 	}
-	g.step(response)
+	return response
 }

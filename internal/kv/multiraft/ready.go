@@ -128,6 +128,10 @@ func (g *Group) sendMessage(m *raftpb.Message) {
 		g.answerAsProxy(m)
 		return
 	}
+	if to.isAssumed {
+		g.assumeResponse(to, m)
+		return
+	}
 	switch m.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		to.held.grant = nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
@@ -243,5 +244,25 @@ func TestTwoMissingStoresWithLogVoters(t *testing.T) {
 			s.changeStore(s.getStore(storeID), protocol.StoreAction_STORE_ACTION_PARTIAL_FORGET)
 		}
 		s.waitForDirectRead(1, 2)
+	})
+}
+
+// Two replicas with rows remain, but only two of five voters.
+func TestForgettingLogVotersRecoversADataQuorum(t *testing.T) {
+	runWithLogVoters(t, func(s *scenario) {
+		s.writeWatchedRow()
+		s.workloads.stop()
+		lost := s.stores[2:]
+		for _, n := range lost {
+			n.kill()
+		}
+		s.startControllers()
+		if time.Sleep(15 * time.Second); s.tryWriteWatchedRow() == nil {
+			failf("two of five voters acknowledged a write")
+		}
+		s.changeStore(lost[2], protocol.StoreAction_STORE_ACTION_FORGET)
+		lost[2].replaceDisk(simdisk.New())
+		s.waitForDirectRead(1, 2)
+		s.writeWatchedRow()
 	})
 }
