@@ -75,12 +75,19 @@ func (f Feed) getCatalogName(version uint64) string {
 	return fmt.Sprintf("%s/%020d", f.getDirectory("catalogs"), version)
 }
 
+func appendPreamble(data, message []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(append(data, magic...), uint32(len(message))), xxh3.Hash(message))
+}
+
 func (f Feed) createObject(ctx context.Context, name string, message, body []byte) error {
+	data := appendPreamble(make([]byte, 0, preambleLength+len(message)+len(body)), message)
+	return f.createEncodedObject(ctx, name, append(append(data, message...), body...))
+}
+
+func (f Feed) createEncodedObject(ctx context.Context, name string, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	data := append(make([]byte, 0, preambleLength+len(message)+len(body)), magic...)
-	data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(data, uint32(len(message))), xxh3.Hash(message))
-	return f.Bucket.Create(ctx, name, append(append(data, message...), body...))
+	return f.Bucket.Create(ctx, name, data)
 }
 
 // readObject passes an object from offset on to decode.

@@ -155,7 +155,7 @@ func TestRecoveryPointsAndTheirRetention(t *testing.T) {
 func FuzzRowBlock(f *testing.F) {
 	builder := &RowFileBuilder{}
 	require.NoError(f, builder.addStep(make([]byte, 100)))
-	f.Add(builder.body)
+	f.Add(builder.content)
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if _, err := (CompressedBlock{RowBlock: &protocol.RowBlock{}, content: content}).AppendRows(nil); err != nil {
 			require.ErrorIs(t, err, ErrDamaged)

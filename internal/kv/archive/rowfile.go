@@ -28,12 +28,15 @@ const (
 // RowFileBuilder compresses pages of rows into blocks. The zero value is empty.
 type RowFileBuilder struct {
 	pages     []*protocol.RowPage
-	body      []byte
+	content   []byte   // The object: a preamble without a message, and the blocks. Empty before the first block.
 	tableRows [][]byte // A buffer for each block of a page.
 }
 
 // GetSize returns the compressed bytes so far.
-func (b *RowFileBuilder) GetSize() int { return len(b.body) }
+func (b *RowFileBuilder) GetSize() int { return len(b.content) }
+
+// Reset empties b, and keeps its buffers.
+func (b *RowFileBuilder) Reset() { b.pages, b.content = nil, b.content[:0] }
 
 // AddPage adds the packed rows of span. It calls checkpoint between short steps.
 func (b *RowFileBuilder) AddPage(span *protocol.KeySpan, layout *protocol.KeyLayout, rows []byte, checkpoint func()) error {
@@ -55,14 +58,17 @@ func (b *RowFileBuilder) AddPage(span *protocol.KeySpan, layout *protocol.KeyLay
 		b.tableRows[index], rows = append(b.tableRows[index], rows[:len(rows)-len(rest)]...), rest
 	}
 	for index, block := range page.Blocks {
-		start := len(b.body)
+		if len(b.content) == 0 {
+			b.content = appendPreamble(b.content, nil)
+		}
+		start := len(b.content)
 		for step := range slices.Chunk(b.tableRows[index], compressionStepBytes) {
 			checkpoint()
 			if err := b.addStep(step); err != nil {
 				return err
 			}
 		}
-		block.SizeBytes, block.Checksum, block.RowBytes = uint32(len(b.body)-start), xxh3.Hash(b.body[start:]), uint32(len(b.tableRows[index]))
+		block.SizeBytes, block.Checksum, block.RowBytes = uint32(len(b.content)-start), xxh3.Hash(b.content[start:]), uint32(len(b.tableRows[index]))
 		b.tableRows[index] = b.tableRows[index][:0]
 	}
 	if len(page.Blocks) > 0 {
@@ -73,12 +79,12 @@ func (b *RowFileBuilder) AddPage(span *protocol.KeySpan, layout *protocol.KeyLay
 
 // addStep appends the length of the compressed rows (4 bytes), and those. MinLZ needs a quarter of zstd's CPU time, and 27% more space.
 func (b *RowFileBuilder) addStep(rows []byte) error {
-	if neededBytes := stepHeaderLength + minlz.MaxEncodedLen(len(rows)); cap(b.body)-len(b.body) < neededBytes {
-		b.body = slices.Grow(b.body, max(neededBytes, len(b.body))) // Smaller steps would copy the file five times.
+	if neededBytes := stepHeaderLength + minlz.MaxEncodedLen(len(rows)); cap(b.content)-len(b.content) < neededBytes {
+		b.content = slices.Grow(b.content, max(neededBytes, len(b.content))) // Smaller steps would copy the file five times.
 	}
-	start := len(b.body) + stepHeaderLength
-	compressed, err := minlz.Encode(b.body[start:cap(b.body)], rows, minlz.LevelFastest)
-	b.body = append(binary.BigEndian.AppendUint32(b.body, uint32(len(compressed))), compressed...)
+	start := len(b.content) + stepHeaderLength
+	compressed, err := minlz.Encode(b.content[start:cap(b.content)], rows, minlz.LevelFastest)
+	b.content = append(binary.BigEndian.AppendUint32(b.content, uint32(len(compressed))), compressed...)
 	return err
 }
 
@@ -88,7 +94,7 @@ func (b Backup) CreateRowFile(ctx context.Context, spanIndex int, builder *RowFi
 		return nil, nil
 	}
 	file := &protocol.RowFile{Name: fmt.Sprintf("%016x%s", rand.Uint64(), rowFileSuffix), Pages: builder.pages}
-	return file, b.createObject(ctx, b.getSpanDirectory(spanIndex)+"/"+file.Name, nil, builder.body)
+	return file, b.createEncodedObject(ctx, b.getSpanDirectory(spanIndex)+"/"+file.Name, builder.content)
 }
 
 // CompressedBlock is a verified block of a RowFile.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	// All uploads together use 1/uploadMemoryDivisor of Config.MemoryBytes.
 	uploadMemoryDivisor = 8
 )
+
+var rowFileBuilders = sync.Pool{New: func() any { return &archive.RowFileBuilder{} }}
 
 // uploader writes the files of full backups to the archive. It keeps no state of a backup. See journal/continuous-backup.md.
 type uploader struct {
@@ -79,7 +82,7 @@ func (u *uploader) serveUpload(ctx context.Context, request *protocol.UploadRequ
 		return nil, err
 	}
 	defer u.slots.Release(1)
-	builder, task := &archive.RowFileBuilder{}, s.cpu.NewTask(cpushare.Background)
+	builder, task := rowFileBuilders.Get().(*archive.RowFileBuilder), s.cpu.NewTask(cpushare.Background)
 	key, end := request.Span.GetStart(), request.Span.GetEnd()
 	for start := time.Now(); bytes.Compare(key, end) < 0 && builder.GetSize() < u.fullFileBytes && time.Since(start) < maxFileDuration; {
 		page := s.Read(ctx, &protocol.ReadRequest{Key: key, IsBulk: true, Export: &protocol.ExportRequest{End: end, TableIds: request.TableIds}})
@@ -95,5 +98,9 @@ func (u *uploader) serveUpload(ctx context.Context, request *protocol.UploadRequ
 		key = page.ResumeKey
 	}
 	file, err := backup.CreateRowFile(ctx, int(request.SpanIndex), builder)
+	if err == nil { // A failed request may still be reading the buffer.
+		builder.Reset()
+		rowFileBuilders.Put(builder)
+	}
 	return &protocol.UploadResponse{File: file, ResumeKey: key}, err
 }

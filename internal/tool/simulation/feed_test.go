@@ -51,7 +51,7 @@ func (b *memoryBucket) Create(_ context.Context, name string, data []byte) error
 	} else if b.objects[name] != nil {
 		return fs.ErrExist
 	}
-	b.objects[name], b.times[name] = data, time.Now()
+	b.objects[name], b.times[name] = bytes.Clone(data), time.Now()
 	return b.delayOrFail()
 }
 
