@@ -7,7 +7,7 @@ Snapshots, the feed, zones, statement summaries and the routers' probes were bui
 ## Method
 
 `scripts/measure-scale.sh STORES` runs four routers and 200 partitions for each store, in three zones, as processes with little data and 800 requests/s. Each figure is from one run on 32 CPUs.
-Unmarked ones are from a machine that also compiled and ran tests, so their CPU times count and their delays are upper bounds. Those marked * are from an idle machine. No run had a wrong answer.
+Unmarked ones are from a machine that also compiled and ran tests, so their CPU times count and their delays are upper bounds. Those marked * are from an idle machine. No check found a wrong answer; the runs that lost a zone of 300 stores timed out before theirs.
 
 | | 51 stores, 212 routers | 300 stores, 1,208 routers |
 |---|---|---|
@@ -23,10 +23,26 @@ Unmarked ones are from a machine that also compiled and ran tests, so their CPU 
 | 100 lists/s over 120 pieces and 100 orders/s, through all routers | 4.0 cores; p50 6 ms, p99 22 ms | 11 to 25 cores; p50 280 ms, p99 6 s |
 | A zone and the leading controller are killed: longest request | 0.56 s; none failed | Over 20 s; the machine is saturated |
 | The zone returns: until all is replicated | 39 s; longest request 2.3 s, and 4 of 39,000 failed | Not reached |
-| The feed: collector; all stores, with the load | 0.63 cores; 5.7 cores, against 1.5 without | Not reached |
+| The feed: collector; all stores, with the load | 0.63 cores; 5.7 cores, against 1.5 without | See below |
 
 Liveness is in the idle figures: it depends on a store's peers, not on the fleet. Fifty stores, which three zones do not divide, had 17 peers each and used 1.1% of a core; 51 had 4.
 The controller's idle work is linear in the partitions. At 60,000, a third is the status of each partition for the load history, and a quarter is planning.
+
+## 300 stores with 40 routers
+
+`scripts/measure-scale.sh 300 PHASE -routers 32` avoids most of the connections. One run each on the busy machine, with the changes below:
+
+| Phase | Result |
+|---|---|
+| 100 lists/s over 120 pieces, and 100 orders/s | 11.5 cores, of which about 2.3 are idle cost; p50 19 ms, p99 0.5 s. So a list costs up to 90 ms of CPU time, against 33 on 51 stores |
+| The feed | **Lag of 7.4 s in the median and 13.6 s at most**, against 0.5 and 2.9 s on 51 stores. The collector had 1.2 cores and 421 threads, the stores 8.5 cores |
+| A zone and the leading controller are killed | The longest request of the failover took 0.92 s. None failed until the zone returned |
+| Demoting the zone's voters | 59,375 in 92 s |
+| Snapshots meanwhile | **1.9 s in the median, and one of 14 failed after 10 s**; 5 ms on 51 stores |
+| The zone returns | **Requests took up to 35 s, and about 500 failed.** The run timed out before its final check |
+
+The causes of the last two are not known. The machine's load average was above 200, and all 100 stores start at once on its one disk. But the return also missed the 2 s limit on 51 stores, where
+the restarted stores' round trips reached 1.7 s and 15,000 leaderships moved in a minute. A barrier's proof needs one instant without a gap for each of 60,000 partitions, which the demotions may disturb.
 
 ## 1,000 stores
 

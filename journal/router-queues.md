@@ -36,7 +36,8 @@ whose load is uneven. It now covers only stores that a cut can relieve. `TestSpr
 
 - The first model charged a probe as much as a request. At a fortieth of the real load, the probes alone filled a link, and we suspected that they explained the outage. It remained with probes at a fortieth.
 - The first regression test had links of 320 frames/s, and passed without the changes.
-- On processes beside other work, a run without any limit failed requests too: the host withheld half of the CPUs.
+- On processes beside other work, a run without any limit failed requests too: the host withheld half of the CPUs. So the changes are untested on processes. The command is
+  `LINK_RATE=800kbit STORE_COUNT=48 EXTRAS= scripts/rehearse-fleet.sh DIRECTORY --rate 6000 --hot-preload 120000`; the mean link needs 450 kbit/s.
 
 ## Open
 
