@@ -50,7 +50,7 @@ Three stores and a router on a shared, busy 32-CPU machine; one client; median o
 | `NOT EXISTS` over two whole tables | 981 | 3,341 | 167 | 924 |
 | A poll by `updated_at`, global index | 21 | 112 | 30 | 96 |
 | The same, `LOCAL` index of a table partitioned by seller and id | 6.3 | 15 | 6.5 | 4.3 |
-| `seller = ? AND ref LIKE 'r1003%'` | 6.2 | 72 | 6.7 | 57 |
+| `seller = ? AND ref LIKE 'r1003%'` | 6.2 | 72 | 1.0 | 5.2 |
 
 The budget alone made whole-table joins slower than the thresholds, 2.7 to 4.8 s against 1.7 to 2.4 s, because thousands of lookups came first, twice if the query restarted on a snapshot.
 Collecting 16,000 outer rows first gave 1.3 s for the anti-join. Expecting four times as many when more follow took the join by key from 2.4 to 1.0 s.
@@ -65,7 +65,7 @@ With bit sets and one estimate they take 91 and 29 ms. The access path of a list
 
 - A range or order on the first column of a global index, such as that poll. The column is hashed, so it needs an index that is partitioned by range.
 - A range of a column that is hashed with 64 bits, for the same reason; see [the known issue](bugs/acceptance_depends_on_partitioning.md).
-- `LIKE 'prefix%'`, which needs bounds in each collation, and `NOT IN` with a nullable column, which reads its whole subquery.
+- `LIKE` whose prefix has no ASCII letter or digit that can be varied (`a`, `z`, `0` and `9` cannot), and `NOT IN` with a nullable column, which reads its whole subquery.
 
 ## Testing
 

@@ -94,3 +94,24 @@ func (g queryGenerator) newCondition(depth int) string {
 		return "(" + g.newCondition(depth-1) + g.choose(" AND ", " OR ") + g.newCondition(depth-1) + ")"
 	}
 }
+
+// The reference is a derived table with a LIMIT, which gets no key range.
+func testLikeRanges(t *testing.T, _ *fixture, c *client) {
+	const rowCount, queryCount = 400, 40
+	generator := queryGenerator{rand.New(rand.NewPCG(1, 0))}
+	newText := func(characters ...string) string {
+		return generator.choose(characters...) + generator.choose(characters...) + generator.choose(characters...)
+	}
+	for index, collation := range strings.Fields(c.mustRun("SELECT collation_name FROM information_schema.collations")) {
+		characters := []string{"", "b", "B", "c", "s", "y", "z", "1", " ", "\t", "-"}
+		if !strings.HasPrefix(collation, "ascii") {
+			characters = append(characters, "ç", "ß", "ü", "ÿ", "·")
+		}
+		c.mustRun(fmt.Sprintf("CREATE TABLE t%d (a INT, id INT, s VARCHAR(6) COLLATE `%s`, PRIMARY KEY (a, id), KEY (a, s)) PARTITION BY KEY (a) PARTITIONS 1", index, collation))
+		c.mustRun(fmt.Sprintf("INSERT INTO t%d VALUES ", index) + formatList(rowCount, func(id int) string { return fmt.Sprintf("(1, %d, '%s')", id, newText(characters...)) }))
+		for range queryCount {
+			condition := fmt.Sprintf(" WHERE a = 1 AND s LIKE '%s%s%s'", generator.choose(characters...), generator.choose(characters...), generator.choose("%", "%", "_", "%b", ""))
+			c.expect(fmt.Sprint("SELECT SUM(id) FROM t", index, condition), c.mustRun(fmt.Sprint("SELECT SUM(id) FROM (SELECT * FROM t", index, " LIMIT 1000) d", condition)))
+		}
+	}
+}

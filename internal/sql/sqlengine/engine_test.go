@@ -20,6 +20,7 @@ func TestEngine(t *testing.T) {
 		run  func(*testing.T, *fixture, *client)
 	}{
 		{"AccessPaths", testAccessPaths},
+		{"LikeRanges", testLikeRanges},
 		{"AutoIncrement", testAutoIncrementAcrossEngines},
 		{"ExplicitValueInOtherBlock", testExplicitValueInOtherBlock},
 		{"RevokedBlock", testRevokedBlock},

@@ -43,11 +43,11 @@ func TestIndexedQueriesVisitFewKeys(t *testing.T) {
 	c := startFixture(t).connectToNewDatabase(t, "shop")
 	c.mustRun("CREATE TABLE orders (id INT PRIMARY KEY, state INT, KEY (state))")
 	c.mustRun("CREATE TABLE items (id INT PRIMARY KEY, order_id INT, quantity INT, KEY (order_id))")
-	c.mustRun("CREATE TABLE parcels (seller INT, id INT, sent INT, PRIMARY KEY (seller, id), KEY (seller, sent)) PARTITION BY KEY (seller)")
+	c.mustRun("CREATE TABLE parcels (seller INT, id INT, sent INT, code CHAR(9), PRIMARY KEY (seller, id), KEY (seller, sent), KEY (seller, code)) PARTITION BY KEY (seller)")
 	c.mustRun("CREATE TABLE picks (item_id INT PRIMARY KEY)")
 	c.mustRun("INSERT INTO orders VALUES " + formatList(rowCount, func(index int) string { return fmt.Sprintf("(%d, 0)", index) }))
 	c.mustRun("INSERT INTO items SELECT id, id DIV 2, 3 FROM orders")
-	c.mustRun("INSERT INTO parcels SELECT 1, id, NULLIF(id, 7) FROM orders")
+	c.mustRun("INSERT INTO parcels SELECT 1, id, NULLIF(id, 7), CONCAT('P-', id) FROM orders")
 	c.mustRun("INSERT INTO picks VALUES (5), (9)")
 	c.mustRun("CREATE VIEW order_items AS SELECT o.state, i.* FROM items i JOIN orders o ON o.id = i.order_id")
 	const totals = "(SELECT order_id, SUM(quantity) total FROM items GROUP BY order_id) d"
@@ -71,6 +71,7 @@ func TestIndexedQueriesVisitFewKeys(t *testing.T) {
 		{"SELECT MAX(n) FROM (SELECT order_id, ROW_NUMBER() OVER (PARTITION BY order_id) n FROM items) d WHERE order_id = 7", "2", 0},
 		{"SELECT id FROM items WHERE id IN (3, 14) OR order_id = 7 ORDER BY id", "3\n14\n15", 0},
 		{"SELECT id FROM parcels WHERE seller = 1 AND sent IS NULL", "7", 0},
+		{"SELECT id FROM parcels WHERE seller = 1 AND code LIKE 'p-1234%'", "1234", 0},
 		{"SELECT SUM(order_id) FROM items JOIN picks ON item_id = id", "6", 1001},
 	} {
 		for _, start := range []string{"DO 0", "BEGIN"} {

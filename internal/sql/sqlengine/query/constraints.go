@@ -131,6 +131,9 @@ func (t *table) analyzeCondition(condition *scalar.Expression) ([]alternative, e
 		}
 		return t.analyzeCandidates(operands[0], candidates)
 	}
+	if condition.IsLike {
+		return t.analyzeLike(operands[0], operands[1])
+	}
 	switch condition.Operator {
 	case expression.And:
 		return t.intersectAlternatives(operands, false)

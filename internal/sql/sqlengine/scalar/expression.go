@@ -66,6 +66,8 @@ type Expression struct {
 	Operands []*Expression
 	// ListCandidates is set for "Operands[0] IN (uncorrelated subquery)".
 	ListCandidates func() ([]*Expression, error)
+	// IsLike is set for "Operands[0] LIKE Operands[1]", of strings, in the collation of the first and without ESCAPE.
+	IsLike bool
 	// SubqueryTest is set for EXISTS, and for IN with a subquery.
 	SubqueryTest *SubqueryTest
 	// soleCandidate is set for "Operands[0] IN (SELECT soleCandidate)".

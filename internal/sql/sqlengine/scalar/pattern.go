@@ -81,11 +81,14 @@ func (c Compiler) compileLike(node *ast.Comparison) *Expression {
 		})
 		c.checkConstant(operands[2])
 	}
-	matcher := characterMatcher{c.Environment, c.resolveCollation(operands[:2])}
-	return newStrictFunction(booleanType, operands, func(values []Value) (Value, error) {
+	collation := c.resolveCollation(operands[:2])
+	matcher := characterMatcher{c.Environment, collation}
+	like := newStrictFunction(booleanType, operands, func(values []Value) (Value, error) {
 		isMatch, err := matcher.matchLike(getText(values[0]), getText(values[1]), values[2].Text())
 		return rowcodec.NewBoolean(isMatch), err
 	})
+	like.IsLike = node.Escape == nil && operands[0].Kind == rowcodec.KindString && operands[1].Kind == rowcodec.KindString && operands[0].Collation == collation
+	return like
 }
 
 // newLocate compares, as MySQL does, search with each substring that has as many bytes.
