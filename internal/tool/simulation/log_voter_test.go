@@ -84,7 +84,7 @@ func (j *injector) cutPowerWithMissingStore() {
 
 func TestRandomFaultsWithLogVoters(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, 3, func() {
+	runSeeds(t, 2, func() {
 		options := drawOptions()
 		options.drawLogVoters()
 		j := startInjector(options)

@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"strconv"
 	"strings"
@@ -81,12 +82,12 @@ func Run(t *testing.T, seed uint64, flags []string, body func(seed uint64)) (str
 	if err != nil {
 		t.Fatal(err)
 	}
-	testName, _, _ := strings.Cut(t.Name(), "/")
+	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	childSlots <- struct{}{}
 	defer func() { <-childSlots }()
 	ctx, cancel := context.WithTimeout(t.Context(), childTimeout)
 	defer cancel()
-	child := exec.CommandContext(ctx, testBinary, append([]string{"-test.run=^" + testName + "$"}, flags...)...)
+	child := exec.CommandContext(ctx, testBinary, append([]string{"-test.run=" + pattern}, flags...)...)
 	child.Env = append(os.Environ(), fmt.Sprintf("%s=%d", seedVariable, seed), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off", "GODEBUG=asyncpreemptoff=1")
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGQUIT) } // Prints the stacks.
 	output, err := child.CombinedOutput()
