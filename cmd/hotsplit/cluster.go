@@ -41,7 +41,7 @@ the ports and the node counts; stores can be added.`,
 		},
 	}
 	addClusterFlags(command, &options)
-	addArchiveFlag(command, &options.Archive)
+	addArchiveFlags(command, &options.Archive, &options.ArchiveStreamCount)
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "`directory` for data, logs and cluster.json")
 	flags.IntVar(&options.SQLPort, "sql-port", cluster.DefaultSQLPort, "router i listens on `port` + i; 0 selects free ports")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -61,7 +62,7 @@ func runCollector(ctx context.Context, f *nodeFlags) error {
 		MaxSegmentBytes: collector.DefaultSegmentBytes, Logger: n.logger,
 	})
 	n.metrics.MustRegister(
-		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "hotsplit_feed_transactions_total", Help: "Transactions that this collector has archived."},
+		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "hotsplit_feed_transactions_total", Help: "Transactions that this collector has archived, once for each stream with rows of them."},
 			func() float64 { return float64(running.CommitCount.Load()) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "hotsplit_feed_bytes_total", Help: "Their compressed bytes."},
 			func() float64 { return float64(running.ByteCount.Load()) }))
@@ -70,13 +71,20 @@ func runCollector(ctx context.Context, f *nodeFlags) error {
 	return nil
 }
 
-// addArchiveFlag makes a directory absolute. The command validates the rest, because a flag's error would repeat any credentials.
-func addArchiveFlag(command *cobra.Command, location **string) {
+// addArchiveFlags makes a directory absolute. The command validates the rest, because a flag's error would repeat any credentials.
+func addArchiveFlags(command *cobra.Command, location **string, streamCount *uint32) {
 	const usage = "turn the change feed on, with its archive at this `location`: a directory or s3://BUCKET/PREFIX; \"\" turns it off"
 	command.Flags().Func("archive", usage, func(text string) (err error) {
 		text, err = resolveArchiveLocation(text)
 		*location = &text
 		return err
+	})
+	command.Flags().Func("archive-streams", "divide the change feed into this `number` of streams; a change is a gap (default 1)", func(text string) error {
+		count, err := strconv.ParseUint(text, 10, 32)
+		if *streamCount = uint32(count); err != nil || count == 0 || count > archive.MaxStreamCount {
+			return fmt.Errorf("expected 1 to %d", archive.MaxStreamCount)
+		}
+		return nil
 	})
 }
 
@@ -103,7 +111,7 @@ func newFeedView(status *protocol.ClusterStatus) *feedView {
 	}
 	identity := binlog.Identity{ClusterID: status.ClusterId, Epoch: feed.Record.Epoch}
 	return &feedView{
-		UUID: identity.GetUUID().String(), ExecutedGTIDs: identity.FormatGTIDs(feed.Record.Position.TransactionCount),
+		UUID: identity.GetUUID().String(), ExecutedGTIDs: identity.FormatGTIDSets(feed.Record.Position.TransactionCounts),
 		LagSeconds: time.Duration(max(feed.LagNanoseconds, 0)).Seconds(), BacklogBytes: feed.BacklogBytes,
 		Collector: feed.Collector, CollectorError: feed.CollectorError,
 		RestorableSince: backup.GetRestorableTime(feed.Backups.GetFirstUnixNanoseconds()), LastBackupTime: backup.GetRestorableTime(feed.Backups.GetLastUnixNanoseconds()),

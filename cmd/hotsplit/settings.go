@@ -23,6 +23,7 @@ type settingsView struct {
 	HistoryRetentionSeconds float64 `json:"history_retention_seconds"`
 	Archive                 string  `json:"archive"`
 	ArchiveRetentionSeconds float64 `json:"archive_retention_seconds"`
+	ArchiveStreamCount      uint32  `json:"archive_stream_count"`
 	LogVoters               string  `json:"log_voters"`
 }
 
@@ -31,7 +32,7 @@ func newSettingsView(settings *protocol.ClusterSettings) settingsView {
 		settings.ReplicationFactor, settings.MaxPartitionBytes, controller.GetSpreadValueBytes(settings),
 		!settings.AutoSplitDisabled, time.Duration(settings.StoreDeadTimeoutNanoseconds).Seconds(),
 		controller.GetZoneDeadTimeout(settings).Seconds(), time.Duration(settings.HistoryRetentionNanoseconds).Seconds(),
-		settings.ArchiveLocation, controller.GetArchiveRetention(settings).Seconds(), controller.FormatLogVoterMode(settings.LogVoterMode),
+		settings.ArchiveLocation, controller.GetArchiveRetention(settings).Seconds(), controller.GetArchiveStreamCount(settings), controller.FormatLogVoterMode(settings.LogVoterMode),
 	}
 }
 
@@ -45,9 +46,10 @@ type settingsFlags struct {
 	zoneDeadTimeout   time.Duration
 	historyRetention  time.Duration
 	// Only "settings" has these flags.
-	archive          *string
-	archiveRetention time.Duration
-	logVoterMode     *protocol.LogVoterMode
+	archive            *string
+	archiveRetention   time.Duration
+	archiveStreamCount uint32
+	logVoterMode       *protocol.LogVoterMode
 }
 
 func (f *settingsFlags) addSettingsFlags(command *cobra.Command) {
@@ -124,6 +126,9 @@ func (f *settingsFlags) applyTo(command *cobra.Command, settings *protocol.Clust
 	if f.archive != nil {
 		settings.ArchiveLocation = *f.archive
 	}
+	if f.archiveStreamCount != 0 {
+		settings.ArchiveStreamCount = f.archiveStreamCount
+	}
 	if flags.Changed("archive-retention") {
 		settings.ArchiveRetentionNanoseconds = int64(f.archiveRetention)
 	}
@@ -138,7 +143,7 @@ func newSettingsCommand() *cobra.Command {
 		Example: "  hotsplit settings --dir data --store-dead-timeout 10m",
 	}
 	f.addSettingsFlags(command)
-	addArchiveFlag(command, &f.archive)
+	addArchiveFlags(command, &f.archive, &f.archiveStreamCount)
 	addLogVotersFlag(command, &f.logVoterMode)
 	command.Flags().DurationVar(&f.archiveRetention, "archive-retention", controller.DefaultArchiveRetention, "keep changes in the archive for this long")
 	return newAdminCommand(command, func(ctx context.Context, session *adminSession, _ []string) error {

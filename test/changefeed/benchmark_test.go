@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -13,12 +14,17 @@ import (
 	"github.com/go-mysql-org/go-mysql/replication"
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 )
 
-var saleRate = flag.Int("sale-rate", 5000, "orders per second in BenchmarkFeed")
+var (
+	saleRate             = flag.Int("sale-rate", 5000, "orders per second in BenchmarkFeed")
+	saleSeconds          = flag.Int("sale-seconds", 15, "duration of each sale in BenchmarkFeed")
+	benchmarkStreamCount = flag.Int("stream-count", 1, "streams, each with a consumer, in BenchmarkFeed")
+)
 
 // placeOrders runs a checked sale of only orders, each of which is a transaction with its items.
 func (f *fixture) placeOrders(duration time.Duration) {
@@ -27,9 +33,34 @@ func (f *fixture) placeOrders(duration time.Duration) {
 	require.NoError(f.t, err, output)
 }
 
-// readLags returns the age of each transaction at its arrival, from start until ctx ends or count have arrived.
-func (f *fixture) readLags(ctx context.Context, start binlogStatus, count int) (lags []time.Duration, err error) {
-	syncer := f.newSyncer(0, "root", func(config *replication.BinlogSyncerConfig) { config.RawModeEnabled = true })
+// listCounts returns the last GTID of each stream.
+func listCounts(status binlogStatus) (counts []int) {
+	for gtids := range strings.SplitSeq(status.gtids, ",") {
+		counts = append(counts, countTransactions(binlogStatus{gtids: gtids}))
+	}
+	return counts
+}
+
+// readLags returns the age of each transaction of all streams at its arrival, from start until end or, if that is nil, until ctx ends.
+func (f *fixture) readLags(ctx context.Context, users []string, start binlogStatus, end *binlogStatus) ([]time.Duration, error) {
+	var consumers errgroup.Group
+	lags := make([][]time.Duration, len(users))
+	for index, user := range users {
+		count := -1
+		if end != nil {
+			count = listCounts(*end)[index] - listCounts(start)[index]
+		}
+		consumers.Go(func() (err error) {
+			lags[index], err = f.readStreamLags(ctx, user, start, count)
+			return err
+		})
+	}
+	err := consumers.Wait()
+	return slices.Concat(lags...), err
+}
+
+func (f *fixture) readStreamLags(ctx context.Context, user string, start binlogStatus, count int) (lags []time.Duration, err error) {
+	syncer := f.newSyncer(0, user, func(config *replication.BinlogSyncerConfig) { config.RawModeEnabled = true })
 	defer syncer.Close()
 	streamer, err := startSync(syncer, start, true)
 	for err == nil && len(lags) != count {
@@ -50,16 +81,16 @@ func (f *fixture) readLags(ctx context.Context, start binlogStatus, count int) (
 //
 //	go test ./test/changefeed -run xxx -bench Feed -benchtime 1x -sale-rate 5000
 func BenchmarkFeed(b *testing.B) {
-	const saleDuration = 15 * time.Second
-	f := startFixture(b, cluster.Options{StoreCount: 4, ControllerCount: 1, StoreMemoryBytes: 1 << 30})
-	first := f.readStatus(f.db)
+	saleDuration := time.Duration(*saleSeconds) * time.Second
+	f := startFixture(b, cluster.Options{StoreCount: 4, ControllerCount: 1, StoreMemoryBytes: 1 << 30, ArchiveStreamCount: uint32(*benchmarkStreamCount)})
+	users := f.createStreamAccounts(*benchmarkStreamCount)
 	measureLag := func(name string, onHalfway func()) {
 		ctx, cancel := context.WithCancel(b.Context())
 		var consumer sync.WaitGroup
 		var lags []time.Duration
 		var err error
 		start := f.readStatus(f.db)
-		consumer.Go(func() { lags, err = f.readLags(ctx, start, -1) })
+		consumer.Go(func() { lags, err = f.readLags(ctx, users, start, nil) })
 		time.AfterFunc(saleDuration/2, onHalfway)
 		f.placeOrders(saleDuration)
 		f.readStatus(f.db)
@@ -79,12 +110,13 @@ func BenchmarkFeed(b *testing.B) {
 	startTime := time.Now()
 	f.Restart(f.Collectors[0])
 	last := f.readStatus(f.db)
-	b.ReportMetric(float64(countTransactions(last)-countTransactions(before))/time.Since(startTime).Seconds(), "collected/s")
+	collectionTime := time.Since(startTime)
 
 	startTime = time.Now()
-	lags, err := f.readLags(b.Context(), first, countTransactions(last)-countTransactions(first))
+	lags, err := f.readLags(b.Context(), users, before, &last)
 	require.NoError(b, err)
 	b.ReportMetric(float64(len(lags))/time.Since(startTime).Seconds(), "consumed/s")
+	b.ReportMetric(float64(len(lags))/collectionTime.Seconds(), "collected/s")
 	for name, node := range map[string]*cluster.Node{"collector-MiB": f.Collectors[0], "router-MiB": f.Routers[0]} {
 		process, err := procfs.NewProc(node.GetPID())
 		require.NoError(b, err)

@@ -50,18 +50,20 @@ type shopConsumer struct {
 	tables      map[string]map[string]string // Rows by their keys.
 	orderCount  int
 	resumeCount int
+	user        string
+	joiner      *partJoiner // Nil with one stream.
 }
 
 var errViolation = errors.New("violation")
 
 func newShopConsumer() *shopConsumer {
-	return &shopConsumer{position: binlogStatus{offset: 4}, tables: map[string]map[string]string{"orders": {}, "items": {}, "accounts": {}}}
+	return &shopConsumer{user: "root", position: binlogStatus{offset: 4}, tables: map[string]map[string]string{"orders": {}, "items": {}, "accounts": {}}}
 }
 
 // consume reads until isDone. After a random number of events, or an error, it reconnects to any router in either mode.
 func (c *shopConsumer) consume(ctx context.Context, f *fixture, isDone func() bool) error {
 	for ; !isDone(); c.resumeCount++ {
-		syncer := f.newSyncer(rand.IntN(len(f.Routers)), "root")
+		syncer := f.newSyncer(rand.IntN(len(f.Routers)), c.user)
 		streamer, err := startSync(syncer, c.position, rand.IntN(2) == 0)
 		if err == nil {
 			err = c.readEvents(ctx, streamer, 1+rand.IntN(2000), isDone)
@@ -80,7 +82,7 @@ func isFatalDumpError(err error) bool {
 }
 
 func (c *shopConsumer) readEvents(ctx context.Context, streamer *replication.BinlogStreamer, count int, isDone func() bool) error {
-	var file string
+	var file, comment string
 	var gtid *replication.GTIDEvent
 	var changes []*replication.BinlogEvent
 	for ; count > 0 && !isDone(); count-- {
@@ -92,7 +94,9 @@ func (c *shopConsumer) readEvents(ctx context.Context, streamer *replication.Bin
 		case *replication.RotateEvent:
 			file = string(body.NextLogName)
 		case *replication.GTIDEvent:
-			gtid, changes = body, nil
+			gtid, changes, comment = body, nil, ""
+		case *replication.RowsQueryEvent:
+			comment = string(body.Query)
 		case *replication.RowsEvent:
 			changes = append(changes, event)
 		}
@@ -100,7 +104,7 @@ func (c *shopConsumer) readEvents(ctx context.Context, streamer *replication.Bin
 		if event.Header.EventType != replication.XID_EVENT && (!isQuery || string(query.Query) == "BEGIN") {
 			continue
 		}
-		if err := c.applyTransaction(gtid.GNO, changes); err != nil {
+		if err := c.applyTransaction(gtid.GNO, comment, changes); err != nil {
 			return fmt.Errorf("%w in transaction %d: %w", errViolation, gtid.GNO, err)
 		}
 		next, _ := gtid.GTIDNext()
@@ -109,7 +113,18 @@ func (c *shopConsumer) readEvents(ctx context.Context, streamer *replication.Bin
 	return nil
 }
 
-func (c *shopConsumer) applyTransaction(number int64, changes []*replication.BinlogEvent) error {
+// transactionSummary describes partCount parts of a transaction.
+type transactionSummary struct {
+	rowCounts     map[string]int // By table.
+	balanceChange int64
+	partCount     int
+}
+
+func (s transactionSummary) isWholeOrder() bool {
+	return maps.Equal(s.rowCounts, map[string]int{"orders": 1, "items": itemCount, "accounts": 2}) && s.balanceChange == 0
+}
+
+func (c *shopConsumer) applyTransaction(number int64, comment string, changes []*replication.BinlogEvent) error {
 	if c.number++; number != c.number {
 		return fmt.Errorf("expected number %d", c.number)
 	}
@@ -134,7 +149,9 @@ func (c *shopConsumer) applyTransaction(number int64, changes []*replication.Bin
 			rowCounts[name]++
 		}
 	}
-	if maps.Equal(rowCounts, map[string]int{"orders": 1, "items": itemCount, "accounts": 2}) && balanceChange == 0 {
+	if summary := (transactionSummary{rowCounts: rowCounts, balanceChange: balanceChange}); c.joiner != nil {
+		return c.joiner.addPart(comment, summary)
+	} else if summary.isWholeOrder() {
 		c.orderCount++
 	} else if c.orderCount > 0 && len(changes) > 0 {
 		return fmt.Errorf("it has the rows %v and changes the balances by %d, expected one whole order", rowCounts, balanceChange)

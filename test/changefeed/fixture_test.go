@@ -230,20 +230,21 @@ type replica struct {
 	*sql.DB
 	t      *testing.T
 	socket string
+	user   string // On the cluster.
 }
 
 func startReplica(t *testing.T) *replica {
 	address := testmysql.StartMySQL(t, "--gtid-mode=ON", "--enforce-gtid-consistency=ON", "--server-id=2", "--relay-log=relay")
 	_, socket, _ := strings.Cut(strings.TrimSuffix(address, ")"), "(")
-	return &replica{testmysql.Open(t, address+"/"), t, socket}
+	return &replica{testmysql.Open(t, address+"/"), t, socket, "root"}
 }
 
 // follow starts the replication from a router, at position.
 func (r *replica) follow(f *fixture, routerIndex int, position string) {
 	host, port := f.getHostAndPort(routerIndex)
 	testmysql.Execute(r.t, r.DB, "STOP REPLICA", fmt.Sprintf(
-		"CHANGE REPLICATION SOURCE TO SOURCE_HOST='%s', SOURCE_PORT=%s, SOURCE_USER='root', SOURCE_CONNECT_RETRY=1, SOURCE_RETRY_COUNT=1000, %s",
-		host, port, position), "START REPLICA")
+		"CHANGE REPLICATION SOURCE TO SOURCE_HOST='%s', SOURCE_PORT=%s, SOURCE_USER='%s', SOURCE_CONNECT_RETRY=1, SOURCE_RETRY_COUNT=1000, %s",
+		host, port, r.user, position), "START REPLICA")
 }
 
 // waitForGTIDs fails at once if the replica stops.

@@ -74,7 +74,7 @@ func requireOrdersOf(t *testing.T, db *sql.DB, load *orderLoad, minTime, maxTime
 
 func TestRestoreAnyTimeAfterTheLossOfTheCluster(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, cluster.Options{ControllerCount: 1, StoreCount: 4})
+	f := startFixture(t, cluster.Options{ControllerCount: 1, StoreCount: 4, ArchiveStreamCount: 3})
 	f.waitForStatus("restorable from")
 	f.createShop()
 	load := f.startLoad()

@@ -297,6 +297,9 @@ type ClusterSettings struct {
 	ArchiveLocation string `protobuf:"bytes,120,opt,name=archive_location,json=archiveLocation,proto3" json:"archive_location,omitempty"`
 	// Zero means the default.
 	ArchiveRetentionNanoseconds int64 `protobuf:"varint,121,opt,name=archive_retention_nanoseconds,json=archiveRetentionNanoseconds,proto3" json:"archive_retention_nanoseconds,omitempty"`
+	// Zero means one, because only one stream keeps every transaction whole. Raise it if one consumer cannot keep up;
+	// see journal/feed-streams.md.
+	ArchiveStreamCount uint32 `protobuf:"varint,122,opt,name=archive_stream_count,json=archiveStreamCount,proto3" json:"archive_stream_count,omitempty"`
 	// Gives each partition of replication factor 3 two voters without rows, so that it serves unattended after a power
 	// loss from which one store does not return. It is off by default, because two old disks beside a missing store then
 	// lose writes where three voters wait. Set it on five or more stores whose disks are never restored together from
@@ -395,6 +398,13 @@ func (x *ClusterSettings) GetArchiveLocation() string {
 func (x *ClusterSettings) GetArchiveRetentionNanoseconds() int64 {
 	if x != nil {
 		return x.ArchiveRetentionNanoseconds
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetArchiveStreamCount() uint32 {
+	if x != nil {
+		return x.ArchiveStreamCount
 	}
 	return 0
 }
@@ -4344,7 +4354,7 @@ const file_controller_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x05 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x06 \x01(\tR\ferrorMessage\"\x0f\n" +
-	"\rControllerAck\"\xe4\x04\n" +
+	"\rControllerAck\"\x96\x05\n" +
 	"\x0fClusterSettings\x12-\n" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\x12.\n" +
 	"\x13max_partition_bytes\x18\x02 \x01(\x04R\x11maxPartitionBytes\x12.\n" +
@@ -4355,7 +4365,8 @@ const file_controller_proto_rawDesc = "" +
 	"\x1dzone_dead_timeout_nanoseconds\x18\x14 \x01(\x03R\x1azoneDeadTimeoutNanoseconds\x12B\n" +
 	"\x1dhistory_retention_nanoseconds\x18\x1e \x01(\x03R\x1bhistoryRetentionNanoseconds\x12)\n" +
 	"\x10archive_location\x18x \x01(\tR\x0farchiveLocation\x12B\n" +
-	"\x1darchive_retention_nanoseconds\x18y \x01(\x03R\x1barchiveRetentionNanoseconds\x12=\n" +
+	"\x1darchive_retention_nanoseconds\x18y \x01(\x03R\x1barchiveRetentionNanoseconds\x120\n" +
+	"\x14archive_stream_count\x18z \x01(\rR\x12archiveStreamCount\x12=\n" +
 	"\x0elog_voter_mode\x18\x8c\x01 \x01(\x0e2\x16.hotsplit.LogVoterModeR\flogVoterModeB\x15\n" +
 	"\x13_spread_value_bytes\"k\n" +
 	"\x11ListRoutesRequest\x12\x14\n" +

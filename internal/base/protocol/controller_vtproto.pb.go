@@ -165,6 +165,13 @@ func (m *ClusterSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.ArchiveStreamCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveStreamCount))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.ArchiveRetentionNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveRetentionNanoseconds))
 		i--
@@ -4107,6 +4114,9 @@ func (m *ClusterSettings) SizeVT() (n int) {
 	if m.ArchiveRetentionNanoseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveRetentionNanoseconds))
 	}
+	if m.ArchiveStreamCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveStreamCount))
+	}
 	if m.LogVoterMode != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogVoterMode))
 	}
@@ -6189,6 +6199,25 @@ func (m *ClusterSettings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ArchiveRetentionNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveStreamCount", wireType)
+			}
+			m.ArchiveStreamCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveStreamCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -30,8 +30,8 @@ type FeedPosition struct {
 	Timestamp uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// Of the last CatalogChange.
 	CatalogVersion uint64 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	// The last GTID. Each commit and each statement has one.
-	TransactionCount uint64 `protobuf:"varint,4,opt,name=transaction_count,json=transactionCount,proto3" json:"transaction_count,omitempty"`
+	// The last GTID of each stream. A commit has one in each stream with rows of it, and a statement in all.
+	TransactionCounts []uint64 `protobuf:"varint,4,rep,packed,name=transaction_counts,json=transactionCounts,proto3" json:"transaction_counts,omitempty"`
 	// Of the last segment. It is random, and tells that segment from one of another history of the cluster.
 	SegmentId uint64 `protobuf:"fixed64,5,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
 	// The highest RaftBatch.clock_jump_end of the stores so far. A wall time needs that of the newest segment.
@@ -91,11 +91,11 @@ func (x *FeedPosition) GetCatalogVersion() uint64 {
 	return 0
 }
 
-func (x *FeedPosition) GetTransactionCount() uint64 {
+func (x *FeedPosition) GetTransactionCounts() []uint64 {
 	if x != nil {
-		return x.TransactionCount
+		return x.TransactionCounts
 	}
-	return 0
+	return nil
 }
 
 func (x *FeedPosition) GetSegmentId() uint64 {
@@ -126,7 +126,9 @@ type FeedRecord struct {
 	// The segment after position has one of these ids, unless it has commits that this cluster lacks.
 	ReservedSegmentIds []uint64 `protobuf:"fixed64,5,rep,packed,name=reserved_segment_ids,json=reservedSegmentIds,proto3" json:"reserved_segment_ids,omitempty"`
 	// Each store's Raft log when it last gave changes, in the order of the store ids.
-	DiskMarks     []*DiskMark `protobuf:"bytes,6,rep,name=disk_marks,json=diskMarks,proto3" json:"disk_marks,omitempty"`
+	DiskMarks []*DiskMark `protobuf:"bytes,6,rep,name=disk_marks,json=diskMarks,proto3" json:"disk_marks,omitempty"`
+	// At least 1 while the feed is on.
+	StreamCount   uint32 `protobuf:"varint,7,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *FeedRecord) GetDiskMarks() []*DiskMark {
 		return x.DiskMarks
 	}
 	return nil
+}
+
+func (x *FeedRecord) GetStreamCount() uint32 {
+	if x != nil {
+		return x.StreamCount
+	}
+	return 0
 }
 
 // FeedStatus describes the feed.
@@ -788,8 +797,10 @@ type SegmentBlock struct {
 	// XXH3.
 	Checksum uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The tables of the changed rows, and a Bloom filter of their keys up to the first hash. See KeyFilter in package archive.
-	TableIds      []uint32 `protobuf:"varint,3,rep,packed,name=table_ids,json=tableIds,proto3" json:"table_ids,omitempty"`
-	PrefixFilter  []byte   `protobuf:"bytes,4,opt,name=prefix_filter,json=prefixFilter,proto3" json:"prefix_filter,omitempty"`
+	TableIds     []uint32 `protobuf:"varint,3,rep,packed,name=table_ids,json=tableIds,proto3" json:"table_ids,omitempty"`
+	PrefixFilter []byte   `protobuf:"bytes,4,opt,name=prefix_filter,json=prefixFilter,proto3" json:"prefix_filter,omitempty"`
+	// The blocks of a segment are in the order of their streams.
+	StreamIndex   uint32 `protobuf:"varint,5,opt,name=stream_index,json=streamIndex,proto3" json:"stream_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -852,6 +863,13 @@ func (x *SegmentBlock) GetPrefixFilter() []byte {
 	return nil
 }
 
+func (x *SegmentBlock) GetStreamIndex() uint32 {
+	if x != nil {
+		return x.StreamIndex
+	}
+	return 0
+}
+
 type SchemaStatement struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Database string                 `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
@@ -910,15 +928,15 @@ var File_feed_proto protoreflect.FileDescriptor
 const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"feed.proto\x12\bhotsplit\x1a\rcatalog.proto\x1a\x0fpartition.proto\x1a\x12storechanges.proto\"\xe3\x01\n" +
+	"feed.proto\x12\bhotsplit\x1a\rcatalog.proto\x1a\x0fpartition.proto\x1a\x12storechanges.proto\"\xe5\x01\n" +
 	"\fFeedPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12'\n" +
-	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\x12+\n" +
-	"\x11transaction_count\x18\x04 \x01(\x04R\x10transactionCount\x12\x1d\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\x12-\n" +
+	"\x12transaction_counts\x18\x04 \x03(\x04R\x11transactionCounts\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x05 \x01(\x06R\tsegmentId\x12$\n" +
-	"\x0eclock_jump_end\x18\x06 \x01(\x06R\fclockJumpEnd\"\x80\x02\n" +
+	"\x0eclock_jump_end\x18\x06 \x01(\x06R\fclockJumpEnd\"\xa3\x02\n" +
 	"\n" +
 	"FeedRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -927,7 +945,8 @@ const file_feed_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\v2\x16.hotsplit.FeedPositionR\bposition\x120\n" +
 	"\x14reserved_segment_ids\x18\x05 \x03(\x06R\x12reservedSegmentIds\x121\n" +
 	"\n" +
-	"disk_marks\x18\x06 \x03(\v2\x12.hotsplit.DiskMarkR\tdiskMarks\"\xb6\x02\n" +
+	"disk_marks\x18\x06 \x03(\v2\x12.hotsplit.DiskMarkR\tdiskMarks\x12!\n" +
+	"\fstream_count\x18\a \x01(\rR\vstreamCount\"\xb6\x02\n" +
 	"\n" +
 	"FeedStatus\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.hotsplit.FeedRecordR\x06record\x123\n" +
@@ -982,13 +1001,14 @@ const file_feed_proto_rawDesc = "" +
 	"statements\x18\x05 \x03(\v2\x19.hotsplit.SchemaStatementR\n" +
 	"statements\x12.\n" +
 	"\x06blocks\x18\x06 \x03(\v2\x16.hotsplit.SegmentBlockR\x06blocks\x126\n" +
-	"\x17change_unix_nanoseconds\x18\b \x01(\x06R\x15changeUnixNanoseconds\"\x8b\x01\n" +
+	"\x17change_unix_nanoseconds\x18\b \x01(\x06R\x15changeUnixNanoseconds\"\xae\x01\n" +
 	"\fSegmentBlock\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\rR\tsizeBytes\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x1b\n" +
 	"\ttable_ids\x18\x03 \x03(\rR\btableIds\x12#\n" +
-	"\rprefix_filter\x18\x04 \x01(\fR\fprefixFilter\"A\n" +
+	"\rprefix_filter\x18\x04 \x01(\fR\fprefixFilter\x12!\n" +
+	"\fstream_index\x18\x05 \x01(\rR\vstreamIndex\"A\n" +
 	"\x0fSchemaStatement\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04textB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"

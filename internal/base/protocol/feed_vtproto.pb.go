@@ -29,9 +29,13 @@ func (m *FeedPosition) CloneVT() *FeedPosition {
 	r.Sequence = m.Sequence
 	r.Timestamp = m.Timestamp
 	r.CatalogVersion = m.CatalogVersion
-	r.TransactionCount = m.TransactionCount
 	r.SegmentId = m.SegmentId
 	r.ClockJumpEnd = m.ClockJumpEnd
+	if rhs := m.TransactionCounts; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.TransactionCounts = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -52,6 +56,7 @@ func (m *FeedRecord) CloneVT() *FeedRecord {
 	r.Location = m.Location
 	r.StartTimestamp = m.StartTimestamp
 	r.Position = m.Position.CloneVT()
+	r.StreamCount = m.StreamCount
 	if rhs := m.ReservedSegmentIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -252,6 +257,7 @@ func (m *SegmentBlock) CloneVT() *SegmentBlock {
 	r := new(SegmentBlock)
 	r.SizeBytes = m.SizeBytes
 	r.Checksum = m.Checksum
+	r.StreamIndex = m.StreamIndex
 	if rhs := m.TableIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -306,8 +312,14 @@ func (this *FeedPosition) EqualVT(that *FeedPosition) bool {
 	if this.CatalogVersion != that.CatalogVersion {
 		return false
 	}
-	if this.TransactionCount != that.TransactionCount {
+	if len(this.TransactionCounts) != len(that.TransactionCounts) {
 		return false
+	}
+	for i, vx := range this.TransactionCounts {
+		vy := that.TransactionCounts[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.SegmentId != that.SegmentId {
 		return false
@@ -368,6 +380,9 @@ func (this *FeedRecord) EqualVT(that *FeedRecord) bool {
 				return false
 			}
 		}
+	}
+	if this.StreamCount != that.StreamCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -693,6 +708,9 @@ func (this *SegmentBlock) EqualVT(that *SegmentBlock) bool {
 	if string(this.PrefixFilter) != string(that.PrefixFilter) {
 		return false
 	}
+	if this.StreamIndex != that.StreamIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -767,10 +785,25 @@ func (m *FeedPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x29
 	}
-	if m.TransactionCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransactionCount))
+	if len(m.TransactionCounts) > 0 {
+		var pksize2 int
+		for _, num := range m.TransactionCounts {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.TransactionCounts {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x22
 	}
 	if m.CatalogVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatalogVersion))
@@ -820,6 +853,11 @@ func (m *FeedRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StreamCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamCount))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.DiskMarks) > 0 {
 		for iNdEx := len(m.DiskMarks) - 1; iNdEx >= 0; iNdEx-- {
@@ -1455,6 +1493,11 @@ func (m *SegmentBlock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StreamIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamIndex))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.PrefixFilter) > 0 {
 		i -= len(m.PrefixFilter)
 		copy(dAtA[i:], m.PrefixFilter)
@@ -1558,8 +1601,12 @@ func (m *FeedPosition) SizeVT() (n int) {
 	if m.CatalogVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CatalogVersion))
 	}
-	if m.TransactionCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransactionCount))
+	if len(m.TransactionCounts) > 0 {
+		l = 0
+		for _, e := range m.TransactionCounts {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.SegmentId != 0 {
 		n += 9
@@ -1599,6 +1646,9 @@ func (m *FeedRecord) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.StreamCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1847,6 +1897,9 @@ func (m *SegmentBlock) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.StreamIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1947,23 +2000,80 @@ func (m *FeedPosition) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TransactionCount", wireType)
-			}
-			m.TransactionCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				if iNdEx >= l {
+				m.TransactionCounts = append(m.TransactionCounts, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TransactionCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
 				}
+				elementCount = count
+				if elementCount != 0 && len(m.TransactionCounts) == 0 {
+					m.TransactionCounts = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.TransactionCounts = append(m.TransactionCounts, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactionCounts", wireType)
 			}
 		case 5:
 			if wireType != 1 {
@@ -2219,6 +2329,25 @@ func (m *FeedRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamCount", wireType)
+			}
+			m.StreamCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3846,6 +3975,25 @@ func (m *SegmentBlock) UnmarshalVT(dAtA []byte) error {
 				m.PrefixFilter = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamIndex", wireType)
+			}
+			m.StreamIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4061,23 +4209,80 @@ func (m *FeedPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TransactionCount", wireType)
-			}
-			m.TransactionCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				if iNdEx >= l {
+				m.TransactionCounts = append(m.TransactionCounts, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TransactionCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
 				}
+				elementCount = count
+				if elementCount != 0 && len(m.TransactionCounts) == 0 {
+					m.TransactionCounts = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.TransactionCounts = append(m.TransactionCounts, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactionCounts", wireType)
 			}
 		case 5:
 			if wireType != 1 {
@@ -4337,6 +4542,25 @@ func (m *FeedRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamCount", wireType)
+			}
+			m.StreamCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5981,6 +6205,25 @@ func (m *SegmentBlock) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PrefixFilter = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamIndex", wireType)
+			}
+			m.StreamIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

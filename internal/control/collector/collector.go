@@ -34,6 +34,7 @@ const (
 	segmentInterval = 200 * time.Millisecond
 	retryInterval   = 200 * time.Millisecond
 	syncTimeout     = 10 * time.Second
+	maxSegmentScale = 8
 	// DefaultSegmentBytes is the default of Config.MaxSegmentBytes.
 	DefaultSegmentBytes = 32 << 20
 )
@@ -49,8 +50,8 @@ type Config struct {
 	OpenBucket func(location string) (archive.Bucket, error)
 	// FormatChange returns the statements that turn one catalog into the next.
 	FormatChange func(previous, next *catalog.Snapshot) []*protocol.SchemaStatement
-	// MaxSegmentBytes limits a segment before compression, unless its commits have one timestamp.
-	// The Collector needs up to four times the size of a segment in memory.
+	// MaxSegmentBytes times the streams, up to maxSegmentScale, limits a segment before compression, unless
+	// its commits have one timestamp. The Collector needs up to four times the size of a segment in memory.
 	MaxSegmentBytes int
 	Logger          *slog.Logger
 }
@@ -103,9 +104,10 @@ func (c *Collector) syncFeed(ctx context.Context, request *protocol.SyncFeedRequ
 // session is a Collector's work on one epoch, from one position on.
 type session struct {
 	*Collector
-	feed     archive.Feed
-	position *protocol.FeedPosition
-	catalog  *catalog.Snapshot // Of position.
+	feed        archive.Feed
+	position    *protocol.FeedPosition
+	catalog     *catalog.Snapshot // Of position.
+	streamCount int
 	// maxLength limits an interval while the feed catches up.
 	maxLength hlc.Timestamp
 	list      storeList
@@ -116,7 +118,7 @@ func (c *Collector) runSession(ctx context.Context) error {
 	if err != nil || !response.HasLease {
 		return err
 	}
-	s := &session{Collector: c, maxLength: hlc.Timestamp(time.Second)}
+	s := &session{Collector: c, streamCount: int(response.Status.Record.StreamCount), maxLength: hlc.Timestamp(time.Second)}
 	s.list = storeList{stores: response.Stores, marks: response.Status.Record.DiskMarks, timeoutTimes: map[uint64]time.Time{}}
 	if err := s.open(ctx, response.Status); err != nil {
 		return err
@@ -191,7 +193,8 @@ func (s *session) archiveInterval(ctx context.Context) error {
 		s.config.Stores.Config.Pool.GetClock().Raise(after)
 		now = after
 	}
-	read := &intervalRead{stores: s.config.Stores, after: after, until: after + min(now-after, s.maxLength), maxBytes: s.config.MaxSegmentBytes, list: &s.list}
+	read := &intervalRead{stores: s.config.Stores, after: after, until: after + min(now-after, s.maxLength), list: &s.list}
+	read.maxBytes = s.config.MaxSegmentBytes * min(s.streamCount, maxSegmentScale)
 	err := read.readTables(ctx, s.catalog.Catalog.Tables)
 	if read.hasRolledBackStore() { // That may be why the read has failed.
 		if _, err := s.syncFeed(ctx, s.newReport(read)); err != nil {
@@ -259,34 +262,50 @@ func (s *session) publish(ctx context.Context, read *intervalRead, change *proto
 			return err
 		}
 	}
-	builder, sorter := &archive.SegmentBuilder{Catalog: s.catalog}, changefeed.Sorter{Catalog: s.catalog}
-	err = changefeed.JoinParts(read.pages, hlc.Timestamp(end.Timestamp), func(timestamp hlc.Timestamp, id []byte, changes []changefeed.Change) error {
-		changes, err := sorter.SortChanges(changes)
-		builder.AddCommit(timestamp, id, changes)
-		return err
-	})
+	// A batch has at least 1/128 of a segment for each stream, because smaller blocks compress less.
+	batchBytes := s.config.MaxSegmentBytes / 128 * max(s.streamCount, 8)
+	batches, err := changefeed.DivideParts(read.pages, hlc.Timestamp(end.Timestamp), read.byteCount/batchBytes+1)
 	if err != nil {
 		return err
 	}
-	if builder.CommitCount > 0 || change != nil || end.ClockJumpEnd > s.position.ClockJumpEnd {
-		end.Sequence, end.TransactionCount = end.Sequence+1, end.TransactionCount+builder.CommitCount+uint64(len(header.Statements))
+	builders, err := archive.BuildStreams(s.catalog, batches, s.streamCount)
+	if err != nil {
+		return err
+	}
+	if len(batches) > 0 || change != nil || end.ClockJumpEnd > s.position.ClockJumpEnd {
+		end.Sequence++
+		commitCount := s.countTransactions(header, builders)
 		if end.SegmentId, err = s.reserveSegment(ctx, read); err == nil && change != nil {
 			err = s.archiveCatalog(ctx, nextCatalog.Catalog)
 		}
 		if err != nil {
 			return err
 		}
-		byteCount, err := s.feed.CreateSegment(ctx, header, builder)
+		byteCount, err := s.feed.CreateSegment(ctx, header, builders...)
 		if errors.Is(err, fs.ErrExist) {
 			return errSuperseded
 		} else if err != nil {
 			return err
 		}
-		s.CommitCount.Add(builder.CommitCount)
+		s.CommitCount.Add(commitCount)
 		s.ByteCount.Add(uint64(byteCount))
 	}
 	s.position, s.catalog = end, nextCatalog
 	return nil
+}
+
+// countTransactions sets the GTIDs of header.End, and returns the number of commits in all streams.
+func (s *session) countTransactions(header *protocol.SegmentHeader, builders []*archive.SegmentBuilder) (commitCount uint64) {
+	counts := make([]uint64, s.streamCount)
+	for index := range counts {
+		counts[index] = header.Start.GetTransactionCount(index) + uint64(len(header.Statements))
+	}
+	for _, builder := range builders {
+		counts[builder.StreamIndex] += builder.CommitCount
+		commitCount += builder.CommitCount
+	}
+	header.End.TransactionCounts = counts
+	return commitCount
 }
 
 // reserveSegment returns an id that the controller has saved for the segment after the position.

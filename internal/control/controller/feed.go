@@ -93,25 +93,26 @@ func (u *update) putCatalogChange(change *protocol.CatalogChange, timestamp uint
 }
 
 // beginEpoch gives up what the current epoch has not archived. An empty location turns the feed off.
-func (u *update) beginEpoch(location string) {
+func (u *update) beginEpoch(location string, streamCount uint32) {
 	definition := u.editCatalog()
 	if definition.FeedEpoch = 0; location != "" {
 		definition.FeedEpoch = definition.Version
 	}
-	u.putFeed(&protocol.FeedRecord{Epoch: definition.Version, Location: location, Position: &protocol.FeedPosition{Timestamp: u.state.advanceClock()}})
+	u.putFeed(&protocol.FeedRecord{Epoch: definition.Version, Location: location, StreamCount: streamCount, Position: &protocol.FeedPosition{Timestamp: u.state.advanceClock()}})
 }
 
 // restartFeed begins an epoch at the same location, and reports the gap.
 func (u *update) restartFeed(reason string) {
-	u.beginEpoch(u.state.feed.record.Location)
+	u.beginEpoch(u.state.feed.record.Location, u.state.feed.record.StreamCount)
 	u.addEvent(&protocol.ClusterEvent{Kind: "feed", Description: "the change feed has a gap, and starts again with a new UUID", Reason: reason})
 }
 
 // addFeedWrites adds what the update's settings and catalog imply for the feed.
 func (u *update) addFeedWrites() {
 	feed := &u.state.feed
-	if location := u.cluster.GetSettings().GetArchiveLocation(); u.cluster != nil && location != feed.record.GetLocation() {
-		u.beginEpoch(location)
+	location, streamCount := u.cluster.GetSettings().GetArchiveLocation(), GetArchiveStreamCount(u.cluster.GetSettings())
+	if u.cluster != nil && (location != feed.record.GetLocation() || location != "" && streamCount != feed.record.StreamCount) {
+		u.beginEpoch(location, streamCount)
 	}
 	if u.catalog != nil && u.feed == nil && feed.isStarted() {
 		if change := catalog.GetChange(u.state.catalog.Catalog, u.catalog); change != nil {
@@ -284,4 +285,9 @@ func (s *clusterState) waitForFeed() error {
 // GetArchiveRetention returns the setting, or its default if settings has none.
 func GetArchiveRetention(settings *protocol.ClusterSettings) time.Duration {
 	return cmp.Or(time.Duration(settings.GetArchiveRetentionNanoseconds()), DefaultArchiveRetention)
+}
+
+// GetArchiveStreamCount returns the setting, or its default if settings has none.
+func GetArchiveStreamCount(settings *protocol.ClusterSettings) uint32 {
+	return max(settings.GetArchiveStreamCount(), 1)
 }

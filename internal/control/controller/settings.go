@@ -41,6 +41,7 @@ func completeSettings(settings *protocol.ClusterSettings) (*protocol.ClusterSett
 		HistoryRetentionNanoseconds: settings.GetHistoryRetentionNanoseconds(),
 		ArchiveLocation:             settings.GetArchiveLocation(),
 		ArchiveRetentionNanoseconds: settings.GetArchiveRetentionNanoseconds(),
+		ArchiveStreamCount:          settings.GetArchiveStreamCount(),
 		LogVoterMode:                settings.GetLogVoterMode(),
 	}
 	if err := archive.CheckLocation(settings.ArchiveLocation); err != nil && settings.ArchiveLocation != "" {
@@ -64,6 +65,8 @@ func completeSettings(settings *protocol.ClusterSettings) (*protocol.ClusterSett
 		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid history retention %v: expected 0 or more", time.Duration(settings.HistoryRetentionNanoseconds))
 	case GetArchiveRetention(settings) < time.Second:
 		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid archive retention %v: expected at least 1s", GetArchiveRetention(settings))
+	case settings.ArchiveStreamCount > archive.MaxStreamCount:
+		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid archive stream count %d: expected 1 to %d", settings.ArchiveStreamCount, archive.MaxStreamCount)
 	case GetZoneDeadTimeout(settings) < storeDownTimeout:
 		return nil, sqlerror.New(sqlerror.WrongArguments, "invalid zone dead timeout %v: expected at least %v", GetZoneDeadTimeout(settings), storeDownTimeout)
 	}
@@ -110,7 +113,7 @@ func FormatSettings(settings *protocol.ClusterSettings) string {
 		text += ", log voters " + FormatLogVoterMode(mode)
 	}
 	if location := settings.GetArchiveLocation(); location != "" {
-		text += fmt.Sprintf(", archive %s, archive retention %v", location, GetArchiveRetention(settings))
+		text += fmt.Sprintf(", archive %s, archive retention %v, archive streams %d", location, GetArchiveRetention(settings), GetArchiveStreamCount(settings))
 	}
 	return text
 }

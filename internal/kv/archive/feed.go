@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"runtime"
 	"sync"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 	segmentsPerDirectory = 10_000
 	// requestTimeout ends a request to an archive that accepts connections and does not answer.
 	requestTimeout = time.Minute
+	// maxEncoderCount bounds the memory of the encoders, which take about 3 MiB each.
+	maxEncoderCount = 16
 )
 
 // ErrDamaged reports an object that is truncated, fails its checksum or belongs elsewhere.
@@ -39,7 +42,7 @@ var ErrCatalogConflict = errors.New("the archive has another catalog of that ver
 
 var getEncoder = sync.OnceValue(func() *zstd.Encoder {
 	// The options are valid.
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(min(runtime.GOMAXPROCS(0), maxEncoderCount)),
 		zstd.WithWindowSize(fullBlockBytes), zstd.WithEncoderCRC(false))
 	return encoder
 })
@@ -79,9 +82,8 @@ func appendPreamble(data, message []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(append(data, magic...), uint32(len(message))), xxh3.Hash(message))
 }
 
-func (f Feed) createObject(ctx context.Context, name string, message, body []byte) error {
-	data := appendPreamble(make([]byte, 0, preambleLength+len(message)+len(body)), message)
-	return f.createEncodedObject(ctx, name, append(append(data, message...), body...))
+func (f Feed) createObject(ctx context.Context, name string, message []byte, bodies ...[]byte) error {
+	return f.createEncodedObject(ctx, name, bytes.Join(append([][]byte{appendPreamble(nil, message), message}, bodies...), nil))
 }
 
 func (f Feed) createEncodedObject(ctx context.Context, name string, data []byte) error {

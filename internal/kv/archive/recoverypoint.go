@@ -211,7 +211,6 @@ func (p *RecoveryPoint) revertLaterChanges(ctx context.Context, catalogVersion u
 			if err != nil || part.Timestamp <= p.Timestamp {
 				return catalogVersion, err
 			}
-			break
 		}
 	}
 	return catalogVersion, nil
@@ -222,7 +221,7 @@ func (p *RecoveryPoint) CountSegments() int {
 	return int(max(p.lastSequence, p.Plan.Start.Sequence) - p.Plan.Start.Sequence)
 }
 
-// VisitChanges passes the changes from the backup's start to p.Timestamp to visit, in their serial order, and calls onSegment after
+// VisitChanges passes the changes from the backup's start to p.Timestamp to visit, each row's in their order, and calls onSegment after
 // each segment. filter only saves work, so visit also gets other rows. visit must not retain its argument.
 func (p *RecoveryPoint) VisitChanges(ctx context.Context, filter KeyFilter, visit func(changefeed.Change) error, onSegment func()) error {
 	position := p.Plan.Start
@@ -235,7 +234,7 @@ func (p *RecoveryPoint) VisitChanges(ctx context.Context, filter KeyFilter, visi
 		}
 		for part, err := range segment.ListParts(ctx) {
 			if err == nil && part.Timestamp > p.Timestamp {
-				break
+				continue // Another stream may follow.
 			}
 			for rest := part.Changes; len(rest) > 0 && err == nil; {
 				var change changefeed.Change

@@ -25,8 +25,9 @@ const (
 	ReaderBytes = 4*fullBlockBytes + 2*fullReadBytes
 )
 
-// SegmentBuilder compresses commits into blocks. The zero value is empty.
+// SegmentBuilder compresses consecutive commits of one stream into blocks. The zero value is empty.
 type SegmentBuilder struct {
+	StreamIndex int
 	// CommitCount is the number of added commits.
 	CommitCount uint64
 	// Catalog, if it is set, has the tables of the commits, so that a KeyFilter can skip blocks.
@@ -56,21 +57,25 @@ func (b *SegmentBuilder) AddCommit(timestamp hlc.Timestamp, id []byte, changes [
 func (b *SegmentBuilder) endBlock() {
 	if start := len(b.body); len(b.pending) > 0 {
 		b.body, b.pending = getEncoder().EncodeAll(b.pending, b.body), b.pending[:0]
-		b.blocks = append(b.blocks, &protocol.SegmentBlock{SizeBytes: uint32(len(b.body) - start), Checksum: xxh3.Hash(b.body[start:])})
+		b.blocks = append(b.blocks, &protocol.SegmentBlock{SizeBytes: uint32(len(b.body) - start), Checksum: xxh3.Hash(b.body[start:]), StreamIndex: uint32(b.StreamIndex)})
 		b.summary.moveTo(b.blocks[len(b.blocks)-1])
 	}
 }
 
-// CreateSegment completes header, publishes it with the commits of builder, and returns
-// their compressed size. It returns fs.ErrExist if another collector was first.
-func (f Feed) CreateSegment(ctx context.Context, header *protocol.SegmentHeader, builder *SegmentBuilder) (byteCount int, err error) {
-	builder.endBlock()
-	header.ClusterId, header.Epoch, header.Blocks = f.ClusterID, f.Epoch, builder.blocks
+// CreateSegment completes header, publishes it with the commits of builders, and returns their compressed size.
+// builders are in the order of their streams, and then of their commits. It returns fs.ErrExist if another collector was first.
+func (f Feed) CreateSegment(ctx context.Context, header *protocol.SegmentHeader, builders ...*SegmentBuilder) (byteCount int, err error) {
+	header.ClusterId, header.Epoch, header.Blocks = f.ClusterID, f.Epoch, nil
+	var bodies [][]byte
+	for _, builder := range builders {
+		builder.endBlock()
+		header.Blocks, bodies, byteCount = append(header.Blocks, builder.blocks...), append(bodies, builder.body), byteCount+len(builder.body)
+	}
 	message, err := header.MarshalVT()
 	if err != nil {
 		return 0, err
 	}
-	return len(builder.body), f.createObject(ctx, f.getSegmentName(header.End.Sequence), message, builder.body)
+	return byteCount, f.createObject(ctx, f.getSegmentName(header.End.Sequence), message, bodies...)
 }
 
 // Segment is a segment's header and its first blocks.
@@ -90,6 +95,11 @@ func (f Feed) ReadHeader(ctx context.Context, sequence uint64) (*protocol.Segmen
 // ReadSegment returns a segment, or fs.ErrNotExist.
 func (f Feed) ReadSegment(ctx context.Context, sequence uint64) (Segment, error) {
 	return f.ReadFilteredSegment(ctx, sequence, KeyFilter{})
+}
+
+// ReadStream is ReadSegment with only the blocks of one stream.
+func (f Feed) ReadStream(ctx context.Context, sequence uint64, streamIndex int) (Segment, error) {
+	return f.readSegment(ctx, sequence, func(block *protocol.SegmentBlock) bool { return int(block.StreamIndex) == streamIndex })
 }
 
 // ReadFilteredSegment is ReadSegment without the leading and trailing blocks that filter excludes.
@@ -140,7 +150,8 @@ func readBlocks(object io.Reader, blocks []*protocol.SegmentBlock) (contents [][
 	return contents, nil
 }
 
-// ListParts returns the commits in their serial order, with their changes in the order of a changefeed.Sorter.
+// ListParts returns the commits of each stream in turn, in their serial order, with
+// their changes in the order of a changefeed.Sorter.
 // A commit can have several consecutive parts. Each part is valid until the next.
 func (s Segment) ListParts(ctx context.Context) iter.Seq2[changefeed.Commit, error] {
 	return func(yield func(changefeed.Commit, error) bool) {

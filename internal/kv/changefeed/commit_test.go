@@ -26,10 +26,13 @@ func encodeCommits(commits ...Commit) (encoded []byte) {
 }
 
 func joinCommits(pages [][]byte, limit hlc.Timestamp) (commits []Commit, err error) {
-	err = JoinParts(pages, limit, func(timestamp hlc.Timestamp, id []byte, changes []Change) error {
-		commits = append(commits, newCommit(timestamp, string(id), changes...))
-		return nil
-	})
+	batches, err := DivideParts(pages, limit, 3)
+	for index := 0; index < len(batches) && err == nil; index++ {
+		err = JoinParts(batches[index], func(timestamp hlc.Timestamp, id []byte, changes []Change) error {
+			commits = append(commits, newCommit(timestamp, string(id), changes...))
+			return nil
+		})
+	}
 	return commits, err
 }
 

@@ -12,10 +12,32 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
-// JoinParts passes the whole commits up to limit to visit, in their serial order. pages hold encoded parts, in any order and
-// with any repetitions. changes is in key order, so it does not depend on the pages. visit may modify it, but not retain it.
-func JoinParts(pages [][]byte, limit hlc.Timestamp, visit func(timestamp hlc.Timestamp, id []byte, changes []Change) error) error {
-	var parts []Commit
+// DivideParts decodes the parts up to limit, and divides them into batchCount batches with ascending, disjoint
+// intervals of timestamps. pages hold encoded parts, in any order and with any repetitions.
+func DivideParts(pages [][]byte, limit hlc.Timestamp, batchCount int) ([][]Commit, error) {
+	var timestamps []hlc.Timestamp
+	if err := visitParts(pages, limit, func(part Commit) { timestamps = append(timestamps, part.Timestamp) }); err != nil || len(timestamps) == 0 {
+		return nil, err
+	}
+	first := slices.Min(timestamps)
+	length := max((slices.Max(timestamps)-first)/hlc.Timestamp(batchCount), 1)
+	batches, counts := make([][]Commit, batchCount), make([]int, batchCount)
+	getIndex := func(timestamp hlc.Timestamp) int {
+		return int(min((timestamp-first)/length, hlc.Timestamp(batchCount-1)))
+	}
+	for _, timestamp := range timestamps {
+		counts[getIndex(timestamp)]++
+	}
+	for index, count := range counts {
+		batches[index] = make([]Commit, 0, count)
+	}
+	return batches, visitParts(pages, limit, func(part Commit) {
+		index := getIndex(part.Timestamp)
+		batches[index] = append(batches[index], part)
+	})
+}
+
+func visitParts(pages [][]byte, limit hlc.Timestamp, visit func(Commit)) error {
 	for _, page := range pages {
 		for len(page) > 0 {
 			part, rest, err := ReadCommit(page)
@@ -23,10 +45,16 @@ func JoinParts(pages [][]byte, limit hlc.Timestamp, visit func(timestamp hlc.Tim
 				return err
 			}
 			if page = rest; part.Timestamp <= limit {
-				parts = append(parts, part)
+				visit(part)
 			}
 		}
 	}
+	return nil
+}
+
+// JoinParts sorts a batch of DivideParts, and passes its whole commits to visit, in their serial order.
+// changes is in key order, so it does not depend on the pages. visit may modify it, but not retain it.
+func JoinParts(parts []Commit, visit func(timestamp hlc.Timestamp, id []byte, changes []Change) error) error {
 	slices.SortFunc(parts, Compare)
 	var changes []Change
 	for len(parts) > 0 {

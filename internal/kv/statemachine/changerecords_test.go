@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,7 +25,9 @@ func (f *fixture) readChanges(after, until hlc.Timestamp) *protocol.ReadResponse
 func (f *fixture) listChangeKinds(after, until hlc.Timestamp) (commits [][]changefeed.Kind) {
 	response := f.readChanges(after, until)
 	require.Nil(f, response.Failure)
-	require.NoError(f, changefeed.JoinParts([][]byte{response.ChangePage.Commits}, until, func(_ hlc.Timestamp, _ []byte, changes []changefeed.Change) error {
+	batches, err := changefeed.DivideParts([][]byte{response.ChangePage.Commits}, until, 1)
+	require.NoError(f, err)
+	require.NoError(f, changefeed.JoinParts(slices.Concat(batches...), func(_ hlc.Timestamp, _ []byte, changes []changefeed.Change) error {
 		var kinds []changefeed.Kind
 		for _, change := range changes {
 			kinds = append(kinds, change.GetKind())

@@ -31,6 +31,8 @@ type EventSink interface {
 // Consumer is the session of a dump.
 type Consumer struct {
 	EventSink
+	// StreamNumber is a result of ParseStreamNumber.
+	StreamNumber int
 	// ExpectsChecksum says that the consumer knows of the checksums before the first format description.
 	ExpectsChecksum bool
 	// HeartbeatPeriod is zero for no heartbeats.
@@ -64,7 +66,12 @@ func (s *Source) Dump(ctx context.Context, request Request, consumer Consumer) e
 		return err
 	}
 	d := &dump{Consumer: consumer, source: s, view: view, request: request}
-	d.Identity, d.send = view.getIdentity(), d.sendEvent
+	if count := view.record.StreamCount; consumer.StreamNumber == 0 && count > 1 {
+		return newFatalError("the change feed has %d streams; read each with an account whose name ends in %s1 to %[2]s%[1]d", count, streamSuffix)
+	} else if d.Identity, err = view.findStream(consumer.StreamNumber); err != nil {
+		return err
+	}
+	d.send = d.sendEvent
 	// The consumer may have read segments that the collector has not yet reported.
 	end, err := view.FindEnd(ctx, view.record.Position)
 	if err != nil {
@@ -89,23 +96,25 @@ func (s *Source) Dump(ctx context.Context, request Request, consumer Consumer) e
 func (d *dump) seekGTIDs(ctx context.Context, end *protocol.FeedPosition) error {
 	if d.executed = d.request.executed[d.GetUUID()]; len(d.executed) == 0 {
 		for id := range d.request.executed {
-			if string(id[8:8+len(uuidMarker)]) == uuidMarker {
+			if d.isFromOtherEpoch(id) {
 				return newFatalError("the GTID set is from another change feed than %s, which began after a gap or in a new cluster; load a new dump", d.GetUUID())
 			}
 		}
 	}
 	for _, executed := range d.executed {
-		if executed.end > end.TransactionCount+1 {
-			return newFatalError("the GTID set has transaction %d, but the change feed ends at %s", executed.end-1, d.FormatGTIDs(end.TransactionCount))
+		if executed.end > end.GetTransactionCount(d.StreamIndex)+1 {
+			return newFatalError("the GTID set has transaction %d, but the change feed ends at %s", executed.end-1, d.FormatGTIDs(end.GetTransactionCount(d.StreamIndex)))
 		}
 	}
-	if d.position, d.nextNumber = end, d.executed.findMissing(1); d.nextNumber > end.TransactionCount {
+	if d.position, d.nextNumber = end, d.executed.findMissing(1); d.nextNumber > end.GetTransactionCount(d.StreamIndex) {
 		return nil
 	}
-	header, err := d.view.FindSegment(ctx, end.Sequence, func(header *protocol.SegmentHeader) bool { return header.End.TransactionCount >= d.nextNumber })
+	header, err := d.view.FindSegment(ctx, end.Sequence, func(header *protocol.SegmentHeader) bool {
+		return header.End.GetTransactionCount(d.StreamIndex) >= d.nextNumber
+	})
 	if err != nil {
 		return convertArchiveError(err)
-	} else if header == nil || header.Start.TransactionCount >= d.nextNumber {
+	} else if header == nil || header.Start.GetTransactionCount(d.StreamIndex) >= d.nextNumber {
 		return errPurged
 	}
 	d.position = header.Start
@@ -145,7 +154,7 @@ func (d *dump) beginFile(hasChecksum bool) error {
 			return err
 		}
 	}
-	return d.writeFileHeader(d.position.TransactionCount)
+	return d.writeFileHeader(d.position.GetTransactionCount(d.StreamIndex))
 }
 
 func (d *dump) sendEvent(event []byte) error {
@@ -178,8 +187,8 @@ func (d *dump) writeFile(ctx context.Context) error {
 	segment, err := d.waitForSegment(ctx)
 	if err != nil {
 		return err
-	} else if segment.Start.TransactionCount != d.position.TransactionCount {
-		return newFatalError("segment %d follows transaction %d, expected %d", d.sequence, segment.Start.TransactionCount, d.position.TransactionCount)
+	} else if segment.Start.GetTransactionCount(d.StreamIndex) != d.position.GetTransactionCount(d.StreamIndex) {
+		return newFatalError("segment %d follows transaction %d, expected %d", d.sequence, segment.Start.GetTransactionCount(d.StreamIndex), d.position.GetTransactionCount(d.StreamIndex))
 	}
 	err = d.writeSegment(ctx, d.view.Feed, segment, func(number uint64, _ hlc.Timestamp) error {
 		if number > d.nextNumber {
@@ -208,7 +217,7 @@ func (d *dump) waitForSegment(ctx context.Context) (archive.Segment, error) {
 		if err := cmp.Or(ctx.Err(), d.CheckAccess()); err != nil {
 			return archive.Segment{}, err
 		}
-		segment, err := d.view.ReadSegment(ctx, d.sequence)
+		segment, err := d.view.ReadStream(ctx, d.sequence, d.StreamIndex)
 		switch {
 		case !errors.Is(err, fs.ErrNotExist) || d.sequence <= d.view.record.Position.Sequence:
 			return segment, convertArchiveError(err)
@@ -230,7 +239,7 @@ func (d *dump) waitForSegment(ctx context.Context) (archive.Segment, error) {
 			if status, err := readStatus(ctx, d.source.GetStatus, statusInterval); err == nil && status.GetRecord().GetEpoch() == d.Epoch {
 				d.view.record = status.Record
 			} else if err == nil {
-				absenceErr = newFatalError("the change feed %s has ended, because it was turned off or moved or fell too far behind; load a new dump", d.GetUUID())
+				absenceErr = newFatalError("the change feed %s has ended, because it was turned off or changed, or has a gap; load a new dump", d.GetUUID())
 			}
 			statusTime = time.Now()
 		}

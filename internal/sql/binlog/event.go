@@ -19,6 +19,7 @@ const (
 	xidEvent               eventType = 16
 	tableMapEvent          eventType = 19
 	heartbeatEvent         eventType = 27
+	rowsQueryEvent         eventType = 29
 	writeRowsEvent         eventType = 30
 	updateRowsEvent        eventType = 31
 	deleteRowsEvent        eventType = 32

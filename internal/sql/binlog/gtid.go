@@ -21,15 +21,40 @@ import (
 // uuidMarker follows the cluster id in the UUID of every feed.
 const uuidMarker = "hsf"
 
-// Identity names one epoch of a cluster's feed.
-type Identity struct{ ClusterID, Epoch uint64 }
+const streamIndexOffset = 8 + len(uuidMarker)
 
-// GetUUID returns the source id of the GTIDs: cluster id | uuidMarker | epoch.
+// streamSuffix precedes the number of the stream in the name of a consumer's account.
+const streamSuffix = "_stream"
+
+// ParseStreamNumber returns the stream that an account reads, from 1 on, or zero if its name has none.
+func ParseStreamNumber(user string) int {
+	index := strings.LastIndex(user, streamSuffix)
+	if index < 0 {
+		return 0
+	}
+	number, _ := strconv.ParseUint(user[index+len(streamSuffix):], 10, 16)
+	return int(number)
+}
+
+// Identity names one stream of one epoch of a cluster's feed.
+type Identity struct {
+	ClusterID, Epoch uint64
+	StreamIndex      int
+}
+
+// GetUUID returns the source id of the GTIDs: cluster id | uuidMarker | stream index (1 byte) | epoch.
 func (i Identity) GetUUID() (id uuid.UUID) {
 	binary.BigEndian.PutUint64(id[:], i.ClusterID)
 	binary.BigEndian.PutUint64(id[8:], i.Epoch)
 	copy(id[8:], uuidMarker)
+	id[streamIndexOffset] = byte(i.StreamIndex)
 	return id
+}
+
+// isFromOtherEpoch reports whether id is that of a feed, but of no stream of i's epoch.
+func (i Identity) isFromOtherEpoch(id uuid.UUID) bool {
+	i.StreamIndex = int(id[streamIndexOffset])
+	return string(id[8:streamIndexOffset]) == uuidMarker && id != i.GetUUID()
 }
 
 // GetServerID returns the server_id of the events. It is above the small ids that people give to replicas.
@@ -46,7 +71,21 @@ func (i Identity) FormatGTIDs(count uint64) string {
 	return fmt.Sprintf("%s:1-%d", i.GetUUID(), count)
 }
 
+// FormatGTIDSets is FormatGTIDs for all streams of the epoch.
+func (i Identity) FormatGTIDSets(counts []uint64) string {
+	var sets []string
+	for index, count := range counts {
+		if i.StreamIndex = index; count > 0 {
+			sets = append(sets, i.FormatGTIDs(count))
+		}
+	}
+	return strings.Join(sets, ",")
+}
+
 func (i Identity) getFilePrefix() string {
+	if i.StreamIndex > 0 {
+		return fmt.Sprintf("hotsplit-%016x-%d-stream%d.", i.ClusterID, i.Epoch, i.StreamIndex+1)
+	}
 	return fmt.Sprintf("hotsplit-%016x-%d.", i.ClusterID, i.Epoch)
 }
 

@@ -44,7 +44,7 @@ func TestGTIDSetYieldsEachMissingTransaction(t *testing.T) {
 func TestFileNameBelongsToOneEpoch(t *testing.T) {
 	name := testIdentity.formatFileName(1234567)
 	require.EqualValues(t, 1234567, testIdentity.parseFileName(name))
-	require.Zero(t, Identity{testIdentity.ClusterID, 8}.parseFileName(name))
+	require.Zero(t, Identity{ClusterID: testIdentity.ClusterID, Epoch: 8}.parseFileName(name))
 	require.Zero(t, testIdentity.parseFileName("000001"))
 }
 

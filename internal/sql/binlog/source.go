@@ -66,7 +66,17 @@ type epochView struct {
 	record *protocol.FeedRecord
 }
 
-func (v epochView) getIdentity() Identity { return Identity{v.ClusterID, v.Epoch} }
+func (v epochView) getIdentity(streamIndex int) Identity {
+	return Identity{v.ClusterID, v.Epoch, streamIndex}
+}
+
+// findStream returns the first stream for streamNumber zero.
+func (v epochView) findStream(streamNumber int) (Identity, error) {
+	if streamNumber > int(v.record.StreamCount) {
+		return Identity{}, newFatalError("the account's name selects stream %d, but the change feed has %d; after a change of that number, load a new dump", streamNumber, v.record.StreamCount)
+	}
+	return v.getIdentity(max(streamNumber-1, 0)), nil
+}
 
 // openEpoch waits until the archive has a segment, and all commits up to timestamp. isUrgent shortens that wait.
 func (s *Source) openEpoch(ctx context.Context, timestamp hlc.Timestamp, isUrgent bool) (epochView, error) {
@@ -132,10 +142,10 @@ func (s *Source) GetPurgedGTIDs(ctx context.Context) (string, error) {
 		return "", err
 	}
 	first, err := view.findFirstSegment(ctx)
-	return view.getIdentity().FormatGTIDs(first.GetStart().GetTransactionCount()), err
+	return view.getIdentity(0).FormatGTIDSets(first.GetStart().GetTransactionCounts()), err
 }
 
-// Position is a point between two transactions.
+// Position is a point between two transactions: the file and offset of one stream, and the GTIDs of all.
 type Position struct {
 	FileName      string
 	Offset        uint64
@@ -145,8 +155,12 @@ type Position struct {
 }
 
 // FindPosition returns the position after the commits up to timestamp or, unless isExact, any later one.
-func (s *Source) FindPosition(ctx context.Context, timestamp hlc.Timestamp, isExact bool) (Position, error) {
+func (s *Source) FindPosition(ctx context.Context, streamNumber int, timestamp hlc.Timestamp, isExact bool) (Position, error) {
 	view, err := s.openEpoch(ctx, timestamp, isExact) // mysqldump asks while its global read lock holds all writes.
+	if err != nil {
+		return Position{}, err
+	}
+	identity, err := view.findStream(streamNumber)
 	if err != nil {
 		return Position{}, err
 	}
@@ -158,25 +172,41 @@ func (s *Source) FindPosition(ctx context.Context, timestamp hlc.Timestamp, isEx
 			start = header.Start
 		}
 	}
-	w := &transactionWriter{eventWriter: eventWriter{Identity: view.getIdentity(), sequence: start.Sequence + 1, send: func([]byte) error { return nil }}}
-	count := start.TransactionCount
-	if err = w.writeFileHeader(count); err == nil && header != nil {
-		var segment archive.Segment
-		if segment, err = view.ReadSegment(ctx, w.sequence); err != nil {
-			return Position{}, convertArchiveError(err)
+	position := Position{FileName: identity.formatFileName(start.Sequence + 1), CatalogVersion: start.CatalogVersion}
+	counts := make([]uint64, view.record.StreamCount)
+	for index := range counts {
+		w := &transactionWriter{eventWriter: eventWriter{Identity: view.getIdentity(index), sequence: start.Sequence + 1, send: func([]byte) error { return nil }}}
+		if counts[index], err = w.seekTimestamp(ctx, view.Feed, start, header != nil, timestamp); err != nil {
+			return Position{}, err
+		} else if index == identity.StreamIndex {
+			position.Offset = w.offset
 		}
-		err = w.writeSegment(ctx, view.Feed, segment, func(number uint64, commitTimestamp hlc.Timestamp) error {
-			if commitTimestamp > timestamp {
-				return errFound
-			}
-			count = number
-			return nil
-		})
 	}
+	position.ExecutedGTIDs = identity.FormatGTIDSets(counts)
+	return position, nil
+}
+
+// seekTimestamp writes the header of the file after start and, if hasSegment, its transactions up to timestamp. It returns the last GTID.
+func (w *transactionWriter) seekTimestamp(ctx context.Context, feed archive.Feed, start *protocol.FeedPosition, hasSegment bool, timestamp hlc.Timestamp) (uint64, error) {
+	count := start.GetTransactionCount(w.StreamIndex)
+	if err := w.writeFileHeader(count); err != nil || !hasSegment {
+		return count, err
+	}
+	segment, err := feed.ReadStream(ctx, w.sequence, w.StreamIndex)
+	if err != nil {
+		return 0, convertArchiveError(err)
+	}
+	err = w.writeSegment(ctx, feed, segment, func(number uint64, commitTimestamp hlc.Timestamp) error {
+		if commitTimestamp > timestamp {
+			return errFound
+		}
+		count = number
+		return nil
+	})
 	if errors.Is(err, errFound) {
 		err = nil
 	}
-	return Position{w.formatFileName(w.sequence), w.offset, w.FormatGTIDs(count), start.CatalogVersion}, err
+	return count, err
 }
 
 // findSegmentAfter returns the first segment that ends after timestamp, or nil.
@@ -223,15 +253,15 @@ func (w *transactionWriter) writeSegment(
 			return err
 		}
 	}
-	if number != segment.End.TransactionCount {
-		return newFatalError("segment %d ends at transaction %d, expected %d", segment.End.Sequence, number, segment.End.TransactionCount)
+	if expected := segment.End.GetTransactionCount(w.StreamIndex); number != expected {
+		return newFatalError("segment %d ends at transaction %d, expected %d", segment.End.Sequence, number, expected)
 	}
 	return nil
 }
 
 // writeCommits returns the number of the last commit of segment.
 func (w *transactionWriter) writeCommits(ctx context.Context, segment archive.Segment, beginTransaction func(uint64, hlc.Timestamp) error) (uint64, error) {
-	number, current := segment.Start.TransactionCount, changefeed.Commit{}
+	number, current := segment.Start.GetTransactionCount(w.StreamIndex), changefeed.Commit{}
 	endCurrent := func() error {
 		if current.Timestamp == 0 {
 			return nil
@@ -249,6 +279,9 @@ func (w *transactionWriter) writeCommits(ctx context.Context, segment archive.Se
 			}
 			if err == nil {
 				err = w.beginCommit(number)
+			}
+			if id, streamCount := segment.CutStreamCount(part); err == nil && streamCount > 1 {
+				err = w.writePartComment(id, streamCount)
 			}
 		}
 		if err == nil {

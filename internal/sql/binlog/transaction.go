@@ -2,6 +2,7 @@ package binlog
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -54,6 +55,12 @@ func (w *transactionWriter) beginCommit(number uint64) error {
 		return err
 	}
 	return w.writeQuery("", "BEGIN", "")
+}
+
+// writePartComment lets a consumer join the parts of a transaction that has rows in several streams.
+func (w *transactionWriter) writePartComment(id []byte, partCount int) error {
+	text := fmt.Sprintf("/* transaction=%v-%x parts=%d */", w.timestamp, id, partCount)
+	return w.endEvent(rowsQueryEvent, ignorableFlag, append(append(w.beginEvent(), byte(len(text))), text...))
 }
 
 func (w *transactionWriter) endCommit(number uint64) error {

@@ -48,7 +48,7 @@ func (s *Session) DumpBinlog(ctx context.Context, usesGTIDs bool, payload []byte
 	return convertError(s.engine.feed.Dump(ctx, request, binlog.Consumer{
 		EventSink: pacedSink{sink, cpushare.FindStatement(ctx)}, ExpectsChecksum: strings.EqualFold(checksum.Text(), "CRC32"),
 		HeartbeatPeriod: time.Duration(s.getReplicationVariable("heartbeat_period").ToDouble()),
-		CheckAccess:     s.CheckReplicationAccess,
+		CheckAccess:     s.CheckReplicationAccess, StreamNumber: s.getStreamNumber(),
 	}))
 }
 
@@ -80,14 +80,16 @@ func (s *Session) getReplicationVariable(suffix string) rowcodec.Value {
 	return s.userVariables["master_"+suffix].Value
 }
 
+func (s *Session) getStreamNumber() int { return binlog.ParseStreamNumber(s.account.User) }
+
 // getFeedIdentity has epoch zero while the feed is off.
 func (e *Engine) getFeedIdentity() binlog.Identity {
 	return binlog.Identity{ClusterID: e.feed.GetClusterID(), Epoch: e.watcher.Get().Catalog.FeedEpoch}
 }
 
 // getFeedVariable returns the system variables that differ while the feed is on, and need no I/O.
-func (e *Engine) getFeedVariable(name string) (native any, found bool) {
-	identity := e.getFeedIdentity()
+func (s *Session) getFeedVariable(name string) (native any, found bool) {
+	identity := s.engine.getFeedIdentity()
 	if identity.Epoch == 0 {
 		return nil, false
 	}
@@ -101,6 +103,7 @@ func (e *Engine) getFeedVariable(name string) (native any, found bool) {
 	case "server_id":
 		return uint64(identity.GetServerID()), true
 	case "server_uuid":
+		identity.StreamIndex = max(s.getStreamNumber()-1, 0)
 		return identity.GetUUID().String(), true
 	}
 	return nil, false
@@ -109,7 +112,7 @@ func (e *Engine) getFeedVariable(name string) (native any, found bool) {
 // readFeedVariable is getFeedVariable that also reads the GTID sets.
 func (x *execution) readFeedVariable(name string) (native any, found bool, err error) {
 	if name != "gtid_executed" && name != "gtid_purged" || x.engine.getFeedIdentity().Epoch == 0 {
-		native, found = x.engine.getFeedVariable(name)
+		native, found = x.getFeedVariable(name)
 		return native, found, nil
 	} else if name == "gtid_purged" {
 		native, err = x.engine.feed.GetPurgedGTIDs(x.ctx)
@@ -126,11 +129,11 @@ func (x *execution) findBinlogPosition() (binlog.Position, error) {
 		timestamp = max(timestamp, min(hlc.FromTime(time.Now()), timestamp+hlc.Timestamp(maxClockLead)))
 	}
 	if !x.hasConsistentSnapshot() {
-		return x.engine.feed.FindPosition(x.ctx, timestamp, false)
+		return x.engine.feed.FindPosition(x.ctx, x.getStreamNumber(), timestamp, false)
 	} else if len(x.transaction.GetSnapshotCatalog().Catalog.Tables) > 0 { // Otherwise the snapshot may have no timestamp.
 		timestamp, isExact = x.transaction.GetSnapshotTimestamp(), true
 	}
-	position, err := x.engine.feed.FindPosition(x.ctx, timestamp, isExact)
+	position, err := x.engine.feed.FindPosition(x.ctx, x.getStreamNumber(), timestamp, isExact)
 	if err == nil && position.CatalogVersion > x.transaction.GetSnapshotCatalog().GetVersion() {
 		return position, errUnconfirmedSnapshotCatalog
 	}

@@ -79,7 +79,7 @@ func (s *Session) listVariables(isGlobal bool) [][]any {
 		if isGlobal {
 			native, _ = s.engine.getGlobalVariable(name)
 		}
-		if value, found := s.engine.getFeedVariable(name); found {
+		if value, found := s.getFeedVariable(name); found {
 			native = value
 		}
 		rows = append(rows, []any{name, formatVariable(native)})

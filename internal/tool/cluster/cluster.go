@@ -87,7 +87,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.WaitUntilReady(ctx); err != nil {
 		return err
 	}
-	if c.isRestart || c.options.Archive != nil || c.options.LogVoterMode != nil {
+	if c.isRestart || c.options.Archive != nil || c.options.ArchiveStreamCount != 0 || c.options.LogVoterMode != nil {
 		if err := c.updateSettings(ctx); err != nil {
 			return fmt.Errorf("update the cluster settings: %w", err)
 		}

@@ -70,6 +70,9 @@ func (c *Cluster) updateSettings(ctx context.Context) error {
 	if c.options.LogVoterMode != nil {
 		settings.LogVoterMode = *c.options.LogVoterMode
 	}
+	if c.options.ArchiveStreamCount != 0 {
+		settings.ArchiveStreamCount = c.options.ArchiveStreamCount
+	}
 	if c.options.Archive != nil {
 		settings.ArchiveLocation = *c.options.Archive
 	}

@@ -48,6 +48,8 @@ type Options struct {
 	LogVoterMode *protocol.LogVoterMode
 	// Archive is nil for the cluster's current setting, and empty to turn the change feed off.
 	Archive *string
+	// ArchiveStreamCount is zero for the cluster's current setting.
+	ArchiveStreamCount uint32
 
 	// ExtraArguments are appended to the command line of each node of a role.
 	ExtraArguments map[Role][]string

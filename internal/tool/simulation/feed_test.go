@@ -2,8 +2,10 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"iter"
@@ -119,6 +121,7 @@ func (c *cluster) startFeed(collectorCount int) *feedRun {
 		}).Run(i.stopped)
 		return nil
 	})
+	f.changeArchiveSettings(func(settings *protocol.ClusterSettings) { settings.ArchiveStreamCount = chooseOne[uint32](1, 2, 5) })
 	f.setArchive("/archive")
 	for _, n := range f.collectors {
 		n.start()
@@ -190,6 +193,7 @@ func (f *feedRun) verifyFeed() {
 		return status.Record.Position.Sequence > 0 && hlc.Timestamp(status.Record.Position.Timestamp) >= lastTimestamp && status.BacklogBytes == 0
 	}).Record
 	v := &feedVerifier{monitor: f.commits, isArchived: map[string]map[hlc.Timestamp]bool{}, tableEnds: map[uint32]hlc.Timestamp{}}
+	v.previous, v.missingPartCounts = make([]changefeed.Commit, record.StreamCount), map[string]int{}
 	feed, ctx := archive.Feed{Bucket: f.bucket, ClusterID: f.pool.GetClusterID(), Epoch: record.Epoch}, context.Background()
 	position := &protocol.FeedPosition{Timestamp: record.StartTimestamp}
 	for position.Sequence < record.Position.Sequence {
@@ -197,10 +201,17 @@ func (f *feedRun) verifyFeed() {
 		requireSuccess("read a segment", err)
 		definition, err := feed.ReadCatalog(ctx, position.CatalogVersion)
 		requireSuccess("read a catalog", err)
-		if start := segment.Start; start.Timestamp < position.Timestamp || start.CatalogVersion != position.CatalogVersion || start.TransactionCount != position.TransactionCount {
+		if start := segment.Start; start.Timestamp < position.Timestamp || start.CatalogVersion != position.CatalogVersion || !slices.Equal(start.TransactionCounts, position.TransactionCounts) {
 			failf("a segment starts at %v, but the previous one ends at %v", start, position)
 		}
-		v.verifySegment(segment, definition)
+		for streamIndex := range v.previous {
+			stream, err := feed.ReadStream(ctx, position.Sequence+1, streamIndex)
+			requireSuccess("read a stream", err)
+			v.verifySegment(stream, streamIndex, definition)
+		}
+		if len(v.missingPartCounts) > 0 {
+			failf("segment %v lacks parts of the commits %v", segment.SegmentHeader, v.missingPartCounts)
+		}
 		position = segment.End
 	}
 	definition, err := feed.ReadCatalog(ctx, position.CatalogVersion)
@@ -209,35 +220,49 @@ func (f *feedRun) verifyFeed() {
 		v.tableEnds[table.Id] = lastTimestamp
 	}
 	v.verifyCompleteness(hlc.Timestamp(record.StartTimestamp), f.schema.Table.Layout)
-	f.counts["feed-segments"], f.counts["feed-transactions"] = int(position.Sequence), int(position.TransactionCount)
+	f.counts["feed-segments"], f.counts["feed-streams"] = int(position.Sequence), len(position.TransactionCounts)
+	for _, count := range position.TransactionCounts {
+		f.counts["feed-transactions"] += int(count)
+	}
 }
 
 type feedVerifier struct {
-	monitor    *commitMonitor
-	previous   changefeed.Commit
-	isArchived map[string]map[hlc.Timestamp]bool
-	tableEnds  map[uint32]hlc.Timestamp // Until when each table is in the feed's catalog.
+	monitor           *commitMonitor
+	previous          []changefeed.Commit // By stream.
+	missingPartCounts map[string]int      // By timestamp and commit id.
+	isArchived        map[string]map[hlc.Timestamp]bool
+	tableEnds         map[uint32]hlc.Timestamp // Until when each table is in the feed's catalog.
 }
 
-func (v *feedVerifier) verifySegment(segment archive.Segment, definition *protocol.Catalog) {
-	count := segment.Start.TransactionCount + uint64(len(segment.Statements))
+func (v *feedVerifier) verifySegment(segment archive.Segment, streamIndex int, definition *protocol.Catalog) {
+	count, previous := segment.Start.GetTransactionCount(streamIndex)+uint64(len(segment.Statements)), &v.previous[streamIndex]
+	known, err := catalog.NewSnapshot(definition, nil)
+	requireSuccess("load a catalog", err)
 	for _, table := range definition.Tables {
 		v.tableEnds[table.Id] = hlc.Timestamp(segment.End.Timestamp)
 	}
-	for commit, err := range segment.ListParts(context.Background()) { // No segment here has several blocks.
+	for commit, err := range segment.ListParts(context.Background()) { // No commit here has several blocks.
 		requireSuccess("decode a commit", err)
-		if changefeed.Compare(v.previous, commit) >= 0 || uint64(commit.Timestamp) <= segment.Start.Timestamp || uint64(commit.Timestamp) > segment.End.Timestamp {
-			failf("commit %x at %v follows commit %x at %v in segment %v", commit.ID, commit.Timestamp, v.previous.ID, v.previous.Timestamp, segment.SegmentHeader)
+		var partCount int
+		commit.ID, partCount = segment.CutStreamCount(commit)
+		name := fmt.Sprintf("%v-%x", commit.Timestamp, commit.ID)
+		if v.missingPartCounts[name] = cmp.Or(v.missingPartCounts[name], partCount) - 1; v.missingPartCounts[name] == 0 {
+			delete(v.missingPartCounts, name)
 		}
-		v.previous, count = changefeed.Commit{Timestamp: commit.Timestamp, ID: bytes.Clone(commit.ID)}, count+1
+		if changefeed.Compare(*previous, commit) >= 0 || uint64(commit.Timestamp) <= segment.Start.Timestamp || uint64(commit.Timestamp) > segment.End.Timestamp {
+			failf("commit %s follows commit %x at %v in segment %v", name, previous.ID, previous.Timestamp, segment.SegmentHeader)
+		}
+		*previous, count = changefeed.Commit{Timestamp: commit.Timestamp, ID: bytes.Clone(commit.ID)}, count+1
 		changes, err := commit.AppendDecodedChanges(nil)
 		requireSuccess("decode the changes", err)
 		for _, change := range changes {
-			v.verifyChange(commit, change, definition)
+			if v.verifyChange(commit, change, definition); archive.GetStreamIndex(known, change.Key, len(v.previous)) != streamIndex {
+				failf("stream %d has key %x", streamIndex, change.Key)
+			}
 		}
 	}
-	if count != segment.End.TransactionCount {
-		failf("the transactions of segment %v end at %d", segment.SegmentHeader, count)
+	if count != segment.End.GetTransactionCount(streamIndex) {
+		failf("the transactions of stream %d of segment %v end at %d", streamIndex, segment.SegmentHeader, count)
 	}
 }
 
