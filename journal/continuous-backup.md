@@ -48,3 +48,38 @@ its part with the backup's pages. Ranges also end after 16 MiB of changes, or a 
 Processes divide each table group by its first hash. Each still reads all segments, since those are not divided by key.
 For one table or seller, a span's index locates the blocks, and each block of a segment lists its tables and has a Bloom filter of its first hashes.
 The header of every segment since the backup is still read, 32 at a time.
+
+## Upload speed
+
+The target is 100 MB/s for each store. Orders are the hard case: a row and its key average 68 bytes. A busy machine gave these.
+
+| Codec, in steps of 64 KiB | Size | MB for each CPU second | With keys as differences |
+|---|---|---|---|
+| zstd, fastest | 0.52 | 114 | 0.50 and 136 |
+| MinLZ, fastest | 0.66 | 519 | 0.63 and 736 |
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| MinLZ for zstd | From 58 to about 115 MB for each CPU second of a store; the machine's load differed | 27% more space |
+| Reused buffers, and no copy of the file | Three backups of 234 MiB took 6.4, 6.8 and 5.1 CPU s instead of 7.3, 8.0 and 7.0, alternately | None |
+| Keys as differences (not built) | About 7% by the table | Another encoding |
+
+Three one-CPU stores then uploaded 458 MiB in 1.16 to 1.41 s, which is 113 to 138 MB/s each. Half of the rest is Pebble's iterator.
+Only leaders upload. After a restart of an idle cluster one store led four of six partitions, and the backup took twice as long.
+With SeaweedFS and all nodes on four shared CPUs, 137 MiB took 1.9 to 2.2 s. The rate of a store with a remote S3 server is not measured.
+
+A backup of 6,000 nearly empty partitions was killed after 4 s and 4,219 of them, and the next run needed 2 s. It had no row of the second table, because it had
+started at a position that lagged behind that table's creation. That restores correctly, but saves no replay, so a backup now waits for the feed to reach the present.
+
+## Planted omissions
+
+| Omission | Failing seeds of 4 |
+|---|---|
+| The backup is complete before the feed has passed its pages | 4 |
+| Retention ignores the starts of the backups | 4 |
+| Retention keeps only the newest backup | 4 |
+
+## Open
+
+- Nothing rereads the archive, so a damaged file is found only by a restore or `--dry-run`. A damaged segment ends what its backup can restore.
+- Backups follow the time, not the amount of changes. Each process of a restore sorts on one CPU, at about a million changes a second.
