@@ -11,12 +11,9 @@
 package barrier
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
@@ -24,9 +21,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 )
-
-// failoverDuration is how long a Client avoids the coordinators that have failed.
-const failoverDuration = 30 * time.Second
 
 // UncoveredError reports a table group that is dropped, or has an unavailable partition.
 type UncoveredError struct{ TableGroupID uint32 }
@@ -39,15 +33,12 @@ func (e *UncoveredError) Error() string {
 type Client struct {
 	pool       *transport.Pool
 	listStores func() []transport.Target
-
-	mu            sync.Mutex
-	failedStoreID uint64    // Guarded by mu.
-	failureTime   time.Time // Guarded by mu.
+	selector   coordinatorSelector
 }
 
 // NewClient returns a Client. listStores may omit any store that shares a partition with a listed one.
 func NewClient(pool *transport.Pool, listStores func() []transport.Target) *Client {
-	return &Client{pool: pool, listStores: listStores}
+	return &Client{pool: pool, listStores: listStores, selector: coordinatorSelector{send: NewPoolSender(pool), failureTimes: map[uint64]time.Time{}}}
 }
 
 // TakeTimestamp returns a timestamp that separates the commits before some instant of the call from those
@@ -68,27 +59,24 @@ func (c *Client) TakeTimestamp(ctx context.Context, tableGroupIDs []uint32) (hlc
 	}
 }
 
-// callCoordinator calls the store with the lowest id, so that all routers share its barriers, or the next after a failure.
 func (c *Client) callCoordinator(ctx context.Context, tableGroupIDs []uint32) (*protocol.TakeBarrierResponse, error) {
+	stores := c.listStores()
+	target, err := c.selector.selectCoordinator(ctx, stores)
+	if err != nil {
+		return nil, err
+	}
 	request, response := &protocol.TakeBarrierRequest{TableGroupIds: tableGroupIDs}, &protocol.TakeBarrierResponse{}
-	for _, target := range c.listStores() {
-		request.Stores = append(request.Stores, &protocol.Replica{StoreId: target.NodeID, Address: target.Address})
+	for _, store := range stores {
+		request.Stores = append(request.Stores, &protocol.Replica{StoreId: store.NodeID, Address: store.Address})
 	}
-	if len(request.Stores) == 0 {
-		return nil, errors.New("no store is known")
-	}
-	slices.SortFunc(request.Stores, func(left, right *protocol.Replica) int { return cmp.Compare(left.StoreId, right.StoreId) })
-	c.mu.Lock()
-	index := slices.IndexFunc(request.Stores, func(store *protocol.Replica) bool {
-		return store.StoreId > c.failedStoreID || time.Since(c.failureTime) > failoverDuration
-	})
-	c.mu.Unlock()
-	target := transport.NewTarget(request.Stores[max(index, 0)])
-	err := c.pool.Call(ctx, target, protocol.MethodTakeBarrier, request, response)
-	if err != nil && !errors.Is(err, context.Canceled) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.failedStoreID, c.failureTime = target.NodeID, time.Now()
+	callCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		c.selector.waitForSilence(callCtx, target)
+		cancel()
+	}()
+	if err = c.pool.Call(callCtx, target, protocol.MethodTakeBarrier, request, response); err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		c.selector.recordFailure(target)
 	}
 	return response, err
 }

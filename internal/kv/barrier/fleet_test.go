@@ -27,6 +27,7 @@ type fleet struct {
 	mu                   sync.Mutex // Guards the fields below.
 	random               *rand.Rand
 	stalledStoreID       uint64 // Answers only probes.
+	silentStoreID        uint64 // Answers nothing.
 	pauseStart, nextTime time.Time
 	pauses               []time.Duration // Of store 1.
 }
@@ -38,6 +39,8 @@ func (f *fleet) sendRound(target transport.Target, request *protocol.BarrierRoun
 	roundTrip := float64(f.median) * math.Pow(float64(f.p99)/float64(f.median), f.random.NormFloat64()/p99Deviations)
 	response := &protocol.BarrierRoundResponse{IsIntact: true}
 	switch {
+	case target.NodeID == f.silentStoreID:
+		return
 	case request.Round == protocol.BarrierRoundRequest_PROBE:
 		response.DelayNanoseconds = int64(max(0, time.Until(f.nextTime)))
 	case target.NodeID == f.stalledStoreID:
@@ -101,4 +104,12 @@ func TestStalledStoreDelaysWritesBrieflyOnAFastNetwork(t *testing.T) {
 	f := &fleet{median: 300 * time.Microsecond, p99: time.Millisecond, stalledStoreID: 7}
 	require.Empty(t, f.requestBarriers(t, 1))
 	require.Equal(t, firstPauseTimeout, f.pauses[0])
+}
+
+// A router still lists a store that was removed, so no peer reports it.
+func TestSilentStoreWithoutPeersDelaysABarrierBriefly(t *testing.T) {
+	f := &fleet{median: 300 * time.Microsecond, p99: time.Millisecond, silentStoreID: 7}
+	durations := f.requestBarriers(t, 3)
+	require.Len(t, durations, 3)
+	require.Less(t, slices.Max(durations), probeTimeout/3)
 }

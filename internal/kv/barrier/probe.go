@@ -11,7 +11,12 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
-const probeTimeout = time.Second
+const (
+	probeTimeout = time.Second
+	// Only stores that a peer reports as active are awaited beyond quietTimeout after the latest reply. A slower one would
+	// exceed the pause's timeout, and a silent one that no store reports would delay each barrier by probeTimeout.
+	quietTimeout = firstPauseTimeout << maxPauseDoublings
+)
 
 // probeResult is what a probe has learned of one store.
 type probeResult struct {
@@ -67,12 +72,19 @@ func (c *Coordinator) collectProbes(ctx context.Context, isLeftOut func(probeRes
 		result := results[storeID]
 		return !result.hasReplied && !result.hasFailed && !isLeftOut(result)
 	}
-	for slices.ContainsFunc(probedIDs, isAwaited) {
-		replies, err := queue.takeReplies(ctx)
-		if err != nil {
+	isAwaitedAndActive := func(storeID uint64) bool { return isAwaited(storeID) && results[storeID].isActive }
+	for hasReply := false; slices.ContainsFunc(probedIDs, isAwaited); {
+		timeout := probeTimeout
+		if hasReply && !slices.ContainsFunc(probedIDs, isAwaitedAndActive) {
+			timeout = quietTimeout
+		}
+		waitCtx, cancelWait := context.WithTimeout(ctx, timeout)
+		replies, err := queue.takeReplies(waitCtx)
+		if cancelWait(); err != nil {
 			break
 		}
 		for _, received := range replies {
+			hasReply = hasReply || received.err == nil
 			update(func(r *probeResult) {
 				r.hasReplied, r.hasFailed, r.replyDelay = received.err == nil, received.err != nil, time.Since(startTime)
 			}, received.storeID)

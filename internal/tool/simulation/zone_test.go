@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/kv/barrier"
 )
 
 func useThreeZones(o *clusterOptions) {
@@ -83,6 +85,35 @@ func TestZonesRebootInTurnWithoutCopies(t *testing.T) {
 				s.requireRisk(nextZone, 0)
 			}
 		})
+	})
+}
+
+// The zone has the coordinator, and falls silent for longer than a client remembers a failure.
+func TestBarriersAreQuickWhileAZoneIsSilent(t *testing.T) {
+	runWithControllers(t, 1, useThreeZones, func(s *scenario) {
+		s.workloads.stop()
+		r, w := s.routers[0].current.router, new(commitOrderWorkload)
+		var targets []transport.Target
+		for _, n := range s.stores {
+			targets = append(targets, transport.Target{NodeID: n.current.identity.StoreId, Address: n.address})
+		}
+		w.routers, w.clients = []*router{r}, []*barrier.Client{barrier.NewClient(r.client.Config.Pool, func() []transport.Target { return targets })}
+		requireBarriers := func(duration, limit time.Duration) {
+			for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(time.Second) {
+				startTime := time.Now()
+				requireSuccess("take a barrier", w.takeBarrier(r))
+				if elapsed := time.Since(startTime); elapsed > limit {
+					failf("a barrier took %v, expected at most %v", elapsed, limit)
+				}
+			}
+		}
+		requireBarriers(time.Second, time.Second)
+		first := slices.IndexFunc(targets, func(target transport.Target) bool { return target.NodeID == 1 })
+		restore := s.cutZonePower(s.stores[first].zone)
+		requireBarriers(2*time.Second, 2*time.Second)
+		requireBarriers(35*time.Second, 500*time.Millisecond)
+		restore()
+		requireBarriers(10*time.Second, 2*time.Second)
 	})
 }
 
