@@ -37,6 +37,7 @@ reports) use_twelve_stores --scan-sessions 16 --dump-sessions 1 --report-interva
 no-split) use_twelve_stores && cluster+=(--auto-split=false --spread-size 0) ;;
 uniform) use_twelve_stores --hot-share 0 --zipf 0 --hot-preload 0 --preload 400000 ;;
 step) use_step ;;
+zone) use_step --hold 55s && cluster+=(--zones 3) && export ZONE_OUTAGE=${ZONE_OUTAGE:-15 40} ;;
 small-seller) use_step --hot-preload 1000 ;;
 large-seller) use_step --hot-preload 450000 --note-bytes 2000 ;;
 flat) use_short_step --hot-share 0 --hot-preload 0 ;;
@@ -77,7 +78,7 @@ jq -j --arg scenario "$scenario" '.summary as $s
 	| def worst($name): [$s.gates[] | select(.name == $name) | .worst] | max * 10 | round / 10;
 	"\($scenario) \(.workload.rate)/s \(if $s.held then "held" else "missed" end), \($s.writes_per_second | round) writes/s,"
 	+ " p99 read \(worst("point-read p99")) write \(worst("write p99")) max \(worst("longest request")) ms,"
-	+ " \($s.server_cpu_us_per_request | round) us, "
+	+ ($s.server_cpu_us_per_request | if . then " \(round) us, " else " " end)
 	+ (.reports // {} | to_entries | map("\([.value.latency[][1]] | add // 0) \(.key)s with \(.value.failures) failed, ") | add // "")
 	+ (.events | map(.kind) - ["settings"] | group_by(.) | map("\(length) \(.[0]), ") | add // "")
 	+ "\(.spread_after.partitions) hot parts,"' "$result.json"

@@ -14,6 +14,7 @@
 # CPU_TIMES=1, CPU_TIMES=name  print each role's, or each node's, user and system seconds during the load
 # STEP_SECOND                  second of the load at which a step starts; prints how long the stores took to balance
 # BACKUP_SECOND                second of the load at which a backup starts; with --archive, backups to the archive repeat until the end
+# ZONE_OUTAGE="FROM TO"        seconds of the load at which the nodes of zone-0 are killed and started again; needs --zones
 # PROFILE_DIRECTORY            receives a 5 s CPU profile of each node, from the load's sixth second
 set -euo pipefail
 hotsplit=$(dirname "$0")/../bin/hotsplit
@@ -71,6 +72,22 @@ run_backup() {
 	fi
 	taskset -c "${GENERATOR_CPUS:-8-15}" nice -n 19 "$hotsplit" backup --dir "$data" "$directory/backup" >"$directory/backup.log" 2>&1 || true
 	rm -rf "$directory/backup"
+}
+
+interrupt_zone() {
+	local from to pids command
+	read -r from to <<<"$ZONE_OUTAGE"
+	local selected='.nodes[] | select(.zone == "zone-0")'
+	mapfile -t pids < <(jq "$selected | .pid" "$manifest")
+	wait_for_load
+	sleep "$from"
+	kill -KILL "${pids[@]}"
+	sleep $((to - from))
+	trap 'kill $(jobs -p); wait' EXIT
+	while read -r command; do
+		eval "exec taskset -c ${SERVER_CPUS:-0-7} $command 2>&1" &
+	done < <(jq -r "$selected"' | "\(.command | @sh) >>\(.log_file | @sh)"' "$manifest")
+	wait
 }
 
 wait_for_compactions() {
@@ -148,6 +165,7 @@ fi
 [ -z "${STEP_SECOND:-}" ] || sample_balance &
 [ -z "${SIZE_SPLIT_SECONDS:-}" ] || force_size_splits &
 [ -z "${BACKUP_SECOND:-}" ] || run_backup &
+[ -z "${ZONE_OUTAGE:-}" ] || interrupt_zone &
 [ -z "${MOVE_PARTITIONS:-}" ] || move_partitions &
 [ -z "${EVICT_PAGES:-}" ] || evict_pages &
 [ -z "${PROFILE_DIRECTORY:-}" ] || save_profiles &
@@ -171,5 +189,5 @@ wait "${sampler_pids[@]}"
 [ -z "${BACKUP_SECOND:-}" ] || sed 's/^/backup       /' "$directory/backup.log"
 disk_mebibytes=$(list_nodes store .data_dir | xargs -I{} find {} -ignore_readdir_race -name '*.sst' -printf '%H %s\n' |
 	awk '{ bytes[$1] += $2 } END { for (store in bytes) if (bytes[store] > max) max = bytes[store]; print int(max / 2^20) }')
-peak_mebibytes=$(list_nodes store '"/proc/\(.pid)/status"' | xargs awk '/^VmHWM/ && $2 > max { max = $2 } END { print int(max / 1024) }')
+peak_mebibytes=$(list_nodes store 'select($ENV.ZONE_OUTAGE == null or .zone != "zone-0") | "/proc/\(.pid)/status"' | xargs awk '/^VmHWM/ && $2 > max { max = $2 } END { print int(max / 1024) }')
 echo "stores       largest tables $disk_mebibytes MiB, highest resident memory $peak_mebibytes MiB"
