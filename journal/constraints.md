@@ -35,10 +35,36 @@ The stores' bytecode covers few functions, and must give the same result in ever
 Virtual columns are stored, which keeps reads, indexes, backups and the feed as they are, and costs space and a backfill.
 
 The first version sent every write of a checked column through a read and an exclusive lock. With 32 Python clients on one row, `stock = stock - 1` fell from 3,085 to 310 a second under `CHECK (stock >= 0)`.
-The condition, with the assignments substituted, is now part of the update's filter; only an update that matches nothing takes the general path.
+The condition, with the assignments substituted, is now part of the update's filter; only an update that matches nothing takes the general path. That ran at 5,335 and 5,663 a second, against 5,095 and 5,393 without a `CHECK`.
 Cached inserts evaluate their conditions as filters at the router.
 
 ## Views
 
 A view has no partition that could refuse an outdated router. Asking the controller for each query would put it on the data path, and raising the versions of the view's tables would fail the open orders.
 A change therefore ends with a revocation that changes no account, and a query compares the accounts' version after its first read.
+
+## Measurements
+
+`scripts/measure.sh step-15mib 50000`, three alternate runs on an otherwise idle 32-CPU machine. All nine held. The host was disturbed in the first two rounds.
+
+| Build | CPU µs a request | Read p99, ms |
+|---|---|---|
+| Before (736dc282) | 317, 320, 317 | 7.6, 7.2, 6.1 |
+| With the enforcement (d70d9357), no foreign key | 316, 321, 311 | 6.3, 7.5, 5.0 |
+| The same with `--foreign-key` | 323, 321, 314 | 6.3, 6.1, 5.1 |
+
+On three busy CPUs, `mix 10000` took 122, 168 and 173 µs before; 143, 168 and 170 after; and 141, 187 and 188 with the key.
+
+Single runs on four busy CPUs with three stores, 100,000 orders and 200,000 items:
+
+| Work | Result |
+|---|---|
+| Adding the foreign key; a `CHECK`; a generated column | 0.25 s; 0.21 s; 1.9 s |
+| Deleting 5,000 orders and their items by two statements; by `CASCADE` | 0.22 s; 2.2 s |
+| Deleting 20,000 orders by `CASCADE` | 11 s |
+| Checkouts that insert a child of one product and decrement it, without and with the key | 1,407 and 1,544; 1,401 and 1,335 a second |
+
+A cascade scans 16 parents' ranges in a round trip and locks their rows in another. `prepareScan`, which visits all locks for each range, took 30% of its CPU time. Larger groups were not tried.
+
+The simulation passed 100 seeds. Without the validation of the children's range, 6 of 8 seeds found an orphan. Without the parent's new version, none of 8 did, because its routers
+are rarely outdated; `TestConstraints/outdated_router` fails then. 40 sequences of 400 generated statements agreed with MySQL 8.4.
