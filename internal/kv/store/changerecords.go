@@ -15,6 +15,8 @@ const (
 	recordMaintenanceInterval = 500 * time.Millisecond
 	// maxRecordDeletions limits the rate of range deletions, like maxStepsPerCollection.
 	maxRecordDeletions = 16
+	// A pass over all anchors steps over each deleted record of the memtable, so it starts at most once in recordDeletionInterval.
+	recordDeletionInterval = 3 * time.Second
 )
 
 // changeRecords is the store's part of the change feed. See journal/change-feed.md.
@@ -39,9 +41,15 @@ func (s *Store) setRecordingOrder(order *protocol.RecordingOrder) {
 // runRecordMaintenance starts and stops the recording of the partitions that the store leads, and deletes released records.
 func (s *Store) runRecordMaintenance() {
 	var resumeKey []byte
-	for s.ctx.Err() == nil {
+	var passTime time.Time
+	for ; s.ctx.Err() == nil; _ = wait.Sleep(s.ctx, recordMaintenanceInterval) {
 		order := s.changeRecords.order.Load()
-		s.writeHistorySteps(s.ctx, s.listRecordingSteps(order.Step))
+		if s.writeHistorySteps(s.ctx, s.listRecordingSteps(order.Step)); resumeKey == nil {
+			if time.Since(passTime) < recordDeletionInterval {
+				continue
+			}
+			passTime = time.Now()
+		}
 		var err error
 		var sizeBytes uint64
 		if resumeKey, err = s.database.DeleteChangeRecords(resumeKey, hlc.Timestamp(order.ReleasedTimestamp), maxRecordDeletions); err == nil {
@@ -52,7 +60,6 @@ func (s *Store) runRecordMaintenance() {
 			return
 		}
 		s.changeRecords.sizeBytes.Store(sizeBytes)
-		_ = wait.Sleep(s.ctx, recordMaintenanceInterval)
 	}
 }
 
