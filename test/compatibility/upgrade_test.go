@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +61,10 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	waitForVersion(t, c, oldVersion, 2) // A store and the routers.
 	refusal, _ := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "settings", "--log-voters=lazy", "--dir", c.Directory).CombinedOutput()
 	require.Contains(t, string(refusal), "log-only voters require cluster version 4")
+	archive := filepath.Join(t.TempDir(), "archive")
+	refusal, _ = exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "settings", "--archive", archive, "--dir", c.Directory).CombinedOutput()
+	require.Contains(t, string(refusal), "an archive requires cluster version 4")
+	startCollector(t, c) // It waits for the archive.
 	for _, binary := range []string{oldBinary, clustertest.BuildBinary(t)} {
 		// Under load and beside splits, a partition may stay uncompared.
 		output, _ := exec.CommandContext(t.Context(), binary, "check", "--dir", c.Directory).CombinedOutput()
@@ -77,13 +82,14 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	snapshots.runAround(true, func() { // These transactions begin at the old version, and end at the new one.
 		upgradeNodes(t, c, c.Routers[1])
 		waitForVersion(t, c, clusterversion.Latest, 0)
-		runCommand(t, c, "settings", "--log-voters=lazy")
+		runCommand(t, c, "settings", "--log-voters=lazy", "--archive", archive, "--archive-streams=2")
 		time.Sleep(stageDuration)
 	})
 	snapshots.runAround(false, func() { time.Sleep(time.Second) }) // The transfers no longer fail them.
 	snapshots.waitForCommits()
 	snapshots.stop()
 	stopLoad()
+	verifyArchive(t, c, archive)
 	clustertest.WaitUntil(t, time.Minute, func() error {
 		status, err := c.Control.GetStatus(t.Context())
 		if err == nil && status.LogVoterShortageCount > 0 {
@@ -114,6 +120,32 @@ func upgradeNodes(t *testing.T, c *clustertest.Cluster, nodes ...*cluster.Node) 
 		node.Command[0] = clustertest.BuildBinary(t)
 		c.Restart(node)
 		time.Sleep(stageDuration)
+	}
+}
+
+func startCollector(t *testing.T, c *clustertest.Cluster) {
+	node, err := c.AddCollector() // The old binary has no such command, and exits.
+	require.NoError(t, err)
+	node.Kill()
+	node.Command[0] = clustertest.BuildBinary(t)
+	c.Restart(node)
+}
+
+// verifyArchive restores the tables of the chaos load, whose rows and transactions are partly older than the timestamps.
+func verifyArchive(t *testing.T, c *clustertest.Cluster, archive string) {
+	db := c.OpenDatabase(0, mysqlclient.DefaultDatabase)
+	clustertest.WaitUntil(t, time.Minute, func() error {
+		status, err := c.Control.GetFeedStatus(t.Context())
+		if err == nil && status.Backups.GetLastUnixNanoseconds() == 0 {
+			err = fmt.Errorf("no backup is complete: %v", status)
+		}
+		return err
+	})
+	c.Execute(db, "SHOW BINARY LOG STATUS")
+	for table := range strings.FieldsSeq(queryText(t, db, "SHOW TABLES")) {
+		runCommand(t, c, "restore", archive, "--table", mysqlclient.DefaultDatabase+"."+table, "--into", "shop.restored_"+table)
+		require.Equal(t, slices.Sorted(strings.Lines(queryText(t, db, "SELECT * FROM "+table))),
+			slices.Sorted(strings.Lines(queryText(t, db, "SELECT * FROM shop.restored_"+table))), table)
 	}
 }
 
