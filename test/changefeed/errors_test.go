@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
@@ -152,27 +151,33 @@ func TestJSONKeyWithoutBinlogFormatIsRefused(t *testing.T) {
 	}
 }
 
-// The statements are those of mysqldump --single-transaction.
 func TestDumpSucceedsWhileFeedIsBehind(t *testing.T) {
 	t.Parallel()
 	f := startSmallFixture(t)
-	f.insertInSegments(0)
-	knownissue.Expect(t, "dump_position_delays_writes", func() error {
-		dump := f.OpenDatabase(0, "shop")
-		dump.SetMaxOpenConns(1)
-		f.Collectors[0].Kill()
-		f.Execute(dump, "FLUSH TABLES WITH READ LOCK", "START TRANSACTION WITH CONSISTENT SNAPSHOT")
-		var reader sync.WaitGroup
-		reader.Go(func() { _, _ = dump.Exec("SELECT @@GLOBAL.GTID_EXECUTED") }) // It waits for the collector.
-		f.Execute(f.db, "INSERT INTO numbers VALUES ()")
-		f.Restart(f.Collectors[0])
-		reader.Wait()
-		_, err := dump.Exec("UNLOCK TABLES")
-		if err != nil && strings.Contains(err.Error(), "a table lock of this client is broken") {
-			return knownissue.NewViolation("the dump failed: %v", err)
-		}
-		return err
+	position := f.insertInSegments(1)[1]
+	f.Collectors[0].Kill()
+	host, port := f.getHostAndPort(0)
+	var dump []byte
+	var dumper sync.WaitGroup
+	dumper.Go(func() {
+		dump = runClient(t, "mysqldump", nil, "--host", host, "--port", port, "--single-transaction", "--source-data=2", "shop")
 	})
+	clustertest.WaitUntil(t, waitTimeout, func() error { // The dump then waits for the collector.
+		return f.db.QueryRow("SELECT 1 FROM information_schema.processlist WHERE info LIKE 'SHOW %STATUS' OR info LIKE 'SELECT @@GLOBAL.GTID%'").Scan(new(int))
+	})
+	f.Execute(f.db, "INSERT INTO numbers VALUES ()")
+	f.Restart(f.Collectors[0])
+	dumper.Wait()
+	require.Contains(t, string(dump), "'"+position.gtids+"';")
+	require.Contains(t, string(dump), "INSERT INTO `numbers` VALUES (1);")
+
+	// Without a snapshot, as with --lock-all-tables, that program gets the lock before it reads.
+	locker := testmysql.Open(t, fmt.Sprintf("root@tcp(%s)/shop?connectionAttributes=program_name:mysqldump", f.Routers[0].Address))
+	locker.SetMaxOpenConns(1)
+	f.Execute(locker, "FLUSH TABLES WITH READ LOCK", "SELECT * FROM numbers WHERE id = 1")
+	f.Execute(f.db, "INSERT INTO numbers VALUES ()")
+	_, err := locker.Exec("UNLOCK TABLES")
+	require.ErrorContains(t, err, "a table lock of this client is broken")
 }
 
 func TestFeedRequiresReplicationPrivileges(t *testing.T) {

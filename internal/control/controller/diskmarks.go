@@ -59,7 +59,7 @@ func (s *clusterState) findRolledBackPartition(marks []*protocol.DiskMark) uint6
 	for _, partition := range s.listUserPartitions() {
 		voters := slices.DeleteFunc(slices.Clone(partition.Replicas), func(replica *protocol.Replica) bool { return replica.Role == protocol.ReplicaRole_ROLE_LEARNER })
 		if s.isMajorityRolledBack(voters, isRolledBack) || s.isMajorityRolledBack(slices.DeleteFunc(voters, func(voter *protocol.Replica) bool {
-			return voter.LogVoterMode != protocol.LogVoterMode_LOG_VOTER_NONE
+			return !voter.HasRows()
 		}), isRolledBack) {
 			return partition.PartitionId
 		}

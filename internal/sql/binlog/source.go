@@ -156,7 +156,7 @@ type Position struct {
 
 // FindPosition returns the position after the commits up to timestamp or, unless isExact, any later one.
 func (s *Source) FindPosition(ctx context.Context, streamNumber int, timestamp hlc.Timestamp, isExact bool) (Position, error) {
-	view, err := s.openEpoch(ctx, timestamp, isExact) // mysqldump asks while its global read lock holds all writes.
+	view, err := s.openEpoch(ctx, timestamp, isExact) // The client may hold a global read lock.
 	if err != nil {
 		return Position{}, err
 	}

@@ -77,6 +77,7 @@ type connection struct {
 	// MariaDB Connector/C leaves those rows unread, and takes them for the responses to its next commands.
 	requiresCursor bool
 	processID      string
+	programName    string
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {

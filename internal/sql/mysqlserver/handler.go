@@ -26,9 +26,9 @@ type Client struct {
 	User         string
 	// Host is the client's IP address.
 	Host string
-	// ProcessID is the connection attribute _pid, or empty.
-	ProcessID   string
-	CollationID uint16
+	// ProcessID and ProgramName are the connection attributes _pid and program_name, or empty.
+	ProcessID, ProgramName string
+	CollationID            uint16
 	// CountsFoundRows is CLIENT_FOUND_ROWS: UPDATE reports matched rows instead
 	// of changed rows.
 	CountsFoundRows bool

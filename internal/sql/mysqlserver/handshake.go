@@ -47,7 +47,7 @@ const (
 	tlsRequestLength = 32
 	// maxHandshakePacketBytes limits the packets of an unauthenticated client.
 	maxHandshakePacketBytes = 128 << 10
-	maxProcessIDLength      = 32
+	maxAttributeLength      = 32
 )
 
 // loginRequest is a handshake response or a COM_CHANGE_USER command.
@@ -60,6 +60,7 @@ type loginRequest struct {
 	plugin       string
 	clientName   string
 	processID    string
+	programName  string
 }
 
 // performHandshake authenticates the client and opens its session.
@@ -89,7 +90,8 @@ func (c *connection) performHandshake() error {
 		return err
 	}
 	c.capabilities, c.requiresCursor = request.capabilities, request.clientName == "libmariadb"
-	c.processID = strings.Clone(request.processID[:min(len(request.processID), maxProcessIDLength)])
+	c.processID = strings.Clone(request.processID[:min(len(request.processID), maxAttributeLength)])
+	c.programName = strings.Clone(request.programName[:min(len(request.programName), maxAttributeLength)])
 	if err := c.logIn(request); err != nil {
 		return err
 	}
@@ -149,6 +151,7 @@ func decodeHandshakeResponse(payload []byte) (loginRequest, error) {
 	if request.capabilities&clientConnectAttributes != 0 {
 		attributes := fields.readString()
 		request.clientName, request.processID = findAttribute(attributes, "_client_name"), findAttribute(attributes, "_pid")
+		request.programName = findAttribute(attributes, "program_name")
 	}
 	return request, nil
 }
@@ -204,6 +207,7 @@ func (c *connection) logIn(request loginRequest) (err error) {
 		User:            request.user,
 		Host:            host,
 		ProcessID:       c.processID,
+		ProgramName:     c.programName,
 		CollationID:     request.collationID,
 		CountsFoundRows: c.capabilities&clientFoundRows != 0,
 		OpenLocalFile:   c.openLocalFile,

@@ -30,6 +30,7 @@ func (h *handler) OpenSession(_ context.Context, client mysqlserver.Client) (mys
 		User:            client.User,
 		Host:            client.Host,
 		ProcessID:       client.ProcessID,
+		ProgramName:     client.ProgramName,
 		CollationID:     client.CollationID,
 		FoundRows:       client.CountsFoundRows,
 		Memory:          client.Memory,

@@ -230,6 +230,9 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 		}
 	}
 	x.selectCatalog(statement.Node)
+	if err := x.settleDeferredLock(statement.Node); err != nil {
+		return err
+	}
 	if x.binder != nil { // retryWithNewerCatalog binds the parameters, and not every statement calls it.
 		if err := x.retryWithNewerCatalog(func() error { return nil }); err != nil {
 			return err

@@ -47,6 +47,10 @@ func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
 	if err := x.checkMaintenancePrivileges(statement); err != nil {
 		return err
 	}
+	if statement.Kind == syntax.FlushWithReadLock && len(statement.Tables) == 0 && x.options.ProgramName == dumpProgramName && x.listHeldLocks() == nil {
+		x.deferredLock = statement
+		return nil
+	}
 	if canLock && (statement.Kind == syntax.LockTables || statement.Kind == syntax.FlushWithReadLock) {
 		return x.acquireTableLock(statement)
 	}

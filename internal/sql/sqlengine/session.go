@@ -27,9 +27,9 @@ type SessionOptions struct {
 	ConnectionID uint32
 	// Host is the client's IP address.
 	User, Host string
-	// ProcessID is the connection attribute _pid, or empty.
-	ProcessID   string
-	CollationID uint16
+	// ProcessID and ProgramName are the connection attributes _pid and program_name, or empty.
+	ProcessID, ProgramName string
+	CollationID            uint16
 	// FoundRows is the CLIENT_FOUND_ROWS capability.
 	FoundRows bool
 	// Memory is required.
@@ -101,6 +101,7 @@ type sessionState struct {
 	excludedGroups map[uint32]error
 	// lockedTables is set under LOCK TABLES, and globalLock under FLUSH TABLES WITH READ LOCK.
 	lockedTables, globalLock *heldLock
+	deferredLock             *syntax.Maintenance // See settleDeferredLock.
 	// tableLock replaces lockedTables before cluster version 4.
 	tableLock *tableLock
 	// shownSchemas holds the results of SHOW CREATE TABLE under snapshotReads or tableLock, by qualified name.
@@ -203,7 +204,7 @@ func (s *Session) AllowsPlanCache() bool { return s.settings.allowsPlanCache && 
 
 // AllowsTemplates reports whether a query.Template means what it does in a new session.
 func (s *Session) AllowsTemplates() bool {
-	return s.listHeldLocks() == nil && !s.settings.keepsZeroID && s.settings.location == time.UTC && s.next == nil && s.aborted == nil &&
+	return s.listHeldLocks() == nil && s.deferredLock == nil && !s.settings.keepsZeroID && s.settings.location == time.UTC && s.next == nil && s.aborted == nil &&
 		s.skippedAutocommit == 0 && !s.getCharacteristics().isReadOnly && s.getRetainedReads() == nil && !s.settings.hasBinaryCharacterSet()
 }
 

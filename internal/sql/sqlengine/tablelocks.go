@@ -142,7 +142,7 @@ func (s *Session) abandonTableLocks() {
 	for _, lock := range s.listHeldLocks() {
 		lock.Release()
 	}
-	s.globalLock, s.lockedTables = nil, nil
+	s.globalLock, s.lockedTables, s.deferredLock = nil, nil, nil
 }
 
 // checkLockedAccess admits a statement's use of a table name, and notes it for verifyLocksAfterQuery.
