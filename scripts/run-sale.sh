@@ -14,7 +14,8 @@
 # CPU_TIMES=1, CPU_TIMES=name  print each role's, or each node's, user and system seconds during the load
 # STEP_SECOND                  second of the load at which a step starts; prints how long the stores took to balance
 # BACKUP_SECOND                second of the load at which a backup starts; with --archive, backups to the archive repeat until the end
-# ZONE_OUTAGE="FROM TO"        seconds of the load at which the nodes of zone-0 are killed and started again; needs --zones
+# ZONE_OUTAGE="FROM TO"        seconds of the load at which the stores of zone-0 fall silent, and start again; needs --zones
+# ZONE_SIGNAL=KILL             close their connections instead
 # PROFILE_DIRECTORY            receives a 5 s CPU profile of each node, from the load's sixth second
 set -euo pipefail
 hotsplit=$(dirname "$0")/../bin/hotsplit
@@ -81,8 +82,10 @@ interrupt_zone() {
 	mapfile -t pids < <(jq "$selected | .pid" "$manifest")
 	wait_for_load
 	sleep "$from"
-	kill -KILL "${pids[@]}"
+	kill -"${ZONE_SIGNAL:-STOP}" "${pids[@]}"
 	sleep $((to - from))
+	kill -KILL "${pids[@]}" 2>/dev/null || true
+	sleep 0.5 # The ports and locks are free again.
 	trap 'kill $(jobs -p); wait' EXIT
 	while read -r command; do
 		eval "exec taskset -c ${SERVER_CPUS:-0-7} $command 2>&1" &
