@@ -36,7 +36,27 @@ The simulated handover still took over 5 s in about 1 seed of 20. Each step was 
 On processes (`chaos --sale-only --rate 1000`, six stores on four shared CPUs), four stores with 5% loss handed over after 1.6 to 2.1 s, and four behind a
 queue of 80 ms after 1.7 to 2.3 s.
 
-**1% loss misses the target of 5 s.** With two routers and 1,000 requests/s, one run handed over after 14 s and one not within 40 s. The next request on a
+**Probes alone missed the target of 5 s at 1% loss.** With two routers and 1,000 requests/s, one run handed over after 14 s and one not within 40 s. The next request on a
 connection makes TCP repeat a lost packet within 50 ms, so only 0 to 0.8% of the probes were late; once the store led nothing, 1 to 3% were. The cluster's
 read p99 was 4.0 and 4.3 ms in those runs. The connections of 1,200 routers are much sparser, which is not measured. Probes on connections of their own would see
 the full loss, but one router that reaches a store only through a tunnel would then mark it slow.
+
+## The kernel's counters
+
+| Option for 1% loss | Verdict |
+|---|---|
+| A lower threshold than 50 ms | Not built: a fast retransmission takes about one round trip, which any queue exceeds |
+| Add lost segments to the late probes | Not built: thousands of requests a second would dilute a queue's late probes, or inflate the share |
+| Routers read `TCP_INFO`, and the controller judges lost segments in a window of their own | Chosen. One system call for each store and report |
+
+A segment counts as lost if it was retransmitted and the store's kernel reported no duplicate, so a store that only answers late loses none. Only reports with probes decide: the others cover a second, so
+one short outage would appear in three periods. A tunnel counts nothing. Loss on the way back alone is still left to the probes.
+
+Six stores and two routers in a network namespace, 1,000 requests/s, packets dropped by nftables in both directions, three stores in turn:
+
+| Loss | Until the store leads nothing | Read p99 before; from 8 to 19 s |
+|---|---|---|
+| 1% | 3.9, 3.0 and 3.0 s | 2.5 to 3.7 ms; 3.1 to 4.8 ms |
+| 5% | 3.7, 2.6 and 3.0 s | 2.1 to 3.7 ms; 2.9 to 5.1 ms |
+
+No store led again during its 20 s of loss, and no other store was marked slow. The simulation has no such counters, so its lossy stores are still found by probes.

@@ -1044,8 +1044,11 @@ type StoreLatency struct {
 	LateCount      uint32 `protobuf:"varint,3,opt,name=late_count,json=lateCount,proto3" json:"late_count,omitempty"`
 	ProbeCount     uint32 `protobuf:"varint,4,opt,name=probe_count,json=probeCount,proto3" json:"probe_count,omitempty"`
 	LateProbeCount uint32 `protobuf:"varint,5,opt,name=late_probe_count,json=lateProbeCount,proto3" json:"late_probe_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The TCP segments of all requests and probes, and those that the network lost.
+	SegmentCount     uint32 `protobuf:"varint,6,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
+	LostSegmentCount uint32 `protobuf:"varint,7,opt,name=lost_segment_count,json=lostSegmentCount,proto3" json:"lost_segment_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreLatency) Reset() {
@@ -1109,6 +1112,20 @@ func (x *StoreLatency) GetProbeCount() uint32 {
 func (x *StoreLatency) GetLateProbeCount() uint32 {
 	if x != nil {
 		return x.LateProbeCount
+	}
+	return 0
+}
+
+func (x *StoreLatency) GetSegmentCount() uint32 {
+	if x != nil {
+		return x.SegmentCount
+	}
+	return 0
+}
+
+func (x *StoreLatency) GetLostSegmentCount() uint32 {
+	if x != nil {
+		return x.LostSegmentCount
 	}
 	return 0
 }
@@ -1277,7 +1294,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x04feed\x18x \x01(\v2\x14.hotsplit.FeedStatusR\x04feed\x1a=\n" +
 	"\x0fGroupNamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb8\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8b\x02\n" +
 	"\fStoreLatency\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12#\n" +
 	"\rrequest_count\x18\x02 \x01(\rR\frequestCount\x12\x1d\n" +
@@ -1285,7 +1302,9 @@ const file_monitoring_proto_rawDesc = "" +
 	"late_count\x18\x03 \x01(\rR\tlateCount\x12\x1f\n" +
 	"\vprobe_count\x18\x04 \x01(\rR\n" +
 	"probeCount\x12(\n" +
-	"\x10late_probe_count\x18\x05 \x01(\rR\x0elateProbeCount\"s\n" +
+	"\x10late_probe_count\x18\x05 \x01(\rR\x0elateProbeCount\x12#\n" +
+	"\rsegment_count\x18\x06 \x01(\rR\fsegmentCount\x12,\n" +
+	"\x12lost_segment_count\x18\a \x01(\rR\x10lostSegmentCount\"s\n" +
 	"\x14RouterReportResponse\x12:\n" +
 	"\rprobed_stores\x18\x01 \x03(\v2\x15.hotsplit.NodeAddressR\fprobedStores\x12\x1f\n" +
 	"\vprobe_count\x18\x02 \x01(\rR\n" +

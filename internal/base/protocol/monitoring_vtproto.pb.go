@@ -1019,6 +1019,16 @@ func (m *StoreLatency) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostSegmentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostSegmentCount))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.SegmentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SegmentCount))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LateProbeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LateProbeCount))
 		i--
@@ -1522,6 +1532,12 @@ func (m *StoreLatency) SizeVT() (n int) {
 	}
 	if m.LateProbeCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LateProbeCount))
+	}
+	if m.SegmentCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SegmentCount))
+	}
+	if m.LostSegmentCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostSegmentCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4271,6 +4287,44 @@ func (m *StoreLatency) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LateProbeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SegmentCount", wireType)
+			}
+			m.SegmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SegmentCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostSegmentCount", wireType)
+			}
+			m.LostSegmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostSegmentCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -50,6 +50,7 @@ type clientConnection struct {
 	lastCallID      uint64
 	answeredCount   uint64
 	dialDuration    time.Duration
+	segments        segmentCounter
 	accountsVersion uint64 // The latest that was reported.
 	isConnected     bool
 	hasSent         bool   // A message was queued since the last probe.
@@ -86,6 +87,9 @@ func (c *clientConnection) dialAndRun(network Network, relayAddress string) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.isConnected, c.dialDuration = true, dialDuration
+			if relayAddress == "" {
+				c.segments = newSegmentCounter(socket)
+			}
 			return nil
 		}
 		c.run(socket, &frameReader{handle: c.handleFrame}, connect, c.countRead)

@@ -25,6 +25,7 @@ func (s *clusterState) recordStoreLatencies(latencies []*protocol.StoreLatency) 
 			wasSuspect := state.routerView.NeedsProbes(now)
 			state.routerView.Record(now, slowness.Responses{Count: uint64(latency.RequestCount), LateCount: uint64(latency.LateCount)},
 				slowness.Responses{Count: uint64(latency.ProbeCount), LateCount: uint64(latency.LateProbeCount)}, s.stores.lateBaseline)
+			state.routerView.RecordSegments(now, slowness.Responses{Count: uint64(latency.SegmentCount), LateCount: uint64(latency.LostSegmentCount)}, latency.ProbeCount > 0)
 			hasNewSuspect = hasNewSuspect || !wasSuspect && state.routerView.NeedsProbes(now)
 		}
 	}
@@ -59,6 +60,7 @@ func (s *clusterState) judgeStoreLatencies() {
 		}
 	}
 	t.lateBaseline = slowness.GetBaseline(now, views)
+	slowness.UpdateLossBaselines(now, views)
 	t.probeRequest = &protocol.RouterReportResponse{}
 	t.probeRequest.ProbeCount, t.probeShare = slowness.DivideProbes(s.watchers.getRouterCount())
 	for _, state := range stores {

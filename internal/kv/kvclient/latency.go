@@ -21,19 +21,25 @@ func (c *Client) MeasureStores(ctx context.Context, previous *protocol.RouterRep
 	ctx, cancel := context.WithTimeout(ctx, interval)
 	defer cancel()
 	var probes sync.WaitGroup
+	probed := map[uint64]bool{}
 	for _, node := range previous.GetProbedStores() {
 		latency := &protocol.StoreLatency{StoreId: node.StoreId}
-		latencies = append(latencies, latency)
+		latencies, probed[node.StoreId] = append(latencies, latency), true
 		probes.Go(func() {
 			target := transport.Target{NodeID: node.StoreId, Address: node.Address}
 			latency.ProbeCount, latency.LateProbeCount = c.countLateProbes(ctx, target, interval/time.Duration(max(1, previous.ProbeCount)))
+			latency.SegmentCount, latency.LostSegmentCount = c.Config.Pool.TakeSegmentCounts(target)
 		})
 	}
 	<-ctx.Done()
 	probes.Wait()
 	for _, store := range c.Routes.ListStores() {
-		if count, lateCount := store.TakeResponseCounts(); count > 0 {
-			latencies = append(latencies, &protocol.StoreLatency{StoreId: store.ID, RequestCount: count, LateCount: lateCount})
+		latency := &protocol.StoreLatency{StoreId: store.ID}
+		if latency.RequestCount, latency.LateCount = store.TakeResponseCounts(); !probed[store.ID] {
+			latency.SegmentCount, latency.LostSegmentCount = c.Config.Pool.TakeSegmentCounts(store.GetTarget())
+		}
+		if latency.RequestCount+latency.SegmentCount > 0 {
+			latencies = append(latencies, latency)
 		}
 	}
 	return latencies

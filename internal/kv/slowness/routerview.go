@@ -82,6 +82,14 @@ func (w *responseWindow) sum(now time.Time) (total Responses, latePeriodCount in
 	return total, latePeriodCount
 }
 
+// getSustainedShare returns the late share if it is an outlier that spans minLatePeriods, and otherwise 0.
+func (w *responseWindow) getSustainedShare(now time.Time, baseline float64) float64 {
+	if total, latePeriodCount := w.sum(now); latePeriodCount >= minLatePeriods && total.isOutlier(baseline) {
+		return total.getLateShare()
+	}
+	return 0
+}
+
 // RouterView judges one store by the response times that all routers report. They include packet loss and
 // queues in the network, which the store cannot measure. The zero value is a store that is not slow.
 //
@@ -90,6 +98,7 @@ func (w *responseWindow) sum(now time.Time) (total Responses, latePeriodCount in
 // See journal/gray-failures.md.
 type RouterView struct {
 	requests, probes responseWindow
+	loss             lossView
 	outlierTime      time.Time
 	slowTime         time.Time
 	overloadTime     time.Time
@@ -124,8 +133,12 @@ func (v *RouterView) RecordOverload(now time.Time) { v.overloadTime = now }
 
 // Judge returns why the store is slow, or "".
 func (v *RouterView) Judge(now time.Time, baseline float64) string {
-	total, latePeriodCount := v.probes.sum(now)
-	if latePeriodCount < minLatePeriods || !total.isOutlier(baseline) {
+	var reason string
+	if share := v.loss.probed.getSustainedShare(now, v.loss.baseline); share > 0 {
+		reason = fmt.Sprintf("%.1f%% of the routers' packets to it are lost", 100*share)
+	} else if share = v.probes.getSustainedShare(now, baseline); share > 0 {
+		reason = fmt.Sprintf("%.1f%% of the routers' probes take over %v", 100*share, LateResponseDelay)
+	} else {
 		return ""
 	}
 	if now.Sub(v.lateEndTime) > windowPeriods*ProbePeriod {
@@ -136,7 +149,7 @@ func (v *RouterView) Judge(now time.Time, baseline float64) string {
 		return ""
 	}
 	v.slowTime = now
-	return fmt.Sprintf("%.1f%% of the routers' probes take over %v", 100*total.getLateShare(), LateResponseDelay)
+	return reason
 }
 
 // HasQueue reports whether the routers' requests wait, in the store or on the way to it.
@@ -149,13 +162,19 @@ func (v *RouterView) HasQueue(now time.Time, baseline float64) bool {
 // GetBaseline returns the median store's share of late responses. Routers that are slow themselves
 // raise it, and a minority of lossy stores does not.
 func GetBaseline(now time.Time, views []*RouterView) float64 {
+	return getMedianShare(now, views, func(v *RouterView) (_, _ *responseWindow) { return &v.requests, &v.probes })
+}
+
+// getMedianShare takes a store's share from the second of its windows, unless that is empty.
+func getMedianShare(now time.Time, views []*RouterView, getWindows func(*RouterView) (requests, probes *responseWindow)) float64 {
 	if len(views) == 0 {
 		return 0
 	}
 	shares := make([]float64, len(views))
 	for index, view := range views {
-		requests, _ := view.requests.sum(now)
-		probes, _ := view.probes.sum(now)
+		requestWindow, probeWindow := getWindows(view)
+		requests, _ := requestWindow.sum(now)
+		probes, _ := probeWindow.sum(now)
 		requests.Count = max(requests.Count, minBaselineCount)
 		if shares[index] = requests.getLateShare(); probes.Count > 0 {
 			shares[index] = probes.getLateShare()

@@ -101,3 +101,32 @@ func TestOverloadedStoreIsSlowOnlyIfThePlannerCannotRelieveIt(t *testing.T) {
 	}
 	require.Greater(t, now.Sub(startTime), reliefTimeout)
 }
+
+func TestOnlyALastingLossAboveTheMedianMakesAStoreSlow(t *testing.T) {
+	for name, test := range map[string]struct {
+		lossyStoreCount, lossyPeriodCount int
+		hasProbes, isSuspect, isSlow      bool
+	}{
+		"lasting":        {2, minLatePeriods, true, true, true},
+		"one outage":     {1, minLatePeriods - 1, true, true, false},
+		"without probes": {1, windowPeriods, false, true, false},
+		"all stores":     {6, windowPeriods, true, true, false},
+		"no loss":        {0, windowPeriods, true, false, false},
+	} {
+		views, now := []*RouterView{{}, {}, {}, {}, {}, {}}, time.Unix(1000, 0)
+		for range test.lossyPeriodCount {
+			now = now.Add(ProbePeriod)
+			for index, view := range views {
+				segments := Responses{Count: 200}
+				if index < test.lossyStoreCount {
+					segments.LateCount = 2
+				}
+				view.RecordSegments(now, segments, test.hasProbes)
+			}
+			UpdateLossBaselines(now, views)
+		}
+		require.Equal(t, test.isSuspect, views[0].NeedsProbes(now), name)
+		require.Equal(t, test.isSlow, views[0].Judge(now, 0) != "", name)
+		require.Empty(t, views[5].Judge(now, 0), name)
+	}
+}
