@@ -30,6 +30,8 @@ type directoryEntry struct {
 	leaderLossTime  time.Time
 	hintTime        time.Time // When the leader hint was last set or confirmed.
 	laggingStoreIDs []uint64  // As last reported by a leader.
+	// published is the descriptor that routers last received, or nil if that is unknown.
+	published *protocol.Descriptor
 }
 
 // directory maps keys to the newest known routes. The stores' descriptors are
@@ -122,7 +124,7 @@ func (d *directory) mergeRoute(route *protocol.Route) *directoryEntry {
 			entry.route.LeaderStoreId, entry.route.LeaderTerm = hint.LeaderStoreId, hint.LeaderTerm
 			entry.leaderLossTime = previous.leaderLossTime
 		}
-		entry.laggingStoreIDs = previous.laggingStoreIDs
+		entry.laggingStoreIDs, entry.published = previous.laggingStoreIDs, previous.published
 		if bytes.Equal(previous.route.Partition.End, partition.End) {
 			entry.load, entry.loadTime, entry.leaderChangeTime = previous.load, previous.loadTime, time.Now()
 		}
@@ -130,11 +132,22 @@ func (d *directory) mergeRoute(route *protocol.Route) *directoryEntry {
 	d.insertEntry(entry)
 	d.unsaved[string(entry.start)] = entry.route
 	hasNewSpan := previous == nil || !bytes.Equal(previous.route.Partition.End, partition.End)
-	// The inner steps of a move leave the routers' entries usable.
-	if hasNewSpan || entry.route.LeaderStoreId != previous.route.LeaderStoreId || !slices.ContainsFunc(partition.Replicas, isInTransition) {
-		d.onRouteChange(entry.route, hasNewSpan && partition.Generation > 1)
+	// The inner steps of a move leave the routers' entries usable. Routers ignore roles, so the return of a zone
+	// does not queue every partition ahead of the new leaders.
+	hasNewStores := !slices.ContainsFunc(partition.Replicas, isInTransition) && !haveSameStores(partition, entry.published)
+	if hasNewSpan || hasNewStores || entry.route.LeaderStoreId != previous.route.LeaderStoreId {
+		d.publishRoute(entry, hasNewSpan && partition.Generation > 1)
 	}
 	return entry
+}
+
+func (d *directory) publishRoute(entry *directoryEntry, hasNewSpan bool) {
+	entry.published = entry.route.Partition
+	d.onRouteChange(entry.route, hasNewSpan)
+}
+
+func haveSameStores(left, right *protocol.Descriptor) bool {
+	return slices.EqualFunc(left.GetReplicas(), right.GetReplicas(), func(a, b *protocol.Replica) bool { return a.ReplicaId == b.ReplicaId })
 }
 
 func isInTransition(replica *protocol.Replica) bool {
@@ -157,7 +170,7 @@ func (d *directory) mergeLeader(entry *directoryEntry, route *protocol.Route) {
 		entry.leaderChangeTime, entry.hintTime, entry.leaderLossTime = time.Now(), time.Now(), time.Time{}
 		d.unsaved[string(entry.start)] = entry.route
 		if entry.isReported {
-			d.onRouteChange(entry.route, false)
+			d.publishRoute(entry, false)
 		}
 	}
 	entry.isReported = true
@@ -210,5 +223,5 @@ func (d *directory) loadRoute(route *protocol.Route) {
 	for _, other := range overlapped {
 		d.removeEntry(other)
 	}
-	d.insertEntry(&directoryEntry{route: route})
+	d.insertEntry(&directoryEntry{route: route, published: route.Partition})
 }

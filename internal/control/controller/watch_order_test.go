@@ -34,3 +34,22 @@ func TestSplitPrecedesQueuedRoutes(t *testing.T) {
 	mergeRoute(7, 4, 14, 15, &protocol.Replica{StoreId: 1})
 	require.NotNil(t, hub.queuedRoutes[7], "a move that has ended")
 }
+
+func TestRoutersGetNoRouteThatOnlyChangesRoles(t *testing.T) {
+	publishedCount, generation := 0, uint64(0)
+	d := newDirectory(func(*protocol.Route, bool) { publishedCount++ })
+	mergeRoute := func(secondID uint64, thirdRole protocol.ReplicaRole) {
+		generation++
+		d.mergeRoute(&protocol.Route{LeaderStoreId: 1, Partition: &protocol.Descriptor{
+			PartitionId: 1, Generation: generation, Start: []byte{1}, End: []byte{2},
+			Replicas: []*protocol.Replica{{ReplicaId: 1, StoreId: 1}, {ReplicaId: secondID, StoreId: secondID}, {ReplicaId: 3, StoreId: 3, Role: thirdRole}},
+		}})
+	}
+	for _, role := range []protocol.ReplicaRole{protocol.ReplicaRole_ROLE_VOTER, protocol.ReplicaRole_ROLE_LEARNER, protocol.ReplicaRole_ROLE_VOTER} {
+		mergeRoute(2, role)
+	}
+	require.Equal(t, 1, publishedCount, "after a demotion and a promotion")
+	mergeRoute(4, protocol.ReplicaRole_ROLE_LEARNER)
+	mergeRoute(4, protocol.ReplicaRole_ROLE_VOTER)
+	require.Equal(t, 2, publishedCount, "after a move during the demotion")
+}
