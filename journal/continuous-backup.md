@@ -71,6 +71,20 @@ With SeaweedFS and all nodes on four shared CPUs, 137 MiB took 1.9 to 2.2 s. The
 A backup of 6,000 nearly empty partitions was killed after 4 s and 4,219 of them, and the next run needed 2 s. It had no row of the second table, because it had
 started at a position that lagged behind that table's creation. That restores correctly, but saves no replay, so a backup now waits for the feed to reach the present.
 
+## During a sale
+
+`BACKUP_SECOND=3 CLUSTER_FLAGS="--archive DIRECTORY" scripts/measure.sh step 45000 --no-full-scan --timeout 3s` on 32 EPYC CPUs, alternately without the backups.
+They repeat without a pause, 12 to 19 in each run. The host withheld CPU time in all runs but the last.
+
+| Pair | Read p99 without; with, ms | Write p99, ms | CPU seconds withheld |
+|---|---|---|---|
+| 1 | 17.4; 31.2 | 32.5; 47.1 | 164; 116 |
+| 2 | 11.1; 14.6 | 23; 25.6 | 92; 66 |
+| 3 | 7.0; 10.8 | 16.6; 20 | 30; 4 |
+
+So the background class alone misses the read gate at this rate. Dividing a page by table then ran without a checkpoint; it now has them, and that is not measured.
+Not tried: the eighth of the CPU time that limits directory backups, smaller files, and reads that bypass the block cache.
+
 ## Planted omissions
 
 | Omission | Failing seeds of 4 |

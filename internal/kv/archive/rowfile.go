@@ -22,6 +22,7 @@ const (
 	// compressionStepBytes is compressed in about 200 µs.
 	compressionStepBytes = 128 << 10
 	rowFileSuffix        = ".rows"
+	rowsPerStep          = 1024
 	stepHeaderLength     = 4
 )
 
@@ -41,7 +42,10 @@ func (b *RowFileBuilder) Reset() { b.pages, b.content = nil, b.content[:0] }
 // AddPage adds the packed rows of span. It calls checkpoint between short steps.
 func (b *RowFileBuilder) AddPage(span *protocol.KeySpan, layout *protocol.KeyLayout, rows []byte, checkpoint func()) error {
 	page := &protocol.RowPage{Span: span}
-	for checkpoint(); len(rows) > 0; {
+	for rowCount := 0; len(rows) > 0; rowCount++ {
+		if rowCount%rowsPerStep == 0 {
+			checkpoint()
+		}
 		row, rest, err := protocol.ReadPackedRow(rows)
 		if err != nil {
 			return err
