@@ -36,12 +36,21 @@ on the same stores, so that they can merge. A store has one replica of a partiti
 The guess that the eager form doubles a leader's cost was wrong here: 12 stores already exchange frames with each other. It does double the bytes that a leader sends.
 A first measurement showed no cost at all, because a new local cluster ignored the flag.
 
+After a power loss of 12 stores in three zones with 2,413 partitions and 500 requests/s, one store stayed away. With lazy voters no partition was unavailable in the first status, after 5 s, and no
+later request failed (one run). Two runs on four CPUs that other work saturated also recovered unattended, but failed 12% and 32% of the requests between 10 and 50 s. In `hotsplit chaos` on six stores, all
+partitions served after 0.9 and 1.1 s.
+
+That missing store had no log-only voter at all: the choice by a hash of the other stores is uneven when there are few sets of them. Nothing balances their number yet.
+
+Two planted bugs each failed a scenario: counting a log-only voter's response at once, and leaving its report out of the floor. Their identical failure times showed that the
+simulation ran one subtest in place of all others.
+
 ## Why it is off by default
 
 - It narrows what is detected. With three voters, a missing store blocks its partitions however many disks are old. Now the partition serves, and if two of the other four disks are old,
   it can lose a write. No rule can do better, since four intact disks and four restored ones look alike. A site that is restored from snapshots without one machine is that case.
 - A second failure in the 10 s after the loss of a zone can hit three stores of a partition instead of two.
-- The safety evidence is from one author: the rule of recovery is checked for every set of reporters, and the simulation has run some hundred seeds. Three voters have had ten thousand.
+- The safety evidence is from one author: the rule of recovery is checked for every set of reporters, and the simulation has run about 250 random seeds. Three voters have had ten thousand.
 - Nothing has measured 300 stores, where log-only voters add peers, and two thirds more Raft groups.
 
 ## What remains for the operator

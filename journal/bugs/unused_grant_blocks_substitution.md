@@ -23,7 +23,10 @@ round of random simulations. It would not cover a failure of A before the releas
 **Fix.** None of those. A grant names its learner's replica id, and no substitution commits that learner's removal. So once both voters run and the learner's store
 does not, the controller replaces the learner by a new replica id on the same store, in one entry. When it has saved that descriptor, it deletes the grant.
 
-*Safety.* Both voters have that entry, and so all earlier ones. A delayed reply names an old generation and a replica that is no member. No rule of voting or recovery changes.
+*Safety.* Both voters have that entry, and so all earlier ones. A delayed reply names an old generation and a replica that is no member.
+
+*A failure.* One random run of 30 then hung. The granted voter rebooted with the replacement in a log but not committed, and waited for a report from the new learner, whose store still ran the old one.
+A store that reports an earlier replica now counts like one whose learner has never run.
 
 **Cost.** The returning store copies those partitions instead of catching up from the log. A failure of A in the seconds before the replacement still blocks them.
 

@@ -223,6 +223,14 @@ func (r *recovery) isSilent(replica *protocol.Replica) bool {
 		r.reports[replica.StoreId].GetFrom() != replica.ReplicaId
 }
 
+// mayHaveRunSilently is isSilent, except for a learner whose store reports an earlier replica. That one
+// leaves only once its removal is committed, which may need the local replica.
+func (r *recovery) mayHaveRunSilently(replica *protocol.Replica) bool {
+	reporterID := r.reports[replica.StoreId].GetFrom()
+	hasPredecessor := replica.Role == protocol.ReplicaRole_ROLE_LEARNER && reporterID != 0 && reporterID < replica.ReplicaId
+	return r.isSilent(replica) && !hasPredecessor
+}
+
 // listPossibleMemberships returns the newest membership known to be committed and
 // the later ones that may be. A committed one is in the log of a voter of its
 // predecessor, so the logs of other replicas do not matter.
@@ -311,7 +319,7 @@ func countOtherOldDisks(voterCount, unverifiedCount int) int {
 // checkReports is countReports for every half of every possible membership.
 func (r *recovery) checkReports(memberships []*protocol.Descriptor) (isSufficient, needsFence bool) {
 	for _, partition := range memberships {
-		if r.needsLearners(partition) && slices.ContainsFunc(partition.ListDataReplicas(), r.isSilent) {
+		if r.needsLearners(partition) && slices.ContainsFunc(partition.ListDataReplicas(), r.mayHaveRunSilently) {
 			return false, false
 		}
 		for _, voters := range listVoterSets(partition) {

@@ -108,3 +108,24 @@ func (s *recoveryScript) describe(actions recoveryActions) string {
 	add(actions.hasFinished, "finished")
 	return strings.Join(parts, "; ")
 }
+
+// An uncommitted entry replaces the granted learner 3 by learner 4 on the same store.
+func TestRecoveryDoesNotAwaitTheSuccessorOfALearner(t *testing.T) {
+	newPartition := func(generation, learnerID uint64) *protocol.Descriptor {
+		return &protocol.Descriptor{PartitionId: 1, Generation: generation, Replicas: []*protocol.Replica{
+			{ReplicaId: 1, StoreId: 1}, {ReplicaId: 2, StoreId: 2}, {ReplicaId: learnerID, StoreId: 3, Role: protocol.ReplicaRole_ROLE_LEARNER},
+		}}
+	}
+	r, now := newRecovery(recoveryConfig{replicaID: 1}), time.Time{}
+	local := localState{partition: newPartition(1, 3), pending: []*protocol.Descriptor{newPartition(2, 4)}}
+	r.receiveWitness(local, &protocol.MembershipWitness{Substitution: &protocol.Substitution{VoterId: 1, LearnerId: 3}}, now)
+	for _, replicaID := range []uint64{2, 3} {
+		if !r.waiting {
+			t.Fatalf("the wait ended before the report of replica %d", replicaID)
+		}
+		r.receiveReport(local, replicaID, &protocol.RaftNotice{From: replicaID, Term: 1}, now)
+	}
+	if r.waiting {
+		t.Error("the replica waits for learner 4, which cannot start without it")
+	}
+}
