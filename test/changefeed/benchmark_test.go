@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"context"
+	"crypto/rand"
 	"flag"
 	"fmt"
 	"slices"
@@ -117,6 +118,12 @@ func BenchmarkFeed(b *testing.B) {
 	require.NoError(b, err)
 	b.ReportMetric(float64(len(lags))/time.Since(startTime).Seconds(), "consumed/s")
 	b.ReportMetric(float64(len(lags))/collectionTime.Seconds(), "collected/s")
+	f.reportPeakMemory(b)
+
+	measureLag("kill-lag", f.Stores[0].Kill)
+}
+
+func (f *fixture) reportPeakMemory(b *testing.B) {
 	for name, node := range map[string]*cluster.Node{"collector-MiB": f.Collectors[0], "router-MiB": f.Routers[0]} {
 		process, err := procfs.NewProc(node.GetPID())
 		require.NoError(b, err)
@@ -124,6 +131,29 @@ func BenchmarkFeed(b *testing.B) {
 		require.NoError(b, err)
 		b.ReportMetric(float64(status.VmHWM>>20), name)
 	}
+}
 
-	measureLag("kill-lag", f.Stores[0].Kill)
+// BenchmarkLargeTransactions measures the peak memory for a backlog of 40 transactions of 15 MB, with 8 consumers that read nothing.
+func BenchmarkLargeTransactions(b *testing.B) {
+	f := startFixture(b, cluster.Options{ControllerCount: 1, StoreCount: 1, ReplicationFactor: 1, ArchiveStreamCount: uint32(*benchmarkStreamCount)})
+	users, content := f.createStreamAccounts(*benchmarkStreamCount), make([]byte, 1_000_000)
+	f.Execute(f.db, "CREATE TABLE files (id INT AUTO_INCREMENT PRIMARY KEY, content LONGBLOB) PARTITION BY KEY (id) PARTITIONS 3")
+	start := f.readStatus(f.db)
+	f.Collectors[0].Kill()
+	for range 40 {
+		_, _ = rand.Read(content)
+		_, err := f.db.Exec("INSERT INTO files (content) VALUES (?)"+strings.Repeat(", (?)", 14), slices.Repeat([]any{content}, 15)...)
+		require.NoError(b, err)
+	}
+	f.Restart(f.Collectors[0], f.Routers[0])
+	end := f.readStatus(f.db)
+	for index := range 8 {
+		syncer := f.newSyncer(0, users[index%len(users)], func(config *replication.BinlogSyncerConfig) { config.EventCacheCount = 1 })
+		b.Cleanup(syncer.Close)
+		_, err := startSync(syncer, start, true)
+		require.NoError(b, err)
+	}
+	_, err := f.readLags(b.Context(), users, start, &end)
+	require.NoError(b, err)
+	f.reportPeakMemory(b)
 }

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
@@ -21,7 +22,7 @@ import (
 const testKeyID, testSecret = "test-key-id", "test-secret-of-the-archive"
 
 // startS3Server runs SeaweedFS on loopback, and returns the location of an empty bucket.
-func startS3Server(t *testing.T) string {
+func startS3Server(t *testing.T) (string, *os.Process) {
 	directory := t.TempDir()
 	configPath := filepath.Join(directory, "s3.json")
 	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil,
@@ -48,17 +49,21 @@ func startS3Server(t *testing.T) string {
 	client, err := minio.New(endpoint, &minio.Options{Creds: credentials.NewStaticV4(testKeyID, testSecret, ""), MaxRetries: 1})
 	require.NoError(t, err)
 	clustertest.WaitUntil(t, waitTimeout, func() error { return client.MakeBucket(t.Context(), "archive", minio.MakeBucketOptions{}) })
-	return "s3://archive/some/prefix?endpoint=http://" + endpoint
+	return "s3://archive/some/prefix?endpoint=http://" + endpoint, server.Process
 }
 
 func TestArchiveInS3(t *testing.T) {
 	t.Setenv("AWS_ACCESS_KEY_ID", testKeyID)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", testSecret)
 	t.Setenv("AWS_SESSION_TOKEN", "")
-	f := startFixture(t, cluster.Options{ControllerCount: 1, StoreCount: 1, ReplicationFactor: 1, Archive: new(startS3Server(t))})
+	location, server := startS3Server(t)
+	f := startFixture(t, cluster.Options{ControllerCount: 1, StoreCount: 1, ReplicationFactor: 1, Archive: &location})
 	f.createShop()
 	first, load := f.readStatus(f.db), f.startLoad()
-	load.waitForCommits(t, 100)
+	load.waitForCommits(t, 50)
+	require.NoError(t, server.Signal(syscall.SIGSTOP)) // Writes continue while the archive does not answer.
+	load.waitForCommits(t, 200)
+	require.NoError(t, server.Signal(syscall.SIGCONT))
 	load.stop()
 	consumer := newShopConsumer()
 	require.NoError(t, consumer.consumeUntil(f, f.readStatus(f.db)))

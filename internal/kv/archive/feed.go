@@ -30,6 +30,9 @@ const (
 	segmentsPerDirectory = 10_000
 	// requestTimeout ends a request to an archive that accepts connections and does not answer.
 	requestTimeout = time.Minute
+	// An upload's timeout grows with its size, because the feed waits for each segment, and one can have a gigabyte.
+	minUploadTimeout = 10 * time.Second
+	minUploadRate    = 512 << 10 // Bytes per second.
 	// maxEncoderCount bounds the memory of the encoders, which take about 3 MiB each.
 	maxEncoderCount = 16
 )
@@ -87,7 +90,7 @@ func (f Feed) createObject(ctx context.Context, name string, message []byte, bod
 }
 
 func (f Feed) createEncodedObject(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, minUploadTimeout+time.Duration(len(data)/minUploadRate)*time.Second)
 	defer cancel()
 	return f.Bucket.Create(ctx, name, data)
 }
