@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -18,11 +19,33 @@ func (s *clusterState) listFeedStores() (stores []*protocol.Replica) {
 	return stores
 }
 
-// mergeDiskMarks returns the marks of known, renewed by reported, in the order of the store ids. The caller holds mu.
+// renewDiskMarks adds reported to record. It returns false, and begins an epoch, if the cluster may have lost archived commits.
 //
 // Invariant: a store stays rolled back until a report shows that it has recovered, and that every other
 // store has kept its disk. Otherwise it may have recovered from a peer that lacks the same commits.
-func (s *clusterState) mergeDiskMarks(known, reported []*protocol.DiskMark) []*protocol.DiskMark {
+func (u *update) renewDiskMarks(record *protocol.FeedRecord, reported []*protocol.DiskMark) bool {
+	marks, isConfirmed := u.state.mergeDiskMarks(record.DiskMarks, reported)
+	if (isConfirmed || slices.ContainsFunc(reported, (*protocol.DiskMark).GetIsRolledBack)) && u.restartFeedIfRolledBack(marks) {
+		return false
+	}
+	for _, mark := range marks {
+		mark.IsRolledBack = mark.IsRolledBack && !isConfirmed
+	}
+	record.DiskMarks = marks
+	return true
+}
+
+// restartFeedIfRolledBack visits all partitions while any store is rolled back.
+func (u *update) restartFeedIfRolledBack(marks []*protocol.DiskMark) bool {
+	partitionID := u.state.findRolledBackPartition(marks)
+	if partitionID != 0 {
+		u.restartFeed(fmt.Sprintf("most voters of partition %d have started from old disks, so it may lack changes that the archive has", partitionID))
+	}
+	return partitionID != 0
+}
+
+// mergeDiskMarks returns copies in the order of the store ids, and whether reported has every store with its disk intact. The caller holds mu.
+func (s *clusterState) mergeDiskMarks(known, reported []*protocol.DiskMark) (_ []*protocol.DiskMark, isConfirmed bool) {
 	marks, isUnconfirmed := map[uint64]*protocol.DiskMark{}, map[uint64]bool{}
 	for _, mark := range known {
 		if state := s.stores.byID[mark.StoreId]; state != nil {
@@ -37,12 +60,8 @@ func (s *clusterState) mergeDiskMarks(known, reported []*protocol.DiskMark) []*p
 		mark.IsRolledBack = mark.IsRolledBack || report.IsRolledBack
 		marks[mark.StoreId], isUnconfirmed[mark.StoreId] = mark, report.IsRolledBack || report.IsRecovering
 	}
-	if !slices.Contains(slices.Collect(maps.Values(isUnconfirmed)), true) {
-		for _, mark := range marks {
-			mark.IsRolledBack = false
-		}
-	}
-	return slices.SortedFunc(maps.Values(marks), func(left, right *protocol.DiskMark) int { return cmp.Compare(left.StoreId, right.StoreId) })
+	sorted := slices.SortedFunc(maps.Values(marks), func(left, right *protocol.DiskMark) int { return cmp.Compare(left.StoreId, right.StoreId) })
+	return sorted, !slices.Contains(slices.Collect(maps.Values(isUnconfirmed)), true)
 }
 
 // findRolledBackPartition returns a partition that may have lost archived commits, or zero. The caller holds mu.

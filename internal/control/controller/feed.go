@@ -158,12 +158,8 @@ func (u *update) applyCollectorRequest(request *protocol.SyncFeedRequest) {
 		if id := request.ReservedSegmentId; id != 0 && !slices.Contains(record.ReservedSegmentIds, id) {
 			record.ReservedSegmentIds = append(record.ReservedSegmentIds[max(len(record.ReservedSegmentIds)+1-maxReservedSegments, 0):], id)
 		}
-		if len(request.DiskMarks) > 0 && request.CollectorId == feed.holder.GetCollectorId() {
-			record.DiskMarks = u.state.mergeDiskMarks(record.DiskMarks, request.DiskMarks)
-		}
-		if partitionID := u.state.findRolledBackPartition(record.DiskMarks); partitionID != 0 {
-			u.restartFeed(fmt.Sprintf("most voters of partition %d have started from old disks, so it may lack changes that the archive has", partitionID))
-		} else if !record.EqualVT(feed.record) {
+		hasMarks := len(request.DiskMarks) > 0 && request.CollectorId == feed.holder.GetCollectorId()
+		if (!hasMarks || u.renewDiskMarks(record, request.DiskMarks)) && !record.EqualVT(feed.record) {
 			u.putFeed(record)
 		}
 	}
@@ -229,11 +225,14 @@ func (s *clusterState) getFeedStatus() *protocol.FeedStatus {
 	return status
 }
 
-// superviseFeed keeps the change records from filling the stores' disks.
+// superviseFeed keeps the change records from filling the stores' disks, and repeats the check of the disk marks.
 func (s *clusterState) superviseFeed() {
 	for compliantTime := time.Now(); wait.Sleep(s.ctx, feedCheckInterval) == nil; {
 		// After a failure, the next term repeats this.
 		_ = s.commitUpdate(s.ctx, func(u *update) error {
+			if u.restartFeedIfRolledBack(s.feed.record.GetDiskMarks()) { // Another voter is lost.
+				return nil
+			}
 			hasRecords, overQuota := s.checkRecordQuotas()
 			if overQuota == nil || !s.feed.needsChanges(s.store.GetClock().Get()-hlc.Timestamp(maxFeedLag)) {
 				compliantTime = time.Now()
