@@ -112,6 +112,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [The barrier](barrier.md)
 - [Bulk loads that ingest table files](bulk-load.md)
 - [The change feed](change-feed.md)
+- [Several streams of the change feed](feed-streams.md)
 - [Continuous backup](continuous-backup.md)
 - [Commit timestamps](commit-timestamps.md)
 - [Zones, reboots and crash loops](fleet-liveness.md)

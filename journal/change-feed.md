@@ -35,12 +35,46 @@ The collector reads all partitions at one timestamp, as a snapshot does: each le
 | A dropped table's partitions are deleted first | The controller keeps them until the feed has passed the drop |
 | The whole cluster starts from disks that lack the last segment's commits | The controller saves a segment's random id before it is published, at one more commit for each segment. Comparing sequence numbers missed this, because a collector that dies before its report leaves the same difference of one |
 | Those disks lack a catalog version that was archived without its segment | The collector compares an existing catalog with its own, and a difference ends the epoch |
+| Only the stores start from old disks | [Disk marks](#stores-on-old-disks) |
 | A consumer without any GTID resumes after a gap | Every epoch starts with an empty transaction, so a position always names its epoch |
 
-A segment is its own manifest: a separate one would double the requests and add nothing while there is one stream. An idle cluster writes no object, only the controller's position.
+A segment is its own manifest: a separate one would double the requests. An idle cluster writes no object, only the controller's position.
 The quota is the controller's decision, not a store's, so a gap is always a new epoch and stores need no record of what they deleted.
 
 A segment is one binlog file. Its offsets follow from encoding it, so the collector needs no MySQL code for rows, and a snapshot's position is found by encoding up to its timestamp.
+
+## Stores on old disks
+
+Raft tolerates a minority of old disks. After a majority, the partition silently lacks commits that consumers have, and the controllers know nothing of it. The rejected options were not built.
+
+| Option | Problem |
+|---|---|
+| Each partition counts its changes, and the sum must match the archive | A count at a past timestamp needs a scan of the backlog, and a merge during a read counts twice |
+| The collector remembers each partition's last commit | 60,000 values to save with each segment, and later writes hide the loss |
+| A store's clock ceiling at its start, against the feed's position | A store that was only stopped looks the same, and the ceiling leads by 250 ms |
+| A mark for each store: its boot id and its last synced log record | Chosen |
+
+Each answer of a store has a mark, which the controller saves with the segment's id. The next request returns it, and the store compares it with a file that lists the record found by each
+of its last 64 starts. Comparing only the current start would miss an old disk that ran, and restarted, while no collector did.
+
+One old disk must not cost a new dump of 40 TB, nor must a whole zone's. So the epoch ends only if a partition has a majority of voters that are rolled back or lost. A store counts as rolled back
+until it has recovered and all others have answered, so disks that are restored in turn cause no gap. The test is conservative: two old disks end the epoch even if the third replica had everything.
+A store that no collector can reach is noticed late, and a partition that loses commits through `store forget` alone is not noticed.
+
+## One request for each store
+
+Each partition had a read of its own, five times a second. A store now confirms all partitions that it leads in one batch for each peer, and answers for those that are ready within 63 ms.
+The collector reads the uncovered keys and the further pages singly, as before, so leader changes, prepared writes and dead stores need no second protocol.
+An idle partition still costs a confirmation and a span in the answer, about 8 µs: only a quorum can show that no other leader commits below the timestamp.
+
+| CPUs for 6,000 idle partitions on three stores; three samples of 5 s on a busy machine | Collector | Stores |
+|---|---|---|
+| A read for each partition | 0.35 to 0.38 | 0.43 to 0.51 |
+| A request for each store | 0.024 to 0.030 | 0.27 to 0.32 |
+| No archive | | 0.04 to 0.09 |
+
+A segment's id is reserved in the call that asks for catalog changes, so a segment costs two calls and two commits of the controller.
+In a profile of a sale, the stores spent 0.8% of their CPU time on the answers, and 1.1% on deleting records: Pebble steps singly over each deleted record of the memtable. That pass now runs every 3 s instead of 0.5 s.
 
 ## Cost
 
@@ -57,9 +91,6 @@ The gates held in three of the six runs without the archive and in one with it. 
 |---|---|---|
 | A snapshot's position wakes the collector, because `mysqldump` asks for it under a global read lock. Median and maximum of 30 | 328 and 408 ms | 6 and 17 ms |
 | Blocks: the router's peak memory while it streams a `DELETE` with 171 MiB of old rows | Not measured; it reserved four times that | 30 MiB |
-
-Each partition gets a read of its own, five times a second. From 2,000 idle partitions, 60,000 would take three of the collector's CPUs; one request for each store would avoid that.
-There is one stream. Several would divide the commits by a hash of each row's hash vector.
 
 ## Planted omissions
 

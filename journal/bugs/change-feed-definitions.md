@@ -18,4 +18,6 @@ The loss of exactly one segment looks like a collector that died before its repo
 
 `mysqldump --single-transaction` reads `@@gtid_executed` under `FLUSH TABLES WITH READ LOCK`, and that waits for the collector. The slowest write of one client took 323 and 296 ms
 during two dumps, and 2 ms with `--set-gtid-purged=OFF`. Releasing the lock once the session has a snapshot would break parallel dumps, whose other
-connections take theirs later. Waking the collector at once cut it to 8 to 97 ms in four dumps. The position cannot be known earlier, because the collector numbers the transactions. It remains `dump_position_delays_writes`.
+connections take theirs later. Waking the collector at once cut it to 8 to 97 ms in four dumps. The position cannot be known earlier, because the collector numbers the transactions.
+The lock itself was needless, since a snapshot's position is exact. Only a client with one connection is known not to rely on it, so the router defers the lock of a client whose
+`program_name` is `mysqldump` until its next statement, and drops it if that starts a snapshot. Other clients that ask for a position under the lock still wait for the collector.
