@@ -59,7 +59,7 @@ func TestGlobalIndexStaysUniqueAndSurvivesRestore(t *testing.T) {
 	); err != nil || duplicateCount != 0 {
 		t.Fatalf("%d duplicate emails, error %v", duplicateCount, err)
 	}
-	for _, expected := range []string{"UNIQUE /*!99999 GLOBAL */ KEY", "COVERING (`email`)", "LOCAL */ KEY `l`"} {
+	for _, expected := range []string{"(`email`) /*!99999 GLOBAL */", "COVERING (`email`)", " /*!99999 LOCAL */"} {
 		if !strings.Contains(definition, expected) {
 			t.Errorf("expected %s in\n%s", expected, definition)
 		}

@@ -43,6 +43,9 @@ type Account struct {
 	usedBytes, reservedBytes int
 }
 
+// NewSibling returns an empty account of the same Budget, for another goroutine.
+func (a *Account) NewSibling() *Account { return a.budget.NewAccount() }
+
 // Add changes the used memory by byteCount, which may be negative. If the budget cannot cover
 // an increase, Add returns error 3170 and still counts it, so the caller releases it as usual.
 func (a *Account) Add(byteCount int) error {

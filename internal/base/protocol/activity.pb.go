@@ -454,8 +454,10 @@ type Process struct {
 	Text            string `protobuf:"bytes,7,opt,name=text,proto3" json:"text,omitempty"`
 	Shape           string `protobuf:"bytes,8,opt,name=shape,proto3" json:"shape,omitempty"`
 	ScannedKeyCount uint64 `protobuf:"varint,9,opt,name=scanned_key_count,json=scannedKeyCount,proto3" json:"scanned_key_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The progress of the statement, if it reports any.
+	State         string `protobuf:"bytes,10,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Process) Reset() {
@@ -551,6 +553,13 @@ func (x *Process) GetScannedKeyCount() uint64 {
 	return 0
 }
 
+func (x *Process) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
 type ReportActivityResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -628,7 +637,7 @@ const file_activity_proto_rawDesc = "" +
 	"\n" +
 	"first_seen\x18\n" +
 	" \x01(\x03R\tfirstSeen\x12\x1b\n" +
-	"\tlast_seen\x18\v \x01(\x03R\blastSeen\"\x96\x02\n" +
+	"\tlast_seen\x18\v \x01(\x03R\blastSeen\"\xac\x02\n" +
 	"\aProcess\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\rR\fconnectionId\x12%\n" +
 	"\x0erouter_address\x18\x02 \x01(\tR\rrouterAddress\x12\x12\n" +
@@ -639,7 +648,9 @@ const file_activity_proto_rawDesc = "" +
 	"\aseconds\x18\x06 \x01(\x03R\aseconds\x12\x12\n" +
 	"\x04text\x18\a \x01(\tR\x04text\x12\x14\n" +
 	"\x05shape\x18\b \x01(\tR\x05shape\x12*\n" +
-	"\x11scanned_key_count\x18\t \x01(\x04R\x0fscannedKeyCount\"\x18\n" +
+	"\x11scanned_key_count\x18\t \x01(\x04R\x0fscannedKeyCount\x12\x14\n" +
+	"\x05state\x18\n" +
+	" \x01(\tR\x05state\"\x18\n" +
 	"\x16ReportActivityResponse*\x84\x01\n" +
 	"\fActivityKind\x12\x1d\n" +
 	"\x19ACTIVITY_TOTAL_STATEMENTS\x10\x00\x12\x1e\n" +

@@ -36,7 +36,9 @@ const rowsPerCount = 32
 type Scan struct {
 	Schema *rowcodec.Schema
 	Range  rowcodec.Range // From Schema.NewRange, which also selects the index.
-	Filter []byte         // From expression.CompileFilter; may be empty.
+	// Span, if not nil, limits an unordered scan of a local index to a part of the keys under Range.Prefix.
+	Span   *protocol.KeySpan
+	Filter []byte // From expression.CompileFilter; may be empty.
 	Order  protocol.ScanOrder
 	Limit  int // Zero means no limit.
 	// UnusedColumns may be NULL in the result. If a global index stores all others, the scan returns its entries.

@@ -12,11 +12,15 @@ import (
 // NewSelection returns the keys and the filter of scan. It shares their memory.
 func NewSelection(scan Scan) *protocol.Selection {
 	table := scan.Schema.Table
-	return &protocol.Selection{
+	selection := &protocol.Selection{
 		TableId: table.Id, TableVersion: table.Version, VectorLength: uint32(hashvector.GetVectorLength(table.Layout)),
 		Start: scan.Range.Prefix, End: hashvector.GetPrefixEnd(scan.Range.Prefix),
 		Lower: scan.Range.Lower, Upper: scan.Range.Upper, Filter: scan.Filter,
 	}
+	if scan.Span != nil {
+		selection.Start, selection.End = scan.Span.Start, scan.Span.End
+	}
+	return selection
 }
 
 // maySelectRow reports whether selection can contain the row at key, for some values of its other columns.

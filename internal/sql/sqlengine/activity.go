@@ -86,6 +86,9 @@ func (s *Session) describeProcess() *protocol.Process {
 		ConnectionId: s.options.ConnectionID, RouterAddress: s.engine.address, User: s.options.User, ClientHost: s.options.Host,
 		Database: a.database, Seconds: time.Now().Unix() - a.startSecond.Load(),
 	}
+	if state := a.state.Load(); state != nil {
+		process.State = *state
+	}
 	if text := a.text.Load(); text != nil {
 		process.Text = passwordPattern.ReplaceAllString((*text)[:min(len(*text), maxShownStatementBytes)], "$1 ...")
 		// The session's sql_mode is not readable here, so a name in double quotes is hidden like a string.

@@ -54,7 +54,7 @@ func newProcessRow(process *protocol.Process) metadata.Row {
 		"COMMAND": "Sleep", "TIME": process.Seconds, "STATE": "", "ROUTER": process.RouterAddress, "ROWS_EXAMINED": process.ScannedKeyCount,
 	}
 	if process.Shape != "" {
-		row["COMMAND"], row["STATE"], row["INFO"] = "Query", "executing", process.Text
+		row["COMMAND"], row["STATE"], row["INFO"] = "Query", cmp.Or(process.State, "executing"), process.Text
 	}
 	return row
 }

@@ -66,6 +66,7 @@ func adviseOnLargeWrite(node ast.Write, err error) error {
 	if err == nil || !sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {
 		return err
 	}
+	const batchAdvice = "; to commit the rows in batches, start the statement with BATCH"
 	advice := ""
 	switch node := node.(type) {
 	case *ast.Insert:
@@ -74,7 +75,11 @@ func adviseOnLargeWrite(node ast.Write, err error) error {
 		}
 	case *ast.Delete:
 		if node.Clauses.Limit == nil {
-			advice = "; to delete in batches, repeat the statement with LIMIT 5000"
+			advice = batchAdvice
+		}
+	case *ast.Update:
+		if node.Clauses.Limit == nil {
+			advice = batchAdvice
 		}
 	}
 	return sqlerror.New(sqlerror.TransactionTooLarge, "%s%s", sqlerror.From(err).Message, advice)

@@ -79,6 +79,8 @@ type execution struct {
 	// statements hold memory reservations until the execution ends.
 	statements []*query.Statement
 	treeMemory scalar.Environment
+	// batch is set in a batchWorker.
+	batch *query.Batch
 	// plan may be nil. instance is the statement that returns to it.
 	plan     *Plan
 	instance *query.Statement
@@ -247,6 +249,8 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 		return x.runSelectWithTimeout(node)
 	case ast.Write:
 		return x.retryWithNewerCatalog(func() error { return x.runWrite(node) })
+	case *syntax.BatchedChange:
+		return x.runBatchedChange(node)
 	case *syntax.Explain:
 		if err := x.confirmKnownAccess(); err != nil {
 			return err

@@ -22,6 +22,8 @@ type activity struct {
 	startSecond atomic.Int64
 	// text is nil between statements.
 	text atomic.Pointer[string]
+	// state is the progress of the running statement, or nil.
+	state atomic.Pointer[string]
 	// runningNumber is statementCount during a statement, and otherwise zero.
 	runningNumber  atomic.Uint64
 	statementCount uint64

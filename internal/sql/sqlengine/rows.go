@@ -162,6 +162,7 @@ func (x *execution) runWrite(node ast.Write) error {
 	}
 	err := x.writeAtomically(true, func(statement *query.Statement) (query.WriteResult, error) {
 		statement.InsertBatchRowCount = int(x.systemVariables["hotsplit_insert_batch_rows"].Uint())
+		statement.Batch = x.batch
 		write, err := statement.CompileWrite(node)
 		if err != nil {
 			return query.WriteResult{}, x.confirmCompilationError(statement, err)
@@ -175,6 +176,9 @@ func (x *execution) runWrite(node ast.Write) error {
 		}
 		return result, err
 	})
+	if x.batch != nil {
+		return err
+	}
 	return adviseOnLargeWrite(node, err)
 }
 

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -87,19 +86,10 @@ func (l *tableLoad) getShares() archive.SharedRestore {
 
 func (l *tableLoad) loadRows(ctx context.Context) (counts ingest.Counts, _ error) {
 	err := l.runPhase(ctx, "loading", "parts", len(l.sources), func(counter *progressCounter) (err error) {
-		// The last known count stays while no controller answers.
-		var slotCount atomic.Uint32
-		readSlotCount := func(ctx context.Context) {
-			ctx, cancel := context.WithTimeout(ctx, waitReportInterval)
-			defer cancel()
-			if status, err := l.Controller.GetStatus(ctx); err == nil {
-				slotCount.Store(status.BackgroundSlotCount)
-			}
-		}
-		readSlotCount(ctx)
-		defer repeatUntilStopped(ctx, waitReportInterval, readSlotCount)()
+		countSlots, stopWatching := l.Controller.WatchBackgroundSlots(ctx)
+		defer stopWatching()
 		config := l.config
-		config.CountSlots = func() int { return int(slotCount.Load()) }
+		config.CountSlots = countSlots
 		config.OnProgress = func(rowCount, sourceCount uint64) {
 			counter.rowCount.Add(rowCount)
 			counter.doneFiles.Add(sourceCount)

@@ -46,12 +46,13 @@ func formatIndex(schema *rowcodec.Schema, position int) (text string) {
 	} else if index.Unique {
 		text = "UNIQUE "
 	}
-	if index.Global != nil {
-		text += lexer.ExtensionCommentPrefix + " GLOBAL */ "
-	} else if isGlobalByDefault(index.Columns, schema.PartitionColumns, index.Unique) {
-		text += lexer.ExtensionCommentPrefix + " LOCAL */ "
-	}
+	// Tools such as pt-archiver find only a line that starts with KEY or UNIQUE KEY.
 	text += "KEY " + ast.QuoteName(index.Name) + " " + formatKeyParts(schema, index)
+	if index.Global != nil {
+		text += " " + lexer.ExtensionCommentPrefix + " GLOBAL */"
+	} else if isGlobalByDefault(index.Columns, schema.PartitionColumns, index.Unique) {
+		text += " " + lexer.ExtensionCommentPrefix + " LOCAL */"
+	}
 	var covering []int
 	for columnIndex, column := range schema.Table.Columns {
 		if slices.Contains(schema.Table.Indexes[position].Global.GetCoveringColumnIds(), column.Id) {

@@ -44,7 +44,9 @@ type accessPath struct {
 	ranges     []keyRange
 	rangeBytes int
 	// isLookup says that every range has a rowKey.
-	isLookup          bool
+	isLookup bool
+	// isBatch says that the ranges come from a Batch, and imply no condition.
+	isBatch           bool
 	estimatedRowCount float64
 	// hasEmptyInterval says that the bounds of an alternative contradict each other in the order of the column's type.
 	hasEmptyInterval bool
@@ -63,6 +65,9 @@ type accessPath struct {
 
 // planAccess chooses the cheapest index for the current values of conditions.
 func (t *table) planAccess(conditions []*scalar.Expression, usesHints bool) (*accessPath, error) {
+	if t.isBatchTarget {
+		return t.planBatchLookup(conditions), nil
+	}
 	path, err := t.choosePath(conditions, usesHints)
 	if err == nil && !path.index.Public { // The statement waits for the final definition.
 		return nil, fmt.Errorf("index '%s' is being replaced: %w", path.index.Name, kvclient.ErrStaleSchema)

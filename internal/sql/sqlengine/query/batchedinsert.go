@@ -56,7 +56,7 @@ func (w *batchWriter) insertInBatches(addRows func() error) (WriteResult, error)
 	}
 	if err != nil && w.writtenRowCount > 0 {
 		w.GeneratedKeys = nil // They would make the session repeat the statement.
-		return WriteResult{}, newPartialWriteError(err, fmt.Sprintf("the first %d rows are committed", w.writtenRowCount))
+		return WriteResult{}, NewPartialWriteError(err, fmt.Sprintf("the first %d rows are committed", w.writtenRowCount))
 	} else if err != nil {
 		return WriteResult{}, err
 	}
@@ -128,9 +128,9 @@ type PartialWriteError struct{ error }
 // Unwrap returns the error for the client.
 func (e PartialWriteError) Unwrap() error { return e.error }
 
-// newPartialWriteError appends progress to the error of a statement that has committed some batches.
+// NewPartialWriteError appends progress to the error of a statement that has committed some batches.
 // Neither the router nor a client takes the result for a reason to repeat the statement.
-func newPartialWriteError(err error, progress string) error {
+func NewPartialWriteError(err error, progress string) error {
 	code := sqlerror.From(err).Code
 	if errors.Is(err, kvclient.ErrStaleSchema) {
 		code = sqlerror.TableDefinitionChanged

@@ -113,6 +113,9 @@ func (c *change) compileMatches(node *ast.Matches, privilege accounts.Privilege)
 		c.markAliasedTargets()
 		c.deferTargets(node.Where)
 	}
+	if c.Batch != nil && c.Err() == nil {
+		c.restrictToBatch(hasOrderOrLimit)
+	}
 	c.markUnchangedTables()
 	c.matches = c.compileOutput(&node.Clauses)
 	c.output, c.hasLimit = c.matches, node.Clauses.Limit != nil

@@ -194,6 +194,9 @@ func (t *table) isKeyColumn(operand *scalar.Expression) bool {
 // although it cannot be read, so that no plan falls back to a scan of the table; see planAccess.
 func (t *table) listIndexes() []*rowcodec.Index {
 	indexes := []*rowcodec.Index{t.schema.Primary}
+	if t.isBatchTarget { // See BatchSearch.
+		return indexes
+	}
 	for _, index := range t.schema.AllIndexes {
 		if index.Public || t.schema.IsDefined(index) && t.hasNewIndex() {
 			indexes = append(indexes, index)

@@ -45,6 +45,8 @@ type keyAccess struct {
 func (t *table) Estimate(conditions []*scalar.Expression) plan.Estimate {
 	if t.schema == nil {
 		return t.estimateDerived(conditions)
+	} else if t.isBatchTarget {
+		return batchTargetEstimate
 	}
 	local, lookup, isLookup := t.estimateAccesses(conditions)
 	if t.countedRows.isExact {

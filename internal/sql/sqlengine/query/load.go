@@ -203,7 +203,7 @@ func (l *Load) explainError(err error) error {
 		message += "; to load the file in batches, SET hotsplit_load_batch_rows = 10000"
 	}
 	if err = sqlerror.New(code, "%s", message); l.commitsBatches && l.writtenRowCount > 0 {
-		return newPartialWriteError(err, fmt.Sprintf("the first %d records are loaded", l.writtenRowCount))
+		return NewPartialWriteError(err, fmt.Sprintf("the first %d records are loaded", l.writtenRowCount))
 	}
 	return err
 }

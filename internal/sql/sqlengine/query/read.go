@@ -71,7 +71,10 @@ func (t *table) compileFilter(path *accessPath) (filter []byte, residual []*scal
 
 // compileFilterNodes is compileFilter that also returns the operands of the filter's conjunction.
 func (t *table) compileFilterNodes(path *accessPath) (filter []byte, accepted []*expression.Node, residual []*scalar.Expression, err error) {
-	_, conditions := t.splitKeyEqualities(path.index, path.conditions, isKeyValue)
+	conditions := path.conditions
+	if !path.isBatch {
+		_, conditions = t.splitKeyEqualities(path.index, conditions, isKeyValue)
+	}
 	isRepeated := !path.isLookup && t.isValidated()
 	for _, condition := range conditions {
 		node, err := condition.ToStoreNode(t.source, nil)

@@ -26,7 +26,7 @@ type countedRows struct {
 
 // reorderByRowCounts returns root, which is a plan for group, or a better one.
 func (s *scope) reorderByRowCounts(group *plan.Group, root plan.Node, limited plan.Table) plan.Node {
-	if len(group.Members) < 2 || s.IsPreparing {
+	if len(group.Members) < 2 || s.IsPreparing || s.Batch != nil {
 		return root
 	}
 	for round, rowLimit := range countedRowLimits {

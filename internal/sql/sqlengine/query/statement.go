@@ -90,6 +90,8 @@ type Statement struct {
 	MaxRecursionDepth int
 	// InsertBatchRowCount is @@hotsplit_insert_batch_rows.
 	InsertBatchRowCount int
+	// Batch is set for a statement with the prefix BATCH.
+	Batch *Batch
 	// IsPreparing means that the parameters are placeholders and nothing will run.
 	IsPreparing bool
 

@@ -32,6 +32,8 @@ type table struct {
 	straightJoinPredecessors []*table
 	// isVolatile says that each run of relation can give other rows. isMaterialized caches those of the first.
 	isVolatile, isMaterialized bool
+	// isBatchTarget says that the table has only the rows of the statement's Batch.
+	isBatchTarget bool
 	// changesBetweenRuns says that the statement writes the table while it reads it, so no cache stays valid.
 	changesBetweenRuns bool
 
@@ -134,7 +136,7 @@ func (t *table) setConditions(conditions []*scalar.Expression, at position) {
 	}
 	if t.schema == nil {
 		t.pushConditions(at.runCount)
-	} else if len(t.joinConditions) > 0 {
+	} else if len(t.joinConditions) > 0 && !t.isBatchTarget {
 		_, t.lookup, t.isLookup = t.estimateAccesses(conditions)
 	}
 }

@@ -19,6 +19,8 @@ func (s *Statement) ResolveTypes(node any, parameters resolve.Parameters) (field
 	case ast.Write:
 		_, err = s.CompileWrite(node)
 		return nil, err
+	case *syntax.BatchedChange:
+		return s.ResolveTypes(node.Write, parameters)
 	case *syntax.Explain:
 		_, err = s.ResolveTypes(node.Node, parameters)
 		return nil, err

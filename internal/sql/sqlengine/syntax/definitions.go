@@ -122,6 +122,10 @@ func (p *parser) readIndexParts(index *IndexDefinition) {
 		switch {
 		case p.accept("COVERING"):
 			index.CoveringColumns = append(index.CoveringColumns, readParenthesizedList(p, p.readIdentifier)...)
+		case !index.IsPrimary && !index.IsLocal && p.accept("GLOBAL"):
+			index.IsGlobal = true
+		case !index.IsPrimary && !index.IsGlobal && p.accept("LOCAL"):
+			index.IsLocal = true
 		case p.acceptAny("COMMENT", "KEY_BLOCK_SIZE", "ENGINE_ATTRIBUTE", "SECONDARY_ENGINE_ATTRIBUTE"):
 			p.skipOptionValue()
 		case !p.acceptAny("USING BTREE", "USING HASH", "VISIBLE", "INVISIBLE"):

@@ -13,7 +13,7 @@ var statementParsers = map[string]func(*parser) any{
 	"alter": parseAlter, "create": parseCreate, "rename": parseRename, "truncate": parseTruncate, "drop": parseDrop,
 	"begin": parseBegin, "start": parseStart, "set": parseSet, "show": parseShow, "load": parseLoad,
 	"explain": parseExplain, "describe": parseExplain, "desc": parseExplain,
-	"prepare": parsePrepare, "execute": parseExecute, "kill": parseKill,
+	"batch": parseBatchedChange, "prepare": parsePrepare, "execute": parseExecute, "kill": parseKill,
 	"lock": parseLockTables, "unlock": parseUnlockTables, "flush": parseFlush, "analyze": parseAnalyze,
 	"commit":    func(p *parser) any { return parseEndTransaction(p, true) },
 	"rollback":  func(p *parser) any { return parseEndTransaction(p, false) },

@@ -244,3 +244,27 @@ func (p *parser) readLoadFormat(load *Load) {
 		more = readOption(&format.LinePrefix, "STARTING BY") || readOption(&format.LineTerminator, "TERMINATED BY")
 	}
 }
+
+// BatchedChange is BATCH [LIMIT RowCount] before Write, which is an UPDATE or a DELETE.
+type BatchedChange struct {
+	RowCount int
+	Write    ast.Write
+}
+
+func parseBatchedChange(p *parser) any {
+	const defaultRowCount, maxRowCount = 1000, 10_000
+	statement := &BatchedChange{RowCount: defaultRowCount}
+	if p.accept("LIMIT") {
+		statement.RowCount = int(p.readInteger(1, maxRowCount))
+	}
+	defer p.refuse("RETURNING", "RETURNING")
+	switch with := p.readWith(); {
+	case p.accept("UPDATE"):
+		statement.Write = p.readUpdate(with)
+	case p.accept("DELETE"):
+		statement.Write = p.readDelete(with)
+	default:
+		p.failAtToken("UPDATE or DELETE")
+	}
+	return statement
+}

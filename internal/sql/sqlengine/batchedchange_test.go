@@ -1,0 +1,119 @@
+package sqlengine
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+)
+
+// createBatchTable creates 600 orders of 6 sellers, of which seller 1 is split.
+func createBatchTable(c *client, name string) {
+	c.mustRun("CREATE TABLE " + name + ` (seller INT, id INT, total INT NOT NULL, code VARCHAR(9), PRIMARY KEY (seller, id),
+		KEY (seller, total), UNIQUE KEY (code)) PARTITION BY KEY (seller, id) PARTITIONS 3`)
+	c.mustRun("INSERT INTO " + name + " " + formatSequence(600) + "SELECT i % 6, i, i % 50, CONCAT('c', i) FROM n")
+	c.mustRun("ALTER TABLE " + name + " SPLIT INTO PARTITIONS 3 BY HOT VALUE (1)")
+}
+
+// testBatchedChanges compares each statement with the same one in a single transaction.
+func testBatchedChanges(t *testing.T, _ *fixture, c *client) {
+	createBatchTable(c, "atomic")
+	createBatchTable(c, "batched")
+	c.mustRun("CREATE TABLE sellers (id INT PRIMARY KEY, bonus INT)")
+	c.mustRun("INSERT INTO sellers VALUES (1, 10), (2, 20), (4, NULL)")
+	c.mustRun("SET @low = 30")
+	for _, statement := range []string{
+		"UPDATE %s SET total = total + 7",
+		"UPDATE %s SET total = total + 1 WHERE seller = 1 AND total >= @low", // The index has the assigned column.
+		"UPDATE %s SET code = CONCAT('x', code) WHERE seller IN (2, 3) AND id > 100",
+		"UPDATE %s SET total = total + 1 WHERE SQRT(id) < 9 OR code = 'c599'",
+		"UPDATE %s SET total = 0 WHERE seller = (SELECT MAX(id) FROM sellers) AND id < 200",
+		"UPDATE %s o JOIN sellers s ON s.id = o.seller SET o.total = o.total + s.bonus WHERE s.bonus > 0",
+		"UPDATE sellers s JOIN %s o ON s.id <= o.seller SET o.total = o.total + 1", // A row has several matches.
+		"UPDATE sellers s LEFT JOIN %s o ON s.id = o.seller AND o.id < 50 SET o.total = o.total + 2",
+		"UPDATE %s o JOIN sellers s ON s.id = 2 AND o.seller = s.id SET o.total = 3 WHERE o.id < 90",
+		"DELETE FROM %s WHERE seller = 5 AND id IN (5, 11, 12)",
+		"DELETE FROM %s WHERE seller IN (SELECT id FROM sellers WHERE bonus = 20) AND id > 300",
+		"DELETE o FROM %s o LEFT JOIN sellers s ON s.id = o.seller WHERE s.id IS NULL AND o.id > 400",
+		"DELETE FROM %s WHERE seller = 1 AND seller = 2",
+		"DELETE FROM %s WHERE total < 25",
+	} {
+		c.expect("BATCH LIMIT 17 "+fmt.Sprintf(statement, "batched"), c.mustRun(fmt.Sprintf(statement, "atomic")))
+		c.expect("SELECT * FROM batched ORDER BY id", c.mustRun("SELECT * FROM atomic ORDER BY id"))
+	}
+	c.expect("BATCH DELETE FROM batched WHERE id < ?", c.mustRun("DELETE FROM atomic WHERE id < 99"), rowcodec.NewInt(99))
+	for _, statement := range []string{
+		"UPDATE batched SET id = id + 1000",
+		"DELETE FROM batched LIMIT 5",
+		"DELETE FROM batched ORDER BY id",
+		"DELETE b, s FROM batched b JOIN sellers s ON s.id = b.seller",
+		"DELETE a FROM batched a JOIN batched b ON a.id = b.id + 1",
+		"UPDATE batched SET total = LAST_INSERT_ID(total)",
+	} {
+		c.expect("BATCH "+statement, "error 1235")
+	}
+	c.expect("BATCH LIMIT 0 DELETE FROM batched", "error 1064")
+	c.expect("BATCH SELECT 1", "error 1064")
+	c.mustRun("BEGIN")
+	c.expect("BATCH DELETE FROM batched", "error 1235")
+	c.mustRun("ROLLBACK")
+	c.expect("SELECT * FROM batched ORDER BY id", c.mustRun("SELECT * FROM atomic ORDER BY id"))
+
+	_, err := c.run("BATCH LIMIT 1 UPDATE batched SET code = 'same'")
+	if err == nil || !strings.HasSuffix(err.Error(), "the changes of 1 rows are committed") {
+		t.Errorf("a duplicate in the second batch returned %v, expected the count of committed rows", err)
+	}
+	c.expect("SELECT COUNT(*) FROM batched WHERE code = 'same'", "1")
+}
+
+// testBatchedChangeBesideWrites requires one increment of each row, while rows move in the index and the table changes.
+func testBatchedChangeBesideWrites(t *testing.T, f *fixture, c *client) {
+	createBatchTable(c, "orders")
+	c.mustRun("ALTER TABLE orders ADD COLUMN visit_count INT NOT NULL DEFAULT 0")
+	other := f.connect(t, 1, "root")
+	other.mustRun("USE " + c.GetDatabase())
+	var group sync.WaitGroup
+	group.Go(func() {
+		for _, statement := range []string{
+			"UPDATE orders SET total = 100 - total WHERE seller = 1", "ALTER TABLE orders SPLIT INTO PARTITIONS 4 BY HOT VALUE (2)",
+			"ALTER TABLE orders ADD COLUMN note INT", "UPDATE orders SET total = 100 - total WHERE seller = 2", "CREATE INDEX by_visits ON orders (seller, visit_count)",
+		} {
+			if _, err := other.run(statement); err != nil {
+				t.Errorf("%s: %v", statement, err)
+			}
+		}
+	})
+	c.expect("BATCH LIMIT 2 UPDATE orders SET visit_count = visit_count + 1 WHERE seller BETWEEN 0 AND 5 AND total >= 0", "affected 600")
+	group.Wait()
+	c.expect("SELECT visit_count, COUNT(*) FROM orders GROUP BY visit_count", "1 | 600")
+}
+
+func testBatchedChangeIsKilled(t *testing.T, f *fixture, c *client) {
+	createBatchTable(c, "orders")
+	c.mustRun("BEGIN")
+	c.mustRun("SELECT * FROM orders WHERE seller = 3 AND id = 3 FOR UPDATE")
+	other, observer, result := f.connect(t, 0, "root"), f.connect(t, 0, "root"), make(chan error)
+	other.mustRun("USE " + c.GetDatabase())
+	go func() {
+		_, err := other.run("BATCH LIMIT 10 DELETE FROM orders")
+		result <- err
+	}()
+	id := strconv.Itoa(int(other.options.ConnectionID))
+	clustertest.WaitUntil(t, 30*time.Second, func() error {
+		if state := observer.mustRun("SELECT state FROM information_schema.processlist WHERE id = " + id); !strings.HasSuffix(state, "finished 6 of 7 ranges") {
+			return fmt.Errorf("state = %s, expected one unfinished range", state)
+		}
+		return nil
+	})
+	observer.mustRun("KILL QUERY " + id)
+	if err := <-result; err == nil || !strings.Contains(err.Error(), "the changes of at least") {
+		t.Errorf("the killed statement returned %v, expected the count of committed rows", err)
+	}
+	c.mustRun("ROLLBACK")
+	c.expect("SELECT COUNT(*) FROM orders WHERE seller = 3 AND id = 3", "1")
+}
