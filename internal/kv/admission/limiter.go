@@ -50,6 +50,7 @@ type Limiter struct {
 	sampleTime    time.Duration
 	answeredCount uint64
 	answerRate    float64 // Per second.
+	peakRate      float64 // Of answerRate, decaying over loadLifetime.
 	limit         float64
 	peakCount     float64 // Of the unanswered requests, decaying.
 	extraDelay    time.Duration
@@ -112,6 +113,7 @@ func (l *Limiter) takeSample(now time.Duration, counts transport.CallCounts) {
 	elapsed := now - l.sampleTime
 	rate := float64(counts.AnsweredCount-min(l.answeredCount, counts.AnsweredCount)) / max(elapsed, samplePeriod).Seconds()
 	l.answerRate += (rate - l.answerRate) * min(float64(elapsed)/float64(averagingPeriod), 1)
+	l.peakRate = max(l.answerRate, l.peakRate*(1-min(float64(elapsed)/float64(loadLifetime), 1)))
 	l.sampleTime, l.answeredCount = now, counts.AnsweredCount
 	l.limit = 1 + l.answerRate*(limiterDelay+l.extraDelay+2*counts.DialDuration).Seconds()
 	// Answers arrive in batches, so a single sample below the limit does not end a standing queue.
@@ -132,11 +134,12 @@ func (l *Limiter) takeSample(now time.Duration, counts transport.CallCounts) {
 	}
 }
 
-// isStoreOverloaded estimates the requests of all routers from the delay of this one's.
+// isStoreOverloaded estimates the requests of all routers from this one's share of them. The store's rate may
+// precede a stall, so it is compared with peakRate: answerRate would multiply a few clients by the stall's length.
 func (l *Limiter) isStoreOverloaded(unansweredCount int) bool {
 	if l.load.GetCpuUtilization() < saturatedUtilization || l.loadTime < l.standingSince || l.answerRate < 1 {
 		return false
 	}
-	storeCount := float64(unansweredCount) * l.load.RequestsPerSecond / l.answerRate
+	storeCount := float64(unansweredCount) * l.load.RequestsPerSecond / l.peakRate
 	return storeCount-float64(l.load.ParkedCount) > maxUnshedStoreCount
 }

@@ -170,3 +170,26 @@ func TestLimiterStopsAfterTheOverload(t *testing.T) {
 	require.Positive(t, m.refusalCount)
 	require.Zero(t, m.otherRefusalCount)
 }
+
+// stalledStore has closed-loop clients of one router, and reports the load that it had before its stall.
+type stalledStore struct{ counts transport.CallCounts }
+
+func (s *stalledStore) GetCallCounts() transport.CallCounts { return s.counts }
+func (s *stalledStore) RequestLoad()                        {}
+
+func TestLimiterAdmitsFewClientsThroughAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount = 12
+		limiter, store := NewLimiter(), &stalledStore{transport.CallCounts{UnansweredCount: clientCount}}
+		for step := range 3000 {
+			if step < 1000 {
+				store.counts.AnsweredCount += storeCapacity
+			} else if step%50 == 0 {
+				store.counts.AnsweredCount++
+			}
+			limiter.RecordLoad(&protocol.CpuLoad{CpuUtilization: 1, RequestsPerSecond: storeCapacity * 1000})
+			require.True(t, limiter.Admits(store, &Window{}), "after %d ms", step)
+			time.Sleep(time.Millisecond)
+		}
+	})
+}
