@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +11,7 @@ import (
 )
 
 // copyStoreDisks returns copies that lack commits which the feed has archived.
-func (f *feedRun) copyStoreDisks() (disks []*simdisk.Disk, epoch uint64) {
+func (f *feedRun) copyStoreDisks() (disks []*simdisk.Disk, record *protocol.FeedRecord) {
 	f.waitForStart()
 	f.workloads.start(30 * time.Millisecond)
 	f.workloads.requireProgress()
@@ -18,7 +20,7 @@ func (f *feedRun) copyStoreDisks() (disks []*simdisk.Disk, epoch uint64) {
 	}
 	f.workloads.requireProgress()
 	f.workloads.stop()
-	return disks, f.waitForPresent().Record.Epoch
+	return disks, f.waitForPresent().Record
 }
 
 func (f *feedRun) waitForPresent() *protocol.FeedStatus {
@@ -34,7 +36,7 @@ func TestChangeFeedReportsGapWhenStoresStartFromOldDisks(t *testing.T) {
 	runSeeds(t, 2, func() {
 		c := startCluster(newDefaultOptions())
 		f := c.startFeed(1)
-		disks, epoch := f.copyStoreDisks()
+		disks, record := f.copyStoreDisks()
 		c.commits = nil // The cluster loses them.
 		f.collectors[0].kill()
 		for index, n := range c.stores {
@@ -46,12 +48,16 @@ func TestChangeFeedReportsGapWhenStoresStartFromOldDisks(t *testing.T) {
 			n.start()
 		}
 		waitUntil("recover", recoveryTimeout, c.checkHealth)
+		highestMark := slices.MaxFunc(record.DiskMarks, func(left, right *protocol.DiskMark) int { return cmp.Compare(left.RecordNumber, right.RecordNumber) })
+		for value := range highestMark.RecordNumber {
+			c.writeDatedRow(int64(value))
+		}
 		for _, n := range c.stores {
 			n.kill()
 			n.start()
 		}
 		f.collectors[0].start()
-		if status := f.waitForPresent(); status.Record.Epoch == epoch {
+		if status := f.waitForPresent(); status.Record.Epoch == record.Epoch {
 			failf("the feed continues with %v", status)
 		}
 	})
@@ -62,7 +68,7 @@ func TestChangeFeedContinuesAfterOldDisksInTurn(t *testing.T) {
 	runSeeds(t, 2, func() {
 		c := startCluster(newDefaultOptions())
 		f := c.startFeed(1)
-		disks, epoch := f.copyStoreDisks()
+		disks, record := f.copyStoreDisks()
 		for index, n := range c.stores {
 			n.restoreDisk(disks[index])
 			n.start()
@@ -75,8 +81,8 @@ func TestChangeFeedContinuesAfterOldDisksInTurn(t *testing.T) {
 		for _, n := range c.stores {
 			n.start()
 		}
-		if status := f.waitForPresent(); status.Record.Epoch != epoch {
-			failf("epoch %d has ended: %v", epoch, status)
+		if status := f.waitForPresent(); status.Record.Epoch != record.Epoch {
+			failf("epoch %d has ended: %v", record.Epoch, status)
 		}
 		f.verifyFeed()
 	})
