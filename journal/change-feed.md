@@ -59,7 +59,7 @@ of its last 64 starts. Comparing only the current start would miss an old disk t
 
 One old disk must not cost a new dump of 40 TB, nor must a whole zone's. So the epoch ends only if a partition has a majority of voters that are rolled back or lost. A store counts as rolled back
 until it has recovered and all others have answered, so disks that are restored in turn cause no gap. The test is conservative: two old disks end the epoch even if the third replica had everything.
-A store that no collector can reach is noticed late, and a partition that loses commits through `store forget` alone is not noticed.
+An old disk is noticed only once a collector reaches its store, and against the voters of that moment.
 
 ## One request for each store
 
@@ -104,6 +104,9 @@ The simulation compares the archive with every change that a store has applied. 
 | A dropped table's partitions are deleted at once | 4 |
 | A new table does not turn the recording on | 3 |
 | An increment batch forgets the partition id | 0, because the monitor takes the id from the same place. A unit test now catches it |
+| A store answers without a confirmation and its entries | 2 |
+| A start does not record itself until a collector asks | 0 at first, because the test wrote nothing on the old disks; now 4 |
+| A store stays rolled back for good | 4 |
 | The collector does not check what was released | 0. Within an epoch it matters only once retention has deleted the competing segment, which the simulation omits, so that rule rests on reasoning |
 
 ## Wrong guesses

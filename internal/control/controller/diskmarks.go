@@ -92,7 +92,7 @@ func (s *clusterState) isMajorityRolledBack(voters []*protocol.Replica, isRolled
 	for _, voter := range voters {
 		if isRolledBack[voter.StoreId] {
 			rolledBackCount++
-		} else if s.stores.getLiveness(s.stores.byID[voter.StoreId]) == protocol.StoreState_STORE_LOST {
+		} else if record := s.stores.byID[voter.StoreId].getRecord(); record == nil || isLost(record) || record.PartiallyForgotten {
 			lostCount++
 		}
 	}
