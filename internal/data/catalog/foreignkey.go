@@ -291,3 +291,8 @@ func NewViolationError(key *rowcodec.ForeignKey, code sqlerror.Code) *sqlerror.E
 }
 
 func quoteName(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
+
+// ChangesChildren reports whether action deletes or updates the children of a row, instead of restricting its change.
+func ChangesChildren(action protocol.ForeignKey_Action) bool {
+	return action == protocol.ForeignKey_CASCADE || action == protocol.ForeignKey_SET_NULL
+}

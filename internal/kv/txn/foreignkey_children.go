@@ -39,7 +39,7 @@ func newChildRange(key *rowcodec.ForeignKey, row []rowcodec.Value, columnIndexes
 }
 
 func isRestricting(key *rowcodec.ForeignKey, action protocol.ForeignKey_Action) bool {
-	return key.Definition.IsPending || action != protocol.ForeignKey_CASCADE && action != protocol.ForeignKey_SET_NULL
+	return key.Definition.IsPending || !catalog.ChangesChildren(action)
 }
 
 // scanChildren returns the keys of the rows in ranges, which it locks. With stopsAtFirst it returns at most one, without a lock.

@@ -111,6 +111,7 @@ func (c *change) compileMatches(node *ast.Matches, privilege accounts.Privilege)
 	}
 	if !c.isDelete && len(c.from.tables) > 1 && c.Err() == nil {
 		c.markAliasedTargets()
+		c.refuseCascadeIntoTarget()
 		c.deferTargets(node.Where)
 	}
 	if c.Batch != nil && c.Err() == nil {
