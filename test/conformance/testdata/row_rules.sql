@@ -115,3 +115,9 @@ UPDATE stock SET n = n - 1 WHERE id = 1;
 UPDATE stock SET n = n - 1 WHERE id = 1; -- error
 COMMIT;
 SELECT * FROM stock ORDER BY id;
+-- The literals of a rule do not take the writer's collation.
+CREATE TABLE literals (id INT PRIMARY KEY, n INT, is_equal INT AS (IF(n > 0, 'x', 'y') = 'X') STORED, CHECK (IF(n > 5, 'x', 'y') <> 'X'));
+SET collation_connection = utf8mb4_bin;
+INSERT INTO literals (id, n) VALUES (1, 1);
+INSERT INTO literals (id, n) VALUES (2, 6); -- error
+SELECT * FROM literals ORDER BY id;

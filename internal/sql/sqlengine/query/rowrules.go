@@ -47,6 +47,9 @@ func (s *Statement) compileRules(schema *rowcodec.Schema) *rowRules {
 	if s.IsPreparing || !catalog.HasRowRules(schema.Table) {
 		return nil
 	}
+	// The collation of a rule's literals must not depend on the session that writes.
+	defer func(collation *rowcodec.Collation) { s.Collation = collation }(s.Collation)
+	s.Collation, _ = rowcodec.LookupCollation(rowcodec.DefaultCollationName)
 	rules := &rowRules{Statement: s, schema: schema, source: scalar.NewSource("", len(schema.Columns))}
 	for index, column := range schema.Columns {
 		if generation := column.Definition.Generation; generation != nil {
