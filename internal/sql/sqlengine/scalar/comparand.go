@@ -49,7 +49,7 @@ func (c Compiler) convertComparands(operands []*Expression) *rowcodec.Collation 
 		*other = c.toDateComparand(*other)
 		*dominant, *other = c.compareAsStored(*dominant, *other)
 		*other, *dominant = c.compareAsStored(*other, *dominant)
-	case (*dominant).isTemporal() && (*dominant).isColumn() && (*other).isKnown():
+	case ((*dominant).isTemporal() && (*dominant).isColumn() || (*dominant).isMaterializedDate()) && (*other).isKnown():
 		if *dominant, *other = c.convertTemporalConstant(*dominant, *other); (*other).Kind.HasDate() {
 			*dominant, *other = c.compareAsStored(*dominant, *other)
 		}
@@ -221,7 +221,10 @@ func (c Compiler) convertTemporalConstant(column, constant *Expression) (_, _ *E
 		return column, NewNull()
 	}
 	converted, status := read(value, c.Location)
-	_, isPlain := column.getColumn().ConvertComparand(value)
+	isPlain := false
+	if column.isColumn() {
+		_, isPlain = column.getColumn().ConvertComparand(value)
+	}
 	switch {
 	case value.Kind().HasDate() || column.Kind == rowcodec.KindDate && status == temporal.Valid:
 		return column, c.newTemporalCast(NewConstant(converted), Type{Kind: column.Kind, Scale: column.Scale})

@@ -206,8 +206,7 @@ func (c Compiler) convertRangeOperands(operands []*Expression) {
 		return !operand.Kind.IsExact() && operand.Kind != rowcodec.KindNull
 	})
 	// Each bound is converted for the column, which stays usable as a key.
-	keepsColumn := subject.isColumn() && !subject.Kind.IsString() && operands[1].IsConstant() &&
-		operands[2].IsConstant()
+	keepsColumn := (subject.isColumn() || subject.isMaterializedDate()) && !subject.Kind.IsString() && areConstant(operands[1:])
 	switch {
 	case types.hasJSON && (keepsColumn || types.hasTemporal()):
 		c.Fail(syntax.NewUnsupportedError("this mix of JSON and other types in BETWEEN; use ->> or CAST"))

@@ -12,6 +12,10 @@ func (e *Expression) isMaterializedTime() bool {
 	return e.Kind == rowcodec.KindTime && e.isMaterializedColumn && !e.isColumn()
 }
 
+// isMaterializedDate reports whether e is a date or datetime column of a derived table that MySQL materializes.
+// As for a stored column, it reads a constant number that is compared with e as a date.
+func (e *Expression) isMaterializedDate() bool { return e.Kind.HasDate() && e.isMaterializedColumn }
+
 // convertMaterializedTimeOperands converts operands to TIME, in place, if subject isMaterializedTime and each operand
 // is a TIME, or a folded constant with a valid time. MySQL treats subject as a stored column, so it rounds
 // a folded constant to its scale.
