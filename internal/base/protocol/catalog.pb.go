@@ -1421,7 +1421,8 @@ type View struct {
 	Algorithm   string `protobuf:"bytes,7,opt,name=algorithm,proto3" json:"algorithm,omitempty"`
 	CheckOption string `protobuf:"bytes,8,opt,name=check_option,json=checkOption,proto3" json:"check_option,omitempty"`
 	// Of the string literals in sql.
-	Collation     string `protobuf:"bytes,9,opt,name=collation,proto3" json:"collation,omitempty"`
+	Collation     string        `protobuf:"bytes,9,opt,name=collation,proto3" json:"collation,omitempty"`
+	Inputs        []*View_Input `protobuf:"bytes,10,rep,name=inputs,proto3" json:"inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1517,6 +1518,13 @@ func (x *View) GetCollation() string {
 		return x.Collation
 	}
 	return ""
+}
+
+func (x *View) GetInputs() []*View_Input {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
 }
 
 type Catalog struct {
@@ -1648,6 +1656,60 @@ func (x *Catalog) GetFeedEpoch() uint64 {
 		return x.FeedEpoch
 	}
 	return 0
+}
+
+// A table or view that sql names, with the columns that it had when the view was created.
+type View_Input struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Quoted and in lower case, with the database as in sql.
+	Name          string   `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ColumnNames   []string `protobuf:"bytes,2,rep,name=column_names,json=columnNames,proto3" json:"column_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *View_Input) Reset() {
+	*x = View_Input{}
+	mi := &file_catalog_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *View_Input) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*View_Input) ProtoMessage() {}
+
+func (x *View_Input) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use View_Input.ProtoReflect.Descriptor instead.
+func (*View_Input) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{11, 0}
+}
+
+func (x *View_Input) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *View_Input) GetColumnNames() []string {
+	if x != nil {
+		return x.ColumnNames
+	}
+	return nil
 }
 
 var File_catalog_proto protoreflect.FileDescriptor
@@ -1785,7 +1847,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tcollation\x18\x02 \x01(\tR\tcollation\x12$\n" +
-	"\x05views\x18\x03 \x03(\v2\x0e.hotsplit.ViewR\x05views\"\xa4\x02\n" +
+	"\x05views\x18\x03 \x03(\v2\x0e.hotsplit.ViewR\x05views\"\x92\x03\n" +
 	"\x04View\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03sql\x18\x02 \x01(\tR\x03sql\x12!\n" +
@@ -1795,7 +1857,12 @@ const file_catalog_proto_rawDesc = "" +
 	"\x13is_invoker_security\x18\x06 \x01(\bR\x11isInvokerSecurity\x12\x1c\n" +
 	"\talgorithm\x18\a \x01(\tR\talgorithm\x12!\n" +
 	"\fcheck_option\x18\b \x01(\tR\vcheckOption\x12\x1c\n" +
-	"\tcollation\x18\t \x01(\tR\tcollation\"\xce\x04\n" +
+	"\tcollation\x18\t \x01(\tR\tcollation\x12,\n" +
+	"\x06inputs\x18\n" +
+	" \x03(\v2\x14.hotsplit.View.InputR\x06inputs\x1a>\n" +
+	"\x05Input\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\fcolumn_names\x18\x02 \x03(\tR\vcolumnNames\"\xce\x04\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x120\n" +
@@ -1853,7 +1920,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_catalog_proto_goTypes = []any{
 	(TypeKind)(0),          // 0: hotsplit.TypeKind
 	(ColumnCheck_Kind)(0),  // 1: hotsplit.ColumnCheck.Kind
@@ -1871,8 +1938,9 @@ var file_catalog_proto_goTypes = []any{
 	(*Database)(nil),       // 13: hotsplit.Database
 	(*View)(nil),           // 14: hotsplit.View
 	(*Catalog)(nil),        // 15: hotsplit.Catalog
-	nil,                    // 16: hotsplit.Catalog.VersionTimestampsEntry
-	(*KeyLayout)(nil),      // 17: hotsplit.KeyLayout
+	(*View_Input)(nil),     // 16: hotsplit.View.Input
+	nil,                    // 17: hotsplit.Catalog.VersionTimestampsEntry
+	(*KeyLayout)(nil),      // 18: hotsplit.KeyLayout
 }
 var file_catalog_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.ColumnType.kind:type_name -> hotsplit.TypeKind
@@ -1884,23 +1952,24 @@ var file_catalog_proto_depIdxs = []int32{
 	2,  // 6: hotsplit.ForeignKey.on_update:type_name -> hotsplit.ForeignKey.Action
 	10, // 7: hotsplit.Index.global:type_name -> hotsplit.GlobalIndex
 	9,  // 8: hotsplit.Index.prefixes:type_name -> hotsplit.KeyPrefix
-	17, // 9: hotsplit.Table.layout:type_name -> hotsplit.KeyLayout
+	18, // 9: hotsplit.Table.layout:type_name -> hotsplit.KeyLayout
 	4,  // 10: hotsplit.Table.columns:type_name -> hotsplit.Column
 	8,  // 11: hotsplit.Table.indexes:type_name -> hotsplit.Index
 	7,  // 12: hotsplit.Table.foreign_keys:type_name -> hotsplit.ForeignKey
 	6,  // 13: hotsplit.Table.checks:type_name -> hotsplit.ColumnCheck
-	17, // 14: hotsplit.TableGroup.layout:type_name -> hotsplit.KeyLayout
+	18, // 14: hotsplit.TableGroup.layout:type_name -> hotsplit.KeyLayout
 	3,  // 15: hotsplit.TableGroup.partition_column_types:type_name -> hotsplit.ColumnType
 	14, // 16: hotsplit.Database.views:type_name -> hotsplit.View
-	13, // 17: hotsplit.Catalog.databases:type_name -> hotsplit.Database
-	12, // 18: hotsplit.Catalog.groups:type_name -> hotsplit.TableGroup
-	11, // 19: hotsplit.Catalog.tables:type_name -> hotsplit.Table
-	16, // 20: hotsplit.Catalog.version_timestamps:type_name -> hotsplit.Catalog.VersionTimestampsEntry
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 17: hotsplit.View.inputs:type_name -> hotsplit.View.Input
+	13, // 18: hotsplit.Catalog.databases:type_name -> hotsplit.Database
+	12, // 19: hotsplit.Catalog.groups:type_name -> hotsplit.TableGroup
+	11, // 20: hotsplit.Catalog.tables:type_name -> hotsplit.Table
+	17, // 21: hotsplit.Catalog.version_timestamps:type_name -> hotsplit.Catalog.VersionTimestampsEntry
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -1915,7 +1984,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

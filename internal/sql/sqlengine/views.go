@@ -83,33 +83,25 @@ func (x *execution) defineView(node *syntax.CreateView, database string, previou
 	describe := func(definition *protocol.View) ([]scalar.Field, error) {
 		statement := x.newStatement()
 		statement.Tables = tables
-		fields, _, err := statement.DescribeView(definition)
-		return fields, err
+		return statement.BindView(definition)
 	}
 	fields, err := describe(view)
 	if err != nil {
 		return nil, err
 	}
-	// The stars must keep their columns when a table gets more. Without unique names, such a view becomes invalid.
+	// In a dump too, the stars must keep their columns when a table gets more. That needs unique names.
 	if selected, err := describe(&protocol.View{Sql: view.Sql, Collation: view.Collation}); err == nil && node.HasStar {
-		columns := ddl.JoinQuotedNames(listFieldNames(selected))
+		columns := ddl.JoinQuotedNames(scalar.ListFieldNames(selected))
 		if star := leadingStarPattern.FindString(view.Sql); star != "" && node.HasOneTable {
 			view.Sql = "select " + columns + " from" + view.Sql[len(star):]
 		} else {
 			view.Sql = fmt.Sprintf("select %s from (%s) %s", columns, view.Sql, ast.QuoteName(view.Name))
 		}
 	}
-	return view, fixViewColumns(view, listFieldNames(fields))
+	return view, fixViewColumns(view, scalar.ListFieldNames(fields))
 }
 
 var leadingStarPattern = regexp.MustCompile(`(?i)^select ?\* ?from`)
-
-func listFieldNames(fields []scalar.Field) (names []string) {
-	for _, field := range fields {
-		names = append(names, field.Name)
-	}
-	return names
-}
 
 // fixViewColumns replaces, as MySQL does, each of names that is the text of an expression and no valid name.
 func fixViewColumns(view *protocol.View, names []string) error {

@@ -50,7 +50,9 @@ func (f *fromClause) listQualifiedFields(qualifier ast.TableName) (fields []scal
 
 // getVisibleFields omits the row id of a table without a declared primary key.
 func (t *table) getVisibleFields() []scalar.Field {
-	if t.schema == nil {
+	if t.viewFields != nil {
+		return t.viewFields
+	} else if t.schema == nil {
 		return t.fields
 	}
 	return t.fields[:t.schema.Table.CountVisibleColumns()]
@@ -116,7 +118,7 @@ func (s *scope) compileTableName(reference *ast.Table, privilege accounts.Privil
 		}
 	}
 	if clause, isView := s.compileView(reference); isView {
-		return clause
+		return s.bindViewColumns(name, clause)
 	}
 	relation, err := s.getTables().ResolveSystemTable(name)
 	if relation != nil {
@@ -134,7 +136,7 @@ func (s *scope) compileTableName(reference *ast.Table, privilege accounts.Privil
 	stored := s.newStoredTable(alias, schema)
 	stored.hasAlias, stored.baseTables = reference.HasAlias, []*table{stored}
 	s.storedTables = append(s.storedTables, stored)
-	return newSingleTableClause(stored)
+	return s.bindViewColumns(name, newSingleTableClause(stored))
 }
 
 // renameFields applies the column list of a derived table.
@@ -253,6 +255,8 @@ func (s *scope) mergeCommonColumns(left, right []scalar.Field, names []string) (
 			continue
 		}
 		s.ReserveColumns(2) // A comparison has about the size of its operands.
+		s.refuseDroppedColumn(field.Expression)
+		s.refuseDroppedColumn(right[index].Expression)
 		fields = append(fields, field)
 		conditions = append(conditions, s.getCompiler().NewComparison(expression.Equal, field.Expression, right[index].Expression))
 		if right = slices.Delete(right, index, index+1); findField(right, field.Name) >= 0 {

@@ -204,6 +204,7 @@ func (s *scope) findColumns(name *ast.Column) []*scalar.Expression {
 	var columns []*scalar.Expression
 	for _, field := range fields {
 		if strings.EqualFold(field.Name, name.Name) {
+			s.refuseDroppedColumn(field.Expression)
 			columns = append(columns, field.Expression)
 		}
 	}

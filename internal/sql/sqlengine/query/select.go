@@ -166,6 +166,9 @@ func (s *scope) expandStar(qualifier ast.TableName) {
 		s.ReserveColumns(len(fields))
 	}
 	for _, field := range fields {
+		if !s.isExistsOperand {
+			s.refuseDroppedColumn(field.Expression)
+		}
 		if key := s.findRollupColumn(field.Expression); key != nil {
 			field.Expression = key
 		} else {

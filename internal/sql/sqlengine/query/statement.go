@@ -131,6 +131,9 @@ type compilation struct {
 	viewPath     []ast.TableName
 	viewTables   Tables
 	viewUseCount int
+	// view is the innermost view that is being compiled, and newView the argument of BindView.
+	view, newView      *protocol.View
+	droppedViewColumns []*scalar.Expression
 	// materializedCount counts the volatile derived tables that keep the rows of their first run.
 	materializedCount int
 	// definitions holds the blocks that produce the rows of each subquery or derived table, if those are plain SELECTs.

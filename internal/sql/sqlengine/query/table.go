@@ -16,6 +16,8 @@ type table struct {
 	*Statement
 	source *scalar.Source
 	fields []scalar.Field
+	// viewFields, unless nil, are those that the enclosing view sees; see bindViewColumns.
+	viewFields []scalar.Field
 	// Exactly one of schema and relation is set.
 	schema   *rowcodec.Schema
 	relation *scalar.Relation

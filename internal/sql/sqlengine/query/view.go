@@ -81,9 +81,9 @@ func (s *Statement) compileViewQuery(definition *protocol.View) *scalar.Relation
 		s.Fail(err)
 		return scalar.NewTable(nil, nil)
 	}
-	outerParsed, outerCollation := s.Parsed, s.Collation
-	defer func() { s.Parsed, s.Collation = outerParsed, outerCollation }()
-	if s.Collation = collation; outerParsed != nil {
+	outerParsed, outerCollation, outerView := s.Parsed, s.Collation, s.view
+	defer func() { s.Parsed, s.Collation, s.view = outerParsed, outerCollation, outerView }()
+	if s.Collation, s.view = collation, definition; outerParsed != nil {
 		s.Parsed = parsed
 	}
 	block := s.newScope()

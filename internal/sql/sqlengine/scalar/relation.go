@@ -14,6 +14,14 @@ type Field struct {
 	*Expression
 }
 
+// ListFieldNames returns the Name of each of fields.
+func ListFieldNames(fields []Field) (names []string) {
+	for _, field := range fields {
+		names = append(names, field.Name)
+	}
+	return names
+}
+
 // NewField returns a field that only describes a column.
 func NewField(name string, fieldType Type) Field {
 	return Field{name, &Expression{Type: fieldType}}
