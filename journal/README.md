@@ -56,10 +56,8 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Cached plans for point statements](plan-cache.md)
 - [Cached plans from the engine's planner](templates.md)
 - [Reusing the engine's plans](plan-reuse.md)
-- [A logical plan and one cost function](logical-plan.md)
 - [Values and conversions, measured against MySQL 8.4](value-conversions.md)
 - [Comparing the structure of writes with MySQL](write-structures.md)
-- [Foreign keys, CHECK constraints, generated columns and views](constraints.md)
 - [Accounts](accounts.md)
 - [Connection ids and character sets](connection-ids-and-character-sets.md)
 - [Router memory](router-memory.md)
@@ -85,7 +83,6 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [A benchmark that varies](varied-benchmark.md)
 - [Comparing with other databases](peers.md)
 - [Runs on separate machines](real-machines.md)
-- [What grows with the fleet](fleet-limits.md)
 - [One-machine measurements of f897b38](measurements-f897b38.md)
 - [Scale measurements up to f897b38](scale-f897b38.md)
 - [What the fixes of cluster version 3 cost the sale](cost-of-fixes.md)
@@ -110,21 +107,26 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Account limits and SET GLOBAL](account-limits.md)
 - [A primary key that is added after the rows](added-primary-key.md)
 - [The barrier](barrier.md)
+- [A purge or backfill as one statement](batched-changes.md)
 - [Bulk loads that ingest table files](bulk-load.md)
 - [The change feed](change-feed.md)
-- [Several streams of the change feed](feed-streams.md)
-- [Continuous backup](continuous-backup.md)
 - [Commit timestamps](commit-timestamps.md)
+- [Foreign keys, CHECK constraints, generated columns and views](constraints.md)
+- [Continuous backup](continuous-backup.md)
+- [Several streams of the change feed](feed-streams.md)
+- [What grows with the fleet](fleet-limits.md)
 - [Zones, reboots and crash loops](fleet-liveness.md)
 - [Lossy stores, and majorities beside missing stores](gray-failures.md)
-- [Queues that only the routers see](router-queues.md)
 - [The held rate of a step, against the last release](held-rate.md)
 - [History on demand](history-on-demand.md)
 - [The time for which a transaction holds a contended lock](lock-handoff.md)
 - [Log-only voters](log-only-voters.md)
+- [A logical plan and one cost function](logical-plan.md)
 - [Ending rolling upgrades from cluster versions 1 and 2](old-cluster-versions.md)
 - [AUTO_INCREMENT values that ascend across routers](ordered-auto-increment.md)
+- [Measured outages](outage-measurements.md)
 - [Prefix indexes](prefix-indexes.md)
+- [Queues that only the routers see](router-queues.md)
 - [Scheduling classes](scheduling-classes.md)
 - [Temporary tables and CREATE TABLE ... SELECT](session-tables.md)
 - [One Go processor for a lightly loaded process](single-processor.md)

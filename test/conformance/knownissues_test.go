@@ -49,3 +49,13 @@ func TestResultTypeOfFunctionOfPlaceholders(t *testing.T) {
 		assert.NoError(t, c.checkRows(t, query, parameters...))
 	}
 }
+
+func TestRefusedUpdateKeepsCounter(t *testing.T) {
+	c := startFixture(t).startComparison(t, "refusedupdate", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, code INT, UNIQUE KEY (code)); INSERT INTO t (code) VALUES (1), (2)`)
+	c.requireEqual(c.run("UPDATE t SET id = 1000000, code = 1 WHERE code = 2", false))
+	c.run("INSERT INTO t (code) VALUES (3)", false)
+	knownissue.Expect(t, "refused_update_raises_counter", func() error {
+		return c.checkRows(t, "SELECT code FROM t WHERE id < 1000000 ORDER BY code")
+	})
+}
