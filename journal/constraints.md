@@ -64,7 +64,7 @@ Single runs on four busy CPUs with three stores, 100,000 orders and 200,000 item
 | Deleting 20,000 orders by `CASCADE` | 11 s |
 | Checkouts that insert a child of one product and decrement it, without and with the key | 1,407 and 1,544; 1,401 and 1,335 a second |
 
-A cascade scans 16 parents' ranges in a round trip and locks their rows in another. `prepareScan`, which visits all locks for each range, took 30% of its CPU time. Larger groups were not tried.
+A cascade scans 16 parents' ranges in a round trip and locks their rows in another. `prepareScan`, which visits all locks for each range, took 30% of its CPU time. Larger groups were not tried. Reading all children once after the scans gained nothing (1.2 to 1.4 s before, 1.1 to 1.3 s after, three runs each), and was dropped.
 
 The simulation passed 100 seeds. Without the validation of the children's range, 6 of 8 seeds found an orphan. Without the parent's new version, none of 8 did, because its routers
 are rarely outdated; `TestConstraints/outdated_router` fails then. 40 sequences of 400 generated statements agreed with MySQL 8.4.
