@@ -42,10 +42,11 @@ func (g *Group) tick(now time.Time) bool {
 // tickLeader sends heartbeats until all live followers have the whole log and
 // one more heartbeat has told them that it is committed.
 func (g *Group) tickLeader() bool {
-	if g.checkFollowers() && g.applied == g.lastProposed && len(g.pending) == 0 && g.raw.BasicStatus().LeadTransferee == raft.None {
+	isIdle := g.applied == g.lastProposed && len(g.pending) == 0 && g.raw.BasicStatus().LeadTransferee == raft.None
+	if g.checkFollowers() && isIdle {
 		g.settledTicks++
-	} else {
-		g.settledTicks = 0
+	} else if g.settledTicks = 0; isIdle && g.hasRows() && g.skipPollingTick() {
+		return true
 	}
 	if g.lazy.isTickDue = true; g.hasRows() {
 		g.handOverIfBacklogged()

@@ -171,6 +171,7 @@ type Group struct {
 	announceIndex    uint64
 	sendEmptyAppends bool
 	settledTicks     int
+	skippedTicks     int
 	urgent           bool
 	electionDeadline time.Time
 	electionCount    int

@@ -42,6 +42,7 @@ type peerPerformance struct {
 	slowness.Peer
 	isSlow, hasHandedOver, hasRecovered bool
 	disk                                DiskState
+	latestRoundTrip                     time.Duration
 	// Each batch echoes timestamp, which arrived at arrivalTime. It is replaced only once it has
 	// been echoed, because the first batch that is read after a pause has waited longest.
 	timestamp   int64
@@ -69,7 +70,7 @@ func (n *Node) measureBatch(p *peer, batch *protocol.RaftBatch, now time.Time) {
 	}
 	if batch.EchoedTimestamp != 0 {
 		roundTrip := now.Sub(n.ticks.startTime) - time.Duration(batch.EchoedTimestamp)
-		state.RoundTrip = max(state.RoundTrip, roundTrip)
+		state.RoundTrip, state.latestRoundTrip = max(state.RoundTrip, roundTrip), roundTrip
 		state.MinRoundTrip = min(cmp.Or(state.MinRoundTrip, roundTrip), roundTrip)
 	}
 	if report := batch.Performance; report != nil {

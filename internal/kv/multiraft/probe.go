@@ -68,6 +68,7 @@ func (g *Group) startRecovery() {
 // tickRecovery reports whether recovery is still active.
 func (g *Group) tickRecovery(now time.Time) bool {
 	if g.recovery.isActive() {
+		g.recovery.pollInterval = g.getProbeInterval()
 		g.executeRecovery(g.recovery.tick(g.getLocalState(), now))
 	}
 	return g.recovery.isActive()

@@ -53,11 +53,13 @@ type recovery struct {
 	waiting bool
 	// reports is nil once the replica's own log has reached the floor. Until then
 	// probing continues, because a reported entry may never be committed.
-	reports    map[uint64]*protocol.RaftNotice // By store id.
-	witness    *protocol.MembershipWitness
-	lastProbe  time.Time
-	lastLookup time.Time
-	fenceTerm  uint64
+	reports   map[uint64]*protocol.RaftNotice // By store id.
+	witness   *protocol.MembershipWitness
+	lastProbe time.Time
+	// pollInterval replaces probeInterval if it is longer. The caller may set it.
+	pollInterval time.Duration
+	lastLookup   time.Time
+	fenceTerm    uint64
 
 	floorTerm  uint64
 	floorEntry entryID
@@ -142,7 +144,7 @@ func (r *recovery) tick(local localState, now time.Time) recoveryActions {
 	actions := r.evaluate(local, now)
 	if r.admitsLog(local.lastWritten.term, local.lastWritten.index) {
 		r.reports, actions.hasFinished = nil, true
-	} else if now.Sub(r.lastProbe) >= probeInterval {
+	} else if now.Sub(r.lastProbe) >= max(probeInterval, r.pollInterval) {
 		r.lastProbe, actions.shouldProbe = now, true
 	}
 	if r.waiting && now.Sub(cmp.Or(r.lastLookup, r.startTime)) >= directoryInterval {
