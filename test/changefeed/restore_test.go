@@ -176,12 +176,37 @@ func testDocumentedUndo(t *testing.T, f *fixture) {
 	require.Equal(t, items, listRows(t, f.db, "SELECT * FROM audit.items"))
 }
 
+// testRestoredForeignKeys restores a child table before and after the deletion of one of its parents.
+func testRestoredForeignKeys(t *testing.T, f *fixture) {
+	f.Execute(f.db, "CREATE TABLE parents (id INT PRIMARY KEY)", "INSERT INTO parents VALUES (1), (2)",
+		"CREATE TABLE children (id INT PRIMARY KEY, CONSTRAINT has_parent FOREIGN KEY (id) REFERENCES parents (id) ON DELETE CASCADE)", "INSERT INTO children VALUES (1), (2)")
+	definition := listRows(t, f.db, "SHOW CREATE TABLE children")
+	arguments := []string{"--as-of", markTime(), "--table", "shop.children"}
+	f.Execute(f.db, "DROP TABLE children")
+	output, err := f.runRestore(f.archive, arguments...)
+	require.NoError(t, err, output)
+	require.Equal(t, definition, listRows(t, f.db, "SHOW CREATE TABLE children"))
+	f.Execute(f.db, "DELETE FROM parents WHERE id = 2")
+	require.Equal(t, []string{"1"}, listRows(t, f.db, "SELECT id FROM children"))
+
+	f.Execute(f.db, "DROP TABLE children")
+	output, err = f.runRestore(f.archive, arguments...)
+	require.Error(t, err, output)
+	require.Contains(t, output, "has all its rows, but lacks a foreign key")
+	require.Equal(t, []string{"1", "2"}, listRows(t, f.db, "SELECT id FROM children"))
+	_, clause, _ := strings.Cut(output, "ALTER TABLE with ")
+	f.Execute(f.db, "DELETE FROM children WHERE id = 2", "ALTER TABLE children "+clause)
+	require.Equal(t, definition, listRows(t, f.db, "SHOW CREATE TABLE children"))
+}
+
 func TestFailedRestoreChangesNothing(t *testing.T) {
 	t.Parallel()
 	f := startSmallFixture(t)
 	f.waitForStatus("restorable from")
 	f.createShop()
 	testDocumentedUndo(t, f)
+	testRestoredForeignKeys(t, f)
+	f.Execute(f.db, "CREATE TABLE keyless (id INT)")
 	f.runBackup()
 	f.Execute(f.db, "INSERT INTO orders VALUES (42, -5, 50)")
 	f.readStatus(f.db)
@@ -206,6 +231,7 @@ func TestFailedRestoreChangesNothing(t *testing.T) {
 	requireRefusal("system database", "--into", "mysql.orders")
 	requireRefusal("invalid value", "--value", "42x")
 	requireRefusal("invalid value", "--value", "42.5")
+	requireRefusal("partitioned by a hidden row id", "--table", "shop.keyless", "--value", "42")
 	requireRefusal("pass --cluster-id with one of", "--cluster-id", "1")
 
 	// A file in the position of the next backup's directory makes the archive refuse it, as a full one does.

@@ -56,6 +56,9 @@ func (s *selection) narrowToTable(schema *rowcodec.Schema, valueText *string) er
 		return nil
 	}
 	column := schema.Columns[schema.PartitionColumns[0]]
+	if column.Definition.IsRowId {
+		return fmt.Errorf("--value needs a partition column, but %s is partitioned by a hidden row id", schema.Table.FormatName())
+	}
 	value, err := column.ConvertInput(rowcodec.NewString(*valueText), time.UTC, 1)
 	if _, match := column.ConvertKey(rowcodec.NewString(*valueText)); err == nil && column.ValueKind.IsExact() && match == rowcodec.MatchNone {
 		err = fmt.Errorf("it would be rounded to %s", value)

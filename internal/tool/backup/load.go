@@ -58,16 +58,24 @@ type tableLoad struct {
 	rowCount uint64 // Set by loadRows.
 }
 
+// findRestoredTable returns the table of target that j is loading for its own table.
+func (j *restoreJob) findRestoredTable(target *catalog.Snapshot, table *protocol.Table) (*rowcodec.Schema, error) {
+	restored := target.GetTable(table.Database, table.Name)
+	if restored == nil || restored.Table.LoadId != j.loadID {
+		return nil, fmt.Errorf("table %s was changed during the restore", table.FormatName())
+	}
+	return restored, nil
+}
+
 // newTableLoad fails unless target has every table of job with its load id. It omits those that were being loaded at the time of the backup.
-func (s *session) newTableLoad(job *restoreJob, target *catalog.Snapshot) (*tableLoad, error) {
+func (s *session) newTableLoad(job *restoreJob, target *catalog.Snapshot) (_ *tableLoad, err error) {
 	l := &tableLoad{session: s, job: job, tables: restoredTables{}, config: ingest.Config{Client: s.rows.Reader, Catalog: target, Parallelism: s.Parallelism}}
 	for _, table := range job.catalog.Tables {
 		if l.tables[table.Id] = nil; table.LoadId != 0 {
 			continue
 		}
-		restored := target.GetTable(table.Database, table.Name)
-		if l.tables[table.Id] = restored; restored == nil || restored.Table.LoadId != job.loadID {
-			return nil, fmt.Errorf("table %s was changed during the restore", table.FormatName())
+		if l.tables[table.Id], err = job.findRestoredTable(target, table); err != nil {
+			return nil, err
 		}
 	}
 	for _, unit := range job.units {

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -96,7 +98,9 @@ func (s *session) runRestore(ctx context.Context, job *restoreJob) error {
 	} else {
 		err = s.restoreTables(ctx, job, source, existing)
 	}
-	if err != nil && job.isPartial {
+	if errors.Is(err, errOmittedForeignKey) {
+		return err
+	} else if err != nil && job.isPartial {
 		return fmt.Errorf("%w; the restore is incomplete: run it again, or drop %s", err, job.catalog.Tables[0].FormatName())
 	} else if err != nil {
 		return fmt.Errorf("%w; the restore is incomplete: run it again, or drop its databases", err)
@@ -113,6 +117,11 @@ func (s *session) restoreTables(ctx context.Context, job *restoreJob, source, ex
 	if err := s.createTables(ctx, job, source, existing); err != nil {
 		return err
 	}
+	if job.isPartial { // An interrupted attempt may have added some.
+		if err := s.editForeignKeys(ctx, job, func([]*protocol.ForeignKey) []*protocol.ForeignKey { return nil }); err != nil {
+			return err
+		}
+	}
 	target, err := s.loadSnapshot(ctx)
 	if err != nil {
 		return err
@@ -128,7 +137,10 @@ func (s *session) restoreTables(ctx context.Context, job *restoreJob, source, ex
 	if err == nil {
 		err = load.verifyCounts(ctx, counts)
 	}
-	if err == nil {
+	var omissions []error
+	if err == nil && job.isPartial {
+		omissions, err = s.addForeignKeys(ctx, job)
+	} else if err == nil {
 		err = s.restorePrivileges(ctx, job.catalog)
 	}
 	// The publication comes last, because only a restore whose tables are still being loaded can be repeated.
@@ -138,7 +150,7 @@ func (s *session) restoreTables(ctx context.Context, job *restoreJob, source, ex
 	if err == nil && job.shares.ShareCount > 1 && len(load.tables.listSchemas()) > 0 {
 		_ = load.getShares().DeleteResults(ctx) // No later restore has the same table ids.
 	}
-	return err
+	return cmp.Or(err, errors.Join(omissions...))
 }
 
 // changeSchema runs a request that creates subject, and reports its wait: the controller's job waits for the stores without a timeout.
@@ -166,7 +178,7 @@ func (s *session) changeSchema(ctx context.Context, subject string, request *pro
 			s.OnWait(message)
 		}
 	})()
-	request.SkipsForeignKeyChecks = true // A child may precede its parent.
+	request.SkipsForeignKeyChecks = request.GetAlterTable() == nil // A child may precede its parent.
 	return s.Controller.ChangeSchema(ctx, request)
 }
 
@@ -213,7 +225,9 @@ func (s *session) createTables(ctx context.Context, job *restoreJob, source, exi
 			continue
 		}
 		request := &protocol.CreateTable{Table: table.CloneVT(), AutoIncrementStart: job.nextAutoIncrements[table.Id]}
-		request.Table.LoadId = job.loadID
+		if request.Table.LoadId = job.loadID; job.isPartial {
+			request.Table.ForeignKeys = nil
+		}
 		if group := source.GetGroupByID(table.GroupId); !group.GetImplicit() {
 			request.GroupName = group.GetName()
 		} else if first := firstTables[group.Id]; first == nil {
