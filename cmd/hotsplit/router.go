@@ -20,10 +20,11 @@ type routerFlags struct {
 	maxConnectionCount int
 	isPlaintextAllowed bool
 	memoryBytes        byteSize
+	spillBytes         byteSize
 }
 
 func newRouterCommand() *cobra.Command {
-	f := &routerFlags{memoryBytes: defaultRouterMemory}
+	f := &routerFlags{memoryBytes: defaultRouterMemory, spillBytes: router.DefaultSpillBytes}
 	command := &cobra.Command{
 		Use:   "router",
 		Short: "Run a router, which serves the MySQL protocol",
@@ -37,6 +38,7 @@ TLS, unless --insecure is set: then anyone can log in as a root without a passwo
 	f.addFlags(command, fmt.Sprintf("127.0.0.1:%d", cluster.DefaultSQLPort))
 	command.Flags().Var((*positiveCount)(&f.maxConnectionCount), "max-connections", "limit on SQL clients")
 	command.Flags().Var(&f.memoryBytes, "memory", "memory budget of the process")
+	command.Flags().Var(&f.spillBytes, "spill-limit", "limit on the files of large sorts, groups and joins in $TMPDIR")
 	command.Flags().BoolVar(&f.isPlaintextAllowed, "allow-plaintext-sql", false, "accept SQL clients without TLS off loopback")
 	return command
 }
@@ -69,7 +71,7 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 		Listener: listener, Network: n.network, Controllers: f.joinAddresses,
 		TLS: n.network.TLS, RequireTLS: isProtected && !f.isPlaintextAllowed, RequiresRootPassword: isProtected,
 		RootPassword: rootPassword, AllowsRemoteRoot: f.isInsecure, MaxConnections: f.maxConnectionCount,
-		MemoryBytes: limitRouterMemory(int64(f.memoryBytes)), CPU: cpu, Logger: n.logger, Metrics: n.metrics,
+		SpillBytes: int64(f.spillBytes), MemoryBytes: limitRouterMemory(int64(f.memoryBytes)), CPU: cpu, Logger: n.logger, Metrics: n.metrics,
 	})
 	if err != nil {
 		return ignoreCancellation(ctx, err)

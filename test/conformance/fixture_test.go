@@ -180,7 +180,7 @@ func (f *fixture) startComparison(t *testing.T, name string, setup string) *comp
 		statements := strings.Split(strings.ReplaceAll(setup, "~", c.prefixes[index]), ";")
 		c.connections[index] = connectAsRoot(t, address, statements...)
 	}
-	c.connections[2].mustRun("SET hotsplit_plan_cache = OFF")
+	c.connections[2].mustRun("SET hotsplit_plan_cache = OFF", "SET hotsplit_operator_memory = 300") // Each operator spills after a row or two.
 	return c
 }
 

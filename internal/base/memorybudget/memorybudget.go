@@ -7,6 +7,7 @@
 package memorybudget
 
 import (
+	"math"
 	"sync/atomic"
 
 	"github.com/hotsplit/hotsplit/internal/base/osutil"
@@ -81,6 +82,14 @@ func (a *Account) updateReservation() (isCovered bool) {
 	}
 	a.reservedBytes = neededBytes
 	return true
+}
+
+// GetFairBytes returns how much the account can hold without crowding out others: half of what they leave, or math.MaxInt.
+func (a *Account) GetFairBytes() int {
+	if a.budget == nil {
+		return math.MaxInt
+	}
+	return (int(a.budget.limitBytes-a.budget.reservedBytes.Load()) + a.reservedBytes) / 2
 }
 
 // Close releases all charges.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/spill"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
@@ -112,7 +113,7 @@ func hasNull(index *rowcodec.Index, row []rowcodec.Value) bool {
 
 // findDuplicate sorts all keys that sources yield for a table or an index, and returns a DuplicateError or nil.
 func (l *Loader) findDuplicate(ctx context.Context, sources []Source, indexID uint32) error {
-	sorter, encoder := NewSorter(l.config.SpillDirectory, l.config.MemoryBytes), l.newRowEncoder()
+	sorter, encoder := spill.NewSorter(spill.Options{Directory: l.config.SpillDirectory}, l.config.MemoryBytes), l.newRowEncoder()
 	defer sorter.Close()
 	for sourceIndex, source := range sources {
 		position := origin{sourceIndex: sourceIndex}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/spill"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -121,7 +122,7 @@ type load struct {
 
 	// A worker holds one of spillSlots to write a run, and all of them to send and delete the runs.
 	spillSlots *semaphore.Weighted
-	spill      spillFile
+	spill      spill.File
 }
 
 // Load returns once the rows of sources and their index entries are saved. It returns a *DuplicateError for
@@ -130,7 +131,7 @@ func (l *Loader) Load(ctx context.Context, sources []Source) (Counts, error) {
 	if err := CheckClusterVersion(l.config.Catalog.Catalog); err != nil {
 		return nil, err
 	}
-	ld := &load{Loader: l, sources: sources, sender: l.newSender(ctx), spill: spillFile{directory: l.config.SpillDirectory}}
+	ld := &load{Loader: l, sources: sources, sender: l.newSender(ctx), spill: spill.File{Options: spill.Options{Directory: l.config.SpillDirectory}}}
 	ld.spillSlots = semaphore.NewWeighted(int64(l.config.Parallelism))
 	workers := make([]worker, min(l.config.Parallelism, len(sources)))
 	group, workerContext := errgroup.WithContext(ld.sender.ctx)
@@ -142,7 +143,7 @@ func (l *Loader) Load(ctx context.Context, sources []Source) (Counts, error) {
 	if err == nil {
 		err = ld.sendSpill(ld.sender.ctx)
 	}
-	if err = errors.Join(ld.sender.finish(err), ld.spill.close()); err != nil {
+	if err = errors.Join(ld.sender.finish(err), ld.spill.Close()); err != nil {
 		return nil, l.describeDuplicate(ctx, sources, err)
 	}
 	counts := Counts{}
@@ -152,17 +153,17 @@ func (l *Loader) Load(ctx context.Context, sources []Source) (Counts, error) {
 	return counts, nil
 }
 
-// getBufferBytes returns the limit of each of a worker's two pairBuffers.
+// getBufferBytes returns the limit of each of a worker's two buffers.
 func (l *Loader) getBufferBytes() int { return l.config.MemoryBytes / l.config.Parallelism / 4 }
 
 // spillBuffer empties buffer. Once a merge would need half of the memory, it sends all runs.
-func (l *load) spillBuffer(ctx context.Context, buffer *pairBuffer) error {
+func (l *load) spillBuffer(ctx context.Context, buffer *spill.Buffer) error {
 	if err := l.spillSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	runCount, err := l.spill.writeRun(buffer.drain)
+	runCount, err := l.spill.WriteRun(buffer.Drain)
 	l.spillSlots.Release(1)
-	if err != nil || runCount != max(2*l.getBufferBytes()/spillBlockBytes, minRunCount) {
+	if err != nil || runCount != max(2*l.getBufferBytes()/spill.BlockBytes, minRunCount) {
 		return err
 	}
 	return l.sendSpill(ctx)
@@ -173,17 +174,17 @@ func (l *load) sendSpill(ctx context.Context) error {
 		return err
 	}
 	defer l.spillSlots.Release(int64(l.config.Parallelism))
-	bounds := l.spill.divideKeys(spansPerWorker * l.config.Parallelism)
+	bounds := l.spill.DivideKeys(spansPerWorker * l.config.Parallelism)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(l.config.Parallelism)
 	for index := range len(bounds) - 1 {
 		group.Go(func() error {
 			return l.sender.sendPairs(func(visit func(key, value []byte) error) error {
-				return l.spill.merge(ctx, bounds[index], bounds[index+1], visit)
+				return l.spill.Merge(ctx, bounds[index], bounds[index+1], visit)
 			})
 		})
 	}
-	return errors.Join(group.Wait(), l.spill.close())
+	return errors.Join(group.Wait(), l.spill.Close())
 }
 
 // rowsPerReport keeps Config.OnProgress and the context out of the cost of a row.
@@ -195,7 +196,7 @@ type worker struct {
 	ctx     context.Context
 	encoder *rowEncoder
 	// clustered is sent as it is, and scattered is spilled.
-	clustered, scattered pairBuffer
+	clustered, scattered spill.Buffer
 	lastVector           []byte // Of the last key in clustered.
 }
 
@@ -205,7 +206,7 @@ func (w *worker) run() error {
 			return err
 		}
 	}
-	if len(w.scattered.refs) == 0 {
+	if w.scattered.GetSizeBytes() == 0 {
 		return nil
 	}
 	return w.spillBuffer(w.ctx, &w.scattered)
@@ -218,7 +219,7 @@ func (w *worker) readSource(sourceIndex int) error {
 		if source.IsClustered && !schema.Table.HoldsIndexEntries {
 			return w.addClustered(key[:hashvector.GetVectorLength(schema.Table.Layout)], key, header, value)
 		}
-		if w.scattered.add(key, header, value); w.scattered.getSizeBytes() < w.getBufferBytes() {
+		if w.scattered.Add(key, header, value); w.scattered.GetSizeBytes() < w.getBufferBytes() {
 			return nil
 		}
 		return w.spillBuffer(w.ctx, &w.scattered)
@@ -233,7 +234,7 @@ func (w *worker) readSource(sourceIndex int) error {
 		return w.encoder.encodeRow(schema, row, addPair)
 	})
 	if err == nil {
-		err = w.sender.sendPairs(w.clustered.drain)
+		err = w.sender.sendPairs(w.clustered.Drain)
 	}
 	if err != nil {
 		return fmt.Errorf("load %s: %w", source.Name, err)
@@ -251,11 +252,14 @@ func (w *worker) reportProgress(rowCount, sourceCount uint64) error {
 // addClustered sends the buffer between two hash vectors if it can. Otherwise the index entries
 // in one file overlap the rows in the next, and the stores have to compact them.
 func (w *worker) addClustered(vector, key, header, value []byte) (err error) {
-	sizeBytes, maxBytes := w.clustered.getSizeBytes(), w.getBufferBytes()
+	sizeBytes, maxBytes := w.clustered.GetSizeBytes(), w.getBufferBytes()
 	if isNewVector := !bytes.Equal(vector, w.lastVector); sizeBytes >= maxBytes || isNewVector && sizeBytes >= min(w.config.FileBytes, maxBytes/2) {
-		err = w.sender.sendPairs(w.clustered.drain)
+		err = w.sender.sendPairs(w.clustered.Drain)
 	}
-	w.clustered.add(key, header, value)
+	w.clustered.Add(key, header, value)
 	w.lastVector = append(w.lastVector[:0], vector...)
 	return err
 }
+
+// minRunCount is the least number of runs that one merge reads, however little memory it has.
+const minRunCount = 16

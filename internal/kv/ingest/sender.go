@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/spill"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -63,7 +64,7 @@ func (s *sender) finish(err error) error {
 }
 
 // sendPairs starts the requests for pairs, whose values begin with their origin.
-func (s *sender) sendPairs(pairs pairSequence) error {
+func (s *sender) sendPairs(pairs spill.PairSequence) error {
 	builder := &fileBuilder{sender: s, send: s.startRequest}
 	detector := &duplicateDetector{}
 	return builder.finish(pairs(func(key, value []byte) error {

@@ -55,20 +55,31 @@ func (k HashKey) Encode(environment *scalar.Environment, buffer []byte) (key []b
 	return buffer, false, nil
 }
 
-// NewDistinct returns the Operator of plan.Distinct.
-func NewDistinct(environment *scalar.Environment, input Operator, hashKey HashKey) Operator {
-	return func(emit func() error) error {
-		reservation, isSeen := environment.NewReservation("a semi-join"), map[string]bool{}
-		defer reservation.Release()
-		var key []byte
+// NewDistinct returns the Operator of plan.Distinct. sources are those whose rows input produces.
+func NewDistinct(environment *scalar.Environment, input Operator, sources []*scalar.Source, hashKey HashKey) Operator {
+	// A row has the key, and then the row of each source.
+	produceRows := func(emit func([]rowcodec.Value) error) error {
+		row := make([]rowcodec.Value, len(hashKey.Terms))
 		return input(func() (err error) {
-			var isNull bool
-			if key, isNull, err = hashKey.Encode(environment, key[:0]); err != nil || isNull || isSeen[string(key)] {
-				return err
+			row = row[:len(hashKey.Terms)]
+			for index, term := range hashKey.Terms {
+				if row[index], err = term.Evaluate(); err != nil || row[index].IsNull() {
+					return err
+				}
 			}
-			isSeen[string(key)] = true
-			if err := reservation.AddEntry(len(key)); err != nil {
-				return err
+			for _, source := range sources {
+				row = append(row, source.Row...)
+			}
+			return emit(row)
+		})
+	}
+	return func(emit func() error) error {
+		return EmitDistinctRows(environment, hashKey.Types, produceRows, func(row []rowcodec.Value) error {
+			row = row[len(hashKey.Terms):]
+			for _, source := range sources {
+				// The input can still use its rows, such as that of an outer table.
+				defer func(current []rowcodec.Value) { source.Row = current }(source.Row)
+				source.Row, row = row[:len(source.Row)], row[len(source.Row):]
 			}
 			return emit()
 		})

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
+	"github.com/hotsplit/hotsplit/internal/base/spill"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/control/loadhistory"
 )
@@ -77,7 +78,7 @@ func newMetrics() *metrics {
 
 func (m *metrics) register(
 	registerer prometheus.Registerer, getConnectionCount, getPlanCount func() int, getPlanReuseCount func() uint64,
-	memory *memorybudget.Budget,
+	memory *memorybudget.Budget, spillQuota *spill.Quota,
 ) {
 	newGauge := func(name, help string, getCount func() int) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getCount()) })
@@ -86,6 +87,7 @@ func (m *metrics) register(
 		newGauge("hotsplit_router_connections", "Open SQL connections.", getConnectionCount),
 		newGauge("hotsplit_router_reserved_memory_bytes", "Memory of large statements, results and transactions.",
 			func() int { return int(memory.GetReservedBytes()) }),
+		newGauge("hotsplit_router_spilled_bytes", "Temporary files of large sorts, groups and joins.", func() int { return int(spillQuota.GetUsedBytes()) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "hotsplit_router_plan_reuses_total", Help: "Statements that the SQL engine ran without compiling them.",
 		}, func() float64 { return float64(getPlanReuseCount()) }),

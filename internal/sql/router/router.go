@@ -20,6 +20,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/spill"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
@@ -28,6 +29,9 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/mysqlserver"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
 )
+
+// DefaultSpillBytes is the default of Config.SpillBytes.
+const DefaultSpillBytes = 16 << 30
 
 // Config configures a Router. Listener, Network and Controllers are required.
 type Config struct {
@@ -52,6 +56,8 @@ type Config struct {
 	MaxConnections int
 	// MemoryBytes limits what statements, results and open transactions hold together; zero means 1 GiB.
 	MemoryBytes int64
+	// SpillBytes limits the temporary files of all statements; zero means DefaultSpillBytes.
+	SpillBytes int64
 	// CPU configures the scheduling of costly statements.
 	CPU cpushare.Config
 
@@ -115,10 +121,11 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	}
 	cpu := cpushare.NewScheduler(config.CPU)
 	cpu.RegisterMetrics(config.Metrics)
+	spillQuota := spill.NewQuota(cmp.Or(config.SpillBytes, DefaultSpillBytes))
 	engine, err := sqlengine.New(ctx, sqlengine.Config{
 		Address: getReportedAddress(config.Listener),
 		KV:      kv, Controller: controller, Watcher: watcher, Logger: logger, RootPassword: config.RootPassword,
-		AllowsRemoteRoot: config.AllowsRemoteRoot, RequiresRootPassword: config.RequiresRootPassword, CPU: cpu,
+		AllowsRemoteRoot: config.AllowsRemoteRoot, RequiresRootPassword: config.RequiresRootPassword, CPU: cpu, SpillQuota: spillQuota,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open router: %w", err)
@@ -145,7 +152,7 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	})
 	r.closers = append(r.closers, r.server.Close)
 	if config.Metrics != nil {
-		r.metrics.register(config.Metrics, r.server.GetConnectionCount, plans.GetPlanCount, engine.GetPlanReuseCount, memory)
+		r.metrics.register(config.Metrics, r.server.GetConnectionCount, plans.GetPlanCount, engine.GetPlanReuseCount, memory, spillQuota)
 	}
 	return r, nil
 }

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hotsplit/hotsplit/internal/base/cpushare"
+	"github.com/hotsplit/hotsplit/internal/base/spill"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
@@ -71,7 +72,9 @@ type Config struct {
 	RequiresRootPassword bool
 	// StatementMemoryBytes defaults to DefaultStatementMemoryBytes.
 	StatementMemoryBytes int
-	Logger               *slog.Logger
+	// SpillQuota, if not nil, limits the temporary files of all statements.
+	SpillQuota *spill.Quota
+	Logger     *slog.Logger
 	// CPU, if not nil, schedules the costly statements.
 	CPU *cpushare.Scheduler
 }
@@ -86,6 +89,7 @@ type Engine struct {
 	cpu                  *cpushare.Scheduler
 	startTime            time.Time
 	statementMemoryBytes int
+	spillQuota           *spill.Quota
 	accounts             atomic.Pointer[accountsVersion]
 	enforcedVersion      atomic.Uint64
 	confirmedVersion     atomic.Uint64 // See EnforceAccounts.
@@ -105,7 +109,7 @@ type Engine struct {
 // New returns an Engine. In a new cluster it creates the root account.
 func New(ctx context.Context, config Config) (*Engine, error) {
 	e := &Engine{kv: config.KV, controller: config.Controller, cpu: config.CPU, watcher: config.Watcher, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), startTime: time.Now()}
-	e.statementMemoryBytes = cmp.Or(config.StatementMemoryBytes, DefaultStatementMemoryBytes)
+	e.statementMemoryBytes, e.spillQuota = cmp.Or(config.StatementMemoryBytes, DefaultStatementMemoryBytes), config.SpillQuota
 	e.address, e.slowLogLimiter = config.Address, rate.NewLimiter(slowLogLinesPerSecond, slowLogBurst)
 	e.connections.initialize()
 	e.feed = &binlog.Source{

@@ -97,10 +97,7 @@ func testMemoryLimit(_ *testing.T, _ *fixture, c *client) {
 		c.mustRun("INSERT INTO t "+formatSequence(500)+"SELECT ? + i, LPAD(? + i, 4000, '0') FROM n", rowcodec.NewInt(int64(batch)*500), rowcodec.NewInt(int64(batch)*500))
 	}
 	for _, statement := range []string{
-		"SELECT id FROM t ORDER BY padding",
-		"SELECT COUNT(DISTINCT padding) FROM t",
-		"SELECT COUNT(*) FROM t GROUP BY padding",
-		"SELECT COUNT(*) FROM t a JOIN t b ON a.padding = b.padding",
+		"SELECT GROUP_CONCAT(padding) FROM t",
 		"UPDATE t SET padding = 'x'",
 		"SELECT id FROM t WHERE id IN (0" + strings.Repeat(",1", 5000) + ")",
 		"SELECT '" + strings.Repeat("x", 1<<20) + "'",

@@ -370,6 +370,7 @@ func (x *execution) retryWithNewerCatalog(attempt func() error) error {
 
 // newStatement returns a compiler for the open transaction, if there is one.
 func (x *execution) newStatement() *query.Statement {
+	x.memory.OperatorBytes = int(min(x.systemVariables["hotsplit_operator_memory"].Uint(), DefaultStatementMemoryBytes))
 	statement := &query.Statement{
 		Environment: &scalar.Environment{
 			Context: x.ctx, Session: expressionSession{x}, Parameters: x.parameters, Now: x.startTime,

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
+	"github.com/hotsplit/hotsplit/internal/base/spill"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
@@ -22,6 +23,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 )
+
+const testSpillBytes = 32 << 20
 
 // testStatementMemoryBytes is small, so that tests reach the limit quickly.
 const testStatementMemoryBytes = 4 << 20
@@ -87,7 +90,7 @@ func (f *fixture) startEngineWithConfig(t *testing.T, config kvclient.Config, on
 	}
 	t.Cleanup(watcher.Close)
 	kv.Config.RefreshCatalog = watcher.Refresh
-	engine, err := New(t.Context(), Config{KV: kv, Controller: controller, Watcher: watcher, StatementMemoryBytes: testStatementMemoryBytes})
+	engine, err := New(t.Context(), Config{KV: kv, Controller: controller, Watcher: watcher, StatementMemoryBytes: testStatementMemoryBytes, SpillQuota: spill.NewQuota(testSpillBytes)})
 	if err != nil {
 		t.Fatal(err)
 	}

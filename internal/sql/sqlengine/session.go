@@ -130,7 +130,7 @@ func (e *Engine) NewSession(options SessionOptions) (*Session, error) {
 		return nil, err
 	}
 	s := &Session{engine: e, options: options, loginCollation: collation}
-	s.memory = scalar.MemoryBudget{StatementBytes: e.statementMemoryBytes, Account: options.Memory}
+	s.memory = scalar.MemoryBudget{StatementBytes: e.statementMemoryBytes, SpillQuota: e.spillQuota, Account: options.Memory}
 	s.namedLocks = namedlock.Set{
 		Controller: e.controller, ConnectionID: options.ConnectionID, CloseConnection: options.CloseConnection,
 	}

@@ -32,7 +32,7 @@ var variableDefaults = map[string]any{
 	"group_concat_max_len": MaxPacketBytes, "local_infile": true, "secure_file_priv": nil, "query_cache_size": 0,
 	"performance_schema": false, "slow_query_log": true, "slow_query_log_file": "", "log_bin": false, "timestamp": 0,
 	"hotsplit_plan_cache": true, "hotsplit_check_inserts": true, "hotsplit_load_batch_rows": 0,
-	"innodb_lock_wait_timeout": 50, "hotsplit_pipeline_locks": false, "hotsplit_insert_batch_rows": 0,
+	"innodb_lock_wait_timeout": 50, "hotsplit_pipeline_locks": false, "hotsplit_insert_batch_rows": 0, "hotsplit_operator_memory": 0,
 }
 
 var getVariableDefinitions = sync.OnceValue(func() map[string]variableDefinition {

@@ -17,11 +17,11 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/spill"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/kv/archive"
-	"github.com/hotsplit/hotsplit/internal/kv/ingest"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/metadata"
 )
@@ -158,7 +158,7 @@ func (s *session) openRows(ctx context.Context, request ArchiveRequest, ownClust
 		} else if err != nil {
 			return nil, err
 		}
-		rows.changes = ingest.NewSorter("", cmp.Or(request.SortBytes, defaultSortBytes))
+		rows.changes = spill.NewSorter(spill.Options{}, cmp.Or(request.SortBytes, defaultSortBytes))
 		if err := rows.sortChanges(ctx, s); err != nil {
 			return nil, errors.Join(describeMissingFile(err), rows.changes.Close())
 		}

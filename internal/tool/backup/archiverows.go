@@ -12,12 +12,12 @@ import (
 	"sync"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/spill"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/archive"
 	"github.com/hotsplit/hotsplit/internal/kv/changefeed"
-	"github.com/hotsplit/hotsplit/internal/kv/ingest"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 )
 
@@ -34,7 +34,7 @@ type pointRows struct {
 	point     *archive.RecoveryPoint
 	source    *catalog.Snapshot // Of point.
 	selection *selection
-	changes   *ingest.Sorter
+	changes   *spill.Sorter
 	// groupBytes estimates the size of the selected rows of each table group.
 	groupBytes map[uint32]uint64
 	// fileCount and readBytes count the backup's files that are read, and their compressed bytes.

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -11,9 +10,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
-
-// accumulatorBytes estimates the memory of one aggregate of one group.
-const accumulatorBytes = 96
 
 // grouping is the GROUP BY and the aggregates of one query block.
 type grouping struct {
@@ -112,24 +108,13 @@ func (g *grouping) run(emit func() error) error {
 		}
 		return emit()
 	}
-	reservation := g.scope.NewReservation("GROUP BY")
-	defer reservation.Release()
-	groups, err := g.collectGroups(reservation)
-	if err != nil {
-		return err
-	}
-	order := make([]sortKey, len(g.keys))
-	for position, key := range g.keys {
-		order[position] = sortKey{Expression: key, position: position}
-	}
-	compareGroups := func(left, right *group) int {
-		return cmp.Or(compareRows(order[:min(left.keyCount, right.keyCount)], left.values, right.values), right.keyCount-left.keyCount)
-	}
-	if err := scalar.SortInterruptibly(g.scope.Environment, groups, compareGroups); err != nil {
+	groups := g.newGroupTable()
+	defer groups.close()
+	if err := g.runInput(groups.addRow); err != nil {
 		return err
 	}
 	g.detachSources()
-	for _, current := range groups {
+	return groups.visitGroups(func(current *group) (err error) {
 		if err := g.scope.CheckContext(); err != nil {
 			return err
 		}
@@ -141,55 +126,8 @@ func (g *grouping) run(emit func() error) error {
 				return err
 			}
 		}
-		if err := emit(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (g *grouping) collectGroups(reservation *scalar.Reservation) (groups []*group, err error) {
-	groupsByKey, keyTypes := map[string]*group{}, scalar.ListTypes(g.keys)
-	values := make([]rowcodec.Value, len(g.keys)+len(g.retained))
-	var key []byte
-	hasRows := false
-	var findGroup func(keyCount int) (*group, error)
-	findGroup = func(keyCount int) (found *group, err error) {
-		// The keys of groups with different keyCount differ, because no encoding of a value is empty.
-		if key, err = g.scope.AppendRowHashKey(key[:0], keyTypes[:keyCount], values); err != nil {
-			return nil, err
-		} else if found = groupsByKey[string(key)]; found != nil {
-			return found, nil
-		}
-		if hasRows {
-			saveColumns(g.retained, values[len(g.keys):])
-		}
-		found = &group{accumulators: make([]scalar.Accumulator, len(g.aggregates)), keyCount: keyCount}
-		found.values, err = reservation.RetainRow(values, len(key)+accumulatorBytes*len(g.aggregates))
-		for index, aggregate := range g.aggregates {
-			found.accumulators[index] = aggregate.NewAccumulator(reservation)
-		}
-		groups, groupsByKey[string(key)] = append(groups, found), found
-		if err == nil && g.rollup != nil && keyCount > 0 {
-			found.parent, err = findGroup(keyCount - 1)
-		}
-		return found, err
-	}
-	err = g.runInput(func() error {
-		if err := scalar.EvaluateAll(g.keys, values); err != nil {
-			return err
-		}
-		hasRows = true
-		current, err := findGroup(len(g.keys))
-		for ; current != nil && err == nil; current = current.parent {
-			err = g.atStores.accumulateRow(current.accumulators)
-		}
-		return err
+		return emit()
 	})
-	if err == nil && !hasRows && len(g.keys) == 0 {
-		_, err = findGroup(0)
-	}
-	return groups, err
 }
 
 // pushHints lets a lone MIN or MAX of a column read only the first row in index order.

@@ -144,7 +144,7 @@ func (b operatorBuilder) chooseOperator(node plan.Node, at position) exec.Operat
 	case *plan.Join:
 		return b.buildJoin(node, at)
 	case *plan.Distinct:
-		return exec.NewDistinct(b.Environment, b.buildOperator(node.Input, at), exec.HashKey{Terms: node.Keys, Types: node.HashTypes})
+		return exec.NewDistinct(b.Environment, b.buildOperator(node.Input, at), listSources(node.Input), exec.HashKey{Terms: node.Keys, Types: node.HashTypes})
 	case *plan.Aggregate:
 		b.grouping.runInput = b.buildOperator(node.Input, at)
 		return b.grouping.run

@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/exec"
@@ -14,14 +14,17 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
-// maxOptionalCacheBytes limits a cache that only replaces lookups.
-const maxOptionalCacheBytes = 64 << 20
+// The texts in a cache that only replaces lookups may have optionalCacheBytes, plus optionalBytesPerKey for each key of its budget.
+const (
+	optionalCacheBytes  = 64 << 20
+	optionalBytesPerKey = 256
+)
 
 var errCacheTooLarge = errors.New("table exceeds the optional join cache")
 
 // rowCache holds the rows of a table, hashed by its side of the equalities among its join conditions.
 type rowCache struct {
-	rowsByKey        map[string][][]rowcodec.Value
+	rows             *exec.HashTable
 	ownKey, otherKey exec.HashKey
 	// conditions remain to be checked for each run.
 	conditions []*scalar.Expression
@@ -106,7 +109,9 @@ func (t *table) fillOptionalCache(maxKeyCount int) error {
 	if canScan, err := t.canScanWithin(cache.prediction.narrowConditions(filters), maxKeyCount); !canScan {
 		return err
 	}
-	fill := func() error { return t.fillCache(cache, filters, maxOptionalCacheBytes, maxKeyCount) }
+	fill := func() error {
+		return t.fillCache(cache, filters, optionalCacheBytes+optionalBytesPerKey*maxKeyCount, maxKeyCount)
+	}
 	if !t.isValidated() {
 		return fill()
 	}
@@ -133,7 +138,7 @@ func (t *table) canScanWithin(conditions []*scalar.Expression, maxKeyCount int) 
 
 // newCache returns an empty cache for the rows that satisfy filters, which are among the local conditions.
 func (t *table) newCache(filters []*scalar.Expression) *rowCache {
-	cache := &rowCache{rowsByKey: map[string][][]rowcodec.Value{}, prediction: t.predictKeys()}
+	cache := &rowCache{prediction: t.predictKeys()}
 	isFilter := func(condition *scalar.Expression) bool { return slices.Contains(filters, condition) }
 	cache.conditions = slices.Concat(t.joinConditions, slices.DeleteFunc(slices.Clone(t.localConditions), isFilter))
 	for _, condition := range t.joinConditions {
@@ -156,15 +161,17 @@ func (t *table) newCache(filters []*scalar.Expression) *rowCache {
 
 // fillCache sets t.cache. It fails with errCacheTooLarge above maxBytes unless that is zero, and leaves t.cache unset above maxRowCount.
 func (t *table) fillCache(cache *rowCache, filters []*scalar.Expression, maxBytes, maxRowCount int) error {
-	reservation, errTooManyRows := t.NewReservation("join"), errors.New("scan exceeds its budget")
+	cache.rows = exec.NewHashTable(t.Environment)
+	byteCount, errTooManyRows := 0, errors.New("scan exceeds its budget")
 	err := t.readRows(cache.prediction.narrowConditions(filters), false, func() (err error) {
 		var isNull bool
 		if cache.key, isNull, err = cache.ownKey.Encode(t.Environment, cache.key[:0]); err != nil || isNull {
 			return err
 		}
-		row, err := reservation.RetainRow(t.source.Row, len(cache.key))
-		cache.rowsByKey[string(cache.key)] = append(cache.rowsByKey[string(cache.key)], row)
-		if maxBytes > 0 && (err != nil || reservation.GetByteCount() > maxBytes) {
+		for _, value := range t.source.Row {
+			byteCount += len(value.Text())
+		}
+		if err = cache.rows.AddRow(cache.key, t.source.Row); maxBytes > 0 && byteCount > maxBytes {
 			return errCacheTooLarge
 		} else if maxRowCount--; maxRowCount < 0 {
 			return errTooManyRows
@@ -172,9 +179,14 @@ func (t *table) fillCache(cache *rowCache, filters []*scalar.Expression, maxByte
 		return err
 	})
 	if err == nil {
+		err = cache.rows.EndInput()
+	}
+	if err == nil {
 		t.cache = cache
-	} else if reservation.Release(); errors.Is(err, errTooManyRows) {
+	} else if cache.rows.Close(); errors.Is(err, errTooManyRows) {
 		return nil
+	} else if maxBytes > 0 && sqlerror.HasCode(err, sqlerror.CapacityExceeded) {
+		return errCacheTooLarge
 	}
 	return err
 }
@@ -188,11 +200,5 @@ func (t *table) readCachedRows(emit func() error) (err error) {
 	if cache.key, isNull, err = cache.otherKey.Encode(t.Environment, cache.key[:0]); err != nil || isNull {
 		return err
 	}
-	emit = exec.FilterRows(cache.conditions, emit)
-	for _, t.source.Row = range cache.rowsByKey[string(cache.key)] {
-		if err := emit(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return cache.rows.VisitRows(cache.key, t.source, exec.FilterRows(cache.conditions, emit))
 }

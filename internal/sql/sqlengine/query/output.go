@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/exec"
 	"github.com/hotsplit/hotsplit/internal/sql/plan"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -13,36 +14,6 @@ import (
 
 // noLimit leaves room to add an offset and to double the sum.
 const noLimit = math.MaxInt >> 3
-
-// sortKey is one item of ORDER BY.
-type sortKey struct {
-	*scalar.Expression
-	// position is the key's index in a projected row.
-	position     int
-	isDescending bool
-}
-
-func compareRows(keys []sortKey, left, right []rowcodec.Value) int {
-	for _, key := range keys {
-		if order := key.Compare(left[key.position], right[key.position]); order != 0 {
-			if key.isDescending {
-				return -order
-			}
-			return order
-		}
-	}
-	return 0
-}
-
-// reserveSortKeys precedes the comparisons of row by keys.
-func reserveSortKeys(environment *scalar.Environment, keys []sortKey, row []rowcodec.Value) error {
-	for _, key := range keys {
-		if err := environment.ReserveKeyTrees(&key.Type, row[key.position]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // output is the last stage of a query block: projection, DISTINCT, ORDER BY and LIMIT.
 type output struct {
@@ -137,8 +108,8 @@ func (o *output) run(emit func([]rowcodec.Value) error) error {
 		return nil
 	}
 
-	buffer := sorter{environment: o.Environment, keys: o.order, maxRowCount: o.offset + o.limit, reservation: o.NewReservation("sort")}
-	defer buffer.reservation.Release()
+	buffer := newSorter(o.Environment, o.order, o.offset+o.limit)
+	defer buffer.close()
 	if o.countsAllRows {
 		buffer.maxRowCount = noLimit
 	}
@@ -186,101 +157,19 @@ func (o *output) emitRow(row []rowcodec.Value, late *lateProjection, emit func([
 
 func (o *output) projectRows(projections []*scalar.Expression, emit func([]rowcodec.Value) error) error {
 	row := make([]rowcodec.Value, len(o.projections))
-	var seen *rowCounter
-	if o.isDistinct {
-		seen = o.newRowCounter(scalar.ListTypes(o.projections[:o.fieldCount]))
-		defer seen.reservation.Release()
-	}
-	return o.runInput(func() error {
-		if err := o.CheckContext(); err != nil {
-			return err
-		}
-		if err := scalar.EvaluateAll(projections, row); err != nil {
-			return err
-		}
-		if seen != nil {
-			if count, err := seen.addRow(row, 1); err != nil || count > 1 {
+	produceRows := func(emit rowCallback) error {
+		return o.runInput(func() error {
+			if err := o.CheckContext(); err != nil {
 				return err
 			}
-		}
-		return emit(row)
-	})
-}
-
-// sorter keeps the first maxRowCount rows in the order of keys. It is stable.
-type sorter struct {
-	environment *scalar.Environment
-	keys        []sortKey
-	maxRowCount int
-	reservation *scalar.Reservation
-	rows        [][]rowcodec.Value
-	// isTruncated says that rows[maxRowCount-1] bounds the result.
-	isTruncated bool
-}
-
-func (s *sorter) addRow(row []rowcodec.Value) error {
-	if err := reserveSortKeys(s.environment, s.keys, row); err != nil {
-		return err
+			if err := scalar.EvaluateAll(projections, row); err != nil {
+				return err
+			}
+			return emit(row)
+		})
 	}
-	if s.isTruncated && compareRows(s.keys, row, s.rows[s.maxRowCount-1]) >= 0 {
-		return nil
+	if o.isDistinct {
+		return exec.EmitDistinctRows(o.Environment, scalar.ListTypes(o.projections[:o.fieldCount]), produceRows, emit)
 	}
-	retained, err := s.reservation.RetainRow(row, 0)
-	if s.rows = append(s.rows, retained); err == nil && len(s.rows) > 2*s.maxRowCount {
-		err = s.sortRows()
-		for _, dropped := range s.rows[s.maxRowCount:] {
-			s.reservation.ReleaseRow(dropped)
-		}
-		s.rows, s.isTruncated = slices.Delete(s.rows, s.maxRowCount, len(s.rows)), true
-	}
-	return err
-}
-
-func (s *sorter) sortRows() error { return sortRows(s.environment, s.keys, s.rows) }
-
-func sortRows(environment *scalar.Environment, keys []sortKey, rows [][]rowcodec.Value) error {
-	return scalar.SortInterruptibly(environment, rows, func(left, right []rowcodec.Value) int {
-		return compareRows(keys, left, right)
-	})
-}
-
-func (s *sorter) emitRows(emit func([]rowcodec.Value) error) error {
-	if err := s.sortRows(); err != nil {
-		return err
-	}
-	for _, row := range s.rows {
-		if err := emit(row); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// rowCounter counts rows that are equal under their columns' collations.
-type rowCounter struct {
-	environment *scalar.Environment
-	types       []scalar.Type
-	counts      map[string]int
-	key         []byte
-	reservation *scalar.Reservation
-}
-
-func (s *Statement) newRowCounter(types []scalar.Type) *rowCounter {
-	return &rowCounter{environment: s.Environment, types: types, counts: map[string]int{}, reservation: s.NewReservation("DISTINCT")}
-}
-
-// addRow adds delta to the count of row and returns the new count.
-func (c *rowCounter) addRow(row []rowcodec.Value, delta int) (count int, err error) {
-	if c.key, err = c.environment.AppendRowHashKey(c.key[:0], c.types, row); err != nil {
-		return 0, err
-	}
-	count, exists := c.counts[string(c.key)]
-	if !exists && delta <= 0 {
-		return delta, nil
-	}
-	if !exists {
-		err = c.reservation.AddEntry(len(c.key))
-	}
-	c.counts[string(c.key)] = count + delta
-	return count + delta, err
+	return produceRows(emit)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/exec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
@@ -129,19 +130,22 @@ func (r *recursion) checkStep(block *scope, node ast.Query) {
 }
 
 func (r *recursion) run(s *Statement, seed *scalar.Relation, steps []*scalar.Relation, isDistinct bool, emit rowCallback) error {
-	seen := s.newRowCounter(r.types)
-	defer seen.reservation.Release()
+	reservation := s.NewReservation("a recursive query")
+	defer reservation.Release()
 	defer func() { r.currentRows = nil }()
 	var nextRows [][]rowcodec.Value
 	collect := func(row []rowcodec.Value) error {
-		retained, err := seen.reservation.RetainRow(row, 0)
+		retained, err := reservation.RetainRow(row, 0)
 		if nextRows = append(nextRows, retained); err != nil {
 			return err
 		}
 		return emit(row)
 	}
 	if isDistinct {
-		collect = skipDuplicates(seen, collect)
+		counter := exec.NewRowCounter(s.Environment, r.types, exec.IsFirstRow, collect)
+		defer counter.Close()
+		counter.NeverDefers = true
+		collect = func(row []rowcodec.Value) error { return counter.AddRow(row, 1) }
 	}
 	// The steps have no say in the types, so their values are converted as for columns of a table.
 	converters := make([]converter, len(r.types))
@@ -159,7 +163,7 @@ func (r *recursion) run(s *Statement, seed *scalar.Relation, steps []*scalar.Rel
 			err = steps[index].Run(convertRows(converters, collect))
 		}
 		for _, row := range r.currentRows {
-			seen.reservation.ReleaseRow(row)
+			reservation.ReleaseRow(row)
 		}
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/exec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
@@ -131,20 +132,18 @@ func (n *setNode) buildRelation(types []scalar.Type) *scalar.Relation {
 	}
 	right := n.right.buildRelation(types)
 	s.importSources(s.parent, right.OuterSources)
-	combined := &scalar.Relation{Fields: left.Fields, OuterSources: s.outerSources, Run: func(emit rowCallback) error {
-		if !node.IsAll {
-			seen := s.newRowCounter(types)
-			defer seen.reservation.Release()
-			emit = skipDuplicates(seen, emit)
+	combineRows := func(emit rowCallback) error {
+		if node.Operator != "union" {
+			return s.compareRelations(left, right, types, node.Operator == "intersect", node.IsAll, emit)
+		} else if err := left.Run(emit); err != nil {
+			return err
 		}
-		if node.Operator == "union" {
-			if err := left.Run(emit); err != nil {
-				return err
-			}
-			return right.Run(emit)
-		}
-		return s.compareRelations(left, right, types, node.Operator == "intersect", node.IsAll, emit)
-	}}
+		return right.Run(emit)
+	}
+	combined := &scalar.Relation{Fields: left.Fields, OuterSources: s.outerSources, Run: combineRows}
+	if !node.IsAll {
+		combined.Run = func(emit rowCallback) error { return exec.EmitDistinctRows(s.Environment, types, combineRows, emit) }
+	}
 	if len(s.definitions[left]) > 0 && len(s.definitions[right]) > 0 {
 		s.defineRelation(combined, slices.Concat(s.definitions[left], s.definitions[right])...)
 	}
@@ -167,35 +166,19 @@ func (s *scope) applyOrderAndLimit(relation *scalar.Relation, clauses *ast.Query
 
 // compareRelations emits the rows of left that are in right, or that are not.
 func (s *scope) compareRelations(left, right *scalar.Relation, types []scalar.Type, keepsMatches, countsDuplicates bool, emit rowCallback) error {
-	rightRows := s.newRowCounter(types)
-	defer rightRows.reservation.Release()
-	err := right.Run(func(row []rowcodec.Value) error {
-		_, err := rightRows.addRow(row, 1)
-		return err
-	})
-	if err != nil {
+	counter := exec.NewRowCounter(s.Environment, types, func(count, delta int) bool { return delta <= 0 && count > 0 == keepsMatches }, emit)
+	defer counter.Close()
+	if err := right.Run(func(row []rowcodec.Value) error { return counter.AddRow(row, 1) }); err != nil {
 		return err
 	}
 	delta := 0
 	if countsDuplicates {
 		delta = -1
 	}
-	return left.Run(func(row []rowcodec.Value) error {
-		count, err := rightRows.addRow(row, delta)
-		if err != nil || count-delta > 0 != keepsMatches {
-			return err
-		}
-		return emit(row)
-	})
-}
-
-func skipDuplicates(seen *rowCounter, emit rowCallback) rowCallback {
-	return func(row []rowcodec.Value) error {
-		if count, err := seen.addRow(row, 1); err != nil || count > 1 {
-			return err
-		}
-		return emit(row)
+	if err := left.Run(func(row []rowcodec.Value) error { return counter.AddRow(row, delta) }); err != nil {
+		return err
 	}
+	return counter.EmitDeferredRows()
 }
 
 type converter = func(rowcodec.Value) (rowcodec.Value, error)

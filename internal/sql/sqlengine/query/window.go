@@ -108,15 +108,19 @@ func (w *windowStage) compileDefinition(function *windowFunction, definition *as
 	return cmp.Or(definition.Frame, frame)
 }
 
+// run passes the rows through one windowPass for each function.
 func (w *windowStage) run(runInput func(emit func() error) error, emit func() error) error {
 	g := w.scope.grouping
-	reservation := w.scope.NewReservation("window function")
-	defer reservation.Release()
 	aggregateStart := len(w.keys) + len(g.retained)
 	resultStart := aggregateStart + len(g.aggregates)
-	var rows [][]rowcodec.Value
+	restoreRow := func(row []rowcodec.Value) {
+		restoreColumns(g.retained, row[len(w.keys):])
+		copy(g.results.Row, row[aggregateStart:])
+		copy(w.results.Row, row[resultStart:])
+	}
 	values := make([]rowcodec.Value, resultStart+len(w.functions))
-	defer func() { g.isMaterialized = false }()
+	sorted := newSorter(w.scope.Environment, w.functions[0].listSortKeys(), noLimit)
+	defer func() { sorted.close(); g.isMaterialized = false }()
 	err := runInput(func() error {
 		g.isMaterialized = g.hasGroupBy
 		defer func() { g.isMaterialized = false }()
@@ -125,52 +129,56 @@ func (w *windowStage) run(runInput func(emit func() error) error, emit func() er
 		}
 		saveColumns(g.retained, values[len(w.keys):])
 		copy(values[aggregateStart:], g.results.Row)
-		row, err := reservation.RetainRow(values, 0)
-		rows = append(rows, row)
-		return err
+		return sorted.addRow(values)
 	})
-	if err != nil {
-		return err
-	}
 	g.detachSources()
 	g.isMaterialized = g.hasGroupBy
-	restoreRow := func(row []rowcodec.Value) {
-		restoreColumns(g.retained, row[len(w.keys):])
-		copy(g.results.Row, row[aggregateStart:])
-		copy(w.results.Row, row[resultStart:])
-	}
-	for index, function := range w.functions {
-		keys := slices.Concat(function.partition, function.order)
-		for _, row := range rows {
-			if err := reserveSortKeys(g.scope.Environment, keys, row); err != nil {
-				return err
+	for index := 0; index < len(w.functions) && err == nil; index++ {
+		input := sorted
+		pass := windowPass{environment: w.scope.Environment, function: w.functions[index], position: resultStart + index, restoreRow: restoreRow}
+		if index+1 < len(w.functions) {
+			sorted = newSorter(w.scope.Environment, w.functions[index+1].listSortKeys(), noLimit)
+			pass.emit = sorted.addRow
+		} else {
+			pass.emit = func(row []rowcodec.Value) error {
+				restoreRow(row)
+				return emit()
 			}
 		}
-		if err := sortRows(g.scope.Environment, keys, rows); err != nil {
-			return err
-		}
-		for rest := rows; len(rest) > 0; {
-			partition := windowPartition{rows: rest[:countEqualRows(function.partition, rest)], restoreRow: restoreRow}
-			if err := function.computePartition(g.scope.Environment, &partition, resultStart+index, reservation); err != nil {
-				return err
-			}
-			rest = rest[len(partition.rows):]
-		}
+		err = pass.run(input, len(values))
+		input.close()
 	}
-	for _, row := range rows {
-		restoreRow(row)
-		if err := emit(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
-// countEqualRows returns the number of leading rows that are equal in keys.
-func countEqualRows(keys []sortKey, rows [][]rowcodec.Value) int {
-	count := 1
-	for count < len(rows) && compareRows(keys, rows[0], rows[count]) == 0 {
-		count++
+// windowPass computes one function for sorted rows.
+type windowPass struct {
+	environment *scalar.Environment
+	function    *windowFunction
+	// position is that of the function's result in a row.
+	position   int
+	restoreRow func([]rowcodec.Value)
+	emit       rowCallback
+}
+
+func (p *windowPass) run(input *sorter, columnCount int) error {
+	rows := p.environment.NewRowArray("window function", columnCount)
+	defer rows.Clear()
+	first := make([]rowcodec.Value, columnCount)
+	err := input.emitRows(func(row []rowcodec.Value) error {
+		if rows.Len() > 0 && compareRows(p.function.partition, first, row) != 0 {
+			if err := p.computePartition(rows); err != nil {
+				return err
+			}
+			rows.Clear()
+		}
+		if rows.Len() == 0 {
+			copy(first, row)
+		}
+		return rows.Append(row)
+	})
+	if err != nil || rows.Len() == 0 {
+		return err
 	}
-	return count
+	return p.computePartition(rows)
 }

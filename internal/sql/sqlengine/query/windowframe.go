@@ -63,12 +63,12 @@ func (f *windowFrame) compileBound(s *scope, node ast.FrameBound, order []sortKe
 }
 
 // checkOrder refuses an offset over TIMESTAMP values whose local times are not in the order of their instants.
-func (f *windowFrame) checkOrder(rows [][]rowcodec.Value) error {
+func (f *windowFrame) checkOrder(rows *scalar.RowArray) error {
 	if f.start.getLimit == nil && f.end.getLimit == nil || f.key.Kind != rowcodec.KindDateTime {
 		return nil
 	}
-	for index := 1; index < len(rows); index++ {
-		if f.compareKey(rows[index], rows[index-1][f.key.position]) < 0 {
+	for index := 1; index < rows.Len(); index++ {
+		if f.compareKey(rows.Get(index), rows.Get(index - 1)[f.key.position]) < 0 {
 			return syntax.NewUnsupportedError("a RANGE frame with an INTERVAL over a repeated hour; set time_zone to UTC")
 		}
 	}
@@ -107,30 +107,30 @@ func (f *windowFrame) locateBound(p *windowPartition, bound *frameBound, previou
 	case bound.kind == ast.UnboundedPreceding:
 		return 0, nil
 	case bound.kind == ast.UnboundedFollowing:
-		return len(p.rows), nil
+		return p.rows.Len(), nil
 	case !f.isRange && bound.kind == ast.Preceding:
 		return max(p.current+side-*bound.rowCount, 0), nil
 	case !f.isRange:
-		return min(p.current+side+*bound.rowCount, len(p.rows)), nil
-	case bound.kind == ast.CurrentRow || p.rows[p.current][f.key.position].IsNull():
+		return min(p.current+side+*bound.rowCount, p.rows.Len()), nil
+	case bound.kind == ast.CurrentRow || p.rows.Get(p.current)[f.key.position].IsNull():
 		return [...]int{p.peerStart, p.peerEnd}[side], nil
 	case p.current > p.peerStart:
 		return previous, nil
 	}
-	limit, err := bound.getLimit(p.rows[p.current][f.key.position])
+	limit, err := bound.getLimit(p.rows.Get(p.current)[f.key.position])
 	isBefore := func(index int) bool {
-		if limit.IsNull() && !p.rows[index][f.key.position].IsNull() {
+		if limit.IsNull() && !p.rows.Get(index)[f.key.position].IsNull() {
 			return bound.kind == ast.Following
 		} else if limit.IsNull() {
 			return !f.key.isDescending
 		}
-		return f.compareKey(p.rows[index], limit) < side
+		return f.compareKey(p.rows.Get(index), limit) < side
 	}
 	index := previous
 	for index > 0 && !isBefore(index-1) {
 		index--
 	}
-	for index < len(p.rows) && isBefore(index) {
+	for index < p.rows.Len() && isBefore(index) {
 		index++
 	}
 	return index, err

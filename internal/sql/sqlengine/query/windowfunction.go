@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -26,7 +27,7 @@ type windowFunction struct {
 
 // windowPartition is the sorted rows of one partition, and a position in them.
 type windowPartition struct {
-	rows [][]rowcodec.Value
+	rows *scalar.RowArray
 	// restoreRow makes a row the current one of the block's expressions.
 	restoreRow func([]rowcodec.Value)
 	current    int
@@ -84,32 +85,39 @@ func (f *windowFunction) bindPositiveCount(s *scope, node ast.Expr) {
 	})
 }
 
-// computePartition stores the function's value at position of each row.
-func (f *windowFunction) computePartition(
-	environment *scalar.Environment, p *windowPartition, position int, reservation *scalar.Reservation,
-) error {
-	if err := f.frame.checkOrder(p.rows); err != nil {
-		return err
+func (f *windowFunction) listSortKeys() []sortKey { return slices.Concat(f.partition, f.order) }
+
+// computePartition emits each of rows with the function's value.
+func (w *windowPass) computePartition(rows *scalar.RowArray) error {
+	f, p := w.function, &windowPartition{rows: rows, restoreRow: w.restoreRow}
+	if err := f.frame.checkOrder(rows); err != nil {
+		return cmp.Or(rows.Err(), err)
 	}
 	computeValue := f.computeValue
 	if f.aggregate != nil {
-		aggregate := newFrameAggregate(environment, f)
-		defer aggregate.release()
+		aggregate := newFrameAggregate(w.environment, f)
+		defer aggregate.close()
+		if err := aggregate.computeSuffixes(w.environment, p); err != nil {
+			return cmp.Or(rows.Err(), err)
+		}
 		computeValue = aggregate.computeValue
 	}
-	for index, row := range p.rows {
-		if p.current = index; index == p.peerEnd {
-			p.peerStart, p.peerEnd, p.denseRank = index, index+countEqualRows(f.order, p.rows[index:]), p.denseRank+1
+	var row []rowcodec.Value
+	for ; p.current < rows.Len(); p.current++ {
+		if row = append(row[:0], rows.Get(p.current)...); p.current == p.peerEnd {
+			p.peerStart, p.denseRank = p.current, p.denseRank+1
+			for p.peerEnd++; p.peerEnd < rows.Len() && compareRows(f.order, row, rows.Get(p.peerEnd)) == 0; {
+				p.peerEnd++
+			}
 		}
 		err := f.frame.locate(p)
 		if err == nil {
-			row[position], err = computeValue(p)
+			row[w.position], err = computeValue(p)
 		}
-		// The rows of one frame share the text of its aggregate.
-		if err == nil && (f.aggregate == nil || index == 0 || row[position] != p.rows[index-1][position]) {
-			err = reservation.AddText(row[position])
+		if err = cmp.Or(rows.Err(), err, w.environment.CheckInterrupt()); err != nil {
+			return err
 		}
-		if err = cmp.Or(err, environment.CheckInterrupt()); err != nil {
+		if err := w.emit(row); err != nil {
 			return err
 		}
 	}
@@ -118,7 +126,7 @@ func (f *windowFunction) computePartition(
 
 // computeValue returns the result of a function that is no aggregate.
 func (f *windowFunction) computeValue(p *windowPartition) (rowcodec.Value, error) {
-	rowCount := len(p.rows)
+	rowCount := p.rows.Len()
 	switch f.name {
 	case "row_number":
 		return rowcodec.NewInt(int64(p.current + 1)), nil
@@ -153,7 +161,7 @@ func (f *windowFunction) readRow(p *windowPartition, index, start, end int) (row
 	if index < start || index >= end {
 		operand, index = f.fallback, p.current
 	}
-	p.restoreRow(p.rows[index])
+	p.restoreRow(p.rows.Get(index))
 	result, err := operand.Evaluate()
 	if err != nil {
 		return result, err
@@ -174,6 +182,9 @@ type frameAggregate struct {
 	// accumulator has the rows from start to before end, whose aggregate is result.
 	start, end int
 	result     rowcodec.Value
+	hasResult  bool
+	// suffixes, if set, has the aggregate of the last i+1 rows at index i.
+	suffixes *scalar.RowArray
 }
 
 func newFrameAggregate(environment *scalar.Environment, function *windowFunction) *frameAggregate {
@@ -191,27 +202,64 @@ func (a *frameAggregate) release() {
 	}
 }
 
+func (a *frameAggregate) close() {
+	if a.release(); a.suffixes != nil {
+		a.suffixes.Clear()
+	}
+}
+
+// computeSuffixes replaces the queue of a frame that ends with the partition, which would hold all its rows.
+func (a *frameAggregate) computeSuffixes(environment *scalar.Environment, p *windowPartition) error {
+	if a.sliding == nil || a.function.frame.end.kind != ast.UnboundedFollowing || p.rows.Len() <= scalar.MaxOrderedFrameRows {
+		return nil
+	}
+	suffix := a.function.aggregate.NewSuffixAccumulator(environment)
+	if suffix == nil {
+		return nil
+	}
+	defer suffix.Release()
+	// Rows before the first frame are in none, and must not cause an error.
+	first := *p
+	if err := a.function.frame.locate(&first); err != nil {
+		return err
+	}
+	a.suffixes = environment.NewRowArray("window frame", 1)
+	for index := p.rows.Len() - 1; index >= first.frameStart; index-- {
+		p.restoreRow(p.rows.Get(index))
+		result, err := suffix.PrependRow()
+		if err = cmp.Or(err, a.suffixes.Append([]rowcodec.Value{result}), environment.CheckInterrupt()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (a *frameAggregate) computeValue(p *windowPartition) (_ rowcodec.Value, err error) {
 	start, end := p.frameStart, max(p.frameStart, p.frameEnd)
-	if p.current > 0 && start == a.start && end == a.end {
+	if rowCount := end - start; a.suffixes != nil && rowCount > scalar.MaxOrderedFrameRows && rowCount <= a.suffixes.Len() {
+		result := a.suffixes.Get(rowCount - 1)[0]
+		return result, a.suffixes.Err()
+	}
+	if a.hasResult && start == a.start && end == a.end {
 		return a.result, nil
 	}
 	// Only an interval of months moves a bound backwards: January 31 at 01:00 reaches less far than January 30 at 23:00.
-	if p.current == 0 || start < a.start || end < a.end || start > a.end {
+	if !a.hasResult || start < a.start || end < a.end || start > a.end {
 		a.release()
 		if a.start, a.end = start, start; a.sliding == nil {
-			a.accumulator = a.function.aggregate.NewAccumulator(a.reservation)
+			a.accumulator = a.function.aggregate.NewAccumulator(a.reservation, nil)
 		}
 	}
 	for ; a.start < start; a.start++ {
 		a.sliding.RemoveRow()
 	}
 	for ; a.end < end; a.end++ {
-		p.restoreRow(p.rows[a.end])
+		p.restoreRow(p.rows.Get(a.end))
 		if err := a.accumulator.AddRow(); err != nil {
 			return rowcodec.Value{}, err
 		}
 	}
+	a.hasResult = true
 	a.result, err = a.accumulator.GetResult()
 	return a.result, err
 }

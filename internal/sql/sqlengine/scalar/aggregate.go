@@ -48,6 +48,8 @@ type Aggregate struct {
 type Accumulator interface {
 	// AddRow adds the current rows of the aggregate's sources.
 	AddRow() error
+	// AddOperands adds a row for which Aggregate.EvaluateOperands has returned values.
+	AddOperands(values []Value) error
 	// AddGroup adds rowCount rows, for which a store has computed ToStoreAggregate.
 	AddGroup(rowCount uint64, partial *protocol.PartialAggregate) error
 	GetResult() (Value, error)
@@ -56,7 +58,7 @@ type Accumulator interface {
 type accumulator struct {
 	aggregate   *Aggregate
 	reservation *Reservation
-	seen        map[string]struct{}
+	distinct    *distinctValues
 	// rowCount includes the row being added.
 	rowCount int64
 	value    Value
@@ -336,38 +338,42 @@ func (c Compiler) truncateGroup(resultType Type, joined Value) (Value, error) {
 	return resultType.newText(joined.Text()[:maxLength])
 }
 
-// NewAccumulator starts a group. Its memory is charged to reservation.
-func (a *Aggregate) NewAccumulator(reservation *Reservation) Accumulator {
+// NewAccumulator starts a group. Its memory is charged to reservation. Without overflow, the values of DISTINCT never spill.
+func (a *Aggregate) NewAccumulator(reservation *Reservation, overflow *DistinctOverflow) Accumulator {
 	state := &accumulator{aggregate: a, reservation: reservation}
 	if a.isDistinct {
-		state.seen = map[string]struct{}{}
+		state.distinct = &distinctValues{seen: map[string]struct{}{}, overflow: overflow}
 	}
 	return state
 }
 
+// EvaluateOperands returns what the aggregate needs of the current row. The result is valid until its next use.
+func (a *Aggregate) EvaluateOperands() ([]Value, error) {
+	return a.values, EvaluateAll(a.operands, a.values)
+}
+
+// CountOperands returns the length of the result of EvaluateOperands.
+func (a *Aggregate) CountOperands() int { return len(a.operands) }
+
 func (s *accumulator) AddRow() error {
-	a := s.aggregate
-	if err := EvaluateAll(a.operands, a.values); err != nil || slices.ContainsFunc(a.values[:a.argumentCount], Value.IsNull) {
+	values, err := s.aggregate.EvaluateOperands()
+	if err != nil {
 		return err
 	}
-	if a.isDistinct {
-		var key []byte
-		for index, value := range a.values[:a.argumentCount] {
-			var err error
-			if key, err = s.reservation.environment.AppendHashKey(key, &a.operands[index].Type, value); err != nil {
-				return err
-			}
-		}
-		if _, isSeen := s.seen[string(key)]; isSeen {
-			return nil
-		}
-		s.seen[string(key)] = struct{}{}
-		if err := s.reservation.AddEntry(len(key)); err != nil {
+	return s.AddOperands(values)
+}
+
+func (s *accumulator) AddOperands(values []Value) error {
+	if slices.ContainsFunc(values[:s.aggregate.argumentCount], Value.IsNull) {
+		return nil
+	}
+	if s.distinct != nil {
+		if isNew, err := s.addDistinctKey(values); !isNew || err != nil {
 			return err
 		}
 	}
 	s.rowCount++
-	return a.add(s, a.values)
+	return s.aggregate.add(s, values)
 }
 
 func (s *accumulator) GetResult() (Value, error) {

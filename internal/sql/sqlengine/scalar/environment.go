@@ -2,6 +2,7 @@ package scalar
 
 import (
 	"context"
+	"io"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/cpushare"
@@ -69,6 +70,7 @@ type Environment struct {
 	reuseState
 	err           error
 	reservedBytes int
+	spillFiles    map[io.Closer]struct{}
 	// keyTreeBytes is the part of reservedBytes that ReserveKeyTrees has added.
 	keyTreeBytes              int
 	checkCount, slowStepCount int

@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
+	"github.com/hotsplit/hotsplit/internal/base/spill"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
@@ -20,6 +21,10 @@ const entryOverheadBytes = 48
 type MemoryBudget struct {
 	// StatementBytes limits one statement.
 	StatementBytes int
+	// OperatorBytes is @@hotsplit_operator_memory. Unless it is zero, an operator that holds more spills to disk.
+	OperatorBytes int
+	// SpillQuota limits the temporary files of all sessions.
+	SpillQuota *spill.Quota
 	*memorybudget.Account
 }
 
@@ -37,8 +42,11 @@ func (e *Environment) NewReservation(operation string) *Reservation {
 	return &Reservation{environment: e, operation: operation}
 }
 
-// ReleaseMemory ends all reservations of the statement.
+// ReleaseMemory ends all reservations of the statement, and deletes its temporary files.
 func (e *Environment) ReleaseMemory() {
+	for file := range e.spillFiles {
+		e.closeSpillFile(file)
+	}
 	_ = e.Memory.Add(-e.reservedBytes)
 	e.reservedBytes, e.keyTreeBytes = 0, 0
 	e.releaseCount++

@@ -9,9 +9,9 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
-// maxOrderedFrameRows is the largest frame whose floating-point numbers are added from first to last, as MySQL adds
+// MaxOrderedFrameRows is the largest frame whose floating-point numbers are added from first to last, as MySQL adds
 // those of every frame. That takes time in proportion to the frame for each row. See journal/window-frames.md.
-const maxOrderedFrameRows = 128
+const MaxOrderedFrameRows = 128
 
 // SlidingAccumulator computes an aggregate over a queue of rows, in amortized constant time for each row.
 // It never subtracts a row, which would keep its rounding error and is impossible for MIN.
@@ -70,7 +70,7 @@ func (s *SlidingAccumulator) RemoveRow() {
 func (s *SlidingAccumulator) GetResult() (Value, error) {
 	s.resultMemory.Release()
 	result := accumulator{aggregate: s.aggregate, reservation: s.resultMemory}
-	if s.aggregate.name == "json_arrayagg" || s.dependsOnOrder() && len(s.rows) <= maxOrderedFrameRows || len(s.rows) == 0 {
+	if s.aggregate.name == "json_arrayagg" || s.dependsOnOrder() && len(s.rows) <= MaxOrderedFrameRows || len(s.rows) == 0 {
 		if err := result.mergeAll(s.rows); err != nil {
 			return Value{}, err
 		}
@@ -106,6 +106,37 @@ func (s *SlidingAccumulator) mergeSuffixes() error {
 	}
 	return nil
 }
+
+// SuffixAccumulator computes an aggregate over rows that are added last to first, in constant memory.
+// Its results are those of a SlidingAccumulator for more than MaxOrderedFrameRows rows.
+type SuffixAccumulator struct {
+	suffix accumulator
+	// spare takes the memory of the next suffix, while suffix.reservation still has that of the current one.
+	spare *Reservation
+}
+
+// NewSuffixAccumulator returns nil if the state of the aggregate grows with its rows.
+func (a *Aggregate) NewSuffixAccumulator(e *Environment) *SuffixAccumulator {
+	if a.isDistinct || a.IsJSON && a.ExtremeOperand == nil {
+		return nil
+	}
+	const operation = "window frame"
+	return &SuffixAccumulator{suffix: accumulator{aggregate: a, reservation: e.NewReservation(operation)}, spare: e.NewReservation(operation)}
+}
+
+// PrependRow adds the current rows of the aggregate's sources, and returns the aggregate of all rows.
+func (s *SuffixAccumulator) PrependRow() (Value, error) {
+	later := s.suffix
+	s.suffix, s.spare = accumulator{aggregate: later.aggregate, reservation: s.spare}, later.reservation
+	defer s.spare.Release()
+	if err := cmp.Or(s.suffix.AddRow(), s.suffix.merge(&later)); err != nil {
+		return Value{}, err
+	}
+	return s.suffix.GetResult()
+}
+
+// Release frees the memory.
+func (s *SuffixAccumulator) Release() { s.suffix.reservation.Release() }
 
 // dependsOnOrder reports whether the aggregate adds floating-point numbers.
 func (s *SlidingAccumulator) dependsOnOrder() bool {

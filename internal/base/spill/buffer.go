@@ -1,4 +1,4 @@
-package ingest
+package spill
 
 import (
 	"bytes"
@@ -16,23 +16,30 @@ const (
 	minRadixCount = 48
 )
 
-// pairBuffer sorts keys with their values in memory. It holds no pointers for the collector to follow.
-type pairBuffer struct {
+// Buffer sorts keys with their values in memory. It holds no pointers for the collector to follow.
+type Buffer struct {
 	data []byte
 	refs []pairRef
+	// compare and onStep are as in Options.
+	compare func(left, right []byte) int
+	onStep  func() error
+	// stepError ends a sort.
+	stepError error
 }
 
-// pairRef locates a key, which its value follows, in pairBuffer.data.
+// pairRef locates a key, which its value follows, in Buffer.data.
 type pairRef struct {
 	high, low              uint64 // The key's first bytes, which decide most comparisons without a cache miss.
 	offset                 int
 	keyLength, valueLength uint32
 }
 
-// add copies key, and a value that consists of header and body.
-func (b *pairBuffer) add(key, header, body []byte) {
+// Add copies key, and a value that consists of header and body.
+func (b *Buffer) Add(key, header, body []byte) {
 	var prefix [prefixBytes]byte
-	copy(prefix[:], key)
+	if b.compare == nil {
+		copy(prefix[:], key)
+	}
 	b.refs, b.data = growByDoubling(b.refs, 1), growByDoubling(b.data, len(key)+len(header)+len(body))
 	b.refs = append(b.refs, pairRef{
 		high: binary.BigEndian.Uint64(prefix[:]), low: binary.BigEndian.Uint64(prefix[8:]),
@@ -49,15 +56,17 @@ func growByDoubling[T any](elements []T, addedCount int) []T {
 	return append(make([]T, 0, max(2*cap(elements), len(elements)+addedCount)), elements...)
 }
 
-func (b *pairBuffer) getSizeBytes() int { return len(b.data) + len(b.refs)*pairRefBytes }
+// GetSizeBytes returns the used part of the memory.
+func (b *Buffer) GetSizeBytes() int { return len(b.data) + len(b.refs)*pairRefBytes }
 
-func (b *pairBuffer) getKey(ref pairRef) []byte {
+func (b *Buffer) getKey(ref pairRef) []byte {
 	return b.data[ref.offset : ref.offset+int(ref.keyLength)]
 }
 
-// drain calls visit for each pair in key order, equal keys in the order of add, and empties the buffer.
-func (b *pairBuffer) drain(visit func(key, value []byte) error) (err error) {
+// Drain calls visit for each pair in key order, equal keys in the order of add, and empties the buffer.
+func (b *Buffer) Drain(visit func(key, value []byte) error) (err error) {
 	b.sortRefs()
+	err, b.stepError = b.stepError, nil
 	for index := 0; index < len(b.refs) && err == nil; index++ {
 		ref := b.refs[index]
 		valueOffset := ref.offset + int(ref.keyLength)
@@ -75,19 +84,37 @@ func comparePrefixes(left, right pairRef) int {
 }
 
 // sortRefs sorts the prefixes first, which takes linear time if the rows came in key order.
-func (b *pairBuffer) sortRefs() {
+func (b *Buffer) sortRefs() {
 	if !slices.IsSortedFunc(b.refs, comparePrefixes) {
-		sortByPrefix(b.refs, 0)
+		b.sortByPrefix(b.refs, 0)
 	}
-	compareKeys := func(left, right pairRef) int {
-		return cmp.Or(bytes.Compare(b.getKey(left), b.getKey(right)), left.offset-right.offset)
+	compareRefs := func(left, right pairRef) int {
+		if !b.countStep() {
+			return 0
+		}
+		return cmp.Or(compareKeys(b.compare, b.getKey(left), b.getKey(right)), left.offset-right.offset)
 	}
 	for start, end := 0, 0; start < len(b.refs); start = end {
 		for end++; end < len(b.refs) && comparePrefixes(b.refs[start], b.refs[end]) == 0; {
 			end++
 		}
-		slices.SortFunc(b.refs[start:end], compareKeys)
+		slices.SortFunc(b.refs[start:end], compareRefs)
 	}
+}
+
+func compareKeys(compare func(left, right []byte) int, left, right []byte) int {
+	if compare != nil {
+		return compare(left, right)
+	}
+	return bytes.Compare(left, right)
+}
+
+// countStep reports whether the sort may continue.
+func (b *Buffer) countStep() bool {
+	if b.onStep != nil && b.stepError == nil {
+		b.stepError = b.onStep()
+	}
+	return b.stepError == nil
 }
 
 func (r *pairRef) getPrefixByte(position int) byte {
@@ -98,14 +125,21 @@ func (r *pairRef) getPrefixByte(position int) byte {
 }
 
 // sortByPrefix is a radix sort in place, of refs whose prefixes are equal before position. The prefixes are mostly hashes.
-func sortByPrefix(refs []pairRef, position int) {
-	if len(refs) < minRadixCount || position == prefixBytes {
+func (b *Buffer) sortByPrefix(refs []pairRef, position int) {
+	if len(refs) < 2 || position == prefixBytes || !b.countStep() {
+		return
+	}
+	if len(refs) < minRadixCount {
 		slices.SortFunc(refs, comparePrefixes)
 		return
 	}
 	var next, ends [256]int
 	for index := range refs {
 		ends[refs[index].getPrefixByte(position)]++
+	}
+	if ends[refs[0].getPrefixByte(position)] == len(refs) {
+		b.sortByPrefix(refs, position+1)
+		return
 	}
 	for digit := 1; digit < len(ends); digit++ {
 		next[digit] = ends[digit-1]
@@ -119,7 +153,7 @@ func sortByPrefix(refs []pairRef, position int) {
 			*ref, refs[next[target]] = refs[next[target]], *ref
 			next[target]++
 		}
-		sortByPrefix(refs[start:end], position+1)
+		b.sortByPrefix(refs[start:end], position+1)
 		start = end
 	}
 }

@@ -1,4 +1,4 @@
-package ingest
+package spill
 
 import (
 	"bytes"
@@ -38,11 +38,13 @@ func TestSorterIsStableWithAnyMemory(t *testing.T) {
 	for seed, memoryBytes := range []int{4 << 10, 300 << 10, 64 << 20} {
 		directory := t.TempDir()
 		pairs, expected := drawPairs(rand.New(rand.NewPCG(uint64(seed), 0)), 5000)
-		sorter := NewSorter(directory, memoryBytes)
+		sorter := NewSorter(Options{Directory: directory}, memoryBytes)
 		for _, pair := range pairs {
 			require.NoError(t, sorter.Add(pair.key, pair.value))
 		}
-		require.LessOrEqual(t, len(sorter.spill.runs), minRunCount)
+		for _, level := range sorter.levels {
+			require.Less(t, len(level.runs), max(minMergedRunCount, memoryBytes/2/BlockBytes))
+		}
 		entries, err := os.ReadDir(directory)
 		require.NoError(t, err)
 		require.Empty(t, entries, "a killed process must leave no spill file")
@@ -55,25 +57,25 @@ func TestSorterIsStableWithAnyMemory(t *testing.T) {
 
 func TestSpansOfASpillFileHaveEachPairOnce(t *testing.T) {
 	pairs, expected := drawPairs(rand.New(rand.NewPCG(1, 0)), 40000)
-	spill := &spillFile{directory: t.TempDir()}
-	defer spill.close()
+	spill := &File{Options: Options{Directory: t.TempDir()}}
+	defer spill.Close()
 	for run := range slices.Chunk(pairs, 15000) {
-		var buffer pairBuffer
+		var buffer Buffer
 		for _, pair := range run {
-			buffer.add(pair.key, nil, pair.value)
+			buffer.Add(pair.key, nil, pair.value)
 		}
-		_, err := spill.writeRun(buffer.drain)
+		_, err := spill.WriteRun(buffer.Drain)
 		require.NoError(t, err)
 	}
-	bounds := spill.divideKeys(4)
+	bounds := spill.DivideKeys(4)
 	require.Len(t, bounds, 5)
 	var actual []testPair
 	for index := range len(bounds) - 1 {
-		require.NoError(t, spill.merge(t.Context(), bounds[index], bounds[index+1], collectPairs(&actual)))
+		require.NoError(t, spill.Merge(t.Context(), bounds[index], bounds[index+1], collectPairs(&actual)))
 	}
 	require.Equal(t, expected, actual)
 
 	_, err := spill.file.WriteAt([]byte("damage"), 1000)
 	require.NoError(t, err)
-	require.ErrorContains(t, spill.merge(t.Context(), nil, nil, collectPairs(&actual)), "checksum mismatch")
+	require.ErrorContains(t, spill.Merge(t.Context(), nil, nil, collectPairs(&actual)), "checksum mismatch")
 }
