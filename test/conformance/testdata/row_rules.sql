@@ -121,3 +121,5 @@ SET collation_connection = utf8mb4_bin;
 INSERT INTO literals (id, n) VALUES (1, 1);
 INSERT INTO literals (id, n) VALUES (2, 6); -- error
 SELECT * FROM literals ORDER BY id;
+CREATE TABLE zoned (at DATETIME, seconds BIGINT AS (UNIX_TIMESTAMP(at))); -- error
+CREATE TABLE zoned (at DATETIME, CHECK (UNIX_TIMESTAMP(at) > 0)); -- error

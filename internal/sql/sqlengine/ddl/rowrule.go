@@ -16,7 +16,7 @@ import (
 
 // sessionFunctions depend on more than their arguments.
 var sessionFunctions = strings.Fields(`now current_timestamp localtime localtimestamp sysdate curdate current_date curtime current_time
-	utc_date utc_time utc_timestamp rand random_bytes uuid uuid_short sleep benchmark user current_user session_user system_user current_role
+	utc_date utc_time utc_timestamp unix_timestamp rand random_bytes uuid uuid_short sleep benchmark user current_user session_user system_user current_role
 	database schema version connection_id found_rows row_count last_insert_id get_lock release_lock release_all_locks is_free_lock is_used_lock`)
 
 // ruleErrors holds the codes that differ between the two kinds of rules.
@@ -32,7 +32,7 @@ func checkDeterminism(root ast.Expr, subject string, codes ruleErrors) (err erro
 	ast.Walk(root, func(node ast.Expr) {
 		switch node := node.(type) {
 		case *ast.Call:
-			if slices.Contains(sessionFunctions, node.Name) || node.Name == "unix_timestamp" && node.Arguments == nil {
+			if slices.Contains(sessionFunctions, node.Name) {
 				err = cmp.Or[error](err, sqlerror.New(codes.function, "Expression of %s contains a disallowed function: %s.", subject, node.Name))
 			} else if node.Over != nil {
 				err = cmp.Or[error](err, sqlerror.New(sqlerror.InvalidWindowFunction, "You cannot use the window function '%s' in this context.", node.Name))
