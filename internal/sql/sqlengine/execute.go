@@ -379,8 +379,8 @@ func (x *execution) newStatement() *query.Statement {
 		},
 		Tables: x, AutoIncrement: x.engine, Client: x.engine.kv, Transaction: x.transaction,
 		HasSnapshotCatalog:   x.usesSnapshotCatalog && x.hasConsistentSnapshot() && x.isSnapshotCatalogConfirmed,
-		RequiresFullGrouping: x.settings.requiresFullGrouping,
-		KeepsZeroID:          x.settings.keepsZeroID, MaxRecursionDepth: int(x.getNumericVariable("cte_max_recursion_depth")),
+		RequiresFullGrouping: x.settings.requiresFullGrouping, IgnoresGeneratedValues: x.settings.ignoresGeneratedValues,
+		KeepsZeroID: x.settings.keepsZeroID, MaxRecursionDepth: int(x.getNumericVariable("cte_max_recursion_depth")),
 	}
 	x.statements = append(x.statements, statement)
 	return statement

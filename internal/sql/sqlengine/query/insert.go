@@ -89,7 +89,9 @@ func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples [
 		}
 		for itemIndex, node := range tuple {
 			column := builder.schema.Columns[columnIndexes[itemIndex]]
-			if !isDefaultKeyword(node) {
+			if s.IgnoresGeneratedValues && column.Definition.Generation != nil {
+				s.IsReusable = false // Another session can be strict.
+			} else if !isDefaultKeyword(node) {
 				s.refuseGeneratedValue(builder.schema, columnIndexes[itemIndex])
 			}
 			if isTypedLiteral(node) {
@@ -105,7 +107,7 @@ func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples [
 			clear(isSet)
 			for itemIndex, node := range tuple {
 				index := columnIndexes[itemIndex]
-				if isSet[index] = !isDefaultKeyword(node); isTypedLiteral(node) {
+				if isSet[index] = !isDefaultKeyword(node) && builder.schema.Columns[index].Definition.Generation == nil; isSet[index] && isTypedLiteral(node) {
 					values[index], err = s.getCompiler().EvaluateLiteral(node)
 					if _, hasPrefix := node.(*ast.Unary); !hasPrefix && !ast.IsNationalString(node) { // An introducer overrides s.Collation.
 						values[index] = scalar.TagBinaryText(values[index], s.Collation, builder.schema.Columns[index].Collation)
