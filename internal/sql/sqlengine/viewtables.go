@@ -32,8 +32,19 @@ type viewTables struct {
 func (x *execution) ResolveView(name ast.TableName) (query.View, error) {
 	if x.findView(name) == nil {
 		return query.View{}, nil
+	} else if x.isExplain() { // The plan shows the view's tables.
+		if err := x.checkTableAccess(name, accounts.PrivilegeShowView); err != nil {
+			return query.View{}, err
+		}
 	}
 	return (&viewTables{execution: x, defaultDatabase: x.database, grants: x.getGrants()}).ResolveView(name)
+}
+
+func (x *execution) isExplain() (isExplain bool) {
+	if x.parsed != nil {
+		_, isExplain = x.parsed.Node.(*syntax.Explain)
+	}
+	return isExplain
 }
 
 // findView returns nil unless name is that of a view.

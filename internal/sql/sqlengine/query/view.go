@@ -81,8 +81,13 @@ func (s *Statement) compileViewQuery(definition *protocol.View) *scalar.Relation
 		s.Fail(err)
 		return scalar.NewTable(nil, nil)
 	}
-	outerParsed, outerCollation, outerView := s.Parsed, s.Collation, s.view
-	defer func() { s.Parsed, s.Collation, s.view = outerParsed, outerCollation, outerView }()
+	outerParsed, outerCollation, outerView, outerDefiner := s.Parsed, s.Collation, s.view, s.ViewDefiner
+	defer func() {
+		s.Parsed, s.Collation, s.view, s.ViewDefiner = outerParsed, outerCollation, outerView, outerDefiner
+	}()
+	if !definition.IsInvokerSecurity {
+		s.ViewDefiner = definition.DefinerUser + "@" + definition.DefinerHost
+	}
 	if s.Collation, s.view = collation, definition; outerParsed != nil {
 		s.Parsed = parsed
 	}

@@ -50,6 +50,8 @@ type Environment struct {
 	// Collation is the collation of string literals.
 	Collation *rowcodec.Collation
 	Memory    *MemoryBudget
+	// ViewDefiner is the result of CURRENT_USER() while a view with its definer's privileges is compiled, and else empty.
+	ViewDefiner string
 	// MaxGroupBytes is @@group_concat_max_len, or zero for the default.
 	MaxGroupBytes int
 	// IsWrite turns warnings about bad values into errors, as strict mode does.

@@ -105,6 +105,9 @@ func (c Compiler) compileFunction(node *ast.Call) *Expression {
 		return c.compileKeywordCall(node.Name, node.Keyword, c.compileAll(node.Arguments...))
 	case len(node.Arguments) == 0 && name == "last_insert_id" && c.Session.AssignsLastInsertID():
 		return c.newCurrentInsertID()
+	case len(node.Arguments) == 0 && name == "current_user" && c.ViewDefiner != "":
+		definer := rowcodec.NewString(c.ViewDefiner)
+		return c.newInput(func() (Value, error) { return definer, nil })
 	case len(node.Arguments) == 0:
 		if _, found := c.Session.GetInformation(name); found {
 			return c.newInput(func() (Value, error) {
