@@ -115,3 +115,12 @@ func TestStringBeforeCorrelatedAnyOfTimes(t *testing.T) {
 		c.requireEqual(c.run(strings.Replace(query, "?", "'9:30'", 1), false))
 	}
 }
+
+func TestMalformedParameterIsReadAsInMySQLOrRefused(t *testing.T) {
+	c := startFixture(t).startComparison(t, "malformed", "CREATE DATABASE ~; USE ~")
+	assert.NoError(t, c.checkRows(t, "SELECT ? / 3", "2024.03.05"))
+	for query, parameter := range map[string]string{"SELECT NULLIF(?, 2.5)": "some text", "SELECT ADDTIME('10:00:00', ?)": "20240305102030"} {
+		outcomes := c.runWithParameters(query, parameter)
+		assert.Equal(t, []string{"error 1235", "error 1235"}, outcomes[1:], query)
+	}
+}

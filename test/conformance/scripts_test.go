@@ -58,9 +58,6 @@ func runScript(t *testing.T, f *fixture, name, script string, isPrepared bool) {
 		outcomes := c.run(statement, isPrepared && !unpreparablePattern.MatchString(statement))
 		for index, outcome := range outcomes {
 			outcomes[index] = insertIDPattern.ReplaceAllString(outcome, "")
-			if strings.HasPrefix(statement, "ALTER") && c.connections[index].lastError == nil {
-				outcomes[index] = "altered" // MySQL counts the rows that it copies.
-			}
 			if strings.HasPrefix(statement, "ALTER TABLE") && strings.HasPrefix(outcome, "affected") {
 				outcomes[index] = "" // MySQL counts the rows that it copies.
 			}

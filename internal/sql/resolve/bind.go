@@ -200,7 +200,7 @@ func parseNumber(value rowcodec.Value, kind rowcodec.Kind) rowcodec.Value {
 func (t Type) readTemporal(value rowcodec.Value, location *time.Location) rowcodec.Value {
 	date, dateStatus := value.ReadDateTime(location)
 	isDateTime := dateStatus == temporal.Valid && date.Kind() == rowcodec.KindDateTime &&
-		strings.Contains(value.Text(), " ") && temporal.IsDateTimeSyntax(value.Text())
+		(t.keepsDateTime || strings.Contains(value.Text(), " ") && temporal.IsDateTimeSyntax(value.Text()))
 	if t.acceptsDate && value.Kind().IsNumber() && dateStatus != temporal.Valid {
 		return value
 	} else if t.Kind == rowcodec.KindTime && !isDateTime {

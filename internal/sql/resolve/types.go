@@ -23,6 +23,8 @@ type Type struct {
 	keepsBytes bool
 	// acceptsDate marks a TIME for which a date without a time of day is midnight.
 	acceptsDate bool
+	// keepsDateTime marks a TIME for which the digits of a datetime, without separators, are no time of day.
+	keepsDateTime bool
 }
 
 var (
@@ -36,6 +38,7 @@ var (
 	dateTimeType  = Type{Kind: rowcodec.KindDateTime}
 	timeType      = Type{Kind: rowcodec.KindTime}
 	timeOfDayType = Type{Kind: rowcodec.KindTime, acceptsDate: true}
+	durationType  = Type{Kind: rowcodec.KindTime, keepsDateTime: true}
 )
 
 // NewType returns the type that a placeholder takes from an operand. collation is nil unless that is a string.

@@ -100,6 +100,8 @@ func (c Compiler) newArithmeticOperation(operatorText string, left, right *Expre
 	for index, operand := range operands {
 		if operatorText == "div" && operand.getNumericType().isFloating() {
 			operand = c.toDecimal(operand)
+		} else if operatorText == "/" && operand.isInvalidNumber() && operand.Kind.IsInteger() {
+			operand = c.toDecimal(operand.boundValue) // The quotient keeps the fraction of its numeric prefix.
 		} else if operatorText == "/" && operand.Kind == rowcodec.KindDecimal {
 			operand = operand.getBranchValue() // Its own scale decides the digits of the quotient.
 		}

@@ -254,6 +254,9 @@ func hasBinaryText(operand *Expression) bool {
 }
 
 func newNullIf(c Compiler, arguments []*Expression) *Expression {
+	if arguments[0].isInvalidNumber() { // MySQL returns that text in a numeric column.
+		return c.Fail(syntax.NewUnsupportedError("a string parameter that is no number in NULLIF of numbers; CAST the parameter"))
+	}
 	shared := shareOperands(arguments[:1])
 	operands := []*Expression{shared.references[0], arguments[1]}
 	c.roundTimeLiteralPairs(operands[:1], operands[1:])

@@ -178,3 +178,8 @@ func (e *Expression) getSelectedValue() *Expression { return cmp.Or(e.selected, 
 func (e *Expression) isInvalidTemporal() bool {
 	return e.boundValue != nil && e.isTemporal() && e.isDeferred
 }
+
+// isInvalidNumber reports whether e is a placeholder for a number whose value is other text.
+func (e *Expression) isInvalidNumber() bool {
+	return e.boundValue != nil && e.Kind.IsNumber() && e.boundValue.Kind.IsString()
+}
