@@ -275,9 +275,11 @@ func (c *readConfirmer) hedgeSlowPeers(now time.Time) {
 func (c *readConfirmer) tick() {
 	now := time.Now()
 	var overdue []transport.Target
+	var deposed []*Read
 	c.mu.Lock()
 	for _, p := range c.busyPeers {
 		c.ticks.requestTick()
+		deposed = rejectDeposedReads(rejectDeposedReads(deposed, p.confirms.inflight), p.confirms.next)
 		p.confirms.isHedged = false // Covers the reads queued since the last hedge.
 		if now.Sub(p.confirms.sentAt) > confirmTimeout {
 			overdue = append(overdue, p.getTarget())
@@ -288,6 +290,20 @@ func (c *readConfirmer) tick() {
 	for _, target := range overdue {
 		c.pool.Reset(target)
 	}
+	for _, read := range deposed {
+		read.Owner.Reject()
+	}
+}
+
+// rejectDeposedReads ends the reads whose replicas are in a later term, and appends them to rejected. After one
+// voter's refusal they would otherwise wait for confirmTimeout if the other voter is silent.
+func rejectDeposedReads(rejected []*Read, tickets []readTicket) []*Read {
+	for _, ticket := range tickets {
+		if read := ticket.read; !read.isDone() && read.group.status.Load().Term != read.status.Term {
+			read.outcome, rejected = outcomeRejected, append(rejected, read)
+		}
+	}
+	return rejected
 }
 
 func (n *Node) handleConfirm(call transport.Call) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -235,5 +236,30 @@ func (j *injector) rebootBesideDeadStore() {
 		time.Sleep(chooseOne(time.Second, 4*time.Second, 11*time.Second))
 		j.withNode(j.stores, func(rebooted *node) { rebooted.cutPower()() })
 		holdFault(restore)
+	})
+}
+
+// The planner evens out the leaders of hot pieces while a silent zone's replicas still vote.
+func TestReadsFollowATransferBesideASilentVoter(t *testing.T) {
+	runScenario(t, 2, nil, func(s *scenario) {
+		s.workloads.stop()
+		s.move(s.parentID, 1, 2, 3)
+		defer s.getStore(3).cutPower()()
+		time.Sleep(2 * time.Second)
+		var reads sync.WaitGroup
+		stop := runInBackground(func() {
+			reads.Go(func() {
+				startTime := time.Now()
+				if s.readWatchedValue(s.router); time.Since(startTime) > 500*time.Millisecond {
+					failf("a read took %v, expected at most 500ms", time.Since(startTime))
+				}
+			})
+		})
+		for range 3 {
+			s.move(s.parentID, 2, 1, 3)
+			s.move(s.parentID, 1, 2, 3)
+		}
+		stop()
+		reads.Wait()
 	})
 }
