@@ -33,6 +33,7 @@ const (
 	// It keeps AUTO_INCREMENT counters in partitions, and accepts AUTO_ID_CACHE.
 	// It can list prepared transactions, and resolves old increments with TransactionStep.SkipsNoIncrement.
 	// It replicates table locks.
+	// Stores join the tables of a table group (ScanRequest.join).
 	// Partitions can have log-only voters (Replica.log_voter_mode).
 	// Demoted learners are marked (Replica.was_voter), and can be retired (Reconfigure.retired_learner_id).
 	// Routers mark the requests of a transaction that others wait for (WriteRequest.is_urgent).

@@ -2011,8 +2011,12 @@ type ScanRequest struct {
 	Aggregation *Aggregation `protobuf:"bytes,31,opt,name=aggregation,proto3" json:"aggregation,omitempty"`
 	// For compute_digest: the Digest.hash_key.
 	DigestHashKey uint64 `protobuf:"fixed64,60,opt,name=digest_hash_key,json=digestHashKey,proto3" json:"digest_hash_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Requires ORDER_STORAGE, ReadRequest.read_timestamp and cluster version 4.
+	Join *ScanJoin `protobuf:"bytes,160,opt,name=join,proto3" json:"join,omitempty"`
+	// Each JoinStep.table was current at that timestamp, so it replaces a newer version, as ReadRequest.read_table does.
+	ReplacesJoinedTables bool `protobuf:"varint,161,opt,name=replaces_joined_tables,json=replacesJoinedTables,proto3" json:"replaces_joined_tables,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -2113,6 +2117,20 @@ func (x *ScanRequest) GetDigestHashKey() uint64 {
 		return x.DigestHashKey
 	}
 	return 0
+}
+
+func (x *ScanRequest) GetJoin() *ScanJoin {
+	if x != nil {
+		return x.Join
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetReplacesJoinedTables() bool {
+	if x != nil {
+		return x.ReplacesJoinedTables
+	}
+	return false
 }
 
 // Aggregation groups the matching rows of a page. It names columns by their index in the table's version.
@@ -3531,6 +3549,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\bhotsplit\x1a\x13autoincrement.proto\x1a\fbackup.proto\x1a\rcatalog.proto\x1a\x12changerecord.proto\x1a\fingest.proto\x1a\n" +
+	"join.proto\x1a\n" +
 	"list.proto\x1a\x0fpartition.proto\x1a\x0equerypin.proto\x1a\rrowlock.proto\x1a\x0ftablelock.proto\"\xd3\x02\n" +
 	"\bMutation\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hotsplit.MutationKindR\x04kind\x12\x19\n" +
@@ -3695,7 +3714,7 @@ const file_command_proto_rawDesc = "" +
 	"\abarrier\x18\n" +
 	" \x01(\v2\x17.hotsplit.BarrierResultR\abarrier\x12'\n" +
 	"\x04cost\x18\x0f \x01(\v2\x13.hotsplit.WriteCostR\x04cost\x12\x18\n" +
-	"\aceiling\x18F \x01(\x04R\aceiling\"\x93\x03\n" +
+	"\aceiling\x18F \x01(\x04R\aceiling\"\xf3\x03\n" +
 	"\vScanRequest\x121\n" +
 	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12)\n" +
 	"\x05order\x18\x02 \x01(\x0e2\x13.hotsplit.ScanOrderR\x05order\x12\x1b\n" +
@@ -3708,7 +3727,9 @@ const file_command_proto_rawDesc = "" +
 	"\vcounts_keys\x18\x96\x01 \x01(\bR\n" +
 	"countsKeys\x127\n" +
 	"\vaggregation\x18\x1f \x01(\v2\x15.hotsplit.AggregationR\vaggregation\x12&\n" +
-	"\x0fdigest_hash_key\x18< \x01(\x06R\rdigestHashKey\"g\n" +
+	"\x0fdigest_hash_key\x18< \x01(\x06R\rdigestHashKey\x12'\n" +
+	"\x04join\x18\xa0\x01 \x01(\v2\x12.hotsplit.ScanJoinR\x04join\x125\n" +
+	"\x16replaces_joined_tables\x18\xa1\x01 \x01(\bR\x14replacesJoinedTables\"g\n" +
 	"\vAggregation\x12#\n" +
 	"\rgroup_columns\x18\x01 \x03(\rR\fgroupColumns\x123\n" +
 	"\n" +
@@ -3928,15 +3949,16 @@ var file_command_proto_goTypes = []any{
 	(*TableLockStep)(nil),       // 45: hotsplit.TableLockStep
 	(*Failure)(nil),             // 46: hotsplit.Failure
 	(*BarrierResult)(nil),       // 47: hotsplit.BarrierResult
-	(*ListStep)(nil),            // 48: hotsplit.ListStep
-	(*PinStep)(nil),             // 49: hotsplit.PinStep
-	(*TableLockCheck)(nil),      // 50: hotsplit.TableLockCheck
-	(*ChangeQuery)(nil),         // 51: hotsplit.ChangeQuery
-	(*ExportRequest)(nil),       // 52: hotsplit.ExportRequest
-	(*TermReport)(nil),          // 53: hotsplit.TermReport
-	(*ListResult)(nil),          // 54: hotsplit.ListResult
-	(*ChangePage)(nil),          // 55: hotsplit.ChangePage
-	(*Descriptor)(nil),          // 56: hotsplit.Descriptor
+	(*ScanJoin)(nil),            // 48: hotsplit.ScanJoin
+	(*ListStep)(nil),            // 49: hotsplit.ListStep
+	(*PinStep)(nil),             // 50: hotsplit.PinStep
+	(*TableLockCheck)(nil),      // 51: hotsplit.TableLockCheck
+	(*ChangeQuery)(nil),         // 52: hotsplit.ChangeQuery
+	(*ExportRequest)(nil),       // 53: hotsplit.ExportRequest
+	(*TermReport)(nil),          // 54: hotsplit.TermReport
+	(*ListResult)(nil),          // 55: hotsplit.ListResult
+	(*ChangePage)(nil),          // 56: hotsplit.ChangePage
+	(*Descriptor)(nil),          // 57: hotsplit.Descriptor
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
@@ -3976,50 +3998,51 @@ var file_command_proto_depIdxs = []int32{
 	6,  // 34: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
 	1,  // 35: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
 	22, // 36: hotsplit.ScanRequest.aggregation:type_name -> hotsplit.Aggregation
-	23, // 37: hotsplit.Aggregation.aggregates:type_name -> hotsplit.Aggregate
-	2,  // 38: hotsplit.Aggregate.function:type_name -> hotsplit.AggregateFunction
-	25, // 39: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
-	21, // 40: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
-	17, // 41: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
-	29, // 42: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
-	30, // 43: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	48, // 44: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
-	49, // 45: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
-	28, // 46: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
-	50, // 47: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
-	27, // 48: hotsplit.ReadRequest.prepared:type_name -> hotsplit.PreparedQuery
-	51, // 49: hotsplit.ReadRequest.change_query:type_name -> hotsplit.ChangeQuery
-	52, // 50: hotsplit.ReadRequest.export:type_name -> hotsplit.ExportRequest
-	29, // 51: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
-	29, // 52: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
-	6,  // 53: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	46, // 54: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	18, // 55: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	7,  // 56: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	29, // 57: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	53, // 58: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	54, // 59: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
-	24, // 60: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
-	32, // 61: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
-	55, // 62: hotsplit.ReadResponse.change_page:type_name -> hotsplit.ChangePage
-	37, // 63: hotsplit.ReadResponse.key_counts:type_name -> hotsplit.ReadResponse.KeyCountsEntry
-	10, // 64: hotsplit.ReadResponse.prepared_transactions:type_name -> hotsplit.TransactionRef
-	50, // 65: hotsplit.ReadResponse.table_lock_checks:type_name -> hotsplit.TableLockCheck
-	56, // 66: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
-	16, // 67: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
-	38, // 68: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
-	34, // 69: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
-	4,  // 70: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	35, // 71: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
-	39, // 72: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
-	10, // 73: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	33, // 74: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	6,  // 75: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	48, // 37: hotsplit.ScanRequest.join:type_name -> hotsplit.ScanJoin
+	23, // 38: hotsplit.Aggregation.aggregates:type_name -> hotsplit.Aggregate
+	2,  // 39: hotsplit.Aggregate.function:type_name -> hotsplit.AggregateFunction
+	25, // 40: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
+	21, // 41: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
+	17, // 42: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
+	29, // 43: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
+	30, // 44: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
+	49, // 45: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	50, // 46: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
+	28, // 47: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
+	51, // 48: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
+	27, // 49: hotsplit.ReadRequest.prepared:type_name -> hotsplit.PreparedQuery
+	52, // 50: hotsplit.ReadRequest.change_query:type_name -> hotsplit.ChangeQuery
+	53, // 51: hotsplit.ReadRequest.export:type_name -> hotsplit.ExportRequest
+	29, // 52: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
+	29, // 53: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
+	6,  // 54: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
+	46, // 55: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	18, // 56: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	7,  // 57: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	29, // 58: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
+	54, // 59: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	55, // 60: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	24, // 61: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
+	32, // 62: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
+	56, // 63: hotsplit.ReadResponse.change_page:type_name -> hotsplit.ChangePage
+	37, // 64: hotsplit.ReadResponse.key_counts:type_name -> hotsplit.ReadResponse.KeyCountsEntry
+	10, // 65: hotsplit.ReadResponse.prepared_transactions:type_name -> hotsplit.TransactionRef
+	51, // 66: hotsplit.ReadResponse.table_lock_checks:type_name -> hotsplit.TableLockCheck
+	57, // 67: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
+	16, // 68: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
+	38, // 69: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
+	34, // 70: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	4,  // 71: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	35, // 72: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
+	39, // 73: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
+	10, // 74: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	33, // 75: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	6,  // 76: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4032,6 +4055,7 @@ func file_command_proto_init() {
 	file_catalog_proto_init()
 	file_changerecord_proto_init()
 	file_ingest_proto_init()
+	file_join_proto_init()
 	file_list_proto_init()
 	file_partition_proto_init()
 	file_querypin_proto_init()

@@ -51,6 +51,9 @@ type Scan struct {
 	Aggregation *protocol.Aggregation
 	OnGroup     func(*protocol.RowGroup) error
 
+	// Join requires CanJoin, and an unordered scan of a local index without a limit. It changes the rows; see protocol.ScanJoin.
+	Join *protocol.ScanJoin
+
 	IsUnvalidated bool // See txn.ReadOptions.
 
 	moreRanges []rowcodec.Range // Follow Range; see GroupRanges.
@@ -163,7 +166,7 @@ func (c *Reader) NewScanner(ctx context.Context, transaction Transaction, scan S
 	}
 	switch isList := s.list != nil; {
 	case scan.Order == Unordered:
-		source := &storageOrderSource{scanContext: base}
+		source := &storageOrderSource{scanContext: base, join: scan.Join}
 		if scan.Memory != nil {
 			source.readAhead.initialize(c.Config.Memory)
 		}

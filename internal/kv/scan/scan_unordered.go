@@ -37,6 +37,7 @@ type storageOrderSource struct {
 	scanContext
 	countsOnly bool
 	rowCount   uint64
+	join       *protocol.ScanJoin
 	// aggregation, if set, comes with countsOnly.
 	aggregation *protocol.Aggregation
 	onGroup     func(*protocol.RowGroup) error
@@ -182,7 +183,7 @@ func (s *storageOrderSource) readBatch(b *batch, neededCount int, countsOnly boo
 	}
 	for byteCount := 0; byteCount < minBatchBytes && bytes.Compare(b.resumeKey, b.selection.End) < 0; {
 		scan := &protocol.ScanRequest{Selection: b.selection.WithSpan(b.resumeKey, b.selection.End), CountOnly: countsOnly, ComputeDigest: s.transaction != nil || s.countsCost}
-		scan.Aggregation = aggregation
+		scan.Aggregation, scan.Join = aggregation, s.join
 		if neededCount > 0 {
 			if len(b.rows) >= neededCount {
 				return

@@ -246,12 +246,35 @@ func (s *timestampSource) read(op kvclient.Operation, schema *rowcodec.Schema, r
 		s.replacedTables.Store(getTableVersion(schema), request.ReadTable)
 		err = s.client.SendRead(op, schema, request, response)
 	}
+	if join := request.Scan.GetJoin(); join != nil && errors.Is(err, kvclient.ErrStaleSchema) && s.wereCurrent(op.Ctx, join) {
+		request.Scan.ReplacesJoinedTables = true
+		err = s.client.SendRead(op, schema, request, response)
+	}
 	if response.Failure.GetCode() == protocol.FailureCode_BELOW_HORIZON {
 		return errSnapshotLost
 	} else if s.isWallTime {
 		return cmp.Or(s.client.checkWallTime(s.timestamp, hlc.Timestamp(response.ClockJumpEnd)), err)
 	}
 	return err
+}
+
+// wereCurrent is wasCurrent for the tables of join.
+func (s *timestampSource) wereCurrent(ctx context.Context, join *protocol.ScanJoin) bool {
+	return !slices.ContainsFunc(join.Steps, func(step *protocol.JoinStep) bool {
+		table := &protocol.Table{}
+		return table.UnmarshalVT(step.Table) != nil || !FindSnapshot(ctx).isInLaterCatalog(table) && !s.wasCurrent(ctx, table)
+	})
+}
+
+// CanJoin reports whether the scans under ctx may have a Scan.Join: they read at a timestamp, which needs
+// cluster version 4, and no ReadSet records them.
+func CanJoin(ctx context.Context) bool {
+	snapshot := FindSnapshot(ctx)
+	if snapshot == nil || FindReadSet(ctx) != nil {
+		return false
+	}
+	_, hasTimestamp := snapshot.source.(*timestampSource)
+	return hasTimestamp
 }
 
 func (s *timestampSource) close() { s.stopRenewal() }

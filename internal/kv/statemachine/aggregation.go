@@ -45,12 +45,17 @@ func (a *pageAggregator) addRow(encoded []byte) (err error) {
 	if a.row, err = a.schema.DecodeRow(a.row[:0], encoded); err != nil {
 		return err
 	}
-	group := a.findOrAddGroup(encoded)
+	return a.addDecodedRow(a.row, func() []byte { return bytes.Clone(encoded) })
+}
+
+// addDecodedRow calls encodeRow if row is the first of its group.
+func (a *pageAggregator) addDecodedRow(row []rowcodec.Value, encodeRow func() []byte) (err error) {
+	group := a.findOrAddGroup(row, encodeRow)
 	group.RowCount++
 	for index, aggregate := range a.Aggregates {
-		value := a.row[aggregate.Column]
+		value := row[aggregate.Column]
 		if len(aggregate.Operand) > 0 && err == nil {
-			value, err = a.evaluator.Evaluate(a.schema, aggregate.Operand, a.row)
+			value, err = a.evaluator.Evaluate(a.schema, aggregate.Operand, row)
 		}
 		if !value.IsNull() && err == nil {
 			err = a.addValue(group.Partials[index], aggregate.Function, value)
@@ -59,20 +64,17 @@ func (a *pageAggregator) addRow(encoded []byte) (err error) {
 	return err
 }
 
-func (a *pageAggregator) findOrAddGroup(encoded []byte) *protocol.RowGroup {
-	a.buffer = a.buffer[:0]
-	for _, columnIndex := range a.GroupColumns {
-		a.buffer = rowcodec.AppendValue(a.buffer, a.row[columnIndex])
-	}
+func (a *pageAggregator) findOrAddGroup(row []rowcodec.Value, encodeRow func() []byte) *protocol.RowGroup {
+	a.buffer = rowcodec.AppendColumns(a.buffer[:0], row, a.GroupColumns)
 	if index, exists := a.groupIndexes[string(a.buffer)]; exists {
 		return a.groups[index]
 	}
-	group := &protocol.RowGroup{FirstRow: bytes.Clone(encoded)}
+	group := &protocol.RowGroup{FirstRow: encodeRow()}
 	for range a.Aggregates {
 		group.Partials = append(group.Partials, &protocol.PartialAggregate{})
 	}
 	a.groupIndexes[string(a.buffer)], a.groups = len(a.groups), append(a.groups, group)
-	a.byteCount += len(encoded) + len(a.buffer) + partialAggregateBytes*(1+len(a.Aggregates))
+	a.byteCount += len(group.FirstRow) + len(a.buffer) + partialAggregateBytes*(1+len(a.Aggregates))
 	return group
 }
 

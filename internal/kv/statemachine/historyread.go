@@ -25,6 +25,12 @@ func (s *State) planHistoricalRead(partition *protocol.Descriptor, request *prot
 		view.tables = map[uint32]table{decoded.definition.Id: decoded}
 	}
 	plan, response := view.planCurrentRead(partition, request)
+	if response == nil && request.Scan.GetJoin() != nil {
+		var err error
+		if plan.joiner, err = s.planJoin(partition, request, plan.schema); err != nil {
+			return refuseRead(err)
+		}
+	}
 	if timestamp >= s.newestTimestamp || response.GetFailure() != nil {
 		return plan, response
 	}
@@ -38,7 +44,9 @@ func (s *State) planHistoricalRead(partition *protocol.Descriptor, request *prot
 
 // getReadHorizon returns the highest horizon of the keys that plan may read.
 func (s *State) getReadHorizon(plan *ReadPlan) hlc.Timestamp {
-	if plan.selection != nil {
+	if plan.joiner != nil {
+		return s.getHorizon(getFirstVector(plan.selection), plan.selection.End)
+	} else if plan.selection != nil {
 		return s.getHorizon(plan.selection.Start, plan.selection.End)
 	}
 	horizon := s.getHorizon(plan.request.Key, protocol.GetNextKey(plan.request.Key))

@@ -38,6 +38,7 @@ type ReadPlan struct {
 	changes     *changePlan            // Nil unless the request is a ChangeCheck.
 	prepared    *preparedPlan          // Nil unless the request is a PreparedQuery.
 	records     *recordPlan            // Nil unless the request is a ChangeQuery.
+	joiner      *pageJoiner            // Nil unless the scan has a ScanJoin.
 	cacheMiss   CacheMiss              // Receives the row of a point read of one key.
 	lookups     []cacheLookup          // For the first keys of a read of several.
 	ceilingMiss CacheMiss              // Receives the ceiling that probePrefix finds.
@@ -72,6 +73,8 @@ func (s *State) PlanRead(partition *protocol.Descriptor, request *protocol.ReadR
 	}
 	if request.ReadTimestamp != 0 {
 		return s.planHistoricalRead(partition, request)
+	} else if request.Scan.GetJoin() != nil {
+		return refuseRead(newInvalidRequest("a join requires read_timestamp"))
 	}
 	return s.planCurrentRead(partition, request)
 }
@@ -271,6 +274,8 @@ func (p ReadPlan) Execute(iterator *storage.Iterator) (response *protocol.ReadRe
 		response, err = p.list.readStorage(iterator, p.OnScannedKey)
 	case p.ordered != nil:
 		response, err = toReadResponse(p.ordered.response, p.ordered.readStorage(iterator, p.OnScannedKey))
+	case p.joiner != nil:
+		response, err = toReadResponse(p.joiner.readPage(iterator, new(p)))
 	case scan.CountsKeys && p.partition.Layout != nil:
 		response, err = p.countKeys(iterator)
 	default:

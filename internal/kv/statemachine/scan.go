@@ -22,6 +22,7 @@ type pageBuilder struct {
 	omitsValues bool
 	evaluator   expression.Evaluator
 	aggregator  *pageAggregator // Nil without scan.Aggregation.
+	joiner      *pageJoiner     // Nil without scan.Join.
 	rowKey      []byte          // Reused buffer.
 	response    *protocol.ReadResponse
 }
@@ -68,7 +69,11 @@ func (p *pageBuilder) readSelection(
 
 func (p *pageBuilder) addInStorageOrder(c *cursor) (err error) {
 	if p.scan.Aggregation != nil {
-		if p.aggregator, err = newPageAggregator(p.schema, p.scan.Aggregation); err != nil {
+		schema := p.schema
+		if p.joiner != nil {
+			schema = p.joiner.schema
+		}
+		if p.aggregator, err = newPageAggregator(schema, p.scan.Aggregation); err != nil {
 			return err
 		}
 		defer func() { p.response.Groups = p.aggregator.groups }()
@@ -85,7 +90,7 @@ func (p *pageBuilder) addInStorageOrder(c *cursor) (err error) {
 		if err != nil {
 			return err
 		}
-		if p.isFull() || c.isBudgetSpent() {
+		if p.isFull() || c.isBudgetSpent() || p.joiner != nil && p.joiner.visitedCount > c.keyBudget {
 			// A page ends right after its last row, so that a validated read covers no more than it must.
 			p.response.ResumeKey = protocol.GetNextKey(c.iterator.Key())
 			return nil
@@ -97,14 +102,14 @@ func (p *pageBuilder) addInStorageOrder(c *cursor) (err error) {
 
 func (p *pageBuilder) isFull() bool {
 	if p.aggregator != nil {
-		return p.aggregator.byteCount >= maxPageBytes
+		return p.aggregator.byteCount+len(p.response.Rows) >= maxPageBytes
 	}
 	return len(p.response.Rows) >= maxPageBytes || p.scan.RowLimit > 0 && p.response.RowCount >= uint64(p.scan.RowLimit)
 }
 
 // needsValues reports whether the page depends on more than the scanned keys.
 func (p *pageBuilder) needsValues() bool {
-	return len(p.filter) > 0 || p.aggregator != nil || p.scan.ComputeDigest || !p.scan.CountOnly && !p.omitsValues
+	return len(p.filter) > 0 || p.aggregator != nil || p.joiner != nil || p.scan.ComputeDigest || !p.scan.CountOnly && !p.omitsValues
 }
 
 // readCurrentRow is readRow for the key of c.
@@ -155,7 +160,9 @@ func (p *pageBuilder) matchRow(value []byte) (bool, error) {
 // addRow adds row if it matches the filter.
 func (p *pageBuilder) addRow(row protocol.PackedRow) error {
 	isMatch, err := p.matchRow(row.Value)
-	if isMatch {
+	if isMatch && p.joiner != nil {
+		return p.joiner.addRow(p, row)
+	} else if isMatch {
 		p.addMatchingRow(row)
 		if p.aggregator != nil && err == nil {
 			return p.aggregator.addRow(row.Value)

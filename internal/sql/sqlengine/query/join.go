@@ -125,10 +125,19 @@ type position struct {
 	// runCount is an estimate. isRepeated says that the node runs for each row of other tables.
 	runCount   float64
 	isRepeated bool
+	// isGrouped says that the node is the input of the block's grouping.
+	isGrouped bool
 }
 
 func (b operatorBuilder) buildOperator(node plan.Node, at position) exec.Operator {
-	operator := b.chooseOperator(node, at)
+	operator := b.chooseOperator(node, position{runCount: at.runCount, isRepeated: at.isRepeated})
+	if _, isScan := node.(*plan.Scan); !isScan && !at.isRepeated && !b.IsWrite {
+		if atStores := matchStoreJoin(node); atStores != nil {
+			if atStores.runAtRouter, operator = operator, atStores.run; at.isGrouped {
+				atStores.grouping = b.grouping
+			}
+		}
+	}
 	if node != b.matches || len(b.blockTables) == 0 {
 		return operator
 	}
@@ -146,6 +155,7 @@ func (b operatorBuilder) chooseOperator(node plan.Node, at position) exec.Operat
 	case *plan.Distinct:
 		return exec.NewDistinct(b.Environment, b.buildOperator(node.Input, at), listSources(node.Input), exec.HashKey{Terms: node.Keys, Types: node.HashTypes})
 	case *plan.Aggregate:
+		at.isGrouped = true
 		b.grouping.runInput = b.buildOperator(node.Input, at)
 		return b.grouping.run
 	case *plan.Window:

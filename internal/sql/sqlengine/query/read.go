@@ -195,12 +195,16 @@ func (t *table) newUnfilteredScan(path *accessPath, hasResidual bool) scan.Scan 
 	return tableScan
 }
 
-func (t *table) scanRange(scan scan.Scan, consume func([]byte) error) error {
-	scan.Memory = t.Memory.Account
-	scanner := t.getExecutor().Scan(t.Context, scan)
+func (t *table) scanRange(tableScan scan.Scan, consume func([]byte) error) error {
+	return t.visitScannedRows(tableScan, func(row scan.Row) error { return consume(row.Value) })
+}
+
+func (t *table) visitScannedRows(tableScan scan.Scan, visit func(scan.Row) error) error {
+	tableScan.Memory = t.Memory.Account
+	scanner := t.getExecutor().Scan(t.Context, tableScan)
 	defer scanner.Close()
 	for row, ok := scanner.Next(); ok; row, ok = scanner.Next() {
-		if err := consume(row.Value); err != nil {
+		if err := visit(row); err != nil {
 			return err
 		}
 	}

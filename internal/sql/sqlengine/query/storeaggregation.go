@@ -45,9 +45,26 @@ func (t *table) planAggregation(
 		path.index.Global != nil && !tableScan.IsCoveredBy(path.index) || t.readOptions.Lock != txn.NoLock {
 		return nil
 	}
-	request := &protocol.Aggregation{GroupColumns: path.aggregation.groupColumns}
-	for _, aggregate := range path.aggregation.aggregates {
-		partial := aggregate.ToStoreAggregate(t.source, t.schema)
+	return buildAggregation(scalar.StoredRow{Sources: []*scalar.Source{t.source}, Schema: t.schema}, path.aggregation.groupColumns, path.aggregation.aggregates)
+}
+
+// planJoinedAggregation returns nil unless the stores can compute the groups of their joined rows.
+func (g *grouping) planJoinedAggregation(row scalar.StoredRow) *protocol.Aggregation {
+	var groupColumns []uint32
+	for _, key := range g.keys {
+		columnIndex := row.FindColumn(key)
+		if columnIndex < 0 {
+			return nil
+		}
+		groupColumns = append(groupColumns, uint32(columnIndex))
+	}
+	return buildAggregation(row, groupColumns, g.aggregates)
+}
+
+func buildAggregation(row scalar.StoredRow, groupColumns []uint32, aggregates []*scalar.Aggregate) *protocol.Aggregation {
+	request := &protocol.Aggregation{GroupColumns: groupColumns}
+	for _, aggregate := range aggregates {
+		partial := aggregate.ToStoreAggregate(row)
 		if partial == nil {
 			return nil
 		}

@@ -390,7 +390,7 @@ func (e *Expression) Translate(
 				return nil, err
 			}
 			// A constant has no collation at the stores, so a string there keeps that of its columns.
-			readsRow := slices.Contains(operand.Sources, source) || slices.Contains(operand.Sources, inserted)
+			readsRow := slices.Contains(operand.Sources, source) || slices.Contains(operand.Sources, inserted) || source == nil && len(operand.Sources) > 0
 			if readsRow && operand.Collation != nil && current.Collation != nil && operand.Collation != current.Collation {
 				return nil, nil
 			}

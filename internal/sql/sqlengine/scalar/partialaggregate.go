@@ -13,7 +13,7 @@ const maxSummedDigits = 45
 // ToStoreAggregate returns the part of a that stores can compute on the rows of source, with the
 // current values of everything else, or nil. A sum of floating-point numbers has none, because it
 // depends on their order.
-func (a *Aggregate) ToStoreAggregate(source *Source, schema *rowcodec.Schema) *protocol.Aggregate {
+func (a *Aggregate) ToStoreAggregate(row StoredRow) *protocol.Aggregate {
 	if a.CountsRows {
 		return &protocol.Aggregate{} // AddGroup uses the group's row count instead.
 	}
@@ -22,11 +22,11 @@ func (a *Aggregate) ToStoreAggregate(source *Source, schema *rowcodec.Schema) *p
 		return nil
 	}
 	operand := a.operands[0]
-	if operand.IsStoredColumnOf(source) {
+	if columnIndex := row.FindColumn(operand); columnIndex >= 0 {
 		isSummable := operand.Kind.IsExact() && operand.getColumn().Length <= maxSummedDigits
 		isOrdered := operand.Kind.IsExact() || operand.isTemporal()
 		if a.name == "count" || isSummable || a.ExtremeOperand != nil && isOrdered {
-			return &protocol.Aggregate{Function: function, Column: uint32(operand.ColumnIndex)}
+			return &protocol.Aggregate{Function: function, Column: uint32(columnIndex)}
 		}
 		return nil
 	}
@@ -37,11 +37,11 @@ func (a *Aggregate) ToStoreAggregate(source *Source, schema *rowcodec.Schema) *p
 		return nil
 	}
 	// An error in a constant is left to the router, which reports it only if there is a row.
-	node, err := operand.ToStoreNode(source, nil)
+	node, err := row.Translate(operand)
 	if node == nil || err != nil {
 		return nil
 	}
-	code, err := expression.CompileExactNumber(nil, schema, node, maxSummedDigits)
+	code, err := expression.CompileExactNumber(nil, row.Schema, node, maxSummedDigits)
 	if err != nil {
 		return nil
 	}

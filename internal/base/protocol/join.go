@@ -1,0 +1,4 @@
+package protocol
+
+// MaxJoinSteps limits ScanJoin.Steps.
+const MaxJoinSteps = 8
