@@ -15,6 +15,8 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
 )
 
 // keepAliveDelay is how long a connection is silent before the server's kernel probes the
@@ -37,7 +39,7 @@ type TCP struct {
 
 // Listen implements Network.
 func (t TCP) Listen(address string) (net.Listener, error) {
-	listener, err := (&net.ListenConfig{KeepAlive: keepAliveDelay}).Listen(context.Background(), "tcp", address)
+	listener, err := (&net.ListenConfig{KeepAlive: keepAliveDelay, Control: osutil.AvoidBBR}).Listen(context.Background(), "tcp", address)
 	if err != nil || t.TLS == nil {
 		return listener, err
 	}
@@ -51,7 +53,7 @@ func (t TCP) Listen(address string) (net.Listener, error) {
 
 // Dial implements Network.
 func (t TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := &net.Dialer{KeepAlive: -1}
+	dialer := &net.Dialer{KeepAlive: -1, Control: osutil.AvoidBBR}
 	if t.TLS == nil {
 		return dialer.DialContext(ctx, "tcp", address)
 	}
