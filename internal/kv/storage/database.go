@@ -14,6 +14,8 @@ type Database struct {
 	// UsesLastLevelFilters should be set only while those Bloom filters fit in the block
 	// cache. A filter that is not cached costs far more to read than the block that it saves.
 	UsesLastLevelFilters atomic.Bool
+	// OnCommit, if it is set before the first use, receives the size of each batch of CommitBatch.
+	OnCommit func(byteCount int)
 
 	db *pebble.DB
 }
@@ -29,5 +31,8 @@ func (d *Database) NewIndexedBatch() *Batch { return d.db.NewIndexedBatch() }
 
 // CommitBatch applies batch atomically and closes it. The writes are durable only after a flush.
 func (d *Database) CommitBatch(batch *Batch) error {
+	if d.OnCommit != nil {
+		d.OnCommit(batch.Len())
+	}
 	return errors.Join(d.db.Apply(batch, pebble.NoSync), batch.Close())
 }

@@ -102,6 +102,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 	storage.SetTableFormat(options)
 	if s.config.CPUCount == 1 { // Otherwise long work gets a processor of its own.
 		s.droppedKeys.install(options, s.yieldUnlessBehind)
+		s.tableWrites.install(options)
 	}
 	options.EnsureDefaults()
 	return options
@@ -112,6 +113,7 @@ func (s *Store) recordPebbleMetrics(metrics *pebble.Metrics) {
 	s.metrics.tableBytes.Store(metrics.DiskSpaceUsage())
 	s.isPebbleBehind.Store(metrics.MemTable.Size > maxPacedMemTables*uint64(s.config.getMemTableBytes()) ||
 		metrics.Levels[0].Sublevels > maxPacedSublevels)
+	s.tableWrites.setSublevelCount(metrics.Levels[0].Sublevels)
 	maxFilterBytes := metrics.Levels[len(metrics.Levels)-1].TablesSize / maxFilterDivisor
 	s.database.UsesLastLevelFilters.Store(maxFilterBytes <= s.config.getBlockCacheBytes()/2)
 }
@@ -158,6 +160,7 @@ type engine struct {
 	flusher     flusher
 	soleVoter   soleVoterFile
 	pacer       scanPacer
+	tableWrites tableWritePacer
 }
 
 // waitForShallowLevel0 precedes a flush that can be put off. Each flush adds a sublevel that every seek visits.
@@ -168,6 +171,7 @@ func (e *engine) waitForShallowLevel0(ctx context.Context, timeout time.Duration
 }
 
 func (e *engine) waitForSublevelsBelow(ctx context.Context, sublevelCount int32) error {
+	defer e.tableWrites.addWaiter()()
 	for e.db.Metrics().Levels[0].Sublevels >= sublevelCount {
 		if err := wait.Sleep(ctx, level0PollPeriod); err != nil {
 			return fmt.Errorf("wait for the compaction of level 0: %w", err)
@@ -185,6 +189,7 @@ type flusher struct {
 
 // flush waits until everything committed to Pebble before the call is on disk.
 func (e *engine) flush(ctx context.Context) error {
+	defer e.tableWrites.addWaiter()()
 	f := &e.flusher
 	f.mu.Lock()
 	if f.next == nil {

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/hotsplit/hotsplit/internal/base/cpushare"
@@ -21,6 +23,8 @@ type pacedCollector struct {
 	pebble.BlockPropertyCollector
 	store *Store
 	task  cpushare.Task
+	// pacedCost is the part of the task's cost that the store's tableWritePacer has counted.
+	pacedCost time.Duration
 }
 
 func (s *Store) newCollector() pebble.BlockPropertyCollector {
@@ -40,6 +44,7 @@ func (s *Store) yieldUnlessBehind() {
 func (c *pacedCollector) AddPointKey(key pebble.InternalKey, value []byte) error {
 	if !c.store.isPebbleBehind.Load() {
 		c.task.CountSteps(stepsPerTableKey)
+		c.waitAfterSlice()
 	}
 	return c.BlockPropertyCollector.AddPointKey(key, value)
 }
@@ -49,6 +54,20 @@ func (c *pacedCollector) FinishDataBlock(summary []byte) ([]byte, error) {
 	if !c.store.isPebbleBehind.Load() {
 		c.store.delayTableWrite()
 		c.task.Checkpoint()
+		c.waitAfterSlice()
 	}
 	return c.BlockPropertyCollector.FinishDataBlock(summary)
+}
+
+// waitAfterSlice does nothing unless a slice has just ended. With several CPUs, long work gets a processor of its own.
+func (c *pacedCollector) waitAfterSlice() {
+	s, cost := c.store, c.task.GetCost()-c.pacedCost
+	if cost == 0 || s.config.CPUCount > 1 {
+		return
+	}
+	if delay := s.tableWrites.endSlice(time.Now(), cost, s.requestCount.Load()); delay > 0 {
+		c.task.Pause()
+		time.Sleep(delay)
+	}
+	c.pacedCost = c.task.GetCost()
 }

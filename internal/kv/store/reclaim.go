@@ -32,7 +32,9 @@ func (s *Store) runReclaimer() {
 				candidates[r] = deletedBytes
 				continue
 			}
+			removeWaiter := s.tableWrites.addWaiter()
 			err := s.db.Compact(s.ctx, r.start, r.getPartition().End, false)
+			removeWaiter()
 			if errors.Is(err, errCompactionSuspended) || s.ctx.Err() != nil {
 				continue
 			}

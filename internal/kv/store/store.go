@@ -130,6 +130,7 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
 	}
 	s.database = storage.NewDatabase(s.db)
+	s.database.OnCommit = s.tableWrites.recordCommit
 	s.prefetcher = statemachine.NewPrefetcher(s.database, s.workers)
 	s.applier = statemachine.NewApplier(s.database)
 	s.applier.OnChanges = config.OnChanges
