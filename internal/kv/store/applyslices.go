@@ -10,17 +10,19 @@ import (
 const (
 	minApplySlice = 400 * time.Microsecond
 	maxApplySlice = 20 * time.Millisecond
+	// freeWait is the time that requests may take after a slice without lengthening the next one.
+	freeWait = 3 * minApplySlice
 	// writeApplyCost is the approximate CPU time of applying a small write.
 	writeApplyCost = 16 * time.Microsecond
 )
 
 // applySlicer lets the requests that have arrived run after each slice of apply work. A slice lasts as long as
-// they took after the previous one, so apply keeps half of a saturated CPU. It is safe for concurrent
-// use. See journal/store-scheduling.md.
+// they took after the previous one, less freeWait, so apply keeps nearly half of a saturated CPU. It is safe for
+// concurrent use. See journal/store-scheduling.md.
 type applySlicer struct{ usedTime, lastWait atomic.Int64 }
 
 func (s *applySlicer) getDuration() time.Duration {
-	return min(max(time.Duration(s.lastWait.Load()), minApplySlice), maxApplySlice)
+	return min(max(time.Duration(s.lastWait.Load())-freeWait, minApplySlice), maxApplySlice)
 }
 
 // limitRun returns the first entries that fit into a slice, and at least one.

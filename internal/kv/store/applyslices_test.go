@@ -21,7 +21,7 @@ func TestApplySliceGrowsWithWait(t *testing.T) {
 		require.Len(t, slicer.limitRun(entries[:2]), 2)
 
 		slicer.endRun(minApplySlice/2, func() { t.Error("yielded before the end of the slice") })
-		slicer.endRun(minApplySlice/2, func() { time.Sleep(100 * writeApplyCost) })
+		slicer.endRun(minApplySlice/2, func() { time.Sleep(freeWait + 100*writeApplyCost) })
 		require.Len(t, slicer.limitRun(entries), 10)
 
 		slicer.endRun(time.Second, func() { time.Sleep(time.Second) })
