@@ -2907,8 +2907,10 @@ type ReadResponse struct {
 	PreparedWrites       []string          `protobuf:"bytes,111,rep,name=prepared_writes,json=preparedWrites,proto3" json:"prepared_writes,omitempty"`
 	// For TableLockCheck.owner: those of the locks that the owner has published and not released.
 	TableLockChecks []*TableLockCheck `protobuf:"bytes,90,rep,name=table_lock_checks,json=tableLockChecks,proto3" json:"table_lock_checks,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A hint that messages wait for the CPUs of the store, so a read gains from asking a follower in parallel.
+	IsStoreBusy   bool `protobuf:"varint,151,opt,name=is_store_busy,json=isStoreBusy,proto3" json:"is_store_busy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -3114,6 +3116,13 @@ func (x *ReadResponse) GetTableLockChecks() []*TableLockCheck {
 		return x.TableLockChecks
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetIsStoreBusy() bool {
+	if x != nil {
+		return x.IsStoreBusy
+	}
+	return false
 }
 
 // PinResult answers PinStep.PIN. ReadResponse.applied_index is the pin's change index.
@@ -3791,7 +3800,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x123\n" +
 	"\n" +
 	"selections\x18\x02 \x03(\v2\x13.hotsplit.SelectionR\n" +
-	"selectionsJ\x04\b\x03\x10\x04\"\xa4\t\n" +
+	"selectionsJ\x04\b\x03\x10\x04\"\xc9\t\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
@@ -3823,7 +3832,8 @@ const file_command_proto_rawDesc = "" +
 	"\x0eclock_jump_end\x18y \x01(\x06R\fclockJumpEnd\x12M\n" +
 	"\x15prepared_transactions\x18n \x03(\v2\x18.hotsplit.TransactionRefR\x14preparedTransactions\x12'\n" +
 	"\x0fprepared_writes\x18o \x03(\tR\x0epreparedWrites\x12D\n" +
-	"\x11table_lock_checks\x18Z \x03(\v2\x18.hotsplit.TableLockCheckR\x0ftableLockChecks\x1a<\n" +
+	"\x11table_lock_checks\x18Z \x03(\v2\x18.hotsplit.TableLockCheckR\x0ftableLockChecks\x12#\n" +
+	"\ris_store_busy\x18\x97\x01 \x01(\bR\visStoreBusy\x1a<\n" +
 	"\x0eKeyCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf9\x02\n" +

@@ -934,6 +934,7 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	r.ChangePage = m.ChangePage.CloneVT()
 	r.RouterTime = m.RouterTime
 	r.ClockJumpEnd = m.ClockJumpEnd
+	r.IsStoreBusy = m.IsStoreBusy
 	if rhs := m.Rows; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2689,6 +2690,9 @@ func (this *ReadResponse) EqualVT(that *ReadResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsStoreBusy != that.IsStoreBusy {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5468,6 +5472,18 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStoreBusy {
+		i--
+		if m.IsStoreBusy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.KeyCounts) > 0 {
 		for k := range m.KeyCounts {
 			v := m.KeyCounts[k]
@@ -7259,6 +7275,9 @@ func (m *ReadResponse) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.IsStoreBusy {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14065,6 +14084,26 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KeyCounts[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStoreBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21682,6 +21721,26 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.KeyCounts[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStoreBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

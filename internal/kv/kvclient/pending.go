@@ -167,6 +167,7 @@ func (p *PendingCall) TakeSuccess(response *protocol.ReadResponse) bool {
 		return false
 	}
 	p.received = reply{}
+	p.leader.SetBusy(response.IsStoreBusy)
 	p.window.Leave(admission.Answered)
 	return true
 }

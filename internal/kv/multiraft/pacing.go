@@ -46,3 +46,6 @@ func (p *pacer) tick(now time.Time) {
 	}
 	p.percent.Store((p.percent.Load() + int64(100*target)) / 2)
 }
+
+// IsBusy reports whether the utilization of the store's CPUs is past the middle of the paced range. It does not lock.
+func (n *Node) IsBusy() bool { return n.pacer.scale(maxConfirmInterval) >= maxConfirmInterval/2 }

@@ -17,8 +17,16 @@ func (s *Store) RecordRoundTrip(roundTrip time.Duration) {
 	}
 }
 
+// SetBusy records the hint of the store's latest read; see protocol.ReadResponse.
+func (s *Store) SetBusy(isBusy bool) {
+	if s.isBusy.Load() != isBusy {
+		s.isBusy.Store(isBusy)
+	}
+}
+
 // ChooseFollower returns the follower that a read should ask for its term, in parallel with leader.
-// It returns nil if the leader should ask: one follower is no quorum, or both are near.
+// It returns nil if the leader should ask: one follower is no quorum, or both are near and leader is not busy.
+// Between busy stores, each of the three steps of the leader's confirmation waits for a CPU. See journal/reads.md.
 func (e *Entry) ChooseFollower(leader *Store) *Store {
 	if len(e.Stores) != 3 {
 		return nil
@@ -29,7 +37,7 @@ func (e *Entry) ChooseFollower(leader *Store) *Store {
 	} else if other == leader {
 		other = e.Stores[2]
 	}
-	if chosen.isNear.Load() && other.isNear.Load() {
+	if chosen.isNear.Load() && other.isNear.Load() && !leader.isBusy.Load() {
 		return nil
 	}
 	if other.roundTrip.Load() < chosen.roundTrip.Load() {

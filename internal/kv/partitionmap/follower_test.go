@@ -21,3 +21,16 @@ func TestSingleReadsMeasureASlowFollowerAgain(t *testing.T) {
 	require.Greater(t, probeCount, 1)
 	require.Less(t, probeCount, readCount/400)
 }
+
+func TestNearFollowerIsAskedOnlyWhileTheLeaderIsBusy(t *testing.T) {
+	entry := &Entry{Stores: []*Store{{}, {}, {}}}
+	leader := entry.Stores[0]
+	for _, store := range entry.Stores {
+		store.RecordRoundTrip(nearRoundTrip / 2)
+	}
+	require.Nil(t, entry.ChooseFollower(leader))
+	leader.SetBusy(true)
+	require.NotNil(t, entry.ChooseFollower(leader))
+	leader.SetBusy(false)
+	require.Nil(t, entry.ChooseFollower(leader))
+}

@@ -29,7 +29,7 @@ type Store struct {
 
 	isSilent                     atomic.Bool
 	isProbed                     atomic.Bool
-	isNear                       atomic.Bool
+	isNear, isBusy               atomic.Bool
 	roundTrip, measuredRoundTrip atomic.Int64
 	timelyCount, lateCount       atomic.Uint32
 }

@@ -208,6 +208,7 @@ func (q *read) refuse(failure *protocol.Failure) { q.finish(&protocol.ReadRespon
 
 func (q *read) finish(response *protocol.ReadResponse) {
 	response.RequiredReport, response.RouterTime = q.requiredReport, q.store.getLeadingRouterTime()
+	response.IsStoreBusy = q.store.node.IsBusy()
 	if q.request.ReadTimestamp != 0 {
 		response.ClockJumpEnd = uint64(q.store.node.GetClockJumpEnd())
 	}
