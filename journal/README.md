@@ -132,6 +132,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [One Go processor for a lightly loaded process](single-processor.md)
 - [Snapshot transactions](snapshot-transactions.md)
 - [Statement summaries of all routers](statement-summaries.md)
+- [Reads on busy stores](busy-reads.md)
 - [Reacting to a step before its stores saturate](step-reaction.md)
 - [Stalls of a store on one CPU](store-scheduling.md)
 - [Table locks](table-locks.md)

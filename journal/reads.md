@@ -52,4 +52,4 @@ Between machines a read took 2 to 4 bare round trips: two in sequence, plus the 
 
 The wrong guess was that a router's extra packets are free. These machines' virtual network is limited by packets, so on half of them the bare round trip rose by as much as
 the read gained, and writes became slower. CPU time did not change. On one machine there is nothing to gain, so a router that has seen both followers answer within 200 µs leaves the
-confirmation to the leader. Without the comparison of terms, `TestFollowerReportExposesDeposedLeader` reads a stale row.
+confirmation to the leader, [unless that is busy](busy-reads.md). Without the comparison of terms, `TestFollowerReportExposesDeposedLeader` reads a stale row.

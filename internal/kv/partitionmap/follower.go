@@ -26,7 +26,7 @@ func (s *Store) SetBusy(isBusy bool) {
 
 // ChooseFollower returns the follower that a read should ask for its term, in parallel with leader.
 // It returns nil if the leader should ask: one follower is no quorum, or both are near and leader is not busy.
-// Between busy stores, each of the three steps of the leader's confirmation waits for a CPU. See journal/reads.md.
+// Between busy stores, each of the three steps of the leader's confirmation waits for a CPU. See journal/busy-reads.md.
 func (e *Entry) ChooseFollower(leader *Store) *Store {
 	if len(e.Stores) != 3 {
 		return nil

@@ -21,7 +21,7 @@ const (
 
 // tableWritePacer spreads the flushes and compactions of a one-CPU store over time. At full speed they leave
 // that CPU no idle time for a second or more, and those seconds set the tail latency of reads. It only
-// delays work, and is safe for concurrent use. See journal/table-write-pacing.md.
+// delays work, and is safe for concurrent use. See journal/busy-reads.md.
 type tableWritePacer struct {
 	memTableBytes int64
 	// newBytes is the size of the batches that were committed since the last flush began.
