@@ -1,4 +1,8 @@
 package protocol
 
-// MaxJoinSteps limits ScanJoin.Steps.
-const MaxJoinSteps = 8
+// Limits of a ScanJoin: on its steps, on RankLimit.MaxRank, and on the columns of that limit.
+const (
+	MaxJoinSteps   = 8
+	MaxRankLimit   = 1000
+	MaxRankColumns = 16
+)

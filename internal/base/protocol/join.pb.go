@@ -82,6 +82,7 @@ type ScanJoin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Steps         []*JoinStep            `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
 	Columns       []uint32               `protobuf:"varint,2,rep,packed,name=columns,proto3" json:"columns,omitempty"`
+	RankLimit     *RankLimit             `protobuf:"bytes,3,opt,name=rank_limit,json=rankLimit,proto3" json:"rank_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +131,83 @@ func (x *ScanJoin) GetColumns() []uint32 {
 	return nil
 }
 
+func (x *ScanJoin) GetRankLimit() *RankLimit {
+	if x != nil {
+		return x.RankLimit
+	}
+	return nil
+}
+
+// RankLimit drops a joined row if max_rank rows of its page have the same bytes in group_columns, and precede it in sort_columns.
+type RankLimit struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	GroupColumns []uint32               `protobuf:"varint,1,rep,packed,name=group_columns,json=groupColumns,proto3" json:"group_columns,omitempty"`
+	SortColumns  []uint32               `protobuf:"varint,2,rep,packed,name=sort_columns,json=sortColumns,proto3" json:"sort_columns,omitempty"`
+	// One for each of sort_columns.
+	IsDescending  []bool `protobuf:"varint,3,rep,packed,name=is_descending,json=isDescending,proto3" json:"is_descending,omitempty"`
+	MaxRank       uint32 `protobuf:"varint,4,opt,name=max_rank,json=maxRank,proto3" json:"max_rank,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RankLimit) Reset() {
+	*x = RankLimit{}
+	mi := &file_join_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RankLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RankLimit) ProtoMessage() {}
+
+func (x *RankLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_join_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RankLimit.ProtoReflect.Descriptor instead.
+func (*RankLimit) Descriptor() ([]byte, []int) {
+	return file_join_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RankLimit) GetGroupColumns() []uint32 {
+	if x != nil {
+		return x.GroupColumns
+	}
+	return nil
+}
+
+func (x *RankLimit) GetSortColumns() []uint32 {
+	if x != nil {
+		return x.SortColumns
+	}
+	return nil
+}
+
+func (x *RankLimit) GetIsDescending() []bool {
+	if x != nil {
+		return x.IsDescending
+	}
+	return nil
+}
+
+func (x *RankLimit) GetMaxRank() uint32 {
+	if x != nil {
+		return x.MaxRank
+	}
+	return 0
+}
+
 type JoinStep struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Kind         JoinKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=hotsplit.JoinKind" json:"kind,omitempty"`
@@ -148,7 +226,7 @@ type JoinStep struct {
 
 func (x *JoinStep) Reset() {
 	*x = JoinStep{}
-	mi := &file_join_proto_msgTypes[1]
+	mi := &file_join_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +238,7 @@ func (x *JoinStep) String() string {
 func (*JoinStep) ProtoMessage() {}
 
 func (x *JoinStep) ProtoReflect() protoreflect.Message {
-	mi := &file_join_proto_msgTypes[1]
+	mi := &file_join_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +251,7 @@ func (x *JoinStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinStep.ProtoReflect.Descriptor instead.
 func (*JoinStep) Descriptor() ([]byte, []int) {
-	return file_join_proto_rawDescGZIP(), []int{1}
+	return file_join_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *JoinStep) GetKind() JoinKind {
@@ -230,10 +308,17 @@ var File_join_proto protoreflect.FileDescriptor
 const file_join_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"join.proto\x12\bhotsplit\"N\n" +
+	"join.proto\x12\bhotsplit\"\x82\x01\n" +
 	"\bScanJoin\x12(\n" +
 	"\x05steps\x18\x01 \x03(\v2\x12.hotsplit.JoinStepR\x05steps\x12\x18\n" +
-	"\acolumns\x18\x02 \x03(\rR\acolumns\"\xf5\x01\n" +
+	"\acolumns\x18\x02 \x03(\rR\acolumns\x122\n" +
+	"\n" +
+	"rank_limit\x18\x03 \x01(\v2\x13.hotsplit.RankLimitR\trankLimit\"\x93\x01\n" +
+	"\tRankLimit\x12#\n" +
+	"\rgroup_columns\x18\x01 \x03(\rR\fgroupColumns\x12!\n" +
+	"\fsort_columns\x18\x02 \x03(\rR\vsortColumns\x12#\n" +
+	"\ris_descending\x18\x03 \x03(\bR\fisDescending\x12\x19\n" +
+	"\bmax_rank\x18\x04 \x01(\rR\amaxRank\"\xf5\x01\n" +
 	"\bJoinStep\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.hotsplit.JoinKindR\x04kind\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -263,20 +348,22 @@ func file_join_proto_rawDescGZIP() []byte {
 }
 
 var file_join_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_join_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_join_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_join_proto_goTypes = []any{
-	(JoinKind)(0),    // 0: hotsplit.JoinKind
-	(*ScanJoin)(nil), // 1: hotsplit.ScanJoin
-	(*JoinStep)(nil), // 2: hotsplit.JoinStep
+	(JoinKind)(0),     // 0: hotsplit.JoinKind
+	(*ScanJoin)(nil),  // 1: hotsplit.ScanJoin
+	(*RankLimit)(nil), // 2: hotsplit.RankLimit
+	(*JoinStep)(nil),  // 3: hotsplit.JoinStep
 }
 var file_join_proto_depIdxs = []int32{
-	2, // 0: hotsplit.ScanJoin.steps:type_name -> hotsplit.JoinStep
-	0, // 1: hotsplit.JoinStep.kind:type_name -> hotsplit.JoinKind
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: hotsplit.ScanJoin.steps:type_name -> hotsplit.JoinStep
+	2, // 1: hotsplit.ScanJoin.rank_limit:type_name -> hotsplit.RankLimit
+	0, // 2: hotsplit.JoinStep.kind:type_name -> hotsplit.JoinKind
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_join_proto_init() }
@@ -290,7 +377,7 @@ func file_join_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_join_proto_rawDesc), len(file_join_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

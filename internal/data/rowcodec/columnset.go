@@ -9,6 +9,9 @@ const AllColumns = ^ColumnSet(0)
 // With returns the union of s and the column at columnIndex.
 func (s ColumnSet) With(columnIndex int) ColumnSet { return s | 1<<min(columnIndex, 63) }
 
+// Contains reports whether s has the column at columnIndex.
+func (s ColumnSet) Contains(columnIndex int) bool { return s.With(columnIndex) == s }
+
 // ProjectRow returns bytes that are equal for two encoded rows only if their values in columns
 // are. It returns row itself if that is nil or malformed, and for AllColumns.
 func (s *Schema) ProjectRow(row []byte, columns ColumnSet) []byte {
@@ -17,7 +20,7 @@ func (s *Schema) ProjectRow(row []byte, columns ColumnSet) []byte {
 	}
 	projection, reader := make([]byte, 1, 64), rowReader{rest: row, nextID: 1}
 	for _, columnIndex := range s.storageOrder {
-		if columns.With(columnIndex) == columns {
+		if columns.Contains(columnIndex) {
 			var value Value
 			if !reader.readColumn(&value, s.Columns[columnIndex]) {
 				return row

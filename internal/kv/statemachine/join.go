@@ -29,6 +29,7 @@ type pageJoiner struct {
 	schema *rowcodec.Schema
 	row    []rowcodec.Value
 	tables []joinedTable
+	ranker *pageRanker // Nil without RankLimit.
 	// vector is the hash vector of the scanned row.
 	vector []byte
 	// page is nil while remainingBytes is only measured.
@@ -87,6 +88,11 @@ func (s *State) planJoin(partition *protocol.Descriptor, request *protocol.ReadR
 		return nil, newInvalidRequest("a joined row of %d columns lacks some of the columns %v", columnCount, columns)
 	}
 	joiner.schema, joiner.row = rowcodec.NewJoinedSchema(schemas...), make([]rowcodec.Value, columnCount)
+	if limit := scan.Join.RankLimit; limit != nil {
+		var err error
+		joiner.ranker, err = newPageRanker(joiner.schema, limit)
+		return joiner, err
+	}
 	return joiner, nil
 }
 
@@ -120,7 +126,15 @@ func (j *pageJoiner) readPage(iterator *storage.Iterator, plan *ReadPlan) (respo
 	}
 	page := newPageBuilder(plan.schema, plan.selection, plan.request.Scan)
 	page.joiner, j.onKey = j, plan.OnScannedKey
-	return page.readSelection(iterator, plan.selection, maxPageVisitedKeys, plan.OnScannedKey)
+	if response, err = page.readSelection(iterator, plan.selection, maxPageVisitedKeys, plan.OnScannedKey); err == nil && j.ranker != nil {
+		response.Rows = j.ranker.appendRows(response.Rows)
+	}
+	return response, err
+}
+
+// isFull reports whether the page must end for what j holds or has visited.
+func (j *pageJoiner) isFull(keyBudget int) bool {
+	return j.visitedCount > keyBudget || j.ranker != nil && j.ranker.byteCount >= maxPageBytes
 }
 
 func (j *pageJoiner) countStep() {
@@ -202,6 +216,9 @@ func (j *pageJoiner) addResult() error {
 	response := j.page.response
 	if response.RowCount++; j.page.aggregator != nil {
 		return j.page.aggregator.addDecodedRow(j.row, func() []byte { return rowcodec.AppendColumns(nil, j.row, j.Columns) })
+	} else if j.ranker != nil {
+		j.ranker.addRow(j.row, j.Columns)
+		return nil
 	}
 	j.encoded = rowcodec.AppendColumns(j.encoded[:0], j.row, j.Columns)
 	response.Rows = protocol.AppendPackedRow(response.Rows, protocol.PackedRow{Value: j.encoded})

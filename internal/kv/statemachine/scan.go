@@ -90,7 +90,7 @@ func (p *pageBuilder) addInStorageOrder(c *cursor) (err error) {
 		if err != nil {
 			return err
 		}
-		if p.isFull() || c.isBudgetSpent() || p.joiner != nil && p.joiner.visitedCount > c.keyBudget {
+		if p.isFull() || c.isBudgetSpent() || p.joiner != nil && p.joiner.isFull(c.keyBudget) {
 			// A page ends right after its last row, so that a validated read covers no more than it must.
 			p.response.ResumeKey = protocol.GetNextKey(c.iterator.Key())
 			return nil

@@ -49,6 +49,7 @@ func TestJoinAtStoresReadsItsSnapshot(t *testing.T) {
 	expectDespite("SELECT kind, COUNT(*)"+joined+"GROUP BY kind", fmt.Sprintf("NULL | %d\nb | %d", emptyCount, itemCount))
 	expectDespite("SELECT COUNT(*) FROM orders o WHERE NOT EXISTS (SELECT 1 FROM items i WHERE i.seller = o.seller AND i.id = o.id)", fmt.Sprint(emptyCount),
 		"ALTER TABLE orders SPLIT INTO PARTITIONS 3 BY HOT VALUE ('s0')", "INSERT INTO items (seller, id, line, price) VALUES ('s1', 7, 1, 0)")
+	expectDespite("SELECT id FROM (SELECT id, ROW_NUMBER() OVER (PARTITION BY seller ORDER BY total DESC, id) n FROM orders) d WHERE n = 2 ORDER BY id", "6\n34\n41")
 	const countBalanced = "SELECT COUNT(*), SUM(n) FROM (SELECT COUNT(line) n" + joined + "GROUP BY o.seller, o.id HAVING COALESCE(SUM(price), 0) = MAX(total)) g"
 	expectDespite(countBalanced, fmt.Sprintf("%d | %d", orderCount+1, itemCount+1),
 		"DELETE FROM items WHERE id IN (0, 1, 2) AND line < 5", "UPDATE items SET price = 9 WHERE id BETWEEN 100 AND 199", "ALTER TABLE items ADD COLUMN note INT")

@@ -125,17 +125,17 @@ type position struct {
 	// runCount is an estimate. isRepeated says that the node runs for each row of other tables.
 	runCount   float64
 	isRepeated bool
-	// isGrouped says that the node is the input of the block's grouping.
-	isGrouped bool
+	// grouping or windows is set if the node is its direct input.
+	grouping *grouping
+	windows  *windowStage
 }
 
 func (b operatorBuilder) buildOperator(node plan.Node, at position) exec.Operator {
 	operator := b.chooseOperator(node, position{runCount: at.runCount, isRepeated: at.isRepeated})
-	if _, isScan := node.(*plan.Scan); !isScan && !at.isRepeated && !b.IsWrite {
+	if _, isScan := node.(*plan.Scan); (!isScan || at.windows != nil && at.windows.maxRank != nil) && !at.isRepeated && !b.IsWrite {
 		if atStores := matchStoreJoin(node); atStores != nil {
-			if atStores.runAtRouter, operator = operator, atStores.run; at.isGrouped {
-				atStores.grouping = b.grouping
-			}
+			atStores.grouping, atStores.windows, atStores.runAtRouter = at.grouping, at.windows, operator
+			operator = atStores.run
 		}
 	}
 	if node != b.matches || len(b.blockTables) == 0 {
@@ -155,10 +155,11 @@ func (b operatorBuilder) chooseOperator(node plan.Node, at position) exec.Operat
 	case *plan.Distinct:
 		return exec.NewDistinct(b.Environment, b.buildOperator(node.Input, at), listSources(node.Input), exec.HashKey{Terms: node.Keys, Types: node.HashTypes})
 	case *plan.Aggregate:
-		at.isGrouped = true
+		at.grouping = b.grouping
 		b.grouping.runInput = b.buildOperator(node.Input, at)
 		return b.grouping.run
 	case *plan.Window:
+		at.windows = b.windows
 		input := b.buildOperator(node.Input, at)
 		return func(emit func() error) error { return b.windows.run(input, emit) }
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/exec"
@@ -162,16 +163,20 @@ func (t *table) newCache(filters []*scalar.Expression) *rowCache {
 // fillCache sets t.cache. It fails with errCacheTooLarge above maxBytes unless that is zero, and leaves t.cache unset above maxRowCount.
 func (t *table) fillCache(cache *rowCache, filters []*scalar.Expression, maxBytes, maxRowCount int) error {
 	cache.rows = exec.NewHashTable(t.Environment)
+	var row []rowcodec.Value
 	byteCount, errTooManyRows := 0, errors.New("scan exceeds its budget")
 	err := t.readRows(cache.prediction.narrowConditions(filters), false, func() (err error) {
 		var isNull bool
 		if cache.key, isNull, err = cache.ownKey.Encode(t.Environment, cache.key[:0]); err != nil || isNull {
 			return err
 		}
-		for _, value := range t.source.Row {
-			byteCount += len(value.Text())
+		row = append(row[:0], t.source.Row...)
+		for index, value := range row {
+			if byteCount += len(value.Text()); t.readOptions.UnusedColumns.Contains(index) {
+				row[index] = rowcodec.Value{}
+			}
 		}
-		if err = cache.rows.AddRow(cache.key, t.source.Row); maxBytes > 0 && byteCount > maxBytes {
+		if err = cache.rows.AddRow(cache.key, row); maxBytes > 0 && byteCount > maxBytes {
 			return errCacheTooLarge
 		} else if maxRowCount--; maxRowCount < 0 {
 			return errTooManyRows

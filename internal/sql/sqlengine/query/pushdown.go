@@ -63,6 +63,7 @@ func (t *table) pushConditions(runCount float64) {
 	}
 	for _, block := range t.definitions[t.relation] {
 		block.pushedConditions = t.translateConditions(conditions, block)
+		t.pushRankLimit(block)
 	}
 }
 

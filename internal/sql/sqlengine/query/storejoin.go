@@ -25,8 +25,9 @@ type storeJoin struct {
 	// tables has the first table, and then that of each step.
 	tables []*table
 	steps  []storeJoinStep
-	// grouping, if set, consumes the rows.
+	// grouping or windows, if set, consumes the rows.
 	grouping *grouping
+	windows  *windowStage
 	// runAtRouter is the operator of the same plan.
 	runAtRouter exec.Operator
 }
@@ -145,7 +146,9 @@ func (j *storeJoin) run(emit func() error) error {
 	} else if request == nil {
 		return j.runAtRouter(emit)
 	}
-	residual = slices.Concat(firstResidual, residual)
+	if residual = slices.Concat(firstResidual, residual); len(residual) == 0 {
+		request.RankLimit = j.windows.planRankLimit(stored)
+	}
 	consume := j.newConsumer(stored.Schema, request.Columns, exec.FilterRows(residual, emit))
 	joinScan := scan.Scan{Schema: first.schema, Order: scan.Unordered, Filter: filter, Join: request}
 	if j.grouping != nil && len(residual) == 0 {
@@ -216,7 +219,7 @@ func (j *storeJoin) listUsedColumns() (columns []uint32) {
 	offset := 0
 	for index, joined := range j.tables {
 		for columnIndex := range joined.schema.Columns {
-			if unused := joined.readOptions.UnusedColumns; unused.With(columnIndex) != unused && (index == 0 || j.steps[index-1].kind.HasInnerColumns()) {
+			if !joined.readOptions.UnusedColumns.Contains(columnIndex) && (index == 0 || j.steps[index-1].kind.HasInnerColumns()) {
 				columns = append(columns, uint32(offset+columnIndex))
 			}
 		}

@@ -23,6 +23,8 @@ type windowStage struct {
 	// A buffered row holds these keys, the retained columns, the aggregates'
 	// results and the window functions' results.
 	keys []*scalar.Expression
+	// maxRank, if set, is a constant above which the consumer drops the rows; see pushRankLimit.
+	maxRank *scalar.Expression
 }
 
 func newWindowStage(s *scope, definitions []*ast.Window) *windowStage {

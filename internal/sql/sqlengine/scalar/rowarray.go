@@ -72,7 +72,7 @@ func (a *RowArray) writeTail() error {
 		a.pages = append(a.pages, page)
 	}
 	a.tail, a.tailBytes = nil, 0
-	return a.reservation.setBytes(len(a.pages)*2*entryOverheadBytes + min(len(a.pages), maxCachedPageCount)*spill.BlockBytes)
+	return a.reservation.SetBytes(len(a.pages)*2*entryOverheadBytes + min(len(a.pages), maxCachedPageCount)*spill.BlockBytes)
 }
 
 // Get returns the row at index, which is valid until Clear. If a read fails, its values are NULL, and Err has the cause.

@@ -18,19 +18,22 @@ const (
 )
 
 // indexBlockBytes is about what SpillSorter.VisitKey reads for a key with few rows.
-const indexBlockBytes = 2 << 10
+const indexBlockBytes = 1 << 10
 
 // ShouldSpill reports whether the operator of r must move rows to disk instead of holding more.
 func (r *Reservation) ShouldSpill() bool {
-	budget, byteCount := r.environment.Memory, r.GetByteCount()
-	if budget.OperatorBytes > 0 && byteCount > budget.OperatorBytes {
-		return true
-	}
-	return byteCount > budget.StatementBytes/minOperatorDivisor && (byteCount > budget.StatementBytes/maxOperatorDivisor ||
-		r.environment.reservedBytes > min(budget.StatementBytes/2, budget.GetFairBytes()))
+	return r.MustSpill() || r.GetByteCount() > r.environment.Memory.StatementBytes/maxOperatorDivisor
 }
 
-func (r *Reservation) setBytes(byteCount int) error { return r.addBytes(byteCount - r.GetByteCount()) }
+// MustSpill is ShouldSpill without the maximum of an operator, for one that is much slower on disk.
+func (r *Reservation) MustSpill() bool {
+	budget, byteCount := r.environment.Memory, r.GetByteCount()
+	return budget.OperatorBytes > 0 && byteCount > budget.OperatorBytes ||
+		byteCount > budget.StatementBytes/minOperatorDivisor && r.environment.reservedBytes > min(budget.StatementBytes/2, budget.GetFairBytes())
+}
+
+// SetBytes changes the reserved size.
+func (r *Reservation) SetBytes(byteCount int) error { return r.addBytes(byteCount - r.GetByteCount()) }
 
 func (e *Environment) getSpillOptions() spill.Options {
 	return spill.Options{Quota: e.Memory.SpillQuota, OnStep: e.CheckInterrupt, KeepsPairs: true}
@@ -70,7 +73,7 @@ func (e *Environment) NewSpillSorter(operation string, compare func(left, right 
 func (s *SpillSorter) Add(key []byte, row []Value) error {
 	s.encoded = rowcodec.AppendTransientRow(s.encoded[:0], row)
 	s.sorter.Append(key, s.encoded)
-	if err := s.reservation.setBytes(s.sorter.GetMemoryBytes()); err != nil || !s.reservation.ShouldSpill() {
+	if err := s.reservation.SetBytes(s.sorter.GetMemoryBytes()); err != nil || !s.reservation.ShouldSpill() {
 		return err
 	}
 	defer s.reservation.Release()
@@ -81,7 +84,7 @@ func (s *SpillSorter) Add(key []byte, row []Value) error {
 func (s *SpillSorter) Visit(visit func(key []byte, row []Value) error) error {
 	if err := s.sorter.EndInput(); err != nil {
 		return err
-	} else if err := s.reservation.setBytes(s.sorter.GetMemoryBytes()); err != nil {
+	} else if err := s.reservation.SetBytes(s.sorter.GetMemoryBytes()); err != nil {
 		return err
 	}
 	return s.sorter.Visit(s.reservation.environment.Context, s.decodeRows(visit))
@@ -103,7 +106,7 @@ func (s *SpillSorter) BuildIndex() error {
 	if err := s.sorter.BuildIndex(s.reservation.environment.Context, indexBlockBytes); err != nil {
 		return err
 	}
-	return s.reservation.setBytes(s.sorter.GetMemoryBytes())
+	return s.reservation.SetBytes(s.sorter.GetMemoryBytes())
 }
 
 // VisitKey calls visit for each row of key, in the order of Add.
