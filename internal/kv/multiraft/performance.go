@@ -151,7 +151,8 @@ func (n *Node) endPerformancePeriod(peers []*peer) {
 			HasRecovered:  detector.HasRecovered() && !n.draining,
 			IsDiskFull:    disk.IsFull, IsDiskExhausted: disk.IsExhausted,
 		}
-		if p.performance.isSlow {
+		// A read that chose a silent voter while the other is late too would wait for the next tick.
+		if p.performance.isSlow || !p.live {
 			n.reads.avoidPeer(p, now.Add(2*heartbeatInterval))
 		}
 	}
