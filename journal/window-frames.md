@@ -11,8 +11,18 @@ Reports got error 1235 for any frame but the running one, and for `WITH ROLLUP`.
 | A segment tree | n log n | Needs 2n accumulators for the narrowest frame too. Not built |
 | A queue of two stacks with merged suffixes | n | Chosen: one `merge` for each aggregate, and memory in proportion to w |
 
-A merge adds doubles in another order than MySQL, so the last digits differ. Frames of up to 128 rows are therefore added from
-first to last, which covers moving averages exactly. Refusing wider ones would have made acceptance depend on the data.
+A merge adds doubles in another order than MySQL. At first only frames of up to 128 rows were therefore added from first to last, and wider
+ones differed in the last digits, or wholly after a cancellation. Refusing them would have made acceptance depend on the data. Now every
+frame of doubles is added in order, from a queue of 9 bytes a row. That costs n·w, as in MySQL; single runs on a busy machine:
+
+| Function and frame | Rows | hotsplit | MySQL 8.4 |
+|---|---|---|---|
+| `SUM`; `STD`, 1,000 rows | 10,000 | 0.10 s; 0.20 s | 0.92 s; 1.11 s |
+| The same | 100,000 | 0.45 s; 1.71 s | Not run |
+| `SUM`, to the end of the partition | 100,000 | 5.1 s | Not run |
+
+The test for this found that MySQL rounds the quotient in `SUM(a / b) OVER w`, unless it is constant or has an aggregate. It also rounds
+the quotient in `SUM(SUM(a) + a / b) OVER w`, which hotsplit does not.
 
 These are single runs of one partition of a window, with a cluster on four CPUs of a machine with a load average above 100. They show growth, not speed.
 

@@ -71,3 +71,10 @@ func TestBoundValueInTemporalConditional(t *testing.T) {
 		})
 	}
 }
+
+func TestQuotientBesideAggregateInWindow(t *testing.T) {
+	c := startFixture(t).startComparison(t, "windowquotient", "CREATE DATABASE ~; USE ~; CREATE TABLE t (n INT PRIMARY KEY); INSERT INTO t VALUES (1), (4)")
+	knownissue.Expect(t, "window_keeps_quotient_digits", func() error {
+		return c.checkRows(t, "SELECT SUM(SUM(n) + n / 3) OVER () FROM t GROUP BY n")
+	})
+}

@@ -39,7 +39,12 @@ SELECT id FROM t WHERE (a IN (SELECT id FROM t GROUP BY id WITH ROLLUP)) IS NULL
 SET sql_mode = 'ONLY_FULL_GROUP_BY';
 SELECT a + 1, COUNT(*) FROM t GROUP BY a WITH ROLLUP;
 SELECT a FROM t GROUP BY id WITH ROLLUP; -- error
--- Frames of more than 128 rows merge partial results. These doubles add without rounding.
+-- Wide frames merge partial results, but add doubles from first to last.
 CREATE TABLE numbers (n INT PRIMARY KEY);
 INSERT INTO numbers WITH RECURSIVE c (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM c WHERE n < 500) SELECT n FROM c;
 SELECT SUM(n * 7 % 13 * 0.5e0) OVER w, ROUND(VAR_POP(NULLIF(n % 11, 0)) OVER w, 8), MAX(n * 7 % 401) OVER w FROM numbers WINDOW w AS (ORDER BY n ROWS BETWEEN 150 PRECEDING AND 9 FOLLOWING) ORDER BY n;
+SELECT SUM(x) OVER w, AVG(x) OVER w, STDDEV_SAMP(x) OVER w FROM (SELECT n, IF(n % 9, 1e0 / n, NULL) + (n = 300) * 1e17 - (n = 310) * 1e17 AS x FROM numbers) d WINDOW w AS (ORDER BY n ROWS BETWEEN 150 PRECEDING AND 9 FOLLOWING) ORDER BY n;
+SELECT SUM(1e0 / n) OVER w, VAR_POP(n / 7) OVER w, SUM(n) OVER w FROM numbers WINDOW w AS (ORDER BY n ROWS BETWEEN 2 FOLLOWING AND UNBOUNDED FOLLOWING) ORDER BY n;
+-- A window reads a rounded quotient, unless that is a constant or has an aggregate.
+SELECT SUM(n / 3) OVER w, AVG(IF(n, n / 3, 0)) OVER w, SUM(1 / 3) OVER w, SUM(SUM(n) / 3) OVER w FROM numbers WHERE n % 3 = 1 GROUP BY n WINDOW w AS (ORDER BY n) ORDER BY n;
+SELECT SUM(q) OVER w, MAX(q) OVER w * 30000 FROM (SELECT n, n / 3 AS q FROM numbers WHERE n % 3 = 1) d WINDOW w AS (ORDER BY n ROWS 3 PRECEDING) ORDER BY n;

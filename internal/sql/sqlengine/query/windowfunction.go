@@ -67,7 +67,9 @@ func (f *windowFunction) compileArguments(s *scope, node *ast.Call) {
 			f.fallback = arguments[2]
 		}
 	default:
-		f.aggregate = compiler.NewAggregate(node)
+		f.aggregate = compiler.NewWindowAggregate(node, func(operand *scalar.Expression) bool {
+			return !operand.IsConstant() && !s.isComputedFromGroups(operand)
+		})
 		f.resultType = f.aggregate.Type
 	}
 	if f.value != nil {
@@ -173,7 +175,7 @@ func (f *windowFunction) readRow(p *windowPartition, index, start, end int) (row
 type frameAggregate struct {
 	function *windowFunction
 	// A frame that starts at the first row needs no queue, so sliding is nil and accumulator is cumulative.
-	sliding     *scalar.SlidingAccumulator
+	sliding     scalar.SlidingAccumulator
 	accumulator interface {
 		AddRow() error
 		GetResult() (rowcodec.Value, error)
@@ -208,9 +210,12 @@ func (a *frameAggregate) close() {
 	}
 }
 
+// maxQueuedSuffixRows is the largest partition for which computeSuffixes keeps the queue.
+const maxQueuedSuffixRows = 128
+
 // computeSuffixes replaces the queue of a frame that ends with the partition, which would hold all its rows.
 func (a *frameAggregate) computeSuffixes(environment *scalar.Environment, p *windowPartition) error {
-	if a.sliding == nil || a.function.frame.end.kind != ast.UnboundedFollowing || p.rows.Len() <= scalar.MaxOrderedFrameRows {
+	if a.sliding == nil || a.function.frame.end.kind != ast.UnboundedFollowing || p.rows.Len() <= maxQueuedSuffixRows {
 		return nil
 	}
 	suffix := a.function.aggregate.NewSuffixAccumulator(environment)
@@ -236,7 +241,7 @@ func (a *frameAggregate) computeSuffixes(environment *scalar.Environment, p *win
 
 func (a *frameAggregate) computeValue(p *windowPartition) (_ rowcodec.Value, err error) {
 	start, end := p.frameStart, max(p.frameStart, p.frameEnd)
-	if rowCount := end - start; a.suffixes != nil && rowCount > scalar.MaxOrderedFrameRows && rowCount <= a.suffixes.Len() {
+	if rowCount := end - start; a.suffixes != nil && rowCount > 0 && rowCount <= a.suffixes.Len() {
 		result := a.suffixes.Get(rowCount - 1)[0]
 		return result, a.suffixes.Err()
 	}

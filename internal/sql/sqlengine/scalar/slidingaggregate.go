@@ -2,22 +2,25 @@ package scalar
 
 import (
 	"cmp"
-	"math"
-	"slices"
 	"unsafe"
-
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
-// MaxOrderedFrameRows is the largest frame whose floating-point numbers are added from first to last, as MySQL adds
-// those of every frame. That takes time in proportion to the frame for each row. See journal/window-frames.md.
-const MaxOrderedFrameRows = 128
+// SlidingAccumulator computes an aggregate over a queue of rows.
+type SlidingAccumulator interface {
+	// AddRow appends the current rows of the aggregate's sources.
+	AddRow() error
+	// RemoveRow removes the oldest row.
+	RemoveRow()
+	GetResult() (Value, error)
+	// Reset empties the queue and releases its memory.
+	Reset()
+}
 
-// SlidingAccumulator computes an aggregate over a queue of rows, in amortized constant time for each row.
-// It never subtracts a row, which would keep its rounding error and is impossible for MIN.
-type SlidingAccumulator struct {
+// mergingQueue is a SlidingAccumulator that takes amortized constant time for each row.
+// It never subtracts a row, which is impossible for MIN.
+type mergingQueue struct {
 	aggregate *Aggregate
-	// rows holds one accumulator for each row of the queue. Unless dependsOnOrder, it starts with suffixes itself.
+	// rows holds one accumulator for each row of the queue. It starts with suffixes itself.
 	rows []accumulator
 	// suffixes[i] has merged rows[i:len(suffixes)], and tail the tailRowCount rows after those.
 	suffixes     []accumulator
@@ -28,15 +31,17 @@ type SlidingAccumulator struct {
 }
 
 // NewSlidingAccumulator returns an empty queue. The aggregate must not be DISTINCT.
-func (a *Aggregate) NewSlidingAccumulator(e *Environment) *SlidingAccumulator {
+func (a *Aggregate) NewSlidingAccumulator(e *Environment) SlidingAccumulator {
 	const operation = "window frame"
-	return &SlidingAccumulator{
+	if a.addsDoubles() {
+		return &doubleQueue{aggregate: a, environment: e, memory: e.NewReservation(operation)}
+	}
+	return &mergingQueue{
 		aggregate: a, rowMemory: e.NewReservation(operation), mergedMemory: e.NewReservation(operation), resultMemory: e.NewReservation(operation),
 	}
 }
 
-// Reset empties the queue and releases its memory.
-func (s *SlidingAccumulator) Reset() {
+func (s *mergingQueue) Reset() {
 	s.rows, s.suffixes, s.tailRowCount = nil, nil, 0
 	s.rowMemory.Release()
 	s.mergedMemory.Release()
@@ -45,14 +50,12 @@ func (s *SlidingAccumulator) Reset() {
 
 const accumulatorSize = int(unsafe.Sizeof(accumulator{}))
 
-// AddRow appends the current rows of the aggregate's sources.
-func (s *SlidingAccumulator) AddRow() error {
+func (s *mergingQueue) AddRow() error {
 	s.rows = append(s.rows, accumulator{aggregate: s.aggregate, reservation: s.rowMemory})
 	return cmp.Or(s.rows[len(s.rows)-1].AddRow(), s.rowMemory.addBytes(accumulatorSize))
 }
 
-// RemoveRow removes the oldest row.
-func (s *SlidingAccumulator) RemoveRow() {
+func (s *mergingQueue) RemoveRow() {
 	removed, byteCount := &s.rows[0], accumulatorSize+len(s.rows[0].memberIndexes)*entryOverheadBytes
 	if s.aggregate.ExtremeOperand != nil {
 		byteCount += len(removed.value.Text())
@@ -66,11 +69,10 @@ func (s *SlidingAccumulator) RemoveRow() {
 	}
 }
 
-// GetResult returns the aggregate of the rows in the queue.
-func (s *SlidingAccumulator) GetResult() (Value, error) {
+func (s *mergingQueue) GetResult() (Value, error) {
 	s.resultMemory.Release()
 	result := accumulator{aggregate: s.aggregate, reservation: s.resultMemory}
-	if s.aggregate.name == "json_arrayagg" || s.dependsOnOrder() && len(s.rows) <= MaxOrderedFrameRows || len(s.rows) == 0 {
+	if s.aggregate.name == "json_arrayagg" || len(s.rows) == 0 {
 		if err := result.mergeAll(s.rows); err != nil {
 			return Value{}, err
 		}
@@ -90,15 +92,10 @@ func (s *SlidingAccumulator) GetResult() (Value, error) {
 }
 
 // mergeSuffixes runs once all rows of its previous call have been removed, so it merges each row once.
-func (s *SlidingAccumulator) mergeSuffixes() error {
+func (s *mergingQueue) mergeSuffixes() error {
 	s.mergedMemory.Release()
 	s.tail, s.tailRowCount = accumulator{aggregate: s.aggregate, reservation: s.mergedMemory}, 0
-	if s.suffixes = s.rows; s.dependsOnOrder() { // GetResult needs the single rows again once the queue is short.
-		if err := s.mergedMemory.addBytes(len(s.rows) * accumulatorSize); err != nil {
-			return err
-		}
-		s.suffixes = slices.Clone(s.rows)
-	}
+	s.suffixes = s.rows
 	for index := len(s.suffixes) - 2; index >= 0; index-- {
 		if err := s.suffixes[index].merge(&s.suffixes[index+1]); err != nil {
 			return err
@@ -108,16 +105,15 @@ func (s *SlidingAccumulator) mergeSuffixes() error {
 }
 
 // SuffixAccumulator computes an aggregate over rows that are added last to first, in constant memory.
-// Its results are those of a SlidingAccumulator for more than MaxOrderedFrameRows rows.
 type SuffixAccumulator struct {
 	suffix accumulator
 	// spare takes the memory of the next suffix, while suffix.reservation still has that of the current one.
 	spare *Reservation
 }
 
-// NewSuffixAccumulator returns nil if the state of the aggregate grows with its rows.
+// NewSuffixAccumulator returns nil if the state of the aggregate grows with its rows, or depends on their order.
 func (a *Aggregate) NewSuffixAccumulator(e *Environment) *SuffixAccumulator {
-	if a.isDistinct || a.IsJSON && a.ExtremeOperand == nil {
+	if a.isDistinct || a.addsDoubles() || a.IsJSON && a.ExtremeOperand == nil {
 		return nil
 	}
 	const operation = "window frame"
@@ -137,11 +133,6 @@ func (s *SuffixAccumulator) PrependRow() (Value, error) {
 
 // Release frees the memory.
 func (s *SuffixAccumulator) Release() { s.suffix.reservation.Release() }
-
-// dependsOnOrder reports whether the aggregate adds floating-point numbers.
-func (s *SlidingAccumulator) dependsOnOrder() bool {
-	return s.aggregate.Kind == rowcodec.KindDouble && s.aggregate.ExtremeOperand == nil
-}
 
 func (s *accumulator) mergeAll(later []accumulator) error {
 	for index := range later {
@@ -165,18 +156,4 @@ func (s *accumulator) merge(later *accumulator) (err error) {
 	}
 	s.rowCount = rowCount
 	return err
-}
-
-// mergeVariances is the pairwise update of Chan, Golub and LeVeque. It adds a single row as AddRow does.
-func (a *Aggregate) mergeVariances(state, later *accumulator) error {
-	if later.rowCount == 1 {
-		state.rowCount++
-		return a.add(state, append(a.values[:0], rowcodec.NewDouble(later.mean)))
-	}
-	deviation, laterShare := later.mean-state.mean, float64(later.rowCount)/float64(state.rowCount+later.rowCount)
-	state.squares += later.squares + deviation*float64(state.rowCount)*deviation*laterShare
-	if state.mean += deviation * laterShare; math.IsNaN(state.squares) || math.IsInf(state.squares, 0) {
-		return errDoubleOverflow
-	}
-	return nil
 }
