@@ -116,6 +116,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Several streams of the change feed](feed-streams.md)
 - [What grows with the fleet](fleet-limits.md)
 - [Zones, reboots and crash loops](fleet-liveness.md)
+- [The loss and return of a zone under load](zone-loss.md)
 - [Lossy stores, and majorities beside missing stores](gray-failures.md)
 - [The held rate of a step, against the last release](held-rate.md)
 - [History on demand](history-on-demand.md)

@@ -41,8 +41,7 @@ The controller's idle work is linear in the partitions. At 60,000, a third is th
 | Snapshots meanwhile | **1.9 s in the median, and one of 14 failed after 10 s**; 5 ms on 51 stores |
 | The zone returns | **Requests took up to 35 s, and about 500 failed.** The run timed out before its final check |
 
-The causes of the last two are not known. The machine's load average was above 200, and all 100 stores start at once on its one disk. But the return also missed the 2 s limit on 51 stores, where
-the restarted stores' round trips reached 1.7 s and 15,000 leaderships moved in a minute. A barrier's proof needs one instant without a gap for each of 60,000 partitions, which the demotions may disturb.
+The machine's load average was above 200. [The loss and return of a zone](zone-loss.md) has the causes of the last two.
 
 ## 1,000 stores
 

@@ -60,3 +60,6 @@ Six stores and two routers in a network namespace, 1,000 requests/s, packets dro
 | 5% | 3.7, 2.6 and 3.0 s | 2.1 to 3.7 ms; 2.9 to 5.1 ms |
 
 No store led again during its 20 s of loss, and no other store was marked slow. The simulation has no such counters, so its lossy stores are still found by probes.
+
+`chaos --faults packet-loss` prints a read p99 near 200 ms, which was taken for a fault after the handover. It is that of the whole run, and comes from the 2 s before each handover: on quiet CPUs it was 186 ms,
+and 4.1 and 5.5 ms in the 10 s after the two handovers. With 12 stores, 2,400 partitions and 5% real loss, it was 5.5 ms from 10 to 40 s.
