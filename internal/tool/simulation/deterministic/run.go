@@ -71,7 +71,7 @@ func Main(m *testing.M) {
 // IsChild reports whether this process is one that Run started.
 func IsChild() bool { return patchedRuntime != nil }
 
-// Run starts a child process, which runs only the top-level test of t with the
+// Run starts a child process, which runs only the test or subtest t with the
 // given flags, and returns its output. In the child, that test's first call to
 // Run executes body with the parent's seed, and exits.
 func Run(t *testing.T, seed uint64, flags []string, body func(seed uint64)) (string, error) {
@@ -91,6 +91,9 @@ func Run(t *testing.T, seed uint64, flags []string, body func(seed uint64)) (str
 	child.Env = append(os.Environ(), fmt.Sprintf("%s=%d", seedVariable, seed), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off", "GODEBUG=asyncpreemptoff=1")
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGQUIT) } // Prints the stacks.
 	output, err := child.CombinedOutput()
+	if err == nil && strings.Contains(string(output), "testing: warning: no tests to run") {
+		err = fmt.Errorf("the child has no test that matches %s", pattern)
+	}
 	return string(output), err
 }
 
