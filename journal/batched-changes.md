@@ -21,6 +21,8 @@ Each batch is the original statement with the target's access path replaced by i
 The search only narrows: the batch evaluates every condition again. Equalities that a key range normally implies are kept there, because `seller = (SELECT ...)` is no part of the search.
 A batch that is too large is halved. One that had no effect is repeated for a minute. One with an unknown outcome stops the statement.
 
+The first version missed a primary key that is generated from an assigned column. An independent test then saw `n = n + 1` applied up to four times. That is now refused too.
+
 ## Measured
 
 Twelve stores and one router on 32 CPUs that also compiled and ran tests (load average 100 to 200), rows of about 120 bytes with one local index, one run each:

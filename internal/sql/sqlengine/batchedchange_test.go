@@ -57,6 +57,11 @@ func testBatchedChanges(t *testing.T, _ *fixture, c *client) {
 	} {
 		c.expect("BATCH "+statement, "error 1235")
 	}
+	c.mustRun("CREATE TABLE derived (base INT, total INT, doubled INT AS (base * 2) STORED, id INT AS (doubled + 1) STORED PRIMARY KEY)")
+	c.mustRun("INSERT INTO derived (base, total) VALUES (1, 0), (2, 0)")
+	c.expect("BATCH UPDATE derived SET base = base + 1000", "error 1235")
+	c.mustRun("BATCH LIMIT 1 UPDATE derived SET total = total + 1")
+	c.expect("SELECT SUM(total), SUM(id) FROM derived", c.mustRun("SELECT 2, 8"))
 	c.expect("BATCH LIMIT 0 DELETE FROM batched", "error 1064")
 	c.expect("BATCH SELECT 1", "error 1064")
 	c.mustRun("BEGIN")

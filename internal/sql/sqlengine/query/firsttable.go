@@ -393,7 +393,15 @@ func (t *target) assignsColumn(column termID) bool {
 	return column.source == t.source && t.writesColumn(column.columnIndex)
 }
 
-// writesColumn reports whether SET or ON UPDATE assigns the column at columnIndex.
+// writesColumn reports whether SET or ON UPDATE assigns the column at columnIndex, or one from which it is generated.
 func (t *target) writesColumn(columnIndex int) bool {
-	return t.assigns(columnIndex) || hasOnUpdate(t.schema.Columns[columnIndex])
+	columnIDs := []uint32{t.schema.Columns[columnIndex].Definition.Id}
+	for index := 0; index < len(columnIDs); index++ {
+		for _, id := range t.schema.Table.FindColumnByID(columnIDs[index]).GetGeneration().GetColumnIds() {
+			if !slices.Contains(columnIDs, id) {
+				columnIDs = append(columnIDs, id)
+			}
+		}
+	}
+	return t.changesAny(columnIDs)
 }
