@@ -68,3 +68,15 @@ A cascade scans 16 parents' ranges in a round trip and locks their rows in anoth
 
 The simulation passed 100 seeds. Without the validation of the children's range, 6 of 8 seeds found an orphan. Without the parent's new version, none of 8 did, because its routers
 are rarely outdated; `TestConstraints/outdated_router` fails then. 40 sequences of 400 generated statements agreed with MySQL 8.4.
+
+## Faults found by a second comparison with MySQL
+
+| Fault | Fix | Rejected |
+|---|---|---|
+| A view is stored as text, so `ADD COLUMN` changed its natural joins, `DISTINCT *` and correlated names | The view records its tables' columns, and hides later ones | Storing resolved SQL, as MySQL does. It would also fix dumps, but needs a printer for every query form |
+| A joined `UPDATE` overwrote a cascade with the child as it had read it | Refused | Writing children first, which fails if they are assigned the new key |
+| A rule's literals took the writer's collation | One fixed collation | |
+| `mariadb-dump` writes generated values, so its dump got 3105 | Ignored without a strict mode, as in MariaDB | |
+| `CURRENT_USER()` in a view was the invoker | The definer | |
+
+Random writes through two routers, beside splits, `ALTER TABLE` and a killed store, left no orphan in 55 s. All these faults came from single scripted statements.
