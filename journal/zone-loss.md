@@ -24,7 +24,7 @@ on every store. A store with a core of its own ends it in a second. With less, t
 |---|---|---|---|---|
 | 13 CPUs, before | 30 s | 207 s | 0.87 s | 0 |
 | 13 CPUs, after | 17 s | 89 s | 0.29 s | 0 |
-| 6 CPUs, before | Not within 110 s | | 46 s | 3,713 |
+| 6 CPUs, before | Not within 110 s | | 52 s | 815 |
 | 6 CPUs, after | 42 s | 156 s | 7.4 s | 14 |
 
 The last 14 fall in the 5 s in which 40 processes start on those 6 CPUs, beside the running stores.
