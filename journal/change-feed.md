@@ -86,6 +86,14 @@ In a profile of a sale, the stores spent 0.8% of their CPU time on the answers, 
 | Half orders, half reads | 24.4, 21.9, 22.8 | 24.4, 25.0, 24.2 | 0.7 to 0.9 |
 
 The gates held in three of the six runs without the archive and in one with it. The machine was too noisy to tell whether the archive caused that, so the held rate needs an idle one.
+Later, with one request for each store, `scripts/measure.sh step 60000` ran there, alternately, on 32 CPUs. All six runs held; the highest rate that holds was not searched.
+
+| Three runs each | CPU seconds of all nodes | Of the stores | Of the collector | Read p99, ms | Write p99, ms |
+|---|---|---|---|---|---|
+| Without `--archive` | 349, 347, 344 | 182, 181, 178 | | 7.6, 7.5, 6.1 | 17.7, 18.2, 15.2 |
+| With it | 356, 351, 352 | 188, 183, 183 | 3.6, 3.5, 3.3 | 8.7, 6.8, 7.8 | 18.9, 16.6, 17.4 |
+
+The controllers took 0.9 CPU seconds more in 21 s, which includes both commits of each segment.
 
 | Change | Before | After |
 |---|---|---|
