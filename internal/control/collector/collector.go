@@ -51,7 +51,7 @@ type Config struct {
 	// FormatChange returns the statements that turn one catalog into the next.
 	FormatChange func(previous, next *catalog.Snapshot) []*protocol.SchemaStatement
 	// MaxSegmentBytes times the streams, up to maxSegmentScale, limits a segment before compression, unless
-	// its commits have one timestamp. The Collector needs up to four times the size of a segment in memory.
+	// its commits have one timestamp. The Collector needs up to eight times the size of a segment in memory.
 	MaxSegmentBytes int
 	Logger          *slog.Logger
 }

@@ -61,3 +61,19 @@ func FuzzParseRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestParseStreamNumber(t *testing.T) {
+	for user, expected := range map[string]int{"feed": 0, "feed_stream": 0, "feed_stream2x": 0, "feed_stream+2": 0, "feed_stream2": 2, "a_stream1_stream32": 32} {
+		require.Equal(t, expected, ParseStreamNumber(user), user)
+	}
+}
+
+func TestStreamsOfOneEpochHaveTheirOwnNames(t *testing.T) {
+	second, later := testIdentity, testIdentity
+	second.StreamIndex, later.Epoch = 1, later.Epoch+1
+	require.Equal(t, testIdentity.FormatGTIDs(3)+","+second.FormatGTIDs(1), testIdentity.FormatGTIDSets([]uint64{3, 1}))
+	require.NotEqual(t, testIdentity.GetUUID(), second.GetUUID())
+	require.Zero(t, second.parseFileName(testIdentity.formatFileName(1)))
+	require.False(t, second.isFromOtherEpoch(testIdentity.GetUUID()))
+	require.True(t, second.isFromOtherEpoch(later.GetUUID()))
+}
