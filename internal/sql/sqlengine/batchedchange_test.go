@@ -110,13 +110,15 @@ func testBatchedChangeIsKilled(t *testing.T, f *fixture, c *client) {
 	}()
 	id := strconv.Itoa(int(other.options.ConnectionID))
 	clustertest.WaitUntil(t, 30*time.Second, func() error {
-		if state := observer.mustRun("SELECT state FROM information_schema.processlist WHERE id = " + id); !strings.HasSuffix(state, "finished 6 of 7 ranges") {
+		var rowCount, finishedCount, rangeCount int
+		state := observer.mustRun("SELECT state FROM information_schema.processlist WHERE id = " + id)
+		if _, err := fmt.Sscanf(state, "changed %d rows; finished %d of %d ranges", &rowCount, &finishedCount, &rangeCount); err != nil || rowCount == 0 || finishedCount != rangeCount-1 {
 			return fmt.Errorf("state = %s, expected one unfinished range", state)
 		}
 		return nil
 	})
 	observer.mustRun("KILL QUERY " + id)
-	if err := <-result; err == nil || !strings.Contains(err.Error(), "the changes of at least") {
+	if err := <-result; err == nil || !strings.HasSuffix(err.Error(), "rows are committed") {
 		t.Errorf("the killed statement returned %v, expected the count of committed rows", err)
 	}
 	c.mustRun("ROLLBACK")

@@ -33,7 +33,7 @@ func (s *session) addForeignKeys(ctx context.Context, job *restoreJob) (omission
 			return append(keys, added)
 		})
 		if slices.ContainsFunc(foreignKeyRefusals, func(code sqlerror.Code) bool { return sqlerror.HasCode(err, code) }) {
-			omissions = append(omissions, fmt.Errorf("table %s %w: %v; correct that, then run ALTER TABLE with ADD %s",
+			omissions = append(omissions, fmt.Errorf("table %s %w: %w; correct that, then run ALTER TABLE with ADD %s",
 				table.FormatName(), errOmittedForeignKey, err, catalog.FormatForeignKey(table, key)))
 		} else if err != nil {
 			return nil, fmt.Errorf("add the foreign key %s: %w", key.Name, err)
