@@ -119,6 +119,7 @@ The simulation compares the archive with every change that a store has applied. 
 
 ## Wrong guesses
 
+- A small upload got a timeout of 10 s, so that an unanswered request would not stop the feed for a minute. SeaweedFS on a busy machine took longer, and `cluster start` failed. The minimum is a minute again.
 - A segment was one zstd frame, and the router sorted each transaction in memory, since a transaction writes at most 16 MiB. But a `DELETE` can have 1 GiB of old rows,
   which no router's budget would admit, so consumers would have stopped there for good. The collector now sorts, and cuts segments into checksummed blocks of 1 MiB.
 - `SHOW BINARY LOG STATUS` waited for the wall time, which a cluster without tables never reaches: only stores with partitions mix it into their clocks.

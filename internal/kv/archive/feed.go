@@ -30,9 +30,8 @@ const (
 	segmentsPerDirectory = 10_000
 	// requestTimeout ends a request to an archive that accepts connections and does not answer.
 	requestTimeout = time.Minute
-	// An upload's timeout grows with its size, because the feed waits for each segment, and one can have a gigabyte.
-	minUploadTimeout = 10 * time.Second
-	minUploadRate    = 512 << 10 // Bytes per second.
+	// An upload's timeout also grows with its size, at minUploadRate bytes per second, because a segment can have a gigabyte.
+	minUploadRate = 512 << 10
 	// maxEncoderCount bounds the memory of the encoders, which take about 3 MiB each.
 	maxEncoderCount = 16
 )
@@ -90,7 +89,7 @@ func (f Feed) createObject(ctx context.Context, name string, message []byte, bod
 }
 
 func (f Feed) createEncodedObject(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, minUploadTimeout+time.Duration(len(data)/minUploadRate)*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(len(data)/minUploadRate)*time.Second)
 	defer cancel()
 	return f.Bucket.Create(ctx, name, data)
 }
