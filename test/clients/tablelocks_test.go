@@ -175,3 +175,23 @@ func TestWritesPassLockOfKilledRouter(t *testing.T) {
 	output := f.runTool("SET unique_checks = 0; LOCK TABLES order_items WRITE; SELECT quantity FROM order_items; UNLOCK TABLES", "mariadb", "--skip-column-names", "shop")
 	require.Equal(t, fmt.Sprint(writerCount*incrementCount), strings.TrimSpace(output))
 }
+
+func TestParallelDumpKeepsColumnsWithDefaults(t *testing.T) {
+	f := startShop(t, cluster.Options{})
+	const columns = "id INT PRIMARY KEY, created DATETIME DEFAULT CURRENT_TIMESTAMP, note TEXT DEFAULT 'none', quantity INT DEFAULT (1 + 2)"
+	f.Execute(f.db, "CREATE DATABASE defaults")
+	f.Execute(f.db, "CREATE TABLE defaults.plain ("+columns+")")
+	f.Execute(f.db, "CREATE TABLE defaults.computed ("+columns+", doubled INT AS (quantity * 2) STORED)")
+	tables := []string{"plain", "computed"}
+	for _, table := range tables {
+		f.Execute(f.db, "INSERT INTO defaults."+table+" (id, created, note, quantity) VALUES (1, '2020-01-02 03:04:05', 'gift', 7)")
+	}
+	directory, port := t.TempDir(), startLoadBalancer(f, func(int) {})
+	runProgram(t, "", "mydumper", "-h", "127.0.0.1", "-P", port, "-u", "root", "-B", "defaults", "-o", directory)
+	for _, table := range tables {
+		content, err := os.ReadFile(filepath.Join(directory, "defaults."+table+".sql"))
+		requireNoError(t, err)
+		require.Contains(t, string(content), `(1,"2020-01-02 03:04:05","gift",7);`)
+	}
+	requireEqual(t, queryText(t, f.db, "SELECT DISTINCT extra FROM information_schema.columns WHERE table_schema = 'defaults' AND column_name = 'created'"), "DEFAULT_GENERATED")
+}

@@ -166,6 +166,6 @@ func (x *execution) newMetadataView() (*metadata.View, error) {
 	return &metadata.View{
 		Snapshot: x.snapshot, Accounts: x.engine.getAccounts().Accounts, Grants: x.getGrants(), Location: x.settings.location,
 		ListProcesses: x.listProcesses, ListTransactions: x.engine.listTransactions, EstimateSizes: x.estimateSizes,
-		DescribeView: x.describeViewColumns,
+		DescribeView: x.describeViewColumns, OmitsDefaultGenerated: x.parsed != nil && metadata.IsGeneratedColumnProbe(x.parsed.Text),
 	}, nil
 }

@@ -130,7 +130,7 @@ func (v *View) describeDefault(row Row, column *protocol.Column) {
 	}
 	if column.DefaultSql != "" {
 		var isGenerated bool
-		if row["COLUMN_DEFAULT"], isGenerated = ddl.DescribeDefault(column, v.Location); isGenerated {
+		if row["COLUMN_DEFAULT"], isGenerated = ddl.DescribeDefault(column, v.Location); isGenerated && !v.OmitsDefaultGenerated {
 			parts = append(parts, "DEFAULT_GENERATED")
 		}
 	}

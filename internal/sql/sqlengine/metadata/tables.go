@@ -43,6 +43,8 @@ type View struct {
 	// EstimateSizes returns the sizes in the group of schema by table or index id, or nil after a failure.
 	EstimateSizes func(schema *rowcodec.Schema) map[uint32]scan.SizeEstimate
 	DescribeView  ViewDescriber
+	// OmitsDefaultGenerated removes DEFAULT_GENERATED from EXTRA. See IsGeneratedColumnProbe.
+	OmitsDefaultGenerated bool
 
 	estimatesByGroup  map[uint32]map[uint32]scan.SizeEstimate
 	hasFailedEstimate bool
