@@ -58,6 +58,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Reusing the engine's plans](plan-reuse.md)
 - [Values and conversions, measured against MySQL 8.4](value-conversions.md)
 - [Comparing the structure of writes with MySQL](write-structures.md)
+- [Corner cases of sessions, transactions and loads](session-rules.md)
 - [Accounts](accounts.md)
 - [Connection ids and character sets](connection-ids-and-character-sets.md)
 - [Router memory](router-memory.md)
