@@ -84,3 +84,8 @@ The same machines then had 6 to 32 ms in nine runs. The two changes were not mea
 The catch-up still often doubles the p99, by an amount that follows the host's load: from 1.5 to 1.9 ms on a quiet one, and from 8.7 to 19 ms on a busy one. A peer spends a
 tenth of its CPU time on the reads. Reading for a thirty-sixth of the time took 73 and 84 s instead of about 55, and gave a worst read p99 of 8, 11, 23, 23 and 70 ms.
 That is no gain above the noise, so the twelfth stays.
+
+## The cost to the peers
+
+While no commit waits for it, each peer spends a twelfth of the time on reading its backlog, or what it takes to read twice as fast as the log grows.
+A peer that restarts meanwhile reads only the newest 128 MiB of its log, and `.summary` files for the rest. Deleting those is safe.

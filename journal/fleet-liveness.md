@@ -41,3 +41,9 @@ its reboot; the longest request took 0.43 s. A store then died, and a peer reboo
 
 A zone's loss at the held rate is not measured. A reboot within 10 s of a peer's failure, and a power loss after which a store stays away, still need the operator:
 with three voters, they cannot be told from a rolled-back disk. `status` prints the command.
+
+## The conditions of an automatic drain
+
+A running store that cannot reach most of its peers for the dead timeout is drained, if the connected stores are a majority and at least the
+replication factor. `hotsplit events` records that. It can receive replicas again once it has none, so stop it if the cut will last.
+A store is also drained once three or more outages, less than two dead timeouts apart, add up to the dead timeout. That ends after ten dead timeouts without one.

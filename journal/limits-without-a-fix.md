@@ -34,3 +34,11 @@ that has used its grant and promoted C, whose disk was then rolled back. The gra
 [end it within seconds](bugs/unused_grant_blocks_substitution.md).
 
 **A ring of one-way cuts.** If A cannot send to B, B to C and C to A, no two of the three have a connection, so each is a minority. Serving would need a relay of Raft's traffic, not another rule.
+
+## Full disks without the ballast
+
+Reads, `DROP` and `TRUNCATE` work on full disks, and a node starts without a free byte, except for its [first start after an upgrade](../docs/operations.md#cluster-version) from cluster version 1 or 2. An exceeded quota counts as a full disk.
+That needs the space of the ballast. If another program takes that too, a node that starts can exit with `no space left on device`.
+If it does so on a majority of the controllers, DDL works only while it fits into the rest of their preallocated log, which is 256 KiB in a new cluster, and into 16 KiB of catalog growth. A copy-on-write file system has neither.
+With a full catalog file, DDL is saved but gets 1180. With a full log, no controller leads: the running DDL gets 1180 after 30 s, and later DDL 1213. Both end when space is freed.
+The lower limits are for a store with the default `--memory` or more; they fall with less, and rise while a store has rows to flush.

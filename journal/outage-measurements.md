@@ -55,3 +55,19 @@ a bare round trip of 2.4 ms and its p99 of 5 to 7 ms. The p99 is that of the 10 
 | A quota of 0.05 CPUs | 6 | 1.4 to 2.2 s | 1.4 s | 10 to 20; before it 9 to 17 | 23 to 65 |
 
 No store was marked slow in 30 s each of that delay, that disk, a quota of 0.2 CPUs, competing processes and overload on all six at once.
+
+## The hot seller's leader is killed at the peak
+
+The default test run checks no delay in real time, since it must pass on a slow machine. This does, on 16 or more CPUs:
+
+```sh
+HOTSPLIT_FULL_SIZE=1 go test ./test/sale -run 'AtThePeak' -v
+```
+
+It kills the hot seller's leader at the peak of a sale of 4,000 requests/s on 12 stores of one CPU each, and fails if any request
+fails or takes 2 s, or if the other partitions leave the gates. On 16 CPUs, the first row is the worst of three runs at commit 6da8b03, and the second one run at bf5dae9:
+
+| Idle partitions | Longest write to the dead store's partitions | Write p99 elsewhere (gate 50 ms) | Point-read p99 elsewhere (gate 10 ms) |
+|---|---|---|---|
+| Up to 12 | 0.54 s | 4.2 ms | 2.6 ms |
+| 8,000 | 0.57 s | 12 ms | 6.6 ms |

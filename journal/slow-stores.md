@@ -76,3 +76,21 @@ under load would pass a leadership around as fast as they detect it. The same se
 A read p99 of 48 ms after `delay-store` looked like one tick, so the guess was a late hedge. It was the generator's backlog. In those 64 faults, 841 point reads
 took over 30 ms in the first 250 ms after the handover and 2 later, and all but 12 had spent that time waiting for a client connection. Reads have a
 pool of their own, which explains why writes were not affected.
+
+## The thresholds
+
+| Reason | Condition | Look at |
+|---|---|---|
+| `its round trips take ...` | For 1.2 s, 30 ms more than twice its peers'; or for 0.8 s, 130 ms more | The network, the CPU quota, other processes |
+| `its log writes take ...` | For 1.2 s, 30 ms more than twice its peers' | The disk |
+| `routers cannot reach it` | For 0.8 s, most requests that its followers redirect to it do not arrive, or arrive only through them | Firewalls and routes |
+| `... of the routers' probes take over 50ms` | For 1.2 of 3.2 s, 0.4% more than three times the median store's share. Needs a leading controller. Up to 10 s later for an overloaded leader of a hot, spread value | Queues in the network |
+| `... of the routers' packets to it are lost` | The same, by Linux's TCP counters | Packet loss |
+
+A store that is only saturated by its own load is not slow, and neither are stores that are all
+equally slow. A store accepts leaderships again 10 s after its last symptom. That time doubles
+with each relapse, up to 10 minutes. An unreachable store also waits until a router reaches it.
+If all other voters are marked slow, a store hands over to one that has had no symptom for 10 s, and an unreachable store to any.
+Controllers do not hand over for slowness. One that no store, or no router, can reach hands over to one that they can. If none is reached by both, the stores have priority.
+One that cannot call a majority of the running stores hands over to one that can. If the leadership returns, it chooses that successor again only after the dead timeout plus 5 minutes.
+One that can call a majority reaches each other store through a store that shares a partition with it, from cluster version 3.
