@@ -85,3 +85,39 @@ right neighbour. `getTransferGain` also skips empty dimensions; it was 8% of the
 
 So the earlier round of 1,080 ms was probably a wait for a CPU. A busy round now takes about 200 ms, two thirds of it in the search for moves.
 A time limit on that search would make the decisions depend on the machine.
+
+## The rules of moves, by priority
+
+| Purpose | Rule |
+|---|---|
+| Spread a hot value | Each piece gets its final stores and leader in one operator, and all start in the round after the split. The split shares the leaderships among the old replicas. The copies go ahead of others, and for up to 1.5 s ahead of the sources' flushes and compactions; a routine move of the hot partition is cancelled, and balancing pauses until 3 s after the last. |
+| Repair | Replicas on dead, lost and draining stores, and on [stores that cannot reach their peers](../docs/operations.md#recover), are replaced. A voter that stays down first becomes a learner. Without a spare store, a drain waits. A store whose leader count is 25% off its share is brought within 10%, as far as the loads allow. A store to which a repair has stalled is the last choice for 2 minutes, unless zones or machines require it. |
+| Separate replicas | Replicas go to different zones, then to different machines, as far as there are any. |
+| Free disk space | A store with less free space than four maximum-size partitions (at most 10% of its disk) receives no replica. At a quarter of that, its largest replicas move away. |
+| Spread other values | The pieces of large and warm values move in the same way, as routine copies. |
+| Balance | Load is evened out to 6% plus its noise, and size to 8%, plus a quarter of the partition size limit under load. An idle cluster is balanced by replica and leader counts. A transfer of leadership is tried before a copy. |
+
+The pieces of a value are spread by count: no store holds more than its share, rounded up, of their replicas or leaders.
+Balancing keeps that limit, and repair prefers the stores with the fewest pieces.
+
+A store that is not busy is balanced by load only once it has been 25% from the mean for 5 minutes. That does not apply
+to a new store, or to one with 25% more leaders than the mean, as after a restart of the cluster. A
+store that reports itself slow receives no leadership, and a replica only if no other store fits.
+
+Except for urgent moves, a store sends or receives four copies at a time. A small imbalance must last 30 s, and each move
+of a partition doubles the wait before its next one, so noise causes no steady stream of moves. A partition whose load is rising is not
+moved for balance, because that would delay its split. Balancing and merges
+leave a partition alone for an hour after `MOVE PARTITIONS`, or until the controller's leader changes.
+
+A new table group starts with two partitions per store, up to 1,024, unless it has a `PARTITIONS` clause. Stores that
+share a partition are peers. Replication is batched for each pair of peers, so a store gets few:
+
+| Placement | Peers of a store |
+|---|---|
+| New group | 4 (8 with five replicas), and a few more where the stores do not divide evenly |
+| Balancing | Up to 10, or about 28 for a store that stays out of balance for 45 s |
+| Repair | Up to 20, unless the zones require more |
+| Pieces of a value | As many as an even spread needs. Stores that are already peers come first. |
+
+A store whose CPUs are over 60% busy, and stay busier than the mean under equal load, counts as up to 0.4 M more loaded.
+Once it is busy, balancing takes leaderships or replicas off it, over about a minute.

@@ -105,3 +105,13 @@ A dead voter blocked the restart of any other member, which waits for every vote
 tolerance. The leader now makes a member a learner after the dead timeout and a voter when it answers, as the planner does for stores.
 Removing it instead was rejected: a controller that was only cut off never asks to join again. The price is that of the stores' rule: while
 two voters remain, the returning third cannot stand in for one of them until it has been promoted.
+
+## The planner on a model cluster
+
+The planner on a model cluster with uneven partitions and 5% empty stores, where a copy takes one round
+(`go test ./internal/control/placement -run '^$' -bench Convergence -benchtime 1x -v`, one run each on 6 CPUs of a shared machine):
+
+| Stores | Partitions | Quiet round | Slowest round | Last move after | Largest deviation of load, size | Peers: mean, most |
+|---|---|---|---|---|---|---|
+| 300 | 60,000 | 13 ms | 83 ms | 93 s | 6.4%, 6.9% | 7, 28 |
+| 1,000 | 200,000 | 56 ms | 370 ms | 88 s | 7.1%, 6.2% | 17, 29 |

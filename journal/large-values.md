@@ -47,3 +47,7 @@ was cut, and the longest request in the step's first two seconds took 0.2 s. Wit
 
 Pieces first went to the least loaded of the stores without a sibling. That ignores which stores already exchange messages, so
 existing peers now come first.
+
+## Size estimates
+
+Leaders estimate the sizes from the indexes of their table files, without reading rows. A value counts once a part of it has been flushed from memory.

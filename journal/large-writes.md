@@ -29,3 +29,15 @@ only one counter, and it would change `LAST_INSERT_ID()`.
 
 Partitions report bytes, but not by table. A counter for each table would cost every write and every split. Instead the router samples pages, and only
 when a statement evaluates such a column for a row that has passed its other conditions: ORMs read `information_schema.tables` at every start.
+
+## Watches
+
+A commit cannot repeat a search of over 250,000 keys. An autocommit [write with a `LIMIT`](../docs/sql.md#writes-of-a-large-table) that depends on one does this instead:
+
+1. It starts a watch on each partition: the replica collects the keys of the written rows that match the condition. The router fetches them every 200 ms.
+2. It searches again, locks the chosen rows, and merges in those that the watches report. If it has as many as its limit, the watches from then on leave out the rows
+   that sort after them. They compare the columns of `ORDER BY` up to the first expression, `ENUM` or `JSON` column.
+3. It prepares a lock on the whole range, reads the watches a last time, and commits under the same transaction id.
+
+A watch is in memory. If a split, a merge, a new leader or 1 MiB of unfetched keys ends it, that partition is searched again, without the lock.
+A writer that the lock has blocked for 1 s aborts the attempt, which the router repeats.

@@ -43,3 +43,25 @@ The size of a request does not identify one: once the seller has 8 pieces, a bat
 commits. Stores now count the rows beyond one small transaction, and the planner multiplies by the number of pieces.
 A preload of 500,000 orders of one seller on 12 stores then caused no hot split, but 16 balancing operators, which emptied the
 seller's stores. Bulk load on single values is now also left out of the averages; that was tested only in the model.
+
+## Weights and reports
+
+Each leader counts the requests offered to its partition, refused ones included, and keeps a sketch of the busiest
+values of the first column, the first two columns, and so on. Counts decay with a time constant of 1 s and reach the
+controller every 250 ms. Two successive intervals in which a partition, or one of its values, has 1.5 times its average are a surge: the store then reports every
+35 ms, with the present rate and its slope, and the controller plans when the report arrives.
+
+The weights follow measured store CPU time (`scripts/measure-cost.sh`):
+
+| Request | Load units |
+|---|---|
+| Write | 1 on each follower, 2.3 on the leader |
+| Read | 1 on the leader |
+| Size | as much again for each 2 KiB, up to 8 KiB |
+| Scan | a read, plus 0.1 for each key visited, up to 256 |
+
+A scan of a whole first-column value, such as a seller's list, goes to every piece of that value. It therefore counts
+for balancing, but never causes a split.
+
+The thresholds below compare the load on a leader with M, the mean load of a store. Nothing is split below 100 writes/s.
+A store is *busy* above 85% of its CPU time, if requests queue in more than 30% of its reports, or if over 5% of the routers' reads take 50 ms for about 2 s.

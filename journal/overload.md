@@ -115,7 +115,7 @@ Runs with routers, generator and stores on one 8-CPU machine were useless: the g
 | 80 | 42, 54, 63 | 17 to 2,130 | 32, 40, 42 | 8 to 61 |
 | 130 | 34, 31, 48 | 15 to 2,261 | 30, 24, 32 | 10 to 33 after three more seconds |
 
-The ceilings did not visibly raise these rates; [the later runs](../docs/overload.md#measured) were on a more disturbed host. This is an open regression. The leader saturates sooner, since each
+The ceilings did not visibly raise these rates; [the later runs](#one-overloaded-partition-at-55885d9) were on a more disturbed host. This is an open regression. The leader saturates sooner, since each
 order also takes a lock, and saturation control then lowers its capacity, which keeps it congested. Whether it would serve 40,000 without that control was not measured.
 
 ## Bulk inserts under row locks
@@ -190,3 +190,91 @@ In the last, the routers used 12 of their 13 CPUs, so requests waited in the gen
 
 In about one simulated run in ten, 1,500 clients that each wait for their answer got 1213. The partition paused for 600 ms behind a flush, and the window's queue was longer after
 the pause than before. A queue of up to 2,048 requests now starts its count again after a pause. Changing the store's gate was tried first, and did not help.
+
+## The rules and their constants
+
+### The limit for a store
+
+Once a store's answers have taken over 40 ms for half a second, and it reports saturated CPUs, a router keeps only that much work unanswered there. Further statements and
+transactions get 1213 at once, those of the busiest partition first. Transactions with locks finish. Fewer than 512 waiting requests, lock waits and a slow disk start no limit.
+
+### Windows in the routers
+
+A router has three windows for each partition: for writes, reads and scans. Each allows 32 unanswered requests, plus one for each answer of the
+last 250 ms. That bounds the backlog at the store, its sockets included. Further requests wait in the router, unsent.
+
+| The partition | A request over the window |
+|---|---|
+| Answers, or is silent during a move or an election | Waits, oldest first. It gets 1213 if it is still unsent at its 1.9 s timeout. |
+| Has refused a request as sustained overload, or answers while over 128 requests wait and their queue meets the shedding condition below | Gets 1213 at once. The state ends after 250 ms without a refusal. |
+
+A shedding window shrinks by one for each refusal by the store and grows by one for 16 answers, so the store spends little on refusals. It
+doubles in each round trip once the store has refused nothing for 100 ms.
+
+Requests bypass the windows, and are retried after a refusal, where a failure would keep locks or discard finished work: the release of locks, a transaction's
+lock requests after its first, the shared rounds of lists, scans older than 200 ms, commits from 512 KiB, and schema changes.
+A transaction is refused at its first lock, by the router or the store. Its commit then passes a shedding window, and waits in a shedding queue.
+A write with an unanswered earlier attempt is retried too, and ends in its result or in 1180.
+
+#### Wide commits
+
+A commit over more than 8 partitions sends each only one request, so no window holds it. If two in a row time out while their answered prepares are slow, the router
+spaces out the starts of such commits, by up to 23 s, and adapts that interval until their prepares take under a quarter of the timeout. One that gets no turn
+within 0.5 s gets 1213. The longest interval halves for each 15 s without such a timeout.
+
+A wide commit of over 64 rows can take 10 s to time out. So after the first such timeout the router also runs only one of those at a time, and one more for each
+whose prepares are fast. However slow they are, that limit is at least one plus one for each 1.9 s since the last such timeout. It ends once none has waited for 1.9 s.
+After a sudden overload by such commits, 20 to 30 s can pass before the first succeeds.
+
+### Admission at the stores
+
+A leader admits writes, reads and scans separately. A request over a limit waits in its partition's FIFO queue, and the queues take turns.
+
+| Limit, with C CPUs | Writes; the same for reads | Scans |
+|---|---|---|
+| In progress for one partition | 1,024, and 8 MiB | 2 + 2C |
+| In progress on the store | 1,024 (1 + C), at most 8,192, and 16 to 64 MiB by `--memory`; 8 for each partition regardless of the count | 4 + 4C |
+| Waiting on the store; half of it for one partition | 16,384, and half as many bytes | 16,384 |
+| Waiting without being shed | 128 | 32 + 32C |
+
+The scan limits stop growing with C at one running scan for each 8 MiB of `--memory`. After a reply of 64 KiB or more, a partition's reads
+also wait for their connection's earlier replies, and share 2% of `--memory`. An unexpectedly large reply that would join a backlog is discarded,
+and its read waits too. Under bursts of 1,000 lists or 2,000 point reads of 1 MB rows, three stores with 256MiB on 8 shared CPUs peaked at 233 MiB, at commit 55885d9 or earlier.
+
+While 1 MiB of replies is queued for a router, its reads of partitions with recent replies over 64 KiB wait up to 1 s before they run.
+A transaction's first request for several row locks waits while such requests and large commits have 4,096 keys in progress for the partition, or twice
+that on the store. Requests of a transaction that already holds a lock count but never wait, a [known issue](../docs/known-issues.md) for bulk writes.
+The steps that release a transaction's locks are exempt. Raft messages pass the requests that wait in the routers' sockets.
+
+| State of a partition's queue | A request over the limit |
+|---|---|
+| Normal | Waits up to 1 s. After that, or if the queue is full, the router retries until its 1.9 s timeout. |
+| Shedding: the wait has been above 50 ms for 1 s, and the queue has not shrunk by a tenth in the last 0.5 s | Gets 1213 at once. The state ends after 250 ms without a refusal. |
+
+A store is *congested* while a queue of writes or reads sheds, or while those in progress and waiting exceed those that ended in the last 50 ms by over 128.
+
+#### Saturation control
+
+An overloaded partition's batches grow with its admitted requests, and all other requests wait for a CPU behind them. So after 1.5 s of congestion, the
+limits for one partition shrink from 1,024 to as little as 256 writes and 128 reads while goroutines wait over 2 ms for a CPU. It does not shrink while the store uses
+under half of its CPUs, because then a disk or another process is the cause. It is restored after 250 ms without congestion.
+
+#### Holds during a move
+
+A congested leader stops admitting the requests of a partition that an [urgent move](../docs/placement.md#moves) is copying. The copy then has the CPUs and the network, and
+leaves nothing to catch up. The held requests are served or redirected at the cutover, or after 0.8 s. Only a partition of up to 64 MiB is held,
+and at most once in 8 s. Larger sellers are [spread before they are hot](../docs/placement.md#large-values).
+
+## One overloaded partition at 55885d9
+
+`scripts/measure-overload.sh RATE --warmup 1s --hold 9s` sends 95% of the order mix to one of 600 partitions on three one-CPU stores, with automatic splitting off.
+Each figure is one run at commit 55885d9 or earlier, alternating with f897b38 on a 32-CPU virtual machine whose host withheld some CPU time, without the first 2 s of the step.
+
+| Offered requests/s | Served; of them writes | Other sellers' read p99 in the median second, ms | f897b38: served; that p99 |
+|---|---|---|---|
+| 40,000 | 39,700; 19,700 | 26 | 39,900; 17 |
+| 60,000 | 42,200; 17,100 | 19 | 59,500; 24 |
+| 80,000 | 36,400; 13,500 | 21 | 67,100; 39 |
+
+So throughput stays within 15% of its peak, which is well below that of f897b38, and the other sellers miss the read gate.
+[The comparison above](#against-f897b38) has the causes. [Scale](../docs/scale.md) has steps with splitting on.

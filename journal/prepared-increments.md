@@ -36,3 +36,10 @@ A planted bug, in which a read ignores the later members of the batch that it me
 The query had failed before batches too, whenever carts ran quickly: its read locks needed an instant without a prepared write.
 
 Delaying the first renewal to 750 ms was tried first, and is in the "before" of the third row. It only moves the latency at which the collapse starts.
+
+## Admission and resolution
+
+The partition admits an increment, or commits one in the same entry, only if every member's update succeeds after all negative and after all positive
+amounts of the batch. Members are not resolved in the order of their commits, so the stored row changes only when the last one is; until then, a
+member carries the committed row. A read waits for the batch that it first met, and a backup adds the committed members.
+A resolution replaces only the assigned values, so no schema change since the prepare can make it fail.

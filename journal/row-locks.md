@@ -128,3 +128,21 @@ now `hotsplit_pipeline_locks`, off by default, although it alone gains 2.3 times
 | 25,000 locks expired in one bulk load | A renewal between a two-phase commit and its resolution took the primary's locks again | `expired_locks_total` |
 
 Two planted bugs each failed 4 seeds of 4: skipping row validation for lock owners, and dropping the locks that a new leader fetches.
+
+## The protocol
+
+- **Waiting.** A request stays at the leader for up to 375 ms and is then repeated, which keeps its position. It has no admission slot and no
+  goroutine there. A write that meets a lock is refused, and its router joins the queue. Waiting increments and blind writes are granted in groups
+  by mode; nothing passes a reader. A scan whose row has left it joins the next row's queue by the time of its first wait.
+- **Release.** A commit, or its resolution, releases the locks in its partition when it is applied. The router releases any others. It
+  renews locks every 375 ms, those of many transactions in one request, and restores lost ones; the leader drops them after 1.5 s without that.
+- **Urgency.** A busy store collects requests before a log write or a confirmation, but not those of a transaction that others wait for.
+- **`SKIP LOCKED`.** The router filters and sorts candidates without locks or validation, and locks them in order until the limit is reached.
+- **Deadlocks.** After 10 ms, a waiter that holds locks publishes on them whom it waits for. Only ids above the publisher's travel on, so only
+  the largest id of a cycle returns to its owner, which rolls back.
+- **New leaders.** Before its first write or lock in a term, and after a split or merge, a leader takes the locks of its span from the other
+  replicas' stores, and from any that a move has just removed. That takes one round trip, and at most 200 ms.
+- **Orders and items.** A router learns which table's rows are inserted after another's under the same key columns. The parent's `INSERT` then
+  also locks that key prefix and learns that it is empty.
+- **Pipelining.** With `hotsplit_pipeline_locks`, the next holder gets the row that the previous commit will write, if that commit depends only
+  on locked rows. The leader proposes such commits in their order, up to 128 at a time, also across a change of leader.

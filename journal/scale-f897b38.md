@@ -174,7 +174,7 @@ go test ./test/scale -v -stores 300 -routers 1200 -partitions 60000 -phase 3s
 | All routers load the map, 200 at a time | 0.74 cores for 8 s (one run) |
 | From SIGKILL of the leader until another answers | 1.5-1.7 s |
 
-[Placement](../docs/placement.md#figures) has the planner's figures for 1,000 stores and 200,000 partitions.
+[The controller](controller.md#the-planner-on-a-model-cluster) has the planner's figures for 1,000 stores and 200,000 partitions.
 
 ## Throughput per store
 

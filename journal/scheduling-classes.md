@@ -74,3 +74,7 @@ A third run with only the reports had 128 ms, at its first barrier and again fro
 
 Stores apply a bulk write like any other, because entries apply in log order. Only its evaluation in the router is bulk work.
 On three one-CPU stores at 3,000 requests/s, two sessions that inserted 5,000 rows at a time, 100,000 a second, raised the read p99 to 51 ms and the write p99 to 58 (one run).
+
+## Constants
+
+A slice lasts 250 µs. At a store, a page becomes bulk work after 2,048 keys, or an ordered one after 20 ms. The limit of 80% of the CPUs applies from 160 requests a second.

@@ -197,3 +197,7 @@ Two dependences on addresses arrived with snapshots. Printing the random state a
 The workloads with barriers and reads of the past run only under random faults. In the scripts they broke assumptions, not the system: reads from the operator's host
 made a store that no router reached count as reachable, clock ceilings made an old log as long as the current one, and a lease that was renewed for ever kept a dropped index's job open.
 The first also failed 1 of 33 seeds without them, when the routers began to relay before the store had noticed the cut. That script now drops relayed requests.
+
+## A run of 10,988 seeds
+
+At commit 6da8b03, all 10,988 seeds of `TestRandomFaults` that were run passed: the first 36 to 77 of every hundred from 2,000,000 to 2,019,199.

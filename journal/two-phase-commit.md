@@ -52,3 +52,28 @@ A stock count that every order decrements conflicts with every other order if it
 
 Each key was first searched for in every prepared fragment. That was 20% of store CPU while the benchmark preloaded with multi-row inserts.
 A map of key hashes now rules out most keys with one lookup.
+
+## Reservations and errors
+
+A commit that has been blocked for 500 ms **reserves** the keys that it writes, in the memory of their leaders. Until it commits, fails, or sends
+nothing for 500 ms, they refuse to prepare other commits' reads of those keys, unless those commits were blocked earlier. A partition keeps the
+8 oldest reservations, each with the commit's first 256 rows and the keys whose locks blocked it, up to 512 keys.
+A write that changes nothing is prepared as a read. Once that has happened to a reserved key, the reservation also refuses to prepare writes of that key that may leave
+it unchanged. The router retries them.
+
+If a prepare fails with an SQL error and the transaction has scanned, the router validates and locks all reads, and evaluates the mutations again, before it reports that error.
+
+## The budget of a commit
+
+Each request of a commit carries a budget, and a store refuses one that writes or reads more. The prepares share the transaction's
+[limits](../docs/sql.md#limits) by their estimated sizes, and the primary gets the rest. A part that exceeds its share is sent again with a larger one,
+at last alone. So error 1197 does not depend on the partition boundaries.
+
+Stores hold the keys of prepared writes in memory, and all but large rows. A router therefore keeps at most 80 MiB of commits over 256 KiB prepared at once; further ones wait, and get
+1213 at their timeout. A store applies large requests in parallel up to 3% of `--memory`, and beyond that one at a time.
+
+## The timeout of a large commit
+
+A commit gets 0.25 s more for each 512 KiB, and 1 s more for each 65,536 keys that it validates. One of over 64 rows gets at least 0.25 s more for each 32
+that are not plain inserts, up to 8 s, because their stored rows may be large. One that spans more than 32 partitions renews its timeout
+with each prepare, for at most 6 s more. Each page of a scan has its own timeout.

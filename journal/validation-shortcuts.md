@@ -101,3 +101,7 @@ In the last column, **new** says that only the new tests failed without the guar
 - The guards on the stores: convex filters and batches of prepared increments, the row cache, key ceilings and term reports.
 - Passing a lock on before its commit is applied, beyond the one read above; backfills and fences.
 - The error of a large search is returned although its scan is forgotten. That is right for an error that one row causes, and nothing enforces that it is one.
+
+## Upserts that a store cannot evaluate alone
+
+An autocommit upsert runs as a transaction if `SHOW CREATE TABLE` lists a nullable unique key before a `NOT NULL` one, or if the table has an `AUTO_INCREMENT` column and the row matches a later unique key than its first.
