@@ -57,5 +57,9 @@ func (s *session) editForeignKeys(ctx context.Context, job *restoreJob, edit fun
 		return nil
 	}
 	request := &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_AlterTable{AlterTable: &protocol.AlterTable{Table: table}}}
-	return s.changeSchema(ctx, "the foreign keys of "+table.FormatName(), request)
+	err = s.changeSchema(ctx, "the foreign keys of "+table.FormatName(), request)
+	if sqlerror.HasCode(err, sqlerror.TableDefinitionChanged) { // The change of an interrupted attempt has ended meanwhile.
+		return s.editForeignKeys(ctx, job, edit)
+	}
+	return err
 }

@@ -74,14 +74,23 @@ func (s *session) checkTarget(ctx context.Context, job *restoreJob) (*catalog.Sn
 	isForeign := func(table *protocol.Table) bool { return table.LoadId != job.loadID }
 	if tables := existing.Catalog.Tables; job.isPartial {
 		table := job.catalog.Tables[0]
-		if other := existing.GetTable(table.Database, table.Name); other != nil && isForeign(other.Table) || existing.GetView(table.Database, table.Name) != nil {
+		if other := existing.GetTable(table.Database, table.Name); other != nil && isForeign(other.Table) && other.Table.LoadId != 0 {
+			return nil, newUnfinishedRestoreError(other.Table)
+		} else if other != nil && isForeign(other.Table) || existing.GetView(table.Database, table.Name) != nil {
 			return nil, fmt.Errorf("the cluster already has the table %s; choose another name with --into", table.FormatName())
 		}
-	} else if index := slices.IndexFunc(tables, isForeign); index >= 0 {
+	} else if index := slices.IndexFunc(tables, isForeign); index >= 0 && tables[index].LoadId != 0 {
+		return nil, newUnfinishedRestoreError(tables[index])
+	} else if index >= 0 {
 		return nil, fmt.Errorf("the cluster already has %s, such as %s; restore into a cluster without tables",
 			english.Plural(len(tables), "table", ""), tables[index].FormatName())
 	}
 	return existing, ingest.CheckClusterVersion(existing.Catalog)
+}
+
+func newUnfinishedRestoreError(table *protocol.Table) error {
+	return fmt.Errorf("the cluster already has the table %s of an unfinished restore with another source or time; "+
+		"repeat that restore with its --as-of, or drop the table", table.FormatName())
 }
 
 func (s *session) runRestore(ctx context.Context, job *restoreJob) error {
