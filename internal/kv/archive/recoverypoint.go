@@ -129,7 +129,7 @@ func newRecoveryPoint(ctx context.Context, state BackupState, target Target) (_ 
 	}
 	if !target.Time.IsZero() {
 		if _, err := hlc.ResolveWallTime(p.Timestamp.ToTime(), hlc.Timestamp(last.ClockJumpEnd)); err != nil {
-			return nil, fmt.Errorf("%w, or a commit timestamp such as %v", err, p.Timestamp)
+			return nil, fmt.Errorf("%w, or a commit timestamp: %v is that time if the clocks were still correct then", err, p.Timestamp)
 		}
 	} else if target.Timestamp == 0 {
 		p.Timestamp = hlc.Timestamp(last.Timestamp)

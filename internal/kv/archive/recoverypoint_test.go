@@ -71,14 +71,19 @@ func (w *epochWriter) addCheckpoint(previous *protocol.FeedCheckpoint, second in
 	return next
 }
 
-// describePoint returns the error, or the backup, the catalog version, the counter and the commits. Second zero is the newest.
+// describePoint is describeTarget for a wall time. Second zero is the newest.
 func describePoint(t *testing.T, root string, second int64) string {
-	feeds, err := ListFeeds(t.Context(), directoryBucket{root})
-	require.NoError(t, err)
 	var target Target
 	if second != 0 {
 		target.Time = time.Unix(second, 0)
 	}
+	return describeTarget(t, root, target)
+}
+
+// describeTarget returns the error, or the backup, the catalog version, the counter and the commits.
+func describeTarget(t *testing.T, root string, target Target) string {
+	feeds, err := ListFeeds(t.Context(), directoryBucket{root})
+	require.NoError(t, err)
 	point, err := FindRecoveryPoint(t.Context(), feeds, target)
 	if err != nil {
 		return err.Error()
@@ -150,6 +155,19 @@ func TestRecoveryPointsAndTheirRetention(t *testing.T) {
 		require.True(t, entry.IsDir(), path)
 		return err
 	}))
+}
+
+func TestCommitTimestampRestoresATimeBeforeAClockJump(t *testing.T) {
+	root := t.TempDir()
+	w := newEpochWriter(t, root, 1, 1)
+	w.addBackup(func() {})
+	w.addCommits(11, 13)
+	w.position = w.position.CloneVT()
+	w.position.ClockJumpEnd = toTimestamp(9010)
+	w.addCommits(9000)
+	require.Contains(t, describePoint(t, root, 12), "or a commit timestamp: 12.000000000 is that time")
+	require.Equal(t, "backup 1.1, catalog 1, counter 0, commits 11 13 9000", describePoint(t, root, 0))
+	require.Equal(t, "backup 1.1, catalog 1, counter 0, commits 11", describeTarget(t, root, Target{Timestamp: hlc.Timestamp(toTimestamp(12))}))
 }
 
 func FuzzRowBlock(f *testing.F) {
