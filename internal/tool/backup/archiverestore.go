@@ -184,6 +184,7 @@ func findRows(ctx context.Context, feeds []archive.Feed, request ArchiveRequest)
 
 // chooseCluster returns the epochs of the cluster to restore. A restored cluster often continues the archive of its
 // predecessor, so the target's own epochs are the source of a table, and no source of a whole cluster while they are empty.
+// A target with tables gets another cluster's table only by request.ClusterID, because that cluster may be unrelated.
 func chooseCluster(ctx context.Context, request ArchiveRequest, ownClusterID uint64) ([]archive.Feed, error) {
 	feeds, err := archive.ListFeeds(ctx, request.Bucket)
 	if err != nil {
@@ -196,12 +197,11 @@ func chooseCluster(ctx context.Context, request ArchiveRequest, ownClusterID uin
 		clusters[feed.ClusterID] = append(clusters[feed.ClusterID], feed)
 	}
 	if own := clusters[ownClusterID]; own != nil && len(clusters) > 1 && request.ClusterID == 0 {
-		point, err := archive.FindRecoveryPoint(ctx, own, request.Target)
-		isPublished := func(table *protocol.Table) bool { return table.LoadId == 0 }
-		if errors.Is(err, archive.ErrBeforeRetention) || err == nil && !slices.ContainsFunc(point.Catalog.Tables, isPublished) {
-			delete(clusters, ownClusterID)
-		} else if request.Table != "" {
+		switch isEmpty := isEmptyAt(ctx, own, request.Target); {
+		case !isEmpty && request.Table != "":
 			return own, nil
+		case isEmpty && (request.Table == "" || isEmptyAt(ctx, own, archive.Target{})):
+			delete(clusters, ownClusterID)
 		}
 	}
 	var names []string
@@ -216,6 +216,13 @@ func chooseCluster(ctx context.Context, request ArchiveRequest, ownClusterID uin
 		names = append(names, fmt.Sprintf("%016x (%s)", clusterID, description))
 	}
 	return nil, fmt.Errorf("pass --cluster-id with one of the archive's clusters: %s", strings.Join(names, ", "))
+}
+
+// isEmptyAt reports whether target is before the retention of feeds, or has no usable table.
+func isEmptyAt(ctx context.Context, feeds []archive.Feed, target archive.Target) bool {
+	point, err := archive.FindRecoveryPoint(ctx, feeds, target)
+	isPublished := func(table *protocol.Table) bool { return table.LoadId == 0 }
+	return errors.Is(err, archive.ErrBeforeRetention) || err == nil && !slices.ContainsFunc(point.Catalog.Tables, isPublished)
 }
 
 // listCountedUnits is listUnits. summarize returns the totals of the units that were read to their end, each counted once.

@@ -213,3 +213,24 @@ func TestPartialRestoreReadsOnlyItsPart(t *testing.T) {
 		require.Less(t, byteCount, wholeBytes/5, request.Table)
 	}
 }
+
+func TestTableOfAnotherClusterNeedsItsID(t *testing.T) {
+	other, own := newArchiveModel(t, 1), newArchiveModel(t, 2)
+	own.bucket, own.feed = other.bucket, archive.Feed{Bucket: other.bucket, ClusterID: 2, Epoch: 1}
+	require.NoError(t, own.feed.CreateCatalog(t.Context(), own.catalog.Catalog))
+	for range 2 {
+		own.addSegment(1, 2, 0)
+	}
+	own.addBackup(own.position)
+	other.addSegment(1, 2, 0)
+	other.addBackup(other.position)
+	other.addSegment(1, 2, 0)
+
+	request := ArchiveRequest{Bucket: other.bucket, Table: "d.t1", Target: archive.Target{Timestamp: 3}} // Before the retention of own.
+	_, err := chooseCluster(t.Context(), request, own.feed.ClusterID)
+	require.ErrorContains(t, err, "pass --cluster-id")
+	request.ClusterID = other.feed.ClusterID
+	feeds, err := chooseCluster(t.Context(), request, own.feed.ClusterID)
+	require.NoError(t, err)
+	require.Equal(t, other.feed.ClusterID, feeds[0].ClusterID)
+}
