@@ -135,3 +135,22 @@ Seeds 1 to 12 of the two list simulations, 24 runs, and the list tests of `inter
 The first two need a round that outlasts whole writes, so the unit test, which writes between any two requests, is the stronger check.
 
 The held rate with 10% lists has not been compared with that with 1%.
+
+## When a list ends
+
+The list ends with the first round that reports no change, because its rows were all current between that round and the previous one. It
+also ends if only one piece reports changes in two successive rounds, so one hot row never delays it. A prepared row counts as changed;
+the list resolves one that is 1 s old. If a piece has applied a write and its log no longer has all the table's writes since the cursor, the list starts again.
+
+## Repeated conflicts
+
+After a conflict in that commit, the router prepares read locks on what the query read, runs it again and releases them. These locks only
+prevent starvation, so they do not wait for prepared writes: the second result is validated like the first.
+A blocked writer ends them after 1 s.
+A query that still conflicts at its timeout, such as one that computes for longer, runs on a snapshot of any size.
+
+If the attempts of a list look up different sellers or keys, the router first holds the writes of the partitions that the last one read, and runs and validates
+the query on the current rows. Only after three such holds does its snapshot take whole table groups, which waits for the commits of all their sellers.
+
+A list whose condition the stores cannot evaluate covers 512 rows, and twice those that it needed if it has to run again.
+A partition without the query's cursor counts as changed only if it has applied a write since the read, so elections in idle partitions do not affect a query.

@@ -158,3 +158,11 @@ A short string or `ENUM` value is cached as the hash of its collation key, which
 Three stores on four shared CPUs, 6,000 requests/s for 11 s with 95% on one seller and 10% lists; alternating runs with seeds 1 to 3. The leader's CPU seconds were 9.8, 9.9 and 8.6
 without the column, and 8.3, 8.3 and 7.7 with it. Those builds also differed in the [changes for contended locks](lock-handoff.md). That is far from what a step at 45,000 requests/s needs:
 until the seller is spread, its leader is offered about twice its CPU time.
+
+## What lists share
+
+| Where | What is shared |
+|---|---|
+| In a router | Concurrent lists of one seller and table share their rounds and their rows, whatever their index, filter, limit or page. While lists overlap, three rounds are followed by a pause of three times their duration, at most 25 ms |
+| At a store | A piece that answers over 500 rounds a second asks the routers to forward that seller's lists to a relay: the leader of one piece in 16, which runs them as one router would. A router with more than 8 such lists in progress keeps them, and repeats any that the relay fails, as it does those above 512 KiB |
+| In a store's memory | The keys that ordered scans have read, merged over the 256 hash vectors and kept current by every write. Lists that need the same uncached keys share one scan. Beside the keys is one column that filters compare with a constant, so they skip most rows unread. They take a sixth of the row cache's memory, and the least recently read are evicted |
