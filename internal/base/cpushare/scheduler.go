@@ -31,7 +31,7 @@ const (
 	Interactive Class = iota
 	// Bulk is work that a client waits for, such as a scan.
 	Bulk
-	// Background is the process's own work. While both classes wait, they get equal CPU time.
+	// Background is the process's own work. While both classes wait, they get equal CPU time, up to maxBackgroundShare.
 	Background
 	classCount
 )
@@ -40,7 +40,9 @@ const (
 	// While requests arrive, turns fill the CPUs up to targetUtilization, and get at least minShare of them.
 	targetUtilization = 0.8
 	minShare          = 1.0 / 8
-	sharePeriod       = 50 * time.Millisecond
+	// No client waits for Background turns, so they then get at most maxBackgroundShare.
+	maxBackgroundShare = 1.0 / 8
+	sharePeriod        = 50 * time.Millisecond
 	// The process is idle after idlePeriod with fewer than minBusyCount requests in each sharePeriod.
 	idlePeriod   = 250 * time.Millisecond
 	minBusyCount = 8
@@ -83,17 +85,35 @@ type Scheduler struct {
 	running []*turn
 	// balance is how much more CPU time Bulk has had than Background while both waited.
 	balance time.Duration
-	// Turns start only while credit is not negative. It grows by share CPUs since creditTime.
-	credit, creditTime time.Duration
-	share              float64
-	maxTurnCount       int
-	sample             usageSample
-	requestTime        time.Duration
-	timer              *time.Timer
-	timerDeadline      time.Duration // Zero unless the timer is set.
+	// Each turn needs budget. One of the class Background also needs backgroundBudget.
+	budget, backgroundBudget budget
+	maxTurnCount             int
+	sample                   usageSample
+	requestTime              time.Duration
+	timer                    *time.Timer
+	timerDeadline            time.Duration // Zero unless the timer is set.
 }
 
 type usageSample struct{ time, cpuTime, turnTime time.Duration }
+
+// budget is a token bucket of CPU time. Turns start only while its credit is not negative.
+type budget struct {
+	credit, refillTime time.Duration
+	share              float64 // In CPUs.
+}
+
+// refill ends any debt unless isLimited.
+func (b *budget) refill(now time.Duration, isLimited bool) {
+	b.credit = min(b.credit+scale(now-b.refillTime, b.share), scale(maxCreditPeriod, b.share))
+	if b.refillTime = now; !isLimited {
+		b.credit = 0
+	}
+}
+
+// getDelay returns the time until b is worth another refill.
+func (b *budget) getDelay() time.Duration {
+	return min(scale(-b.credit, 1/b.share)+time.Microsecond, sharePeriod)
+}
 
 // turn is a Task's entry in Scheduler.waiting or Scheduler.running.
 type turn struct {
@@ -161,8 +181,9 @@ func (s *Scheduler) exchangeTurn(t *turn, class Class, cost time.Duration, isReq
 	defer s.mu.Unlock()
 	s.running = slices.DeleteFunc(s.running, func(other *turn) bool { return other == t })
 	s.usedTimes[class].Add(int64(cost))
-	s.credit, t.cost = s.credit-cost, t.cost+cost
+	s.budget.credit, t.cost = s.budget.credit-cost, t.cost+cost
 	if class == Background {
+		s.backgroundBudget.credit -= cost
 		cost = -cost
 	}
 	s.balance = min(max(s.balance+cost, -maxOverloadedSlice), maxOverloadedSlice)
@@ -184,15 +205,15 @@ func (s *Scheduler) grantTurns() {
 	}
 	now := s.getElapsed()
 	s.updateShare(now)
-	s.credit = min(s.credit+scale(now-s.creditTime, s.share), scale(maxCreditPeriod, s.share))
-	if s.creditTime = now; !s.isBusy.Load() {
-		s.credit = 0
-	}
+	s.budget.refill(now, s.isBusy.Load())
+	s.backgroundBudget.refill(now, s.isBusy.Load())
 	s.running = slices.DeleteFunc(s.running, func(t *turn) bool { return t.deadline.Load() <= int64(now) })
-	for limit := s.maxTurnCount + s.config.CountDiskReads(); len(s.running) < limit && s.credit >= 0 && s.waitingCount.Load() > 0; {
+	for limit := s.maxTurnCount + s.config.CountDiskReads(); len(s.running) < limit && s.budget.credit >= 0; {
 		queue := &s.waiting[Bulk]
-		if len(*queue) == 0 || s.balance > 0 && len(s.waiting[Background]) > 0 {
+		if len(s.waiting[Background]) > 0 && s.backgroundBudget.credit >= 0 && (len(*queue) == 0 || s.balance > 0) {
 			queue = &s.waiting[Background]
+		} else if len(*queue) == 0 {
+			break
 		}
 		next := (*queue)[0]
 		*queue = slices.Delete(*queue, 0, 1)
@@ -201,9 +222,13 @@ func (s *Scheduler) grantTurns() {
 		s.running = append(s.running, next)
 		next.granted <- struct{}{}
 	}
-	if s.credit < 0 && s.waitingCount.Load() > 0 {
-		s.setTimer(now, min(scale(-s.credit, 1/s.share)+time.Microsecond, sharePeriod))
-	} else if s.waitingCount.Load() > 0 {
+	switch {
+	case s.waitingCount.Load() == 0:
+	case s.budget.credit < 0:
+		s.setTimer(now, s.budget.getDelay())
+	case s.backgroundBudget.credit < 0 && len(s.waiting[Bulk]) == 0:
+		s.setTimer(now, s.backgroundBudget.getDelay())
+	default:
 		s.setTimer(now, turnTimeout)
 	}
 }
@@ -238,7 +263,8 @@ func (s *Scheduler) updateShare(now time.Duration) {
 	}
 	s.isBusy.Store(now-s.requestTime < idlePeriod)
 	otherCPUs := float64(s.sample.cpuTime-last.cpuTime-(s.sample.turnTime-last.turnTime)) / float64(now-last.time)
-	s.share = max(targetUtilization*s.config.CPULimit-otherCPUs, minShare*s.config.CPULimit)
+	s.budget.share = max(targetUtilization*s.config.CPULimit-otherCPUs, minShare*s.config.CPULimit)
+	s.backgroundBudget.share = maxBackgroundShare * s.config.CPULimit
 	s.maxTurnCount = min(int(math.Ceil(s.config.CPULimit)), runtime.GOMAXPROCS(0))
 }
 

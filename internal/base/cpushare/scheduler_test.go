@@ -90,12 +90,43 @@ func TestShareFollowsTheRequests(t *testing.T) {
 func TestClassesShareEqually(t *testing.T) {
 	for _, counts := range [][2]int{{16, 1}, {1, 16}} {
 		var bulkSteps, backgroundSteps []int
-		runProcess(t, 0.4, func(p *simulatedProcess) {
+		runProcess(t, 0.6, func(p *simulatedProcess) {
 			bulkSteps, backgroundSteps = p.startTasks(Bulk, counts[0], p.compute), p.startTasks(Background, counts[1], p.compute)
 		})
-		require.InDelta(t, 0.2, getShare(bulkSteps...), 0.03)
-		require.InDelta(t, 0.2, getShare(backgroundSteps...), 0.03)
+		require.InDelta(t, 0.1, getShare(bulkSteps...), 0.015)
+		require.InDelta(t, 0.1, getShare(backgroundSteps...), 0.015)
 	}
+}
+
+func TestBackgroundIsLimitedOnlyBesideRequests(t *testing.T) {
+	for _, test := range []struct {
+		requestShare, expectedBulk, expectedBackground float64
+		bulkCount                                      int
+	}{
+		{expectedBackground: 1},
+		{requestShare: 0.2, expectedBackground: maxBackgroundShare},
+		{requestShare: 0.2, bulkCount: 2, expectedBulk: 0.6 - maxBackgroundShare, expectedBackground: maxBackgroundShare},
+	} {
+		var bulkSteps, backgroundSteps []int
+		runProcess(t, test.requestShare, func(p *simulatedProcess) {
+			bulkSteps, backgroundSteps = p.startTasks(Bulk, test.bulkCount, p.compute), p.startTasks(Background, 2, p.compute)
+		})
+		require.InDelta(t, test.expectedBulk, getShare(bulkSteps...), 0.04, "%+v", test)
+		require.InDelta(t, test.expectedBackground, getShare(backgroundSteps...), 0.03, "%+v", test)
+	}
+}
+
+func TestShortTurnsAreCharged(t *testing.T) {
+	turnCount := 0
+	runProcess(t, 0.2, func(p *simulatedProcess) {
+		p.tasks.Go(func() {
+			for ; p.ctx.Err() == nil; turnCount++ {
+				p.WaitForShortTurn(Background)
+				p.compute()
+			}
+		})
+	})
+	require.InDelta(t, maxBackgroundShare, getShare(turnCount), 0.03)
 }
 
 func TestInteractiveTaskWaitsForNoTurn(t *testing.T) {

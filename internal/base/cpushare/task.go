@@ -21,6 +21,13 @@ const stepsPerCheckpoint = 32
 // NewTask returns a paused Task, whose first slice starts at its first Checkpoint.
 func (s *Scheduler) NewTask(class Class) Task { return Task{scheduler: s, class: class} }
 
+// WaitForShortTurn precedes a step of about minTurnCost that cannot be part of a Task, because a library runs it.
+func (s *Scheduler) WaitForShortTurn(class Class) {
+	task := s.NewTask(class)
+	task.Checkpoint()
+	task.Pause()
+}
+
 // GetClass returns the class of t.
 func (t *Task) GetClass() Class { return t.class }
 

@@ -25,8 +25,8 @@ import (
 // Bucket stores objects under names with slashes. It is safe for concurrent use.
 type Bucket interface {
 	// Create stores an object atomically and durably. It returns fs.ErrExist if the name is taken.
-	// After a success, the caller may reuse data.
-	Create(ctx context.Context, name string, data []byte) error
+	// After a success, the caller may reuse the memory of content.
+	Create(ctx context.Context, name string, content *io.SectionReader) error
 	// Open returns a durable object from offset on, or fs.ErrNotExist.
 	Open(ctx context.Context, name string, offset int64) (io.ReadCloser, error)
 	// List returns the objects and the directories in directory, in the order of their names.

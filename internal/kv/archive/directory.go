@@ -17,24 +17,35 @@ import (
 // temporaryPattern names the file of a Create in progress. The files that a crash leaves expire like segments.
 const temporaryPattern = ".partial-*"
 
+// releasingFS lets a store serve requests while its upload waits for the disk.
+var releasingFS = osutil.NewReleasingFS()
+
 // directoryBucket needs a file system with hard links.
 type directoryBucket struct{ root string }
 
-func (b directoryBucket) Create(_ context.Context, name string, data []byte) error {
+func (b directoryBucket) Create(_ context.Context, name string, content *io.SectionReader) error {
 	path := filepath.Join(b.root, name)
 	directory := filepath.Dir(path)
 	if err := makeDurableDirectory(directory); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(directory, temporaryPattern)
+	temporary, err := os.CreateTemp(directory, temporaryPattern)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Link(file.Name(), path) // Unlike a rename, it fails if path exists.
+	if err = errors.Join(temporary.Close(), writeDurably(temporary.Name(), content)); err == nil {
+		err = os.Link(temporary.Name(), path) // Unlike a rename, it fails if path exists.
 	}
-	return errors.Join(err, os.Remove(file.Name()), osutil.SyncDirectory(vfs.Default, directory))
+	return errors.Join(err, os.Remove(temporary.Name()), osutil.SyncDirectory(releasingFS, directory))
+}
+
+func writeDurably(path string, content io.Reader) error {
+	file, err := releasingFS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 func makeDurableDirectory(directory string) error {
@@ -48,7 +59,7 @@ func makeDurableDirectory(directory string) error {
 	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return osutil.SyncDirectory(vfs.Default, parent)
+	return osutil.SyncDirectory(releasingFS, parent)
 }
 
 func (b directoryBucket) Open(_ context.Context, name string, offset int64) (io.ReadCloser, error) {
@@ -59,7 +70,7 @@ func (b directoryBucket) Open(_ context.Context, name string, offset int64) (io.
 	}
 	_, err = file.Seek(offset, io.SeekStart)
 	// The link is visible before its writer has synced it.
-	if err := errors.Join(err, osutil.SyncDirectory(vfs.Default, filepath.Dir(path))); err != nil {
+	if err := errors.Join(err, osutil.SyncDirectory(releasingFS, filepath.Dir(path))); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil

@@ -85,13 +85,14 @@ func appendPreamble(data, message []byte) []byte {
 }
 
 func (f Feed) createObject(ctx context.Context, name string, message []byte, bodies ...[]byte) error {
-	return f.createEncodedObject(ctx, name, bytes.Join(append([][]byte{appendPreamble(nil, message), message}, bodies...), nil))
+	data := bytes.Join(append([][]byte{appendPreamble(nil, message), message}, bodies...), nil)
+	return f.createEncodedObject(ctx, name, bytes.NewReader(data), len(data))
 }
 
-func (f Feed) createEncodedObject(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(len(data)/minUploadRate)*time.Second)
+func (f Feed) createEncodedObject(ctx context.Context, name string, content io.ReaderAt, size int) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(size/minUploadRate)*time.Second)
 	defer cancel()
-	return f.Bucket.Create(ctx, name, data)
+	return f.Bucket.Create(ctx, name, io.NewSectionReader(content, 0, int64(size)))
 }
 
 // readObject passes an object from offset on to decode.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -151,7 +152,7 @@ func TestRetentionCrossesDirectories(t *testing.T) {
 
 type overwritingBucket struct{ Bucket }
 
-func (overwritingBucket) Create(context.Context, string, []byte) error { return nil }
+func (overwritingBucket) Create(context.Context, string, *io.SectionReader) error { return nil }
 
 func TestBucketWithoutConditionalWritesIsRefused(t *testing.T) {
 	require.NoError(t, Feed{Bucket: directoryBucket{t.TempDir()}}.CheckWritable(t.Context()))

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -21,9 +22,11 @@ const (
 	MaxRowFileBytes = 8 << 20
 	// compressionStepBytes is compressed in about 200 µs.
 	compressionStepBytes = 128 << 10
-	rowFileSuffix        = ".rows"
-	rowsPerStep          = 1024
-	stepHeaderLength     = 4
+	// transferStepBytes is sent in about 50 µs.
+	transferStepBytes = 32 << 10
+	rowFileSuffix     = ".rows"
+	rowsPerStep       = 1024
+	stepHeaderLength  = 4
 )
 
 // RowFileBuilder compresses pages of rows into blocks. The zero value is empty.
@@ -93,12 +96,25 @@ func (b *RowFileBuilder) addStep(rows []byte) error {
 }
 
 // CreateRowFile stores the pages of builder under a new name. It returns nil if there are none.
-func (b Backup) CreateRowFile(ctx context.Context, spanIndex int, builder *RowFileBuilder) (*protocol.RowFile, error) {
+// It calls waitForTurn, on any goroutine, before it hashes, encrypts or writes each transferStepBytes.
+func (b Backup) CreateRowFile(ctx context.Context, spanIndex int, builder *RowFileBuilder, waitForTurn func()) (*protocol.RowFile, error) {
 	if len(builder.pages) == 0 {
 		return nil, nil
 	}
 	file := &protocol.RowFile{Name: fmt.Sprintf("%016x%s", rand.Uint64(), rowFileSuffix), Pages: builder.pages}
-	return file, b.createEncodedObject(ctx, b.getSpanDirectory(spanIndex)+"/"+file.Name, builder.content)
+	return file, b.createEncodedObject(ctx, b.getSpanDirectory(spanIndex)+"/"+file.Name, pacedContent{bytes.NewReader(builder.content), waitForTurn}, len(builder.content))
+}
+
+type pacedContent struct {
+	content     io.ReaderAt
+	waitForTurn func()
+}
+
+func (c pacedContent) ReadAt(buffer []byte, offset int64) (int, error) {
+	for range (len(buffer) + transferStepBytes - 1) / transferStepBytes {
+		c.waitForTurn()
+	}
+	return c.content.ReadAt(buffer, offset)
 }
 
 // CompressedBlock is a verified block of a RowFile.

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -82,10 +81,10 @@ func (b *s3Bucket) convertError(operation, name string, err error) error {
 	return &fs.PathError{Op: operation, Path: s3Scheme + path.Join(b.bucket, b.prefix, name), Err: err}
 }
 
-func (b *s3Bucket) Create(ctx context.Context, name string, data []byte) error {
+func (b *s3Bucket) Create(ctx context.Context, name string, content *io.SectionReader) error {
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
 	options.SetMatchETagExcept("*")
-	_, err := b.client.Client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
+	_, err := b.client.Client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), content, content.Size(), options)
 	return b.convertError("create", name, err)
 }
 

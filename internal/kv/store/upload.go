@@ -97,7 +97,7 @@ func (u *uploader) serveUpload(ctx context.Context, request *protocol.UploadRequ
 		}
 		key = page.ResumeKey
 	}
-	file, err := backup.CreateRowFile(ctx, int(request.SpanIndex), builder)
+	file, err := backup.CreateRowFile(ctx, int(request.SpanIndex), builder, func() { s.cpu.WaitForShortTurn(cpushare.Background) })
 	if err == nil { // A failed request may still be reading the buffer.
 		builder.Reset()
 		rowFileBuilders.Put(builder)

@@ -126,7 +126,7 @@ func (m *archiveModel) addBackup(start *protocol.FeedPosition) {
 				}
 				require.NoError(m.t, builder.AddPage(span, m.catalog.GetGroupByID(1).Layout, packed, func() {}))
 			}
-			file, err := backup.CreateRowFile(ctx, spanIndex, builder)
+			file, err := backup.CreateRowFile(ctx, spanIndex, builder, func() {})
 			if require.NoError(m.t, err); file != nil {
 				index.Files = append(index.Files, file)
 			}

@@ -47,13 +47,14 @@ func (b *memoryBucket) delayOrFail() error {
 	return nil
 }
 
-func (b *memoryBucket) Create(_ context.Context, name string, data []byte) error {
+func (b *memoryBucket) Create(_ context.Context, name string, content *io.SectionReader) error {
+	data, _ := io.ReadAll(content) // The content is in memory.
 	if err := b.delayOrFail(); err != nil {
 		return err
 	} else if b.objects[name] != nil {
 		return fs.ErrExist
 	}
-	b.objects[name], b.times[name] = bytes.Clone(data), time.Now()
+	b.objects[name], b.times[name] = data, time.Now()
 	return b.delayOrFail()
 }
 
