@@ -103,6 +103,32 @@ func TestParallelDumpBesideTransfersIsConsistent(t *testing.T) {
 	}
 }
 
+func TestParallelDumpOfImportedSnapshot(t *testing.T) {
+	f := startShop(t, cluster.Options{RouterCount: 2})
+	startTransfers(f)
+	exporter, err := f.db.Conn(t.Context())
+	requireNoError(t, err)
+	defer exporter.Close()
+	_, err = exporter.ExecContext(t.Context(), "START TRANSACTION WITH CONSISTENT SNAPSHOT")
+	requireNoError(t, err)
+	var id, expectedTotals string
+	requireNoError(t, exporter.QueryRowContext(t.Context(),
+		"SELECT @@hotsplit_snapshot_id, GROUP_CONCAT('(', order_id, ',', total, ')') FROM orders").Scan(&id, &expectedTotals))
+	_, err = exporter.ExecContext(t.Context(), "ROLLBACK")
+	requireNoError(t, err)
+	f.Execute(f.db, "ALTER TABLEGROUP shop_group SPLIT INTO PARTITIONS 8 BY HOT VALUE (7)")
+
+	optionFile := filepath.Join(t.TempDir(), "dump.cnf")
+	requireNoError(t, os.WriteFile(optionFile, fmt.Appendf(nil, "[mydumper]\ninit-command=SET hotsplit_import_snapshot='%s'\n", id), 0o600))
+	port := startLoadBalancer(f, func(int) { time.Sleep(50 * time.Millisecond) }) // Transfers commit between the workers.
+	tables, err := runParallelDump(t, port, []string{"--defaults-file", optionFile, "--no-locks"})
+	requireNoError(t, err)
+	expected := findAmounts(`\((\d+),(\d+)\.00\)`, expectedTotals)
+	require.NotEmpty(t, expected)
+	require.Equal(t, expected, findAmounts(`\(7,(\d+),"new",(\d+)\.00,`, tables["orders"]))
+	require.Equal(t, expected, findAmounts(`\(7,(\d+),1,(\d+)\)`, tables["order_items"]))
+}
+
 // mydumper ignores the error of UNLOCK TABLES, so a worker must get one.
 func TestParallelDumpFailsAfterWriteBetweenWorkers(t *testing.T) {
 	f := startShop(t, cluster.Options{RouterCount: 2})

@@ -18,19 +18,43 @@ const (
 	maxClockLead = time.Second
 )
 
-// RunPastQuery is RunQuery as of timestamp. The tables that body reads must have had their versions since then. It delays no write.
-func (c *Reader) RunPastQuery(ctx context.Context, timestamp hlc.Timestamp, body func(context.Context, *ReadSet) error) error {
+var allKeys = spanSet{{End: kvclient.NewGroupSpan(math.MaxUint32).Start}}
+
+// waitForClock returns once reads at timestamp are valid, or an error with reason.
+func (c *Reader) waitForClock(ctx context.Context, timestamp hlc.Timestamp, reason string) error {
 	op := kvclient.Operation{Ctx: ctx, Deadline: time.Now().Add(maxClockLag)}
 	for timestamp > c.Config.Pool.GetClock().Get() {
 		c.IsAnyStoreReachable() // Its answer raises the clock.
-		if err := op.WaitToRetry("the stores' clocks have not reached the time of AS OF TIMESTAMP"); err != nil {
+		if err := op.WaitToRetry(reason); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// ImportSnapshot returns a snapshot of all keys at the timestamp of another reader's. The caller releases it.
+func (c *Reader) ImportSnapshot(ctx context.Context, timestamp hlc.Timestamp) (*Snapshot, error) {
+	if err := c.waitForClock(ctx, timestamp, "the stores' clocks have not reached the imported snapshot"); err != nil {
+		return nil, err
+	}
+	c.RetainAllHistory(ctx, timestamp)
+	source := c.newClusterSource(timestamp)
+	return &Snapshot{spanSet: allKeys, source: source, Release: source.close}, nil
+}
+
+// RetainAllHistory asks the stores to keep their history from timestamp on, for protocol.HistoryLeaseDuration.
+func (c *Reader) RetainAllHistory(ctx context.Context, timestamp hlc.Timestamp) {
+	c.retainHistory(ctx, timestamp, nil)
+}
+
+// RunPastQuery is RunQuery as of timestamp. The tables that body reads must have had their versions since then. It delays no write.
+func (c *Reader) RunPastQuery(ctx context.Context, timestamp hlc.Timestamp, body func(context.Context, *ReadSet) error) error {
+	if err := c.waitForClock(ctx, timestamp, "the stores' clocks have not reached the time of AS OF TIMESTAMP"); err != nil {
+		return err
 	}
 	source := c.newClusterSource(timestamp)
 	source.isWallTime = true
 	defer source.close()
-	allKeys := spanSet{{End: kvclient.NewGroupSpan(math.MaxUint32).Start}}
 	_, err := c.runAttempt(ctx, &Snapshot{spanSet: allKeys, source: source}, true, new(sentRows), body)
 	if errors.Is(err, errSnapshotLost) {
 		return sqlerror.New(sqlerror.WrongArguments,

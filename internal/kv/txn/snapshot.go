@@ -25,6 +25,24 @@ func (t *Transaction) TakeSnapshot(ctx context.Context, known *catalog.Snapshot)
 	return err
 }
 
+// ImportSnapshot is TakeSnapshot for the timestamp of another transaction's ExportSnapshot. known was current before and after it.
+func (t *Transaction) ImportSnapshot(ctx context.Context, timestamp hlc.Timestamp, known *catalog.Snapshot) error {
+	imported, err := t.client.ImportSnapshot(ctx, timestamp)
+	if err == nil {
+		t.snapshot.Fix(imported, known)
+		t.snapshot.SetLaterCatalog(known)
+	}
+	return err
+}
+
+// ExportSnapshot keeps the history of GetSnapshotTimestamp for protocol.HistoryLeaseDuration, even if t ends at once.
+func (t *Transaction) ExportSnapshot(ctx context.Context) {
+	if timestamp := t.GetSnapshotTimestamp(); timestamp != t.exportedTimestamp {
+		t.exportedTimestamp = timestamp
+		t.client.RetainAllHistory(ctx, timestamp)
+	}
+}
+
 // SetLaterCatalog follows a successful TakeSnapshot, with a catalog that the controller has confirmed since.
 func (t *Transaction) SetLaterCatalog(later *catalog.Snapshot) { t.snapshot.SetLaterCatalog(later) }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -59,7 +60,8 @@ type Transaction struct {
 	readOnlyCatalog *catalog.Snapshot // The Client's catalog at that call, or at the start of the first query.
 	firstRead       scan.FirstRead
 
-	snapshot scan.TransactionSnapshot
+	snapshot          scan.TransactionSnapshot
+	exportedTimestamp hlc.Timestamp
 	// hasLeftSnapshot is set by a write, and by a read without isInSnapshotQuery.
 	hasLeftSnapshot, isInSnapshotQuery bool
 

@@ -53,6 +53,7 @@ type settings struct {
 	slowQueryTime      time.Duration
 	allowsPlanCache    bool
 	skipsForeignKeys   bool
+	importedSnapshot   snapshotID
 }
 
 // GetIdleTimeout returns the wait_timeout that the session has set, or zero.
@@ -112,6 +113,8 @@ func (s *settings) setVariable(name string, value rowcodec.Value) (_ rowcodec.Va
 		s.skipsForeignKeys = !value.IsTrue()
 	case "hotsplit_pipeline_locks":
 		s.pipelinesLocks = value.IsTrue()
+	case importedSnapshotVariable:
+		s.importedSnapshot, err = parseSnapshotID(value.String())
 	case "innodb_lock_wait_timeout":
 		s.lockWaitTimeout = time.Duration(min(max(value.Uint(), 1), 1<<30)) * time.Second
 	case "wait_timeout":

@@ -24,7 +24,7 @@ func TestSnapshotTransactions(t *testing.T) {
 	f := startFixture(t)
 	for name, test := range map[string]func(c, other *client){
 		"changes": checkSnapshotsIgnoreChanges, "widening": checkReadOnlyWidening, "writes": checkWritesAfterSnapshot,
-		"fence": checkSnapshotDuringFence,
+		"fence": checkSnapshotDuringFence, "import": checkImportedSnapshot,
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := f.connectToNewDatabase(t, "snapshot_"+name)
@@ -69,6 +69,36 @@ func checkSnapshotsIgnoreChanges(c, other *client) {
 			session.mustRun("COMMIT")
 		}
 	}
+}
+
+func checkImportedSnapshot(c, other *client) {
+	const begin, query = "START TRANSACTION WITH CONSISTENT SNAPSHOT", "SELECT SUM(n) FROM t"
+	c.createBalances()
+	c.expect("SELECT @@hotsplit_snapshot_id", "NULL")
+	c.expect("SET hotsplit_snapshot_id = 'a'", "error 1238")
+	c.mustRun(begin)
+	id := c.mustRun("SELECT @@hotsplit_snapshot_id")
+	c.mustRunAll("COMMIT", "UPDATE t SET n = n + 1")
+	for _, invalid := range []string{"'1" + id + "'", "'" + id[1:] + "'", "'" + id + " '", "'0-0'", "'yes'", "5", "NULL"} {
+		other.expect("SET hotsplit_import_snapshot = "+invalid, "error 1231")
+	}
+	other.mustRunAll("SET hotsplit_import_snapshot = '"+id+"'", begin)
+	other.expect(query, "100")
+	other.expect("SELECT @@hotsplit_snapshot_id", id)
+	other.mustRun("UPDATE t SET n = 0 WHERE seller = 3")
+	other.expect("COMMIT", "error 1213") // Its read is outdated.
+	other.mustRun("ROLLBACK")
+	other.expect(query, "104")
+
+	other.mustRun(begin)
+	c.mustRun("TRUNCATE TABLE t")
+	other.expect(query, "100")
+	other.mustRun("COMMIT")
+	other.expect(query, "NULL")
+	other.expect(begin, "error 1412")
+	other.mustRunAll("ROLLBACK", "SET hotsplit_import_snapshot = DEFAULT", begin)
+	other.expect(query, "NULL")
+	other.mustRun("COMMIT")
 }
 
 // A schema change reaches the partitions before the catalog.

@@ -33,6 +33,7 @@ var variableDefaults = map[string]any{
 	"performance_schema": false, "slow_query_log": true, "slow_query_log_file": "", "log_bin": false, "timestamp": 0,
 	"hotsplit_plan_cache": true, "hotsplit_check_inserts": true, "hotsplit_load_batch_rows": 0,
 	"innodb_lock_wait_timeout": 50, "hotsplit_pipeline_locks": false, "hotsplit_insert_batch_rows": 0, "hotsplit_operator_memory": 0,
+	snapshotIDVariable: nil, importedSnapshotVariable: "",
 }
 
 var getVariableDefinitions = sync.OnceValue(func() map[string]variableDefinition {
@@ -45,7 +46,7 @@ var getVariableDefinitions = sync.OnceValue(func() map[string]variableDefinition
 	hostname, _ := os.Hostname() // It is empty after an error.
 	for _, defaults := range []map[string]any{variableDefaults, {"hostname": hostname, "server_uuid": uuid.NewString()}} {
 		for name, value := range defaults {
-			definitions[name] = variableDefinition{value, definitions[name].isReadOnly}
+			definitions[name] = variableDefinition{value, definitions[name].isReadOnly || name == snapshotIDVariable}
 		}
 	}
 	return definitions

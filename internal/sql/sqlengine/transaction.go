@@ -158,10 +158,13 @@ func (x *execution) begin(statement *syntax.Begin) error {
 	err := x.Begin(x.ctx)
 	if err == nil && statement.ConsistentSnapshot {
 		x.snapshotReads, x.shownSchemas, x.initialCatalog = x.engine.kv.NewReadSet(), nil, x.engine.watcher.Get()
-		if x.transaction.CanReadSnapshot() {
-			if err = x.takeConsistentSnapshot(); err != nil {
-				x.abortTransaction()
-			}
+		if id := x.settings.importedSnapshot; id.timestamp != 0 {
+			err = x.importSnapshot(id)
+		} else if x.transaction.CanReadSnapshot() {
+			err = x.takeConsistentSnapshot()
+		}
+		if err != nil {
+			x.abortTransaction()
 		}
 	}
 	if statement.ReadOnly || statement.ReadWrite {

@@ -61,6 +61,9 @@ func (s *Session) getNumericVariable(name string) uint64 {
 func (s expressionSession) GetVariable(name string, scope ast.VariableScope) (rowcodec.Value, error) {
 	if native, found, err := s.readFeedVariable(name); found {
 		return scalar.NewValue(native), err
+	} else if name == snapshotIDVariable && scope != ast.ScopeGlobal {
+		native, err := s.exportSnapshot()
+		return scalar.NewValue(native), err
 	}
 	getVariable := s.getSystemVariable
 	if scope == ast.ScopeGlobal {
