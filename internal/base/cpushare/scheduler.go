@@ -1,8 +1,8 @@
 // Package cpushare keeps long computations from delaying the requests of their process.
 //
 // The Go scheduler has no priorities, and preempts a goroutine only after 10 ms. So long work runs as
-// a Task, which computes in short slices and lets all other goroutines run after each. Tasks of the
-// classes Bulk and Background also take turns: one runs on each CPU, and together they get only the
+// a Task, which computes in short slices and lets all other goroutines run after each. Tasks of
+// other classes than Interactive also take turns: one runs on each CPU, and together they get only the
 // CPU time that the requests leave, but never less than minShare. See journal/scheduling-classes.md.
 //
 // No result may depend on it. A Task that blocks or is abandoned delays the others by turnTimeout.
@@ -24,6 +24,7 @@ import (
 )
 
 // Class is the priority of a Task. Work that is no Task, such as a point read, has the highest.
+// The classes that wait for a turn get equal CPU time.
 type Class int
 
 const (
@@ -31,7 +32,9 @@ const (
 	Interactive Class = iota
 	// Bulk is work that a client waits for, such as a scan.
 	Bulk
-	// Background is the process's own work. While both classes wait, they get equal CPU time, up to maxBackgroundShare.
+	// PreferredBulk is the part of that work that must not wait behind the rest. Its time counts as that of Bulk.
+	PreferredBulk
+	// Background is the process's own work, and gets at most maxBackgroundShare beside requests.
 	Background
 	classCount
 )
@@ -83,8 +86,8 @@ type Scheduler struct {
 	mu      sync.Mutex // Guards the fields below.
 	waiting [classCount][]*turn
 	running []*turn
-	// balance is how much more CPU time Bulk has had than Background while both waited.
-	balance time.Duration
+	// virtualTimes has the CPU time of each class. None lags by more than maxOverloadedSlice, so an idle class saves little.
+	virtualTimes [classCount]time.Duration
 	// Each turn needs budget. One of the class Background also needs backgroundBudget.
 	budget, backgroundBudget budget
 	maxTurnCount             int
@@ -156,7 +159,7 @@ func (s *Scheduler) NotifyDiskRead() {
 	}
 }
 
-// GetUsedTime returns the total duration of the slices of class, which is zero for Interactive.
+// GetUsedTime returns the total duration of the slices of class, which is Bulk or Background.
 func (s *Scheduler) GetUsedTime(class Class) time.Duration {
 	return time.Duration(s.usedTimes[class].Load())
 }
@@ -180,13 +183,17 @@ func (s *Scheduler) exchangeTurn(t *turn, class Class, cost time.Duration, isReq
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.running = slices.DeleteFunc(s.running, func(other *turn) bool { return other == t })
-	s.usedTimes[class].Add(int64(cost))
 	s.budget.credit, t.cost = s.budget.credit-cost, t.cost+cost
 	if class == Background {
 		s.backgroundBudget.credit -= cost
-		cost = -cost
+		s.usedTimes[Background].Add(int64(cost))
+	} else {
+		s.usedTimes[Bulk].Add(int64(cost))
 	}
-	s.balance = min(max(s.balance+cost, -maxOverloadedSlice), maxOverloadedSlice)
+	s.virtualTimes[class] += cost
+	for other := range s.virtualTimes {
+		s.virtualTimes[other] = max(s.virtualTimes[other], s.virtualTimes[class]-maxOverloadedSlice)
+	}
 	if isRequeued {
 		position := 0
 		if cost == 0 || t.cost >= turnDuration {
@@ -209,10 +216,8 @@ func (s *Scheduler) grantTurns() {
 	s.backgroundBudget.refill(now, s.isBusy.Load())
 	s.running = slices.DeleteFunc(s.running, func(t *turn) bool { return t.deadline.Load() <= int64(now) })
 	for limit := s.maxTurnCount + s.config.CountDiskReads(); len(s.running) < limit && s.budget.credit >= 0; {
-		queue := &s.waiting[Bulk]
-		if len(s.waiting[Background]) > 0 && s.backgroundBudget.credit >= 0 && (len(*queue) == 0 || s.balance > 0) {
-			queue = &s.waiting[Background]
-		} else if len(*queue) == 0 {
+		queue := s.selectQueue()
+		if queue == nil {
 			break
 		}
 		next := (*queue)[0]
@@ -226,11 +231,22 @@ func (s *Scheduler) grantTurns() {
 	case s.waitingCount.Load() == 0:
 	case s.budget.credit < 0:
 		s.setTimer(now, s.budget.getDelay())
-	case s.backgroundBudget.credit < 0 && len(s.waiting[Bulk]) == 0:
+	case s.selectQueue() == nil:
 		s.setTimer(now, s.backgroundBudget.getDelay())
 	default:
 		s.setTimer(now, turnTimeout)
 	}
+}
+
+// selectQueue returns the queue of the class that is next, or nil if none may start.
+func (s *Scheduler) selectQueue() (queue *[]*turn) {
+	minTime := time.Duration(math.MaxInt64)
+	for class := Bulk; class < classCount; class++ {
+		if len(s.waiting[class]) > 0 && s.virtualTimes[class] < minTime && (class != Background || s.backgroundBudget.credit >= 0) {
+			queue, minTime = &s.waiting[class], s.virtualTimes[class]
+		}
+	}
+	return queue
 }
 
 func (s *Scheduler) setTimer(now, delay time.Duration) {

@@ -98,6 +98,16 @@ func TestClassesShareEqually(t *testing.T) {
 	}
 }
 
+func TestPreferredBulkGetsHalfOfTheBulkTime(t *testing.T) {
+	var bulkSteps, preferredSteps []int
+	p := runProcess(t, 0.4, func(p *simulatedProcess) {
+		bulkSteps, preferredSteps = p.startTasks(Bulk, 16, p.compute), p.startTasks(PreferredBulk, 1, p.compute)
+	})
+	require.InDelta(t, 0.2, getShare(bulkSteps...), 0.03)
+	require.InDelta(t, 0.2, getShare(preferredSteps...), 0.03)
+	require.InDelta(t, 0.8, p.GetUsedTime(Bulk).Seconds(), 0.1)
+}
+
 func TestBackgroundIsLimitedOnlyBesideRequests(t *testing.T) {
 	for _, test := range []struct {
 		requestShare, expectedBulk, expectedBackground float64

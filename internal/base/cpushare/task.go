@@ -67,7 +67,7 @@ func (t *Task) Checkpoint() {
 		t.waitForTurn(cost)
 		if now = s.getElapsed(); !s.isBusy.Load() {
 			duration = max(duration, idleSlice)
-		} else if t.class == Bulk && !s.slices.isOverloaded(now) {
+		} else if t.class != Background && !s.slices.isOverloaded(now) {
 			duration = minSlice
 		}
 		t.turn.deadline.Store(int64(now + duration + turnTimeout))

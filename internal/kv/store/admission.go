@@ -20,10 +20,11 @@ var (
 )
 
 // gates admit a store's requests. A read that scans the tables passes reads, and
-// then scans once its leadership is confirmed. A bulk read passes only bulkReads, where it holds no iterator.
+// then scans once its leadership is confirmed. A bulk read passes only bulkReads or oldestReads, where it holds no iterator.
 type gates struct {
-	writes, reads, scans, bulkReads, locks *admission.Gate
-	partitionScanLimit                     admission.Usage
+	writes, reads, scans, bulkReads, oldestReads, locks *admission.Gate
+	oldestReader                                        *oldestReader
+	partitionScanLimit                                  admission.Usage
 	// demotedCount counts the running scans that have left scans, because they became bulk work.
 	demotedCount    *atomic.Int64
 	maxDemotedCount int64
@@ -31,9 +32,9 @@ type gates struct {
 
 // queues holds a replica's state in the gates.
 type queues struct {
-	writes, reads, scans, bulkReads, locks admission.Queue
-	holdTime                               time.Time // When the last hold began. Owned by the goroutine that set replica.isBusy.
-	largeReply                             replyEstimate
+	writes, reads, scans, bulkReads, oldestReads, locks admission.Queue
+	holdTime                                            time.Time // When the last hold began. Owned by the goroutine that set replica.isBusy.
+	largeReply                                          replyEstimate
 }
 
 func newGates(cpuCount int, memoryBytes int64) gates {
@@ -46,17 +47,18 @@ func newGates(cpuCount int, memoryBytes int64) gates {
 	// Each running scan is a runnable goroutine, for which Raft's goroutines wait. It may also
 	// hold a few copies of the largest row, before deferIfBacklogged knows of such rows.
 	scanCount := min(2+2*cpuCount, max(int(memoryBytes/(16<<20)), 8))
+	// Routers read fewer pages ahead while they are slow, so a backlog of bulk reads is never shed.
+	bulkLimits := admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: limits.Waiting.Count}
 	return gates{
 		writes: admission.NewGate(limits), reads: admission.NewGate(limits), partitionScanLimit: admission.Usage{Count: scanCount},
-		scans: admission.NewGate(admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: 16 * scanCount}),
-		// Routers read fewer pages ahead while they are slow, so a backlog of bulk reads is never shed.
-		bulkReads: admission.NewGate(admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: limits.Waiting.Count}),
-		locks:     newLockGate(limits.Waiting), demotedCount: new(atomic.Int64), maxDemotedCount: memoryBytes / (8 << 20),
+		scans:     admission.NewGate(admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: 16 * scanCount}),
+		bulkReads: admission.NewGate(bulkLimits), oldestReads: admission.NewGate(bulkLimits), oldestReader: &oldestReader{},
+		locks: newLockGate(limits.Waiting), demotedCount: new(atomic.Int64), maxDemotedCount: memoryBytes / (8 << 20),
 	}
 }
 
 func (g *gates) list() []*admission.Gate {
-	return []*admission.Gate{g.writes, g.reads, g.scans, g.bulkReads, g.locks}
+	return []*admission.Gate{g.writes, g.reads, g.scans, g.bulkReads, g.oldestReads, g.locks}
 }
 
 func (g *gates) countRequests() (runningCount, waitingCount uint64) {
@@ -65,6 +67,13 @@ func (g *gates) countRequests() (runningCount, waitingCount uint64) {
 	_, waitingScans := g.scans.CountRequests()
 	_, waitingLocks := g.locks.CountRequests()
 	return uint64(runningWrites + runningReads), uint64(waitingWrites + waitingReads + waitingScans + waitingLocks)
+}
+
+// countBulkReads includes those that wait.
+func (g *gates) countBulkReads() int {
+	runningCount, waitingCount := g.bulkReads.CountRequests()
+	runningOldest, waitingOldest := g.oldestReads.CountRequests()
+	return runningCount + waitingCount + runningOldest + waitingOldest + int(g.demotedCount.Load())
 }
 
 // countOverload counts a refusal and returns its failure, which must not be modified.
@@ -109,12 +118,15 @@ func (w *write) release() {
 }
 
 func (q *read) submit() {
+	q.isOldest = q.request.IsBulk && q.store.gates.oldestReader.recordRead(q.confirmation.Timestamp, time.Since(q.store.start))
 	gate, queue, limit := q.getGate()
 	gate.Submit(queue, limit, admission.Request{Owner: q})
 }
 
 func (q *read) getGate() (_ *admission.Gate, _ *admission.Queue, partitionUsage admission.Usage) {
-	if g := &q.store.gates; q.request.IsBulk {
+	if g := &q.store.gates; q.isOldest {
+		return g.oldestReads, &q.replica.queues.oldestReads, g.partitionScanLimit
+	} else if q.request.IsBulk {
 		return g.bulkReads, &q.replica.queues.bulkReads, g.partitionScanLimit
 	}
 	return q.store.gates.reads, &q.replica.queues.reads, partitionLimit

@@ -34,9 +34,9 @@ func (s *Store) newUtilizationReader() func() float64 {
 
 func (s *Store) handleGetLoad(call transport.Call) {
 	latest := s.latestLoad.Load()
-	runningCount, waitingCount := s.gates.bulkReads.CountRequests()
+	bulkCount := s.gates.countBulkReads()
 	s.rowLocks.mu.Lock()
-	parkedCount := len(s.rowLocks.polls) + runningCount + waitingCount + int(s.gates.demotedCount.Load())
+	parkedCount := len(s.rowLocks.polls) + bulkCount
 	s.rowLocks.mu.Unlock()
 	call.Reply(&protocol.CpuLoad{
 		CpuUtilization: latest.GetCpuUtilization(), RequestsPerSecond: latest.GetRequestsPerSecond(), ParkedCount: uint64(parkedCount),

@@ -35,6 +35,7 @@ type read struct {
 	store          *Store
 	replica        *replica
 	isAdmitted     bool
+	isOldest       bool            // See oldestReader.
 	quota          *cpushare.Quota // Set once that has started the read.
 	request        protocol.ReadRequest
 	confirmation   multiraft.Read

@@ -33,9 +33,11 @@ type plannedScan struct {
 func (q *read) submitScan(plan statemachine.ReadPlan, iterator *storage.Iterator) {
 	s := q.store
 	p := &plannedScan{read: q, plan: plan, iterator: iterator}
-	if q.request.IsBulk { // gates.bulkReads has admitted it.
+	if q.request.IsBulk { // Its only gate has admitted it.
 		if p.task = s.cpu.NewTask(cpushare.Bulk); q.request.Export != nil {
 			p.task.SetClass(cpushare.Background)
+		} else if q.isOldest {
+			p.task.SetClass(cpushare.PreferredBulk)
 		}
 		p.Admit()
 		return
