@@ -22,6 +22,11 @@ var allKeys = spanSet{{End: kvclient.NewGroupSpan(math.MaxUint32).Start}}
 
 // waitForClock returns once reads at timestamp are valid, or an error with reason.
 func (c *Reader) waitForClock(ctx context.Context, timestamp hlc.Timestamp, reason string) error {
+	if known := c.Catalog.Load(); known != nil && len(known.Catalog.GetGroups()) > 0 {
+		if err := c.discoverStores(ctx, kvclient.NewGroupSpan(known.Catalog.Groups[0].Id).Start); err != nil {
+			return err
+		}
+	}
 	op := kvclient.Operation{Ctx: ctx, Deadline: time.Now().Add(maxClockLag)}
 	for timestamp > c.Config.Pool.GetClock().Get() {
 		c.IsAnyStoreReachable() // Its answer raises the clock.

@@ -135,10 +135,8 @@ func (c *Reader) takeBarrier(ctx context.Context, spans spanSet) (hlc.Timestamp,
 		}
 	}
 	slices.Sort(groupIDs)
-	if len(c.Routes.ListStores()) == 0 { // The barrier needs the address of some store.
-		if _, err := c.FindRoute(new(c.NewOperation(ctx)), []byte(spans[0].Start)); err != nil {
-			return 0, err
-		}
+	if err := c.discoverStores(ctx, spans[0].Start); err != nil {
+		return 0, err
 	}
 	limited, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
@@ -152,6 +150,14 @@ func (c *Reader) takeBarrier(ctx context.Context, spans spanSet) (hlc.Timestamp,
 		return 0, sqlerror.New(sqlerror.Retryable, "%v; not applied, retry", err)
 	}
 	return timestamp, nil
+}
+
+// discoverStores fetches the route of key unless the address of some store is known.
+func (c *Reader) discoverStores(ctx context.Context, key string) (err error) {
+	if len(c.Routes.ListStores()) == 0 {
+		_, err = c.FindRoute(new(c.NewOperation(ctx)), []byte(key))
+	}
+	return err
 }
 
 // TakeGroupSnapshot returns a strict snapshot of whole table groups. The caller releases it.
