@@ -63,6 +63,9 @@ Copies over a lossy link, where BBR does better, were not measured.
 One run of `sale 90000 --ramp 60s` **missed**, with 16.6 ms for reads and 52 for writes. Its read p99 was 6 to 8 ms a second for the first 30 s, and 8 to 12 afterwards, with peaks of 22 and 46.
 The stores' user time had risen by a sixth by the end. In a profile of that phase, at 55,000/s on a shared machine, compactions took 7% and flushes 3%, against 1% together early in a step.
 
+Two checks of the final code ran once each on a shared machine. With `wide-rows 14000`, which flushes every few seconds, the read p99 was 3.2 ms before and 4.4 after, and the resident memory 411 and 424 MiB.
+A store that was killed during `step 66000` delayed requests by up to 0.53 s, and none failed or was wrong. Cold data was not measured.
+
 ## Distance from the roofline
 
 | Share of the CPU time at 85,000 requests/s | Routers | Stores |
