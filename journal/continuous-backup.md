@@ -82,8 +82,8 @@ They repeat without a pause, 12 to 19 in each run. The host withheld CPU time in
 | 2 | 11.1; 14.6 | 23; 25.6 | 92; 66 |
 | 3 | 7.0; 10.8 | 16.6; 20 | 30; 4 |
 
-So the background class alone misses the read gate at this rate. Dividing a page by table then ran without a checkpoint; it now has them, and that is not measured.
-Not tried: the eighth of the CPU time that limits directory backups, smaller files, and reads that bypass the block cache.
+So the background class alone misses the read gate at this rate. Dividing a page by table then ran without a checkpoint; adding them was not enough.
+[An eighth of the CPU time, and a paced transfer](scheduling-classes.md#backups), then held it.
 
 ## Planted omissions
 

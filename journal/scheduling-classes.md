@@ -63,6 +63,40 @@ The scans are slow because each must pass the hot seller's stores, which have on
 - **Any request makes a process busy.** With one request a second, 16 sessions finished 64 scans in 6 s instead of 106, because the first pages of each scan counted as requests.
   Busy now means 160 requests a second, and a task keeps its turn for 3 ms. That gave 64 scans in 5 s, against 68 without classes.
 
+## Backups
+
+Backups to the archive missed the read gate although they ran as background work. That class could fill a store to 80%, and did not cover the last step: hashing, encrypting, writing and syncing a file of 8 MiB.
+Beside requests, the class now gets at most an eighth of the CPUs. The transfer reads its content through a reader that takes a turn for each 32 KiB, because the S3 client hashes and sends on goroutines of its own.
+The pacer of directory backups was not used: it charges elapsed time, which here includes the waits for turns behind scans.
+
+`BACKUP_SECOND=3 CLUSTER_FLAGS="--archive DIRECTORY" scripts/measure.sh step RATE --warmup 3s --no-full-scan --timeout 3s`, alternately on an idle machine with 32 EPYC CPUs. The feed runs, and backups repeat without a pause.
+The builds also differ by the next section, which has no effect without scans. The limit and the paced transfer were not measured apart, and the archive was a directory.
+
+| Load | Build | Read p99, ms | Write p99, ms | Backups finished, also after the load |
+|---|---|---|---|---|
+| `45000 --hold 7s` | Before | 28.7*, 10.0, 10.5 | 39.9*, 18.7, 19.2 | 7, 10, 10 |
+| | After | 5.9, 6.1, 7.4* | 14.6, 14.5, 17.9* | 7, 7, 7 |
+| `42000 --hold 9s`, with 16 scans, a dump and a report each second | Before | 9.3*, 8.6, 9.6 | 19.2*, 17.7, 18.4 | 11, 11, 12 |
+| | After | 7.0, 7.2, 11.1* | 15.6, 15.9, 21.2* | 5, 5, 5 |
+
+In the rounds with a star the host withheld 27 and 45 s of CPU time, and in the others 2 to 12 s. At most one full scan finished in the 13 s of a run.
+
+## The oldest snapshot
+
+In `step 42000` with 16 scans, a dump and a report each second, no dump of 1.4 million rows finished in 51 s, twice, while 32 full scans did. A count keeps 16 pages of 16,000 keys in the queues. A dump delivers rows in order, so it
+has one page of 256 KiB there, which waits behind all those. Meanwhile the sale inserts keys that the dump must step over, so on the hot seller's stores it can fall behind for ever.
+
+| Option | Verdict; only the last was built |
+|---|---|
+| Larger pages for bulk reads | They delay the point reads on the same connection |
+| More read-ahead | It reads other partitions. A partition of 1 GiB is still 4,000 pages in turn |
+| An equal share for each statement | A seventeenth of an eighth of a CPU is about what the new keys cost, by an estimate of 6,000 keys/s at 2 µs |
+| Strictly the oldest snapshot first | A count of 40 TB would stop every report for hours |
+| The oldest snapshot has its own gate, and as much CPU time as all other bulk work | Chosen. Every scan becomes the oldest in time, the history is released sooner, and the requests already carry the timestamp |
+
+With it, two dumps finished in 46 s, in 5.7 and 14.2 s, beside 56 full scans; read p99 was 7.2 ms and write p99 17.4. That is one run on a shared machine at a high priority, and unlike the two before, it had no backups.
+The first run without backups, of 21 s, had finished no dump. A seller's report took 6.8 s in the median, against 5.8.
+
 ## 60,000 partitions
 
 `scripts/measure.sh flat 12000 --partitions 60000` gives each store 15,000 replicas, 25 times what 300 stores would hold. With one scanning session and a report each

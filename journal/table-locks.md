@@ -48,6 +48,18 @@ A dump of 176,000 rows loaded in 2.1 s with and without its `WRITE` lock, twice 
 | 1,000 | 34 to 38 ms | 6 to 14 ms | 33 to 46 ms |
 | 8,000 | 571 to 588 ms | 90 to 135 ms | 594 to 640 ms |
 
-## Not done
+## Dumps without a lock
 
-The cost grows with the partitions, so with several thousand, a parallel dump beside writes fails. Workers that name one timestamp, as with `AS OF`, would need no lock.
+That cost grows with the partitions, so with several thousand, a parallel dump beside writes fails.
+
+| Option | Verdict |
+|---|---|
+| A session variable with a wall time, as `AS OF` | It needs `history-retention` and correct clocks, and has no catalog of that time to list the tables |
+| mydumper's `--tidb-snapshot` | It applies only if the server's version names TiDB |
+| The global lock takes a snapshot, which the snapshots of its client process then read | It would need no option. But another thread of that process would silently miss acknowledged writes, as above |
+| One session exports its snapshot's timestamp and catalog version, and others import them, as in PostgreSQL | Chosen. mydumper sets the variable through the client library's `init-command` |
+
+An import costs one message to each store and no pause, whatever the number of partitions. Routers keep no old catalogs, so it fails if the catalog has changed since the export. A worker that has started is unaffected.
+The id ends with a checksum, because any earlier timestamp within the history would give a valid but different snapshot.
+
+A router that had no cached route at first knew no store that could raise its clock, and refused the import after a second. The test found that only when it ran alone. `AS OF` shared the code.
