@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -83,6 +84,33 @@ func TestChangeFeedContinuesAfterOldDisksInTurn(t *testing.T) {
 		}
 		if status := f.waitForPresent(); status.Record.Epoch != record.Epoch {
 			failf("epoch %d has ended: %v", record.Epoch, status)
+		}
+		f.verifyFeed()
+	})
+}
+
+func TestChangeFeedContinuesAfterPowerLosses(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		options := newDefaultOptions()
+		options.syncDelay = 3 * time.Millisecond
+		c := startCluster(options)
+		f := c.startFeed(1)
+		epoch := f.waitForStart().Record.Epoch
+		f.workloads.start(30 * time.Millisecond)
+		for range 4 {
+			f.workloads.requireProgress()
+			time.Sleep(rand.N(time.Second))
+			var restores []func()
+			for _, n := range chooseOne(c.stores, slices.Concat(c.stores, c.controllers, f.collectors)) {
+				restores = append(restores, n.cutPower())
+			}
+			combineFunctions(restores...)()
+			waitUntil("recover", recoveryTimeout, c.checkHealth)
+		}
+		f.workloads.stop()
+		if status := f.waitForPresent(); status.Record.Epoch != epoch {
+			failf("epoch %d has ended: %v", epoch, status)
 		}
 		f.verifyFeed()
 	})
