@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
@@ -68,7 +70,7 @@ func (n *Node) ProbeForBarrier(knownStoreIDs []uint64) *protocol.BarrierRoundRes
 	response := &protocol.BarrierRoundResponse{DelayNanoseconds: int64(max(time.Until(n.barrier.nextTime), 0))}
 	for _, storeID := range slices.Sorted(maps.Keys(n.peers)) {
 		p := n.peers[storeID]
-		if p.live && !p.performance.hasHandedOver {
+		if p.live && (!p.performance.hasHandedOver || n.isNeededForQuorum(p)) {
 			response.ActiveStoreIds = append(response.ActiveStoreIds, storeID)
 		} else {
 			response.InactiveStoreIds = append(response.InactiveStoreIds, storeID)
@@ -78,6 +80,19 @@ func (n *Node) ProbeForBarrier(knownStoreIDs []uint64) *protocol.BarrierRoundRes
 		}
 	}
 	return response
+}
+
+// isNeededForQuorum reports whether a group that this store leads has p as a voter, and no quorum without the slow stores.
+// While a zone is down, that holds for every slow store, and a barrier without it could not be proved.
+func (n *Node) isNeededForQuorum(p *peer) bool {
+	isActive := func(m *member) bool { return m.peer == nil || m.peer.live && !m.peer.performance.hasHandedOver }
+	isVoter := func(m *member) bool { return m.peer == p && m.Role != protocol.ReplicaRole_ROLE_LEARNER }
+	for _, g := range n.groups {
+		if g.state == raft.StateLeader && slices.ContainsFunc(g.members, isVoter) && !hasDataQuorum(g.members, isActive) {
+			return true
+		}
+	}
+	return false
 }
 
 // PauseProposals answers protocol.BarrierRoundRequest_PAUSE.

@@ -113,6 +113,15 @@ func TestBarriersAreQuickWhileAZoneIsSilent(t *testing.T) {
 		restore := s.cutZonePower(s.stores[first].zone)
 		requireBarriers(2*time.Second, 2*time.Second)
 		requireBarriers(35*time.Second, 500*time.Millisecond)
+		// A store that has handed over its leaderships is now needed for each of its quorums.
+		slow := s.stores[(first+1)%len(s.stores)]
+		restoreDisk := slowFaults["disk"](s.cluster, []*node{slow})
+		stopWrites := s.probeWrites(20*time.Millisecond, drawProbeID)
+		waitFor("hand over", func() bool { return s.getStatus().Stores[targets[(first+1)%len(targets)].NodeID-1].Statistics.GetSlowReason() != "" })
+		stopWrites()
+		time.Sleep(2 * time.Second)
+		requireBarriers(3*time.Second, 500*time.Millisecond)
+		restoreDisk()
 		restore()
 		requireBarriers(10*time.Second, 2*time.Second)
 	})
