@@ -33,7 +33,9 @@ Each promotion also queued a route for the routers, which ignore roles. At 675 r
 
 ## Snapshots
 
-The 1.9 s did not recur: with 120 stores the median was 5 to 20 ms. It matches the stores' limit of 20 times a pause between pauses, for pauses of 100 ms on a machine with a load average of 130.
+With 120 stores the median was 5 to 20 ms, so we first blamed the rate limit on pauses on an overloaded machine. But one snapshot failed on the idle machine too, and in both runs some store was marked slow.
+A barrier leaves such a store out, although with a zone down every quorum needs it. Each barrier made two attempts whose proofs had to fail: 1.3 s on six simulated stores. A leader now reports a slow
+voter as active if one of its groups has no quorum without it.
 
 A zone that falls silent, instead of closing its connections, had delays of its own, found by reading:
 
@@ -58,7 +60,20 @@ In simulation, 20 seeds took every barrier within 2 s during the failover, and w
 - The planner evens out the leaders of the hot pieces right after the elections. One follower then refused the old leader's reads, and they waited 1.2 s for the silent one.
 - A leader avoided a follower whose answer was 2 ms late. When both were, it preferred the one with more queued reads, which is the silent one, and asked the other only at the next tick.
 
+## On an idle machine
+
+One run each on 32 CPUs, with all changes but that for slow stores in barriers. No answer was wrong.
+
+| Run | The loss | The return |
+|---|---|---|
+| 60,000 requests/s | Longest request 1.15 s; none failed | 0.70 s; read p99 over 100 ms for 3 s; none failed |
+| 30,000 requests/s | 1.11 s; from 2 s later, read p99 under 8 ms and write p99 under 18 ms in every second | 0.11 s; read p99 25 ms in the first second, then under 10 ms |
+| 300 stores, 40 routers, 800 requests/s | 0.81 s; none failed. Snapshots took 35 ms in the median, and one of 15 ended after 10 s | Replicated after 56 s. **45 requests failed, and the longest took 6.1 s**, all in the 5 s in which 100 processes started |
+
+In the last run the routers had the lowest priority, and the controllers' proxy shared a process with the launcher, so those 5 s may measure the machine.
+
 ## Open
 
+- Nothing limits how many stores the routers' late probes mark slow. With starved routers, 96 of 300 were marked within 7 s.
 - The planner still names silent stores as leaders until they are down, 3 s after the loss. Those transfers never start, but they delay the useful ones by 1.5 s.
 - A follower reports its redirects one period after the leader has counted the request. At two requests a second for each store, stale routes after a return made a few stores think that routers cannot reach them.

@@ -117,7 +117,9 @@ func TestBarriersAreQuickWhileAZoneIsSilent(t *testing.T) {
 		slow := s.stores[(first+1)%len(s.stores)]
 		restoreDisk := slowFaults["disk"](s.cluster, []*node{slow})
 		stopWrites := s.probeWrites(20*time.Millisecond, drawProbeID)
-		waitFor("hand over", func() bool { return s.getStatus().Stores[targets[(first+1)%len(targets)].NodeID-1].Statistics.GetSlowReason() != "" })
+		waitFor("hand over", func() bool {
+			return s.getStatus().Stores[targets[(first+1)%len(targets)].NodeID-1].Statistics.GetSlowReason() != ""
+		})
 		stopWrites()
 		time.Sleep(2 * time.Second)
 		requireBarriers(3*time.Second, 500*time.Millisecond)
