@@ -22,6 +22,8 @@ const (
 	sparseKeyCount   = 512
 	// minBatchBytes ends a batch. A selective filter takes many pages to reach it.
 	minBatchBytes = 128 << 10
+	// maxCountedBatchKeys also ends a batch whose keys count against a limit, which is checked only between batches.
+	maxCountedBatchKeys = 32_000
 	// A group costs more than a row, so smaller groups on average end a scan's aggregation.
 	minRowsPerGroup = 4
 	// A page that takes slowPageDuration has waited at its store. The scan then reads fewer partitions
@@ -209,6 +211,9 @@ func (s *storageOrderSource) readBatch(b *batch, neededCount int, countsOnly boo
 		b.digest.Add(response.Digest)
 		if byteCount += len(response.Rows); len(response.Groups) > 0 {
 			b.groups, byteCount = append(b.groups, response.Groups...), byteCount+response.SizeVT()
+		}
+		if b.examinedCount >= maxCountedBatchKeys && (s.countsCost || FindReadSet(s.ctx) != nil) {
+			return
 		}
 	}
 }
