@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
 )
@@ -31,7 +33,9 @@ func getAccountID(index int64) rowID {
 func (w *bankWorkload) loadRows(r *router) {
 	var mutations []kvclient.Mutation
 	for index := range int64(accountCount) {
-		mutations = append(mutations, r.newMutation(kvclient.Insert, getAccountID(index), initialBalance))
+		owner := getAccountID(index)
+		owner.table = "owners"
+		mutations = append(mutations, r.newMutation(kvclient.Insert, getAccountID(index), initialBalance), r.newMutation(kvclient.Insert, owner, 0))
 	}
 	_, err := r.client.Mutate(context.Background(), mutations...)
 	requireSuccess("load the accounts", err)
@@ -43,7 +47,7 @@ func (w *bankWorkload) runStep(r *router) bool {
 		return checkTotal(r.scanTablesAtomically("accounts"))
 	case 1:
 		if rand.IntN(2) == 0 && r.client.HasTimestamps() {
-			return checkTotal(w.readSnapshot(r))
+			return checkTotal(chooseOne(w.readSnapshot, (*router).joinAccounts)(r))
 		}
 		return checkTotal(r.queryAccounts())
 	}
@@ -97,6 +101,30 @@ func (r *router) queryAccounts() (rows map[rowID]int64, err error) {
 		return err
 	})
 	return rows, err
+}
+
+// joinAccounts reads the accounts only through a join at the stores. Its scan is of their owners, which never change.
+func (r *router) joinAccounts() (map[rowID]int64, error) {
+	owners, accounts := r.getSchema("owners"), r.getSchema("accounts")
+	snapshot, err := r.client.TakeGroupSnapshot(context.Background(), []*protocol.TableGroup{{Id: owners.Table.GroupId}})
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Release()
+	step := &protocol.JoinStep{TableId: accounts.Table.Id, TableVersion: accounts.Table.Version, KeyColumns: []uint32{0, 1}}
+	step.Table, err = accounts.Table.MarshalVT()
+	requireSuccess("encode a table", err)
+	balanceColumn, schema := len(owners.Columns)+valueColumn, rowcodec.NewJoinedSchema(owners, accounts)
+	join := &protocol.ScanJoin{Steps: []*protocol.JoinStep{step}, Columns: []uint32{1, uint32(balanceColumn)}}
+	scanner := r.client.Scan(snapshot.Attach(context.Background()),
+		scan.Scan{Schema: owners, Range: owners.NewRange(owners.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{}), Join: join})
+	defer scanner.Close()
+	balances, values := map[rowID]int64{}, make([]rowcodec.Value, len(schema.Columns))
+	for row, hasRow := scanner.Next(); hasRow; row, hasRow = scanner.Next() {
+		requireSuccess("decode a joined row", schema.DecodeColumns(values, join.Columns, row.Value))
+		balances[getAccountID(values[1].Int())] += values[balanceColumn].Int()
+	}
+	return balances, scanner.Err()
 }
 
 func checkTotal(rows map[rowID]int64, err error) bool {

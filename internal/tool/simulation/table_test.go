@@ -35,7 +35,7 @@ const (
 )
 
 var tableNames = []string{
-	"registers", "counters", "orders", "items", "accounts", "ledger", "shifts", "seats", "products", "purchases", "stamps",
+	"registers", "counters", "orders", "items", "accounts", "ledger", "shifts", "seats", "products", "purchases", "stamps", "owners",
 }
 
 type rowID struct {
