@@ -25,6 +25,8 @@ const (
 	roundsPerHold   = 8
 	minHoldDuration = 250 * time.Millisecond
 	maxHoldDuration = 800 * time.Millisecond
+	// minRoundsPerHold rounds start the hold, see the writes that were in flight, and confirm the states.
+	minRoundsPerHold = 3
 	// maxDrainBackoff spaces the rounds that wait for prepared transactions.
 	maxDrainBackoff = 4 * time.Millisecond
 	// pinsPerWorker is the number of partitions from which a round uses more than MaxParallelRequests.
@@ -133,7 +135,7 @@ func (s *pinSet) findInstant(ctx context.Context, holdDuration time.Duration) (h
 			return 0, nil
 		}
 		if roundCount == 1 {
-			step.HoldNanoseconds = int64(min(max(roundsPerHold*time.Since(start), holdDuration), maxHoldDuration))
+			step.HoldNanoseconds = int64(s.chooseHoldDuration(len(current), time.Since(start), holdDuration))
 			if holdDelay > 0 {
 				s.sendToStores(protocol.PinStep_RELEASE_WRITES) // It may have joined the holds of other snapshots.
 				_ = wait.Sleep(ctx, holdDelay)                  // The next round reports a cancellation.
@@ -152,6 +154,15 @@ func (s *pinSet) findInstant(ctx context.Context, holdDuration time.Duration) (h
 		}
 		previous = current
 	}
+}
+
+// chooseHoldDuration returns how long to hold writes after a first round of roundDuration. Rounds over more than maxRoundPartitions
+// replace a barrier that failed. If no hold is long enough for them, they start none, and succeed only without writes.
+func (s *pinSet) chooseHoldDuration(partitionCount int, roundDuration, minDuration time.Duration) time.Duration {
+	if s.usesTimestamp && partitionCount > maxRoundPartitions && minRoundsPerHold*roundDuration > maxHoldDuration {
+		return 0
+	}
+	return min(max(roundsPerHold*roundDuration, minDuration), maxHoldDuration)
 }
 
 // pinSpans makes one round, and returns the pins in key order.
