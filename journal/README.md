@@ -116,6 +116,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Continuous backup](continuous-backup.md)
 - [Several streams of the change feed](feed-streams.md)
 - [What grows with the fleet](fleet-limits.md)
+- [Power loss, a zone and 51 stores on separate machines](fleet-runs.md)
 - [Zones, reboots and crash loops](fleet-liveness.md)
 - [The loss and return of a zone under load](zone-loss.md)
 - [Lossy stores, and majorities beside missing stores](gray-failures.md)
