@@ -53,6 +53,8 @@ One store with one replica and 2.2 GB, and a router, on four shared CPUs; single
 The hash join was killed after over a minute. The joins grew 13 to 20 times, and a profile of their first seconds had no join at all. Before a query restarts on a snapshot, it counts
 up to some 500,000 keys to choose between lookups and a scan. But a batch ended only after 128 KiB of results, which a count never has, so it read each partition to its end.
 Such a batch now ends after 32,000 keys, which gave 41 / 42 and 22 / 26. Both tables above precede that fix.
+Three later runs on twelve stores were all slower, also the reports that it cannot affect, so they show only the noise: the join 0.76 to 0.92 s, without items 0.28 to 0.31,
+the top three 0.20, the export 2.6, and the totals 6.0 to 6.3.
 
 ## What is still slow
 
