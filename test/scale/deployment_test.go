@@ -66,6 +66,9 @@ func TestDeployment(t *testing.T) {
 	d.routers, d.steadyRouters = d.Routers[:*routerCount], d.Routers[*routerCount:]
 	if isCrowded {
 		lowerPriority(t, d.Stores, 5)
+	}
+	// Stores that start would take all CPU time from these routers, so a few of them keep their priority.
+	if *routerCount > 100 {
 		lowerPriority(t, d.routers, 19)
 		for _, router := range d.routers {
 			router.Command = append([]string{"env", "GOMAXPROCS=1"}, router.Command...)
