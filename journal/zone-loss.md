@@ -26,8 +26,9 @@ on every store. A store with a core of its own ends it in a second. With less, t
 | 13 CPUs, after | 17 s | 89 s | 0.29 s | 0 |
 | 6 CPUs, before | Not within 110 s | | 52 s | 815 |
 | 6 CPUs, after | 42 s | 156 s | 7.4 s | 14 |
+| 6 CPUs, after, with the routers at normal priority | 23 s | | 0.42 s | 0 |
 
-The last 14 fall in the 5 s in which 40 processes start on those 6 CPUs, beside the running stores.
+The last 14 fall in the 5 s in which 40 processes start on those 6 CPUs. The test ran the routers at the lowest priority, so they got no CPU time; it now does so only above 100 routers.
 
 Each promotion also queued a route for the routers, which ignore roles. At 675 routes a second for 1,200 routers, 60,000 would have delayed the new leaders' routes by 90 s. That is computed; such routes are no longer sent.
 
