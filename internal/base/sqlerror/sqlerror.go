@@ -14,7 +14,21 @@ import (
 type Error struct {
 	Code    Code
 	Message string
+	// Detail, unless nil, continues Message for an account that has a privilege on each of its tables.
+	Detail *Detail
 }
+
+// Detail is the part of a message that discloses the names or values of Tables.
+type Detail struct {
+	Text   string
+	Tables []TableName
+}
+
+// TableName is a qualified name.
+type TableName struct{ Database, Name string }
+
+// IncludeDetail returns e with the text of its Detail, which must not be nil, in its Message.
+func (e *Error) IncludeDetail() *Error { return New(e.Code, "%s%s", e.Message, e.Detail.Text) }
 
 // ErrInterrupted reports a statement that was cancelled before it had any effect.
 var ErrInterrupted error = New(Interrupted, "Query execution was interrupted")

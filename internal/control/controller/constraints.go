@@ -177,7 +177,7 @@ func (j *schemaJob) findOrphan(ctx context.Context, schema *rowcodec.Schema) (*s
 		if orphan, err := foreignkey.FindOrphan(ctx, j.state.rows, j.state.backfills, key); err != nil {
 			return nil, err
 		} else if orphan != nil {
-			return catalog.NewViolationError(key, sqlerror.MissingParentRow), nil
+			return catalog.NewViolationError(key, sqlerror.MissingParentRow).IncludeDetail(), nil
 		}
 	}
 	return nil, nil

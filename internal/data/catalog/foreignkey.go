@@ -286,8 +286,16 @@ func NewViolationError(key *rowcodec.ForeignKey, code sqlerror.Code) *sqlerror.E
 	if code == sqlerror.RowIsReferenced {
 		operation = "delete or update a parent row"
 	}
-	return sqlerror.New(code, "Cannot %s: a foreign key constraint fails (%s.%s, %s)",
-		operation, quoteName(table.Database), quoteName(table.Name), FormatForeignKey(table, key.Definition))
+	violation := sqlerror.New(code, "Cannot %s: a foreign key constraint fails", operation)
+	violation.Detail = NewForeignKeyDetail(key, fmt.Sprintf(" (%s.%s, %s)", quoteName(table.Database), quoteName(table.Name), FormatForeignKey(table, key.Definition)))
+	return violation
+}
+
+// NewForeignKeyDetail restricts text to the accounts with privileges on both tables of key.
+func NewForeignKeyDetail(key *rowcodec.ForeignKey, text string) *sqlerror.Detail {
+	return &sqlerror.Detail{Text: text, Tables: []sqlerror.TableName{
+		{Database: key.Child.Table.Database, Name: key.Child.Table.Name}, {Database: key.Definition.ParentDatabase, Name: key.Definition.ParentTable},
+	}}
 }
 
 func quoteName(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }

@@ -231,8 +231,9 @@ func (e *foreignKeyEnforcer) updateChild(
 		err = e.checkInsertsSince(e.ctx, savepoint)
 	}
 	if sqlerror.HasCode(err, sqlerror.DuplicateKey) {
-		return sqlerror.New(sqlerror.DuplicateInCascade, "Foreign key constraint for table '%s' would lead to a duplicate entry in table '%s': %s",
-			key.Parent.Table.Name, child.Table.Name, sqlerror.From(err).Message)
+		duplicate := sqlerror.New(sqlerror.DuplicateInCascade, "Foreign key constraint would lead to a duplicate entry in a child table")
+		duplicate.Detail = catalog.NewForeignKeyDetail(key, " '"+child.Table.Name+"' of '"+key.Parent.Table.Name+"': "+sqlerror.From(err).Message)
+		return duplicate
 	}
 	return err
 }

@@ -38,6 +38,19 @@ func convertError(err error) error {
 	return sqlerror.From(err)
 }
 
+// includePermittedDetail adds the Detail of err to its message if the session has a privilege on each table that it discloses.
+func (s *Session) includePermittedDetail(err *sqlerror.Error) *sqlerror.Error {
+	if err.Detail == nil {
+		return err
+	}
+	for _, table := range err.Detail.Tables {
+		if !s.getGrants().CanSee(table.Database, table.Name) {
+			return err
+		}
+	}
+	return err.IncludeDetail()
+}
+
 // convertChangeError is convertError for a change that was sent to the controller.
 func convertChangeError(err error) error {
 	if errors.Is(err, controlclient.ErrUnavailable) {

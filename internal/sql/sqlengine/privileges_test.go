@@ -69,3 +69,33 @@ func TestStatementsNeedMySQLPrivileges(t *testing.T) {
 		})
 	}
 }
+
+func TestForeignKeyErrorHidesTablesWithoutPrivileges(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	root, _ := startFamily(t, f, "d")
+	for _, statement := range []string{
+		"INSERT INTO c VALUES (1, 1)", "CREATE TABLE codes (code INT PRIMARY KEY, region INT, UNIQUE (region))", "INSERT INTO codes VALUES (1, 1), (2, 2)",
+		"CREATE TABLE uses (region INT PRIMARY KEY, FOREIGN KEY (region) REFERENCES codes (region) ON UPDATE CASCADE)",
+		"SET foreign_key_checks = 0", "INSERT INTO uses VALUES (1), (3)",
+	} {
+		root.mustRun(statement)
+	}
+	for index, test := range []struct{ statement, table, otherTable, refusal, message, detail string }{
+		{"INSERT INTO d.c VALUES (3, 1)", "c", "p", "error 1452", "Cannot add or update a child row: a foreign key constraint fails", "REFERENCES `p`"},
+		{"UPDATE d.p SET id = 3 WHERE id = 1", "p", "c", "error 1451", "Cannot delete or update a parent row: a foreign key constraint fails", "`d`.`c`"},
+		{"UPDATE d.codes SET region = 3 WHERE code = 1", "codes", "uses", "error 1761", "Foreign key constraint would lead to a duplicate entry in a child table", "'uses'"},
+	} {
+		user := fmt.Sprint("user", index)
+		root.mustRun("CREATE USER " + user)
+		root.mustRun("GRANT ALL ON " + test.table + " TO " + user)
+		session := f.connect(t, 0, user)
+		output, err := session.run(test.statement)
+		assert.Equal(t, test.refusal, output)
+		assert.EqualError(t, err, test.message)
+		assert.NotContains(t, session.mustRun("SHOW ERRORS"), test.detail)
+		root.mustRun("GRANT INDEX ON " + test.otherTable + " TO " + user)
+		_, err = session.run(test.statement)
+		assert.ErrorContains(t, err, test.detail)
+	}
+}

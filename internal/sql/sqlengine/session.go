@@ -240,7 +240,7 @@ func (s *Session) recordOutcome(rowCount, foundRows int64, lastInsertID uint64) 
 // FailStatement notes the failure of a statement and returns the error for the
 // client. As in MySQL, error 1213 rolls the whole transaction back.
 func (s *Session) FailStatement(err error) error {
-	sqlError := s.attributeInterruption(sqlerror.From(convertError(err)))
+	sqlError := s.attributeInterruption(s.includePermittedDetail(sqlerror.From(convertError(err))))
 	if sqlError.Code == sqlerror.Retryable {
 		s.abortTransaction()
 	}
