@@ -22,7 +22,8 @@ frame of doubles is added in order, from a queue of 9 bytes a row. That costs nÂ
 | `SUM`, to the end of the partition | 100,000 | 5.1 s | Not run |
 
 The test for this found that MySQL rounds the quotient in `SUM(a / b) OVER w`, unless it is constant or has an aggregate. It also rounds
-the quotient in `SUM(SUM(a) + a / b) OVER w`, which hotsplit does not.
+the quotient in `SUM(SUM(a) + a / b) OVER w` and in `SUM(a) OVER w * (a / b)`. One rule explains all three: in a block with a window, it stores each
+largest operand without an aggregate or window function in a temporary table. `scalar.FindWindowInputs` follows that rule.
 
 These are single runs of one partition of a window, with a cluster on four CPUs of a machine with a load average above 100. They show growth, not speed.
 

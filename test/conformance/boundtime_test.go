@@ -124,3 +124,22 @@ func TestMalformedParameterIsReadAsInMySQLOrRefused(t *testing.T) {
 		assert.Equal(t, []string{"error 1235", "error 1235"}, outcomes[1:], query)
 	}
 }
+
+func TestBoundValueInTemporalConditionalIsReadAsInMySQLOrRefused(t *testing.T) {
+	c := startFixture(t).startComparison(t, "conditional", "CREATE DATABASE ~; USE ~")
+	const uses = `% >= DATE '2024-03-05'; % BETWEEN DATE '2024-03-05' AND DATE '2999-01-01'; CAST(% AS DATETIME) > '2024-03-05'; YEAR(%); DATEDIFF(%, '2024-03-05') > 0;
+		% + 0; -%; ABS(%); CAST(% AS SIGNED); CAST(% AS DECIMAL(20)); CAST(% AS DOUBLE); % | 0; % = 0; % = 0e0; NOT %; SQRT(%)`
+	for use := range strings.SplitSeq(uses, ";") {
+		for _, conditional := range []string{
+			"IF(TRUE, ?, TIME '10:00:00')", "CASE WHEN TRUE THEN IF(TRUE, ?, TIME '10:00:00') END", "IF(TRUE, ?, TIMESTAMP '2024-03-05 10:00:00')",
+		} {
+			for _, parameter := range []string{"10:20:30", "soon"} {
+				query := "SELECT " + strings.Replace(use, "%", conditional, 1)
+				if outcomes := c.runWithParameters(query, parameter); outcomes[1] != "error 1235" || outcomes[2] != "error 1235" {
+					assert.Empty(t, c.describeDifference(outcomes), "%s with %q", query, parameter)
+				}
+			}
+		}
+	}
+	assert.NoError(t, c.checkRows(t, "SELECT IF(TRUE, ?, TIME '10:00:00') > TIME '10:00:00', IF(FALSE, ?, DATE '2024-03-05')", "10:20:30", ""))
+}

@@ -59,22 +59,3 @@ func TestRefusedUpdateKeepsCounter(t *testing.T) {
 		return c.checkRows(t, "SELECT code FROM t WHERE id < 1000000 ORDER BY code")
 	})
 }
-
-func TestBoundValueInTemporalConditional(t *testing.T) {
-	c := startFixture(t).startComparison(t, "conditional", "CREATE DATABASE ~; USE ~")
-	for query, parameter := range map[string]string{
-		"SELECT IF(TRUE, ?, TIME '10:00:00') >= DATE '2024-03-05'": "10:20:30",
-		"SELECT IF(TRUE, ?, TIMESTAMP '2024-03-05 10:00:00') + 0":  "soon",
-	} {
-		t.Run(parameter, func(t *testing.T) {
-			knownissue.Expect(t, "bound_time_in_conditional", func() error { return c.checkRows(t, query, parameter) })
-		})
-	}
-}
-
-func TestQuotientBesideAggregateInWindow(t *testing.T) {
-	c := startFixture(t).startComparison(t, "windowquotient", "CREATE DATABASE ~; USE ~; CREATE TABLE t (n INT PRIMARY KEY); INSERT INTO t VALUES (1), (4)")
-	knownissue.Expect(t, "window_keeps_quotient_digits", func() error {
-		return c.checkRows(t, "SELECT SUM(SUM(n) + n / 3) OVER () FROM t GROUP BY n")
-	})
-}

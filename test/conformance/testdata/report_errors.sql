@@ -48,3 +48,5 @@ SELECT SUM(1e0 / n) OVER w, VAR_POP(n / 7) OVER w, SUM(n) OVER w FROM numbers WI
 -- A window reads a rounded quotient, unless that is a constant or has an aggregate.
 SELECT SUM(n / 3) OVER w, AVG(IF(n, n / 3, 0)) OVER w, SUM(1 / 3) OVER w, SUM(SUM(n) / 3) OVER w FROM numbers WHERE n % 3 = 1 GROUP BY n WINDOW w AS (ORDER BY n) ORDER BY n;
 SELECT SUM(q) OVER w, MAX(q) OVER w * 30000 FROM (SELECT n, n / 3 AS q FROM numbers WHERE n % 3 = 1) d WINDOW w AS (ORDER BY n ROWS 3 PRECEDING) ORDER BY n;
+SELECT SUM(SUM(n) + n / 3) OVER w, MAX(SUM(n) * (n / 3)) OVER w, FIRST_VALUE(SUM(n) * (n / 3)) OVER w, SUM(IF(SUM(n), n / 3, 0)) OVER w, SUM(SUM(n) + (n / 3 + n / 3)) OVER w, SUM(SUM(n) + 1 / 3) OVER w, SUM(n) * (n / 3) * 1000, SUM(n / 3 * 1000) FROM numbers WHERE n < 9 GROUP BY n WINDOW w AS (ORDER BY n) ORDER BY n;
+SELECT SUM(n) OVER w * (n / 3) * 1000, n / 3 * 1000, n / 7 / SUM(n / 7) OVER w, ROUND(100 * (n / 7) - LAG(n / 7, 1, n / 3) OVER w, 6), STD(n / 7) OVER w, (n, n / 3) = (ROW_NUMBER() OVER w, 1) FROM numbers WHERE n < 9 WINDOW w AS (ORDER BY n) ORDER BY n;

@@ -213,6 +213,9 @@ func (n *Call) listOperands() []Expr {
 	return operands
 }
 
+// ListOperands returns the direct subexpressions of node, of which some may be nil.
+func ListOperands(node Expr) []Expr { return node.listOperands() }
+
 // Walk calls visit for root, which may be nil, and for its subexpressions outside subqueries and windows.
 func Walk(root Expr, visit func(Expr)) {
 	if root == nil {

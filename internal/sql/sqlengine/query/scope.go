@@ -25,6 +25,7 @@ const (
 
 // scope resolves the names of one query block. It implements scalar.Scope.
 type scope struct {
+	windowInputs scalar.WindowInputs
 	*Statement
 	parent       *scope
 	commonTables *commonTable
@@ -89,7 +90,7 @@ func (s *scope) newChild() *scope {
 
 func (s *scope) getCompiler() scalar.Compiler {
 
-	compiler := scalar.Compiler{Environment: s.Environment, Scope: s}
+	compiler := scalar.Compiler{Environment: s.Environment, Scope: s, WindowInputs: s.windowInputs}
 	if s.grouping != nil && s.grouping.rollup != nil {
 		compiler.Substitute = s.substituteRollupKey
 	}

@@ -52,7 +52,7 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 
 	s.grouping = newGrouping(s)
 	s.grouping.hasGroupBy = len(node.GroupBy) > 0
-	s.windows = newWindowStage(s, node.Windows)
+	s.windows, s.windowInputs = newWindowStage(s, node.Windows), scalar.FindWindowInputs(node)
 	if s.RequiresFullGrouping {
 		s.groupingCheck = &groupingCheck{anyValueDepth: s.AnyValueDepth}
 	}

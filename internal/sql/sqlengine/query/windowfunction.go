@@ -67,9 +67,7 @@ func (f *windowFunction) compileArguments(s *scope, node *ast.Call) {
 			f.fallback = arguments[2]
 		}
 	default:
-		f.aggregate = compiler.NewWindowAggregate(node, func(operand *scalar.Expression) bool {
-			return !operand.IsConstant() && !s.isComputedFromGroups(operand)
-		})
+		f.aggregate = compiler.NewAggregate(node)
 		f.resultType = f.aggregate.Type
 	}
 	if f.value != nil {

@@ -75,18 +75,14 @@ var aggregateNames = strings.Fields("count sum avg min max bit_and bit_or bit_xo
 func isAggregate(name string) bool { return slices.Contains(aggregateNames, name) }
 
 // NewAggregate compiles a call of an aggregate function.
-func (c Compiler) NewAggregate(node *ast.Call) *Aggregate { return c.NewWindowAggregate(node, nil) }
-
-// NewWindowAggregate is NewAggregate for a window. Unless isMaterialized is nil, it selects the operands
-// that MySQL reads from a temporary table, and so without the hidden digits of a quotient.
-func (c Compiler) NewWindowAggregate(node *ast.Call, isMaterialized func(operand *Expression) bool) *Aggregate {
+func (c Compiler) NewAggregate(node *ast.Call) *Aggregate {
 	a := &Aggregate{}
 	if node.Name == "group_concat" && node.Over == nil {
 		c.compileGroupConcat(a, node)
 	} else if node.Name == "json_arrayagg" || node.Name == "json_objectagg" {
 		c.compileJSONAggregate(a, node)
 	} else {
-		c.compileAggregateCall(a, node, isMaterialized)
+		c.compileAggregateCall(a, node)
 	}
 	for _, operand := range a.operands {
 		a.Sources = MergeSources(a.Sources, operand.Sources)
@@ -95,7 +91,7 @@ func (c Compiler) NewWindowAggregate(node *ast.Call, isMaterialized func(operand
 	return a
 }
 
-func (c Compiler) compileAggregateCall(a *Aggregate, node *ast.Call, isMaterialized func(*Expression) bool) {
+func (c Compiler) compileAggregateCall(a *Aggregate, node *ast.Call) {
 	name, maxArgumentCount := node.Name, 1
 	if !isAggregate(name) {
 		c.Fail(syntax.NewUnsupportedError("the window function %.64s", name))
@@ -112,11 +108,6 @@ func (c Compiler) compileAggregateCall(a *Aggregate, node *ast.Call, isMateriali
 	if name == "avg" || name == "min" || name == "max" {
 		operand := a.operands[0]
 		a.countIntegerDigits = func() int { return c.getIntegerDigits(operand) }
-	}
-	for index, operand := range a.operands {
-		if isMaterialized != nil && operand.Kind == rowcodec.KindDecimal && operand.hasVariableScale() && isMaterialized(operand) {
-			a.operands[index] = newUnaryFunction(operand.Type, operand, operand.Cast)
-		}
 	}
 	a.name, a.argumentCount = name, len(a.operands)
 	a.finish = func(state *accumulator) (Value, error) { return state.value, nil }

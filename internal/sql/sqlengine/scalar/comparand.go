@@ -160,6 +160,7 @@ var invalidDate = rowcodec.NewDateTime(time.UnixMicro(math.MinInt64/2), 0)
 // toDateComparand converts a string or time that is compared with a date. An invalid
 // constant is an error, because the comparison would select all rows or none.
 func (c Compiler) toDateComparand(operand *Expression) *Expression {
+	c.refuseBoundTimeAsDate(operand)
 	if operand.Kind.HasDate() || c.isUntyped(operand) {
 		return operand
 	}

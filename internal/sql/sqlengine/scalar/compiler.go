@@ -43,6 +43,8 @@ type Compiler struct {
 	Scope Scope
 	// Substitute, unless nil, returns the compiled form of a node that the block has computed already, or nil.
 	Substitute func(ast.Expr) *Expression
+	// WindowInputs is the result of FindWindowInputs for the block.
+	WindowInputs WindowInputs
 	// comparisonResets, which is nil outside a comparison, holds what runs before each of its evaluations.
 	comparisonResets *[]func()
 }
@@ -81,7 +83,7 @@ func (c Compiler) Compile(node ast.Expr) *Expression {
 		compile = c.compileForTemplate
 	}
 	previousCount := c.nonLiteralCount
-	compiled := compile(node)
+	compiled := c.WindowInputs.materialize(node, compile(node))
 	if c.nonLiteralCount == previousCount && compiled.isKnown() {
 		compiled.isFolded = true
 	}

@@ -110,6 +110,7 @@ func (c Compiler) newBranch(conditions, branches []*Expression, findBranch func(
 		return operands[index].Evaluate()
 	}
 	result := c.newChoice(conditions, branches, choose)
+	result.markTemporalParameters(branches)
 	if slices.ContainsFunc(branches, func(branch *Expression) bool { return branch.integer != nil }) {
 		integers := make([]*Expression, len(branches))
 		for index, branch := range branches {

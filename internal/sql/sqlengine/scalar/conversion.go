@@ -21,6 +21,7 @@ const whitespace = " \t\n\v\f\r"
 
 // toNumeric converts operand as arithmetic does.
 func (c Compiler) toNumeric(operand *Expression) *Expression {
+	c.refuseInvalidTemporalAsNumber(operand)
 	if bound := operand.boundValue; bound != nil && bound.isTemporal() {
 		operand = newOperation(operand.Type, []*Expression{bound}, bound.Evaluate)
 	} else if operand.isInvalidTemporal() {
@@ -55,6 +56,7 @@ func (c Compiler) toUnaryOperand(operand *Expression) *Expression {
 }
 
 func (c Compiler) toDouble(operand *Expression) *Expression {
+	c.refuseInvalidTemporalAsNumber(operand)
 	if operand.Type == doubleType {
 		return operand
 	}
@@ -66,6 +68,7 @@ func (c Compiler) toDouble(operand *Expression) *Expression {
 
 // toDecimal keeps the scale of each value, whatever the result's type says.
 func (c Compiler) toDecimal(operand *Expression) *Expression {
+	c.refuseInvalidTemporalAsNumber(operand)
 	if operand.Kind.IsExact() {
 		return operand.GetUnrounded()
 	}
@@ -94,6 +97,7 @@ func newLargestDecimal(value Value, precision, scale int) Value {
 
 // toBits converts operand to 64 bits, in two's complement if it is negative.
 func (c Compiler) toBits(operand *Expression) *Expression {
+	c.refuseInvalidTemporalAsNumber(operand)
 	return newUnaryFunction(unsignedType, operand.getIntegerSource(), func(value Value) (Value, error) {
 		integer, err := c.readInteger(value)
 		return rowcodec.NewUint(integer.Uint()), err
@@ -102,6 +106,7 @@ func (c Compiler) toBits(operand *Expression) *Expression {
 
 // toInteger converts a count or a position, saturating at the range of int64.
 func (c Compiler) toInteger(operand *Expression) *Expression {
+	c.refuseInvalidTemporalAsNumber(operand)
 	if operand.Kind == rowcodec.KindInt && operand.boundValue == nil {
 		return operand
 	}

@@ -97,6 +97,8 @@ type Expression struct {
 	isParameter, readsParameter bool
 	// isBlobForText marks a BLOB that is bound where latin1 or JSON expects text, and a conditional that selects one.
 	isBlobForText bool
+	// selectsBoundTime and selectsInvalidTemporal are set by markTemporalParameters.
+	selectsBoundTime, selectsInvalidTemporal bool
 	// keepsBinaryText marks text that MySQL treats as binary in JSON, because a function has computed it from such a number.
 	keepsBinaryText bool
 	// boundValue is set for the cast of a bound value to the type of its placeholder.

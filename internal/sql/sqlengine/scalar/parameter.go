@@ -123,6 +123,33 @@ func (c Compiler) refuseBlobBesideText(resultType Type, branches []*Expression) 
 	return hasBlob
 }
 
+// markTemporalParameters records the placeholders among the branches of e, which is IF or CASE.
+// MySQL reads such a branch directly in the type that the use of e needs, not in the type of e.
+func (e *Expression) markTemporalParameters(branches []*Expression) {
+	for _, branch := range branches {
+		if e.Kind == rowcodec.KindTime && (branch.selectsBoundTime || branch.getBoundValue().isParameter) {
+			e.selectsBoundTime = true
+		}
+		if e.isTemporal() && (branch.selectsInvalidTemporal || branch.isInvalidTemporal()) {
+			e.selectsInvalidTemporal = true
+		}
+	}
+}
+
+// refuseBoundTimeAsDate refuses to read operand as a date if it selects a bound time, which has a zero date in MySQL.
+func (c Compiler) refuseBoundTimeAsDate(operand *Expression) {
+	if operand.selectsBoundTime {
+		c.Fail(syntax.NewUnsupportedError("a time parameter in IF or CASE that is read as a date; CAST the parameter"))
+	}
+}
+
+// refuseInvalidTemporalAsNumber refuses to read operand as a number if it selects text, of which MySQL takes the numeric prefix.
+func (c Compiler) refuseInvalidTemporalAsNumber(operand *Expression) {
+	if operand.selectsInvalidTemporal {
+		c.Fail(syntax.NewUnsupportedError("a parameter that is no date or time in IF or CASE that is read as a number; CAST the parameter"))
+	}
+}
+
 // refuseTimeParameters refuses a bound time or datetime in FIELD, where earlier executions decide MySQL's text of its fraction.
 func (c Compiler) refuseTimeParameters(arguments []*Expression) {
 	if slices.ContainsFunc(arguments, func(argument *Expression) bool {

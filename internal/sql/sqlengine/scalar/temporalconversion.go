@@ -50,6 +50,7 @@ func (e *Expression) getDateSource() *Expression {
 
 // toDateTime keeps the kind, date or datetime, and the scale of each value, whatever the result's type says.
 func (c Compiler) toDateTime(operand *Expression) *Expression {
+	c.refuseBoundTimeAsDate(operand)
 	if operand.Kind.HasDate() {
 		return operand
 	}
