@@ -74,6 +74,8 @@ are rarely outdated; `TestConstraints/outdated_router` fails then. 40 sequences 
 | Fault | Fix | Rejected |
 |---|---|---|
 | A view is stored as text, so `ADD COLUMN` changed its natural joins, `DISTINCT *` and correlated names | The view records its tables' columns, and hides later ones | Storing resolved SQL, as MySQL does. It would also fix dumps, but needs a printer for every query form |
+| A dump of such a view was bound to the later columns when loaded | `SHOW CREATE VIEW` replaces a table by a derived table of its recorded columns, if the query could observe the change | Doing so for every view, which would slow the loaded ones |
+| A name that only MySQL reserves stopped a replica at the view | The stored query quotes it | |
 | A joined `UPDATE` overwrote a cascade with the child as it had read it | Refused | Writing children first, which fails if they are assigned the new key |
 | A rule's literals took the writer's collation | One fixed collation | |
 | `mariadb-dump` writes generated values, so its dump got 3105 | Ignored without a strict mode, as in MariaDB | |

@@ -23,10 +23,20 @@ func TestConstraintsSurviveDumpsAndBackups(t *testing.T) {
 		"CREATE TABLE items (order_id INT, n INT, price DECIMAL(6,2), total DECIMAL(8,2) AS (n * price) STORED, PRIMARY KEY (order_id, n), FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE CASCADE)",
 		"CREATE VIEW b_totals (id, sku, total) AS SELECT id, sku, SUM(total) FROM orders JOIN items ON order_id = id GROUP BY id",
 		"CREATE SQL SECURITY INVOKER VIEW a_large AS SELECT * FROM b_totals WHERE total > 2",
+		// MySQL reserves these names, and the added columns must not change what the views read.
+		"CREATE TABLE a (id INT PRIMARY KEY, rank INT)", "CREATE TABLE b (id INT PRIMARY KEY, lead INT)", "INSERT INTO a VALUES (1, 10), (2, 20)", "INSERT INTO b VALUES (1, 15)",
+		"CREATE VIEW reserved AS SELECT rank, RANK() OVER (ORDER BY rows.rank) AS range, CAST(id AS DECIMAL) AS number FROM a rows WHERE id = 2",
+		"CREATE VIEW correlated AS SELECT id FROM a WHERE EXISTS (SELECT 1 FROM b x USE INDEX (PRIMARY) WHERE lead < rank)",
+		"CREATE VIEW joined AS SELECT * FROM a NATURAL JOIN shop.b",
+		"CREATE VIEW inner_view AS SELECT id FROM b", "CREATE VIEW outer_view AS SELECT id FROM a NATURAL JOIN inner_view",
+		"ALTER TABLE b ADD rank INT DEFAULT 0 FIRST", "ALTER VIEW inner_view AS SELECT rank, id FROM b",
 		`INSERT INTO orders (id, state, details) VALUES (1, 'new', '{"sku": "a"}'), (2, 'it''s', '{"sku": "b"}')`,
 		"INSERT INTO items (order_id, n, price) VALUES (1, 1, 1.5), (2, 1, 1.5), (2, 2, 2)")
 	verify := func(t *testing.T, db *sql.DB) {
 		require.Equal(t, []string{"2 b 5.50"}, listRows(t, db, "SELECT * FROM shop.a_large"))
+		for view, expected := range map[string]string{"reserved": "20 1 2", "correlated": "2", "joined": "1 10 15", "outer_view": "1"} {
+			require.Equal(t, []string{expected}, listRows(t, db, "SELECT * FROM shop."+view), view)
+		}
 		for statement, code := range map[string]string{
 			"INSERT INTO shop.items (order_id, n) VALUES (3, 1)": "1452", "UPDATE shop.orders SET state = 'old'": "3819", "UPDATE shop.items SET total = 1": "3105",
 		} {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -12,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -209,6 +211,32 @@ func (x *execution) showView(kind string, name ast.TableName) (*scalar.Relation,
 	} else if view == nil {
 		return nil, x.newUnknownTableError(name)
 	}
+	view, err := x.restrictViewInputs(database, view)
+	if err != nil {
+		return nil, err
+	}
 	return scalar.NewTable([]string{"View", "Create View", "character_set_client", "collation_connection"},
 		[][]any{{view.Name, ddl.FormatCreateView(view), "utf8mb4", view.Collation}}), nil
+}
+
+// restrictViewInputs returns view with a query that keeps its meaning if a dump creates it on the current tables.
+func (x *execution) restrictViewInputs(database string, view *protocol.View) (_ *protocol.View, err error) {
+	restricted := view.CloneVT()
+	restricted.Sql, err = syntax.RestrictTableColumns(view.Sql, func(name ast.TableName) (visible, current []string) {
+		index := slices.IndexFunc(view.Inputs, func(input *protocol.View_Input) bool { return input.Name == query.FormatViewInputName(name) })
+		if index < 0 { // It is a common table expression.
+			return nil, nil
+		}
+		name.Database = cmp.Or(name.Database, database)
+		if schema := x.snapshot.GetTable(name.Database, name.Name); schema != nil {
+			for _, column := range schema.GetVisibleColumns() {
+				current = append(current, column.Name)
+			}
+		} else if inner := x.findView(name); inner != nil {
+			fields, _, _ := x.describeView(name.Database, inner) // An invalid view fails when the dump is loaded.
+			current = scalar.ListFieldNames(fields)
+		}
+		return view.Inputs[index].ColumnNames, current
+	})
+	return restricted, err
 }

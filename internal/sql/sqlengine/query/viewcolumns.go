@@ -12,12 +12,17 @@ import (
 // Invariant: the names, stars and natural joins of a view see the columns that its tables had when it
 // was created. So a schema change can make a view invalid, but cannot make it read another column.
 
+// FormatViewInputName returns the Name of the protocol.View_Input for a table reference.
+func FormatViewInputName(name ast.TableName) string {
+	return strings.ToLower(ast.QuoteName(name.Database) + "." + ast.QuoteName(name.Name))
+}
+
 // bindViewColumns returns clause, which is the table or view with name, as the view that is being compiled sees it.
 func (s *scope) bindViewColumns(name ast.TableName, clause fromClause) fromClause {
 	if s.view == nil || s.Err() != nil {
 		return clause
 	}
-	key := strings.ToLower(ast.QuoteName(name.Database) + "." + ast.QuoteName(name.Name))
+	key := FormatViewInputName(name)
 	index := slices.IndexFunc(s.view.Inputs, func(input *protocol.View_Input) bool { return input.Name == key })
 	if index < 0 {
 		if s.view == s.newView {

@@ -73,7 +73,12 @@ func (p *parser) readTable() ast.TableExpr {
 	} else if p.Is("(") {
 		return ast.TableList(readParenthesizedList(p, p.readJoins))
 	}
-	return p.readNamedTable(p.readReferencedName())
+	start := p.Start
+	table := p.readNamedTable(p.readReferencedName())
+	if p.tableReferences != nil {
+		p.tableReferences = append(p.tableReferences, tableReference{table, start, p.PreviousEnd})
+	}
+	return table
 }
 
 // readNamedTable reads what follows the name of a table.

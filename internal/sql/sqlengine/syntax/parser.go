@@ -24,6 +24,10 @@ type parser struct {
 	allowsInto bool
 	// tableOffsets is nil outside a view. It has the positions in the text of the unqualified table names.
 	tableOffsets []int
+	// reservedNameOffsets is nil outside a view. It has the positions of the names that are mysqlReservedWords.
+	reservedNameOffsets map[int]bool
+	// tableReferences is nil outside RestrictTableColumns.
+	tableReferences []tableReference
 	// searchAssignsInsertID and readsInsertID are explained at refuseOrderDependentInsertID.
 	searchAssignsInsertID, readsInsertID bool
 	// insertIDCallCount counts the calls of LAST_INSERT_ID, with or without an argument.
@@ -231,6 +235,8 @@ func (p *parser) isIdentifier() bool {
 func (p *parser) readIdentifier() string {
 	if !p.isIdentifier() {
 		p.failAtToken("a name")
+	} else if p.reservedNameOffsets != nil && p.Kind == lexer.Word && p.isWordIn(mysqlReservedWords) {
+		p.reservedNameOffsets[p.Start] = true
 	}
 	return lexer.DecodeName(p.readText())
 }

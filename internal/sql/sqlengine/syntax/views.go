@@ -60,7 +60,7 @@ func (p *parser) readViewDefinition(mustExist bool) any {
 	view.Name, view.Columns = p.readTableName(), p.readOptionalColumns()
 	p.expect("AS")
 	start := p.Lexer
-	p.tableOffsets, p.allowsInto = []int{}, true
+	p.tableOffsets, p.reservedNameOffsets, p.allowsInto = []int{}, map[int]bool{}, true
 	query, isQuery := p.readQueryOrWrite().(ast.Query)
 	if !isQuery {
 		p.failAtToken("a query")
@@ -101,7 +101,7 @@ func (p *parser) copyViewQuery(view *CreateView, tokens lexer.Lexer, end int) {
 			token = " "
 		case tokens.Kind == lexer.Variable || tokens.Kind == lexer.Placeholder:
 			p.fail(sqlerror.New(sqlerror.VariableInView, "View's SELECT contains a variable or parameter"))
-		case tokens.Kind == lexer.QuotedName:
+		case tokens.Kind == lexer.QuotedName || p.reservedNameOffsets[tokens.Start]:
 			token = ast.QuoteName(lexer.DecodeName(token))
 		case tokens.Is("||") && p.options.PipesAsConcat || !utf8.ValidString(token):
 			p.fail(NewUnsupportedError("%.20q in a view; use CONCAT or a hexadecimal literal", token))
