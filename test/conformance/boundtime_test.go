@@ -143,3 +143,13 @@ func TestBoundValueInTemporalConditionalIsReadAsInMySQLOrRefused(t *testing.T) {
 	}
 	assert.NoError(t, c.checkRows(t, "SELECT IF(TRUE, ?, TIME '10:00:00') > TIME '10:00:00', IF(FALSE, ?, DATE '2024-03-05')", "10:20:30", ""))
 }
+
+func TestTimeSumRefusesDateTimeThatRoundsPastMaximum(t *testing.T) {
+	c := startFixture(t).startComparison(t, "pastmaximum", "CREATE DATABASE ~; USE ~")
+	const operand = "9999-12-31 23:59:59.9999999"
+	for _, query := range []string{"SELECT SUBTIME(?, '01:00:00')", "SELECT ADDTIME(TIME '10:00:00', ?)"} {
+		for _, outcomes := range [][3]string{c.runWithParameters(query, operand), c.runWithParameters(strings.Replace(query, "?", "'"+operand+"'", 1))} {
+			assert.Equal(t, []string{"error 1235", "error 1235"}, outcomes[1:], query)
+		}
+	}
+}

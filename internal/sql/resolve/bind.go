@@ -201,7 +201,7 @@ func (t Type) readTemporal(value rowcodec.Value, location *time.Location) rowcod
 	date, dateStatus := value.ReadDateTime(location)
 	isDateTime := dateStatus == temporal.Valid && date.Kind() == rowcodec.KindDateTime &&
 		(t.keepsDateTime || strings.Contains(value.Text(), " ") && temporal.IsDateTimeSyntax(value.Text()))
-	if t.acceptsDate && value.Kind().IsNumber() && dateStatus != temporal.Valid {
+	if t.acceptsDate && value.Kind().IsNumber() && dateStatus != temporal.Valid || t.keepsInvalidDateTime && IsInvalidDateTime(value, location) {
 		return value
 	} else if t.Kind == rowcodec.KindTime && !isDateTime {
 		if duration, status := t.ReadTime(value, location); status == temporal.Valid {
@@ -270,4 +270,13 @@ func addFullFraction(value rowcodec.Value) rowcodec.Value {
 		return rowcodec.NewTime(value.Duration(), temporal.MaxScale)
 	}
 	return value
+}
+
+// IsInvalidDateTime reports whether value is text with the syntax of a datetime, but is no valid one.
+func IsInvalidDateTime(value rowcodec.Value, location *time.Location) bool {
+	if !value.Kind().IsString() || !temporal.IsDateTimeSyntax(strings.TrimSpace(value.Text())) {
+		return false
+	}
+	_, status := value.ReadDateTime(location)
+	return status == temporal.Invalid
 }

@@ -30,7 +30,7 @@ var argumentTypes = func() map[string][]Type {
 		"week yearweek":                       {dateTimeType, integerType},
 		"time hour minute second microsecond": {timeOfDayType},
 		"time_to_sec time_format":             {timeType},
-		"addtime subtime":                     {timeType, durationType},
+		"addtime subtime":                     {startTimeType, durationType},
 		"sec_to_time":                         {decimalType},
 		"to_seconds":                          {dateTimeType},
 		"from_days make_set":                  {integerType},

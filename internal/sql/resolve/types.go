@@ -25,6 +25,8 @@ type Type struct {
 	acceptsDate bool
 	// keepsDateTime marks a TIME for which the digits of a datetime, without separators, are no time of day.
 	keepsDateTime bool
+	// keepsInvalidDateTime marks a TIME for which binding does not take the time of day of an invalid datetime.
+	keepsInvalidDateTime bool
 }
 
 var (
@@ -38,7 +40,8 @@ var (
 	dateTimeType  = Type{Kind: rowcodec.KindDateTime}
 	timeType      = Type{Kind: rowcodec.KindTime}
 	timeOfDayType = Type{Kind: rowcodec.KindTime, acceptsDate: true}
-	durationType  = Type{Kind: rowcodec.KindTime, keepsDateTime: true}
+	durationType  = Type{Kind: rowcodec.KindTime, keepsDateTime: true, keepsInvalidDateTime: true}
+	startTimeType = Type{Kind: rowcodec.KindTime, keepsInvalidDateTime: true}
 )
 
 // NewType returns the type that a placeholder takes from an operand. collation is nil unless that is a string.

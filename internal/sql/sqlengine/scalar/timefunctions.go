@@ -6,6 +6,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/data/temporal"
+	"github.com/hotsplit/hotsplit/internal/sql/resolve"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -81,7 +82,7 @@ func newTimeSum(sign int64) callBuilder {
 		operands := []*Expression{start, amount}
 		for index, operand := range operands {
 			if !operand.isTemporal() {
-				operands[index] = newUnaryFunction(fullDateTimeType, operand, c.readTimeOrDateTime)
+				operands[index] = newUnaryFunction(fullDateTimeType, operand, c.readTimeSumOperand)
 			}
 		}
 		sum := newStrictFunction(fullDateTimeType, operands, func(values []Value) (Value, error) {
@@ -99,6 +100,15 @@ func newTimeSum(sign int64) callBuilder {
 		}
 		return result
 	}
+}
+
+// readTimeSumOperand refuses a datetime of which only the time of day is valid, such as one that rounds past the year 9999.
+func (e *Environment) readTimeSumOperand(value Value) (Value, error) {
+	operand, err := e.readTimeOrDateTime(value)
+	if err == nil && operand.Kind() == rowcodec.KindTime && resolve.IsInvalidDateTime(value, e.Location) {
+		return Value{}, syntax.NewUnsupportedError("the invalid datetime '%.60s' in ADDTIME, SUBTIME or TIMESTAMP", value)
+	}
+	return operand, err
 }
 
 // addTime shows six fractional digits, or none if they are all zero.
