@@ -49,9 +49,6 @@ type Coordinator struct {
 	failureCount int // Consecutive attempts that left a request unanswered after their pause.
 	// slowestRoundTrip is that of a participant in the latest probe.
 	slowestRoundTrip time.Duration
-	// Until inclusionEndTime, slow stores participate. hasSlowParticipant is set if the latest probe chose one.
-	inclusionEndTime   time.Time
-	hasSlowParticipant bool
 }
 
 type waiter struct {
@@ -130,14 +127,8 @@ func (c *Coordinator) runAttempt(ctx context.Context) {
 		// A store may have restarted the watch without that being heard.
 		c.proof = coverageProof{}
 	}
-	hasServedAll := c.answerRequests(timestamp, err)
-	if c.failureCount++; hasServedAll {
+	if c.failureCount++; c.answerRequests(timestamp, err) {
 		c.failureCount = 0
-	}
-	if err != nil || hasServedAll && !c.hasSlowParticipant {
-		c.inclusionEndTime = time.Time{}
-	} else if !hasServedAll {
-		c.inclusionEndTime = time.Now().Add(inclusionDuration)
 	}
 }
 

@@ -26,10 +26,8 @@ type fleet struct {
 
 	mu                   sync.Mutex // Guards the fields below.
 	random               *rand.Rand
-	stalledStoreID       uint64   // Answers only probes.
-	silentStoreID        uint64   // Answers nothing.
-	slowStoreIDs         []uint64 // Their peers report them as inactive.
-	quorumStoreID        uint64   // If set, the coverage has a gap unless it participates.
+	stalledStoreID       uint64 // Answers only probes.
+	silentStoreID        uint64 // Answers nothing.
 	pauseStart, nextTime time.Time
 	pauses               []time.Duration // Of store 1.
 }
@@ -45,7 +43,6 @@ func (f *fleet) sendRound(target transport.Target, request *protocol.BarrierRoun
 		return
 	case request.Round == protocol.BarrierRoundRequest_PROBE:
 		response.DelayNanoseconds = int64(max(0, time.Until(f.nextTime)))
-		response.InactiveStoreIds = f.slowStoreIDs
 	case target.NodeID == f.stalledStoreID:
 		return
 	case target.NodeID != 1:
@@ -54,7 +51,7 @@ func (f *fleet) sendRound(target transport.Target, request *protocol.BarrierRoun
 	case request.Round == protocol.BarrierRoundRequest_RESUME:
 		pause := time.Since(f.pauseStart)
 		f.pauses, f.nextTime = append(f.pauses, pause), time.Now().Add(min(20*pause, 2*time.Second))
-	case request.Round == protocol.BarrierRoundRequest_COVER && (f.quorumStoreID == 0 || slices.Contains(request.StoreIds, f.quorumStoreID)):
+	case request.Round == protocol.BarrierRoundRequest_COVER:
 		start, end := hashvector.GetGroupSpan(1)
 		response.Spans = []*protocol.KeySpan{{Start: start, End: end}}
 	}
@@ -75,7 +72,7 @@ func (f *fleet) requestBarriers(t *testing.T, requestCount int) (durations []tim
 		go coordinator.Run(ctx)
 		for range requestCount {
 			startTime := time.Now()
-			if response, err := coordinator.ServeRequest(ctx, request); err == nil && response.Timestamp != 0 {
+			if _, err := coordinator.ServeRequest(ctx, request); err == nil {
 				durations = append(durations, time.Since(startTime))
 			}
 			time.Sleep(3 * time.Second)
@@ -107,22 +104,6 @@ func TestStalledStoreDelaysWritesBrieflyOnAFastNetwork(t *testing.T) {
 	f := &fleet{median: 300 * time.Microsecond, p99: time.Millisecond, stalledStoreID: 7}
 	require.Empty(t, f.requestBarriers(t, 1))
 	require.Equal(t, firstPauseTimeout, f.pauses[0])
-}
-
-func TestSlowStoresThatAQuorumNeedsKeepParticipating(t *testing.T) {
-	const requestCount = 8
-	f := &fleet{median: 6 * time.Millisecond, p99: 38 * time.Millisecond, slowStoreIDs: []uint64{7, 8}, quorumStoreID: 7}
-	durations := f.requestBarriers(t, requestCount)
-	t.Logf("durations %v, %d pauses", durations, len(f.pauses))
-	require.Len(t, durations, requestCount)
-	require.Less(t, slices.Max(durations[1:]), time.Second)
-	require.LessOrEqual(t, len(f.pauses), requestCount+2)
-}
-
-func TestSlowStoreThatNoQuorumNeedsIsLeftOut(t *testing.T) {
-	f := &fleet{median: 300 * time.Microsecond, p99: time.Millisecond, slowStoreIDs: []uint64{7}, stalledStoreID: 7}
-	require.Len(t, f.requestBarriers(t, 3), 3)
-	require.Len(t, f.pauses, 3)
 }
 
 // A router still lists a store that was removed, so no peer reports it.

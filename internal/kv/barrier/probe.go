@@ -16,9 +16,6 @@ const (
 	// Only stores that a peer reports as active are awaited beyond quietTimeout after the latest reply. A slower one would
 	// exceed the pause's timeout, and a silent one that no store reports would delay each barrier by probeTimeout.
 	quietTimeout = firstPauseTimeout << maxPauseDoublings
-	// inclusionDuration is how long slow stores participate after a gap in the coverage, unless a round fails.
-	// A partition with two slow voters has no quorum without them. See journal/fleet-runs.md.
-	inclusionDuration = 30 * time.Second
 )
 
 // probeResult is what a probe has learned of one store.
@@ -29,21 +26,19 @@ type probeResult struct {
 	isActive, isInactive bool
 }
 
-func (r probeResult) isSlowOrDown() bool { return r.isInactive && !r.isActive }
-
 // probeStores chooses the participants, in ascending order, and returns the delay that their rate limits
 // require. No write waits for it, and a wrong choice only fails the attempt.
 func (c *Coordinator) probeStores(ctx context.Context) (storeIDs []uint64, delay time.Duration, err error) {
 	// After a failure, every other attempt includes the slow stores, which a quorum may need.
-	includesSlowStores := c.failureCount > 0 && c.failureCount%2 == 0 || time.Now().Before(c.inclusionEndTime)
-	isLeftOut := func(result probeResult) bool { return result.isSlowOrDown() && !includesSlowStores }
+	isLeftOut := func(result probeResult) bool {
+		return result.isInactive && !result.isActive && (c.failureCount == 0 || c.failureCount%2 == 1)
+	}
 	results, delay := c.collectProbes(ctx, isLeftOut)
-	c.slowestRoundTrip, c.hasSlowParticipant = 0, false
+	c.slowestRoundTrip = 0
 	for _, storeID := range slices.Sorted(maps.Keys(c.addresses)) {
 		switch result := results[storeID]; {
 		case result.hasReplied && !isLeftOut(result):
 			storeIDs, c.slowestRoundTrip = append(storeIDs, storeID), max(c.slowestRoundTrip, result.replyDelay)
-			c.hasSlowParticipant = c.hasSlowParticipant || result.isSlowOrDown()
 		case result.isActive:
 			return nil, 0, fmt.Errorf("barrier: store %d is live, but does not reply to the coordinator", storeID)
 		}
