@@ -42,4 +42,63 @@ So the return's 2.3 s and 35 s on [one machine](fleet-limits.md) did not recur w
 
 ## 51 stores
 
-Question for the repeated step: do the changes below end the holds of 0.8 s? That needs stores that are slow because of their hosts, among 10,200 partitions, so it uses the same 51 stores.
+51 four-core stores, 10,200 partitions and 200 routers on 25 eight-core machines take 212,500 requests/s, 80% of them reads. That is the target's load for each store.
+72 routers are cut from the controllers. The feed, full scans, a seller report each second and a backup run beside the load, and a zone falls silent with the leading controller at the peak.
+
+**All three sales missed the limits, so no larger cluster was started.** No answer was wrong. In the ramp, one shard of 25 was stopped before its final check, so its reports were not tallied.
+
+The hosts withheld 70 to 87 of the 424 monitored CPUs. The bare round trip took 10 ms, with a p99 of 100 ms. Some router machines lost half of their cores, and at a round trip of 25 to 60 ms
+their generators ran out of connections. Nearly all failures are theirs. So the table also has the machines whose median round trip was under 15 ms; that selection was made afterwards.
+
+| | Ramp of 60 s | Uniform; no reports, backup, cut or loss | Step of 1 s | The step again |
+|---|---|---|---|---|
+| Commit | 6f03ec34 | 6f03ec34 | 6f03ec34 | 169606ed, on other machines |
+| Orders | 20 million | 0.5 million | 1.7 million | 0.5 million |
+| **All machines:** failed in the worst 10 s | Not merged; 860,000 in all | 3.7% | 8.1% | 4.5% |
+| Longest request, s | 6.1 | 3.7 | 6.1 | 6.1 |
+| Seller reports: failed, finished; median | | | 9, 31; 4.2 s | 1, 46; 2.2 s |
+| Longest lag of the feed, s | 10.5 | 1.1 | 3.9 | 4.2 |
+| CPU time for a request: stores, routers, µs | About 270, 190 | 253, 223 | 235, 232 | 237, 220 |
+| **Selected machines** | 19 | 18 | 18 | 14 |
+| Failed in the worst 10 s | 0.09% | 0 | 0.15% | 0.03% |
+| Longest request before the loss, and from it on, s | 3.6, 4.1 | 0.7 | 3.0, 5.2 | 2.2, 4.1 |
+| Read p99 of the median second, and the bare round trip's, before the loss, ms | 64, 55 | 57, 51 | 75, 45 | 59, 40 |
+| Write p99 of the median second, before the loss, ms | 676 | 148 | 527 | 156 |
+| Seconds with a write p99 over 600 ms, before the loss | 42 of 74 | 0 of 24 | 10 of 22 | 1 of 22 |
+
+The uniform run took snapshots in its last 12 s. In the ramp the zone returned after 23 s, with requests of up to 3.4 s on the second shard, and was replicated 25 s later.
+A request's CPU time is about a tenth below that on 12 stores, which had more data for each. No cluster of a sixth of the size was run.
+The ramp's lag of 10.5 s began with a backup of 5 GiB to the one S3 server, and ended after it. The collector used 0.4 cores, and the leading controller 0.6.
+
+### Reports held all writes for 0.8 s
+
+In most seconds the write p99 was near 0.8 s while reads were quick. We first suspected the barrier's pause, but the uniform run's snapshots took 2.6 to 4.9 s each and delayed no write.
+The reports' errors showed the cause: they came from the rounds that replace a failed barrier. Those hold the writes of all 10,200 partitions for 0.8 s, never finish within that, and are repeated for 10 s.
+
+Barriers left out the slow stores, of which there were up to 19, and a partition with two slow voters then has no quorum. Only the third attempt included them, which is about when a request's 3 s end.
+That is inferred: no log names a barrier's gaps. The model in `fleet_test.go`, with such a partition, gave the same 3 to 3.9 s.
+
+| Change | By itself | Verdict |
+|---|---|---|
+| The coordinator includes all slow stores for 30 s after a gap | In the model 1.7 s once, then 0.1 to 0.2 s; 9 pauses instead of 21 | Removed: the next change needs no failed attempt, and includes fewer stores |
+| A leader reports a slow store as active if its quorum needs it | See [the zone's loss](zone-loss.md) | Kept |
+| Rounds that replace a barrier start no hold if three of them exceed the longest hold | Not measured | Kept. Such a snapshot then succeeds only without writes |
+
+Do they end the holds? That needs stores that are slow because of their hosts, so the step was repeated on 51 stores, with all three changes. The write p99 fell to that of the uniform run.
+But that cluster had at most 9 slow stores instead of 16, and had run no earlier load. The final combination has not run there.
+
+### Open
+
+- **Nothing limits the number of slow stores.** The preload made 30 of 51 slow within two and a half minutes, most with 0.4 to 2% of late probes. The others led up to 680 partitions instead of 200, and the planner
+  moved at least 800 replicas after that load. 20 million orders took 200 s, against 150 s for 24 million on 12 stores. A store that leads nothing answers at once, and so lowers the baseline that its successors must meet.
+  We would take the baseline from the stores that lead, weigh the late share against the handover's cost, and admit at most a third of the stores, the worst first.
+- **A zone's loss takes the hot seller's requests to 4 s,** against 1.8 s on 12 stores. Peers noticed it within a second. One piece's term then rose from 5 to 8, and routers timed out on it. The cause is not known.
+  The backlog in the clients' pools lasted 5 s.
+- **A snapshot takes seconds on this network.** After a pause the stores wait 20 times its length, at most 2 s. Repeating the barrier would probably serve a large table group better than rounds.
+- **Sellers with 2 to 67% of the load were cut 32 ways before or beside the hot one,** in every sale, though their share of the offered load is small. They probably own the benchmark's contended rows. Their lists then read 32 pieces.
+- **The next run needs more room on the router machines:** about 5,000 requests/s for each instead of 8,500.
+
+## Earlier figures
+
+On 48 stores at 55885d9 or earlier, with 120,000 requests/s and no feed, point reads took 1.5 to 1.7 times the bare round trip (4.1 to 5.1 ms), and 1.3 to 1.7 times at p99 (15 to 20 ms).
+Writes took 13 to 16 ms, and 35 to 53 ms at p99. A request cost 330 µs in the stores and 235 µs in the routers.
