@@ -25,6 +25,8 @@ import (
 const (
 	// batchWorkerCount partitions are changed at once on an idle cluster. See journal/batched-changes.md.
 	batchWorkerCount = 16
+	// maxPacedBatchRows applies beside other statements, which wait while a store applies a batch. See journal/scheduling-classes.md.
+	maxPacedBatchRows = 128
 	// A step that fails without an effect is repeated for batchRetryTimeout, which outlasts a failover.
 	batchRetryTimeout  = time.Minute
 	batchRetryInterval = 200 * time.Millisecond
@@ -199,7 +201,11 @@ func (w *batchWorker) finish() {
 }
 
 func (w *batchWorker) changeSpan(current batchSpan) error {
-	for rowCount := w.change.node.RowCount; !w.change.hasFailed.Load(); {
+	for !w.change.hasFailed.Load() {
+		rowCount := w.change.node.RowCount
+		if w.change.pacer.CountSlots() > 0 {
+			rowCount = min(rowCount, maxPacedBatchRows)
+		}
 		var keys [][]byte
 		err := w.runStep(func() (err error) {
 			keys, err = w.findKeys(current, rowCount)
