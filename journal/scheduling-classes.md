@@ -104,6 +104,26 @@ second, none of 46 barriers failed, the median report took 19 ms, and a full sca
 But both runs had seconds of 130 to 640 ms, so their worst windows had 258 and 83 ms, against 32. A profile of the late ones shows flushes and compactions; the cause is not proven.
 A third run with only the reports had 128 ms, at its first barrier and again from the 21st second, so the scans are not the cause. None of its 25 barriers failed.
 
+A later run, with only the reports and again on a shared machine, had a write p99 of 73 ms, and none of its 28 reports failed. It had no control run, so the cause is still open.
+
+## Paced bulk writes
+
+Both ran beside `step 42000` with the feed, on a copy of about 340,000 orders. No run had a quiet machine, so these figures only guide.
+
+`restore --table --into` took 10 to 14 s. In six runs whose host withheld 89 to 430 s of CPU time, the worst window's read p99 was 7.0, 10.2, 11.3, 12.4, 14.3 and 14.8 ms, and the write p99 at most 35.
+The least disturbed run held the gates, and the others were about as slow after the restore as during it. Nothing was changed.
+
+`BATCH` was already paced, but a store applies a batch of 1,000 rows without a yield. On a shared machine at a high priority:
+
+| Statement | Rows in a batch | Read p99 of each second, ms | Rows/s |
+|---|---|---|---|
+| `DELETE`, one run each | 1,000 | 8.6 to 13.6; as slow afterwards | 84,000 |
+| | 128 | 5.8 to 9.2 | Under 38,000; stopped after 9 s |
+| `UPDATE`, in turn during one sale | 1,000 | 8.6 to 17.2, twice | 41,000 and 36,000 |
+| | 128, changing a quarter of the rows | 5.3 to 15.1, with a median of 8.3 | 4,600 |
+
+So beside other statements a batch now has at most 128 rows, which gives up throughput for the read gate. That size was not tuned, and a comparison on an idle machine is missing.
+
 ## Not done
 
 Stores apply a bulk write like any other, because entries apply in log order. Only its evaluation in the router is bulk work.

@@ -62,4 +62,6 @@ That cost grows with the partitions, so with several thousand, a parallel dump b
 An import costs one message to each store and no pause, whatever the number of partitions. Routers keep no old catalogs, so it fails if the catalog has changed since the export. A worker that has started is unaffected.
 The id ends with a checksum, because any earlier timestamp within the history would give a valid but different snapshot.
 
+With 8,000 partitions and 1,000 requests/s, all on four shared CPUs, two dumps by 16 threads took 1.9 and 7.3 s, and had the snapshot's row counts in both tables. A third with the default lock failed after 8.3 s.
+
 A router that had no cached route at first knew no store that could raise its clock, and refused the import after a second. The test found that only when it ran alone. `AS OF` shared the code.
