@@ -61,7 +61,7 @@ Copies over a lossy link, where BBR does better, were not measured.
 | After | 11.0, 8.2, 7.9 | 2.5, 2.3, 2.0 | 31, 23, 22 | 203, 201, 199 | 2 |
 
 The virtual CPUs waited for the host for 8.8, 16.5 and 1.4 s in the runs before, and for 7.5, 3.3 and at most 3.2 s after, which favours the latter.
-The final code (dc7e6075) ran only on a disturbed host, and **missed all three runs**: 28.4, 13.6 and 27.4 ms, with waits of 188, 37 and 156 s. So it is not yet shown to hold this rate.
+The final code (dc7e6075) ran only on a disturbed host, and **missed all three runs**: 28.4, 13.6 and 27.4 ms, with waits of 188, 37 and 156 s. On a quieter host, a later commit [held two of three](held-rate.md#after-the-changes-for-busy-stores).
 
 One run of `sale 90000 --ramp 60s` **missed**, with 16.6 ms for reads and 52 for writes. Its read p99 was 6 to 8 ms a second for the first 30 s, and 8 to 12 afterwards, with peaks of 22 and 46.
 The stores' user time had risen by a sixth by the end. In a profile of that phase, at 55,000/s on a shared machine, compactions took 7% and flushes 3%, against 1% together early in a step.

@@ -37,3 +37,17 @@ commit's. Every run missed, even the release's at 30,000/s, so the series decide
 | a396ffc8 | `step-15mib 60000`, whose seller is too small to be spread | 22583, 31304, 22298 | 2,916, 1,655, 393 | 3,146, 2,015, 414 | 3,310, 2,081, 606 | 20,443, 28,231, 28,751 | 0 |
 
 `sale 90000 --ramp 60s` has no result: two runs (seeds 5593 and 32098) were stopped by their round's limit of 240 s, and the third was not started.
+
+## After the changes for busy stores
+
+Commit af9c20bd, with the [changes for busy stores](busy-reads.md), alternated with c0dcc573, which precedes them. The command and the kind of machine were the same. "Wait" is the time for which
+the virtual CPUs waited for the host during that run of about 50 s, from the steal time in `/proc/stat`. It matched the host's own figure for each round within 0.1 s.
+
+| Commit | Scenario and rate | Seeds | Read p99 | Write p99 | Longest request | CPU µs a request | Wait, s | Runs held |
+|---|---|---|---|---|---|---|---|---|
+| c0dcc573 | `step 75000` | 11164, 7414, 9453 | 12.2, 8.7, 10.2 | 24.3, 19.7, 22.0 | 91, 61, 75 | 236, 235, 237 | 15.0, 7.5, 22.5 | 1 |
+| af9c20bd | `step 75000` | 10690, 29666, 21895 | 6.5, 6.7, 7.4 | 19.5, 19.7, 21.0 | 64, 77, 160 | 231, 231, 235 | 6.4, 10.8, 5.1 | 3 |
+| af9c20bd | `step 90000` | 7523, 8177, 12375 | 17.4, 9.0, 9.6 | 51.7, 25.1, 26.9 | 223, 106, 88 | 198, 202, 203 | 79.0, 12.5, 6.3 | 2 |
+
+So 90,000 is held, with under 1 ms to spare. The host withheld 1.5 CPUs in the run that missed. The older commit's two misses had longer waits than any of the newer one's runs at that rate,
+which favours the newer. At similar waits, the read p99 was 8.7 ms against 6.5 to 7.4. The stores' highest resident memory at 75,000 was 305 to 323 MiB before, and 314 to 388 after.
