@@ -8,7 +8,7 @@ import (
 // maxLag is how long a follower may take to reach the end of the leader's log.
 const maxLag = time.Second
 
-// lagTracker tells a leader whether a follower is catching up. Only status reports use it.
+// lagTracker tells a leader whether a follower is catching up.
 type lagTracker struct {
 	targetIndex uint64 // The end of the leader's log at targetTime.
 	targetTime  time.Time
@@ -16,6 +16,8 @@ type lagTracker struct {
 	// needsSnapshot is set from a request to pull one until the follower has applied the start of
 	// the leader's log. Its match index may be from a replica that its store has lost.
 	needsSnapshot bool
+	// snapshotBytes is the most that one attempt has copied of its snapshot, until it has caught up; see getLiveRetentionBytes.
+	snapshotBytes uint64
 }
 
 func (t *lagTracker) recordMatch(matchIndex, lastIndex uint64, now time.Time) {

@@ -296,6 +296,7 @@ func (g *Group) receiveMemberNotice(p *peer, notice *protocol.RaftNotice) {
 		}
 	case protocol.NoticeKind_NOTICE_PROGRESS:
 		sender.copiedBytes, sender.totalBytes, sender.hasStartedPull = notice.CopiedBytes, notice.TotalBytes, true
+		sender.lag.snapshotBytes = max(sender.lag.snapshotBytes, notice.CopiedBytes) // CopiedBytes restarts at 0 in each attempt.
 	}
 }
 

@@ -1,6 +1,10 @@
 package multiraft
 
-import "fmt"
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+)
 
 // Retention bounds the log that a group keeps for members that are behind.
 type Retention struct {
@@ -8,6 +12,8 @@ type Retention struct {
 	LiveBytes uint64
 	// DeadBytes applies to the others.
 	DeadBytes uint64
+	// SnapshotFactor times the bytes that a member has copied of a snapshot is added to LiveBytes on the leader.
+	SnapshotFactor uint64
 }
 
 // TruncateLog discards entries up to durableIndex, the applied index that the
@@ -20,8 +26,14 @@ func (g *Group) TruncateLog(durableIndex uint64, retention Retention) {
 		return
 	}
 	index := min(durableIndex, g.applied)
-	if n.config.Log.GetBytesAfter(g.id, max(g.liveMatch, s.baseIndex)) <= retention.LiveBytes {
+	backlogBytes := n.config.Log.GetBytesAfter(g.id, max(g.liveMatch, s.baseIndex))
+	if backlogBytes <= g.getLiveRetentionBytes(retention) {
 		index = min(index, g.liveMatch)
+	}
+	for _, m := range g.members {
+		if !m.lag.needsSnapshot && backlogBytes <= retention.LiveBytes {
+			m.lag.snapshotBytes = 0
+		}
 	}
 	// A dead member that has lost the start of its backlog needs a snapshot, so the rest is of
 	// no use. allMatch alone does not show that: it is 0 if the member died in an earlier term.
@@ -41,4 +53,16 @@ func (g *Group) TruncateLog(durableIndex uint64, retention Retention) {
 	s.baseIndex, s.baseTerm = index, term
 	n.logQueue.batch.Truncate(g.id, index)
 	n.requestLogWrite()
+}
+
+// getLiveRetentionBytes returns the largest backlog that is kept for live members. It grows with a copy's progress,
+// so a crawling copy gains little. A fixed limit would restart every attempt to copy a large, busy partition.
+func (g *Group) getLiveRetentionBytes(retention Retention) uint64 {
+	var snapshotBytes uint64
+	if g.state == raft.StateLeader {
+		for _, m := range g.members {
+			snapshotBytes = max(snapshotBytes, m.lag.snapshotBytes)
+		}
+	}
+	return retention.LiveBytes + retention.SnapshotFactor*snapshotBytes
 }

@@ -65,6 +65,7 @@ type Config struct {
 	LogRetentionBytes uint64
 	// CatchUpRetentionBytes is the log that the store keeps, over all partitions,
 	// for live members that are behind or copy a snapshot. The default follows the free disk space.
+	// Copies may exceed it; see retentionPolicy.update.
 	CatchUpRetentionBytes uint64
 	// GetCPUUtilization returns the busy fraction of the store's CPUs since its previous
 	// call. If it is nil, requests are batched only while earlier ones are in progress.
@@ -135,12 +136,12 @@ func (c Config) withDefaults() Config {
 	return c
 }
 
-// getCatchUpRetentionBytes returns CatchUpRetentionBytes or its default, for a log that
+// getDefaultCatchUpRetentionBytes returns the default of CatchUpRetentionBytes, for a log that
 // could grow to usableBytes. The log's files take up to twice its entries, so the default
 // leaves at least half of that space free. The log's index takes 16 bytes of memory for
 // each entry, which is 1/300 of the entries of a busy partition.
-func (c *Config) getCatchUpRetentionBytes(usableBytes uint64) uint64 {
-	return cmp.Or(c.CatchUpRetentionBytes, max(minCatchUpRetentionBytes, min(usableBytes/4, 32*uint64(c.MemoryBytes))))
+func (c *Config) getDefaultCatchUpRetentionBytes(usableBytes uint64) uint64 {
+	return max(minCatchUpRetentionBytes, min(usableBytes/4, 32*uint64(c.MemoryBytes)))
 }
 
 // clampChunkBytes allows smaller chunks on fewer CPUs, since a chunk is encoded and sent without yielding.

@@ -89,3 +89,13 @@ func TestRetentionFollowsPartitionSizeAndFreeSpace(t *testing.T) {
 	policy.update(logBytes, logBytes, true)
 	require.Zero(t, policy.getRetention(partitionBytes))
 }
+
+func TestRetentionDropsTheLogOfCopiesLast(t *testing.T) {
+	policy := retentionPolicy{config: new(Config{}.withDefaults())}
+	const usableBytes = 4 * minCatchUpRetentionBytes
+	policy.update(minCatchUpRetentionBytes*9/8, usableBytes, false)
+	require.Less(t, policy.getRetention(0).LiveBytes, uint64(minCatchUpRetentionBytes))
+	require.Positive(t, policy.getRetention(0).SnapshotFactor)
+	policy.update(minCatchUpRetentionBytes*3/2, usableBytes, false)
+	require.Zero(t, policy.getRetention(0).SnapshotFactor)
+}
