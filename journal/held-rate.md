@@ -51,3 +51,16 @@ the virtual CPUs waited for the host during that run of about 50 s, from the ste
 
 So 90,000 is held, with under 1 ms to spare. The host withheld 1.5 CPUs in the run that missed. The older commit's two misses had longer waits than any of the newer one's runs at that rate,
 which favours the newer. At similar waits, the read p99 was 8.7 ms against 6.5 to 7.4. The stores' highest resident memory at 75,000 was 305 to 323 MiB before, and 314 to 388 after.
+
+### Harder sales at 45,000 requests/s
+
+Commit 90849759 alternated with the release, which ran only the first scenario. The lists are `step 45000 --workload varied --list-ratio 0.1 --surge 1 --hot-preload 50000 --hold 9s`.
+
+| Commit | Scenario | Seeds | Read p99 | Write p99 | Longest request | CPU µs a request | Wait, s | Runs held |
+|---|---|---|---|---|---|---|---|---|
+| eff73624 | `fast-changing` | 6630, 28056, 9420 | 172, 28.9, 31.5 | 303, 54.3, 67.6 | 582, 377, 508 | 378, 368, 370 | 6.1, 1.2, 0.6 | 0 |
+| 90849759 | `fast-changing` | 3823, 31010, 8752 | 7.7, 9.2, 10.5 | 21.0, 25.6, 30.5 | 120, 141, 221 | 343, 343, 347 | 1.1, 1.0, 0.8 | 2 |
+| 90849759 | `fivefold` | 20675, 19195, 5068 | 3.1, 3.7, 3.2 | 12.0, 12.7, 13.2 | 44, 46, 50 | 330, 339, 339 | 0.6, 1.5, 0.6 | 3 |
+| 90849759 | 10% lists | 162, 24973, 25480 | 17.2, 15.6, 17.9 | 46.1, 48.6, 48.1 | 381, 573, 414 | 406, 416, 428 | 1.7, 1.3, 2.5 | 0 |
+
+The host was quiet, so the lists' miss is real. Their slow reads were not traced. Their seller ended in eight pieces without a split during the load, so it had been spread beforehand.
