@@ -64,3 +64,11 @@ Commit 90849759 alternated with the release, which ran only the first scenario. 
 | 90849759 | 10% lists | 162, 24973, 25480 | 17.2, 15.6, 17.9 | 46.1, 48.6, 48.1 | 381, 573, 414 | 406, 416, 428 | 1.7, 1.3, 2.5 | 0 |
 
 The host was quiet, so the lists' miss is real. Their slow reads were not traced. Their seller ended in eight pieces without a split during the load, so it had been spread beforehand.
+
+### A ramp of 60 s
+
+`sale 80000 --ramp 60s` ran three times at 90849759, about 135 s each, with no other commit in between. 90,000 was not repeated after [its one miss](busy-reads.md#result).
+
+| Seeds | Read p99 | Write p99 | Longest request | CPU µs a request | Wait, s | Runs held |
+|---|---|---|---|---|---|---|
+| 20065, 5677, 18068 | 9.7, 7.8, 8.7 | 27.1, 22.3, 25.6 | 191, 83, 154 | 224, 221, 224 | 30.3, 28.0, 19.1 | 3 |
