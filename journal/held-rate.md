@@ -72,3 +72,17 @@ The host was quiet, so the lists' miss is real. Their slow reads were not traced
 | Seeds | Read p99 | Write p99 | Longest request | CPU µs a request | Wait, s | Runs held |
 |---|---|---|---|---|---|---|
 | 20065, 5677, 18068 | 9.7, 7.8, 8.7 | 27.1, 22.3, 25.6 | 191, 83, 154 | 224, 221, 224 | 30.3, 28.0, 19.1 | 3 |
+
+### The order mix against MariaDB
+
+At 90849759, `hotsplit-peers --hold 10s --precision 0.08 --rounds 1` searched each system three times, alternately. Each search used seed 1, and started at 50,000 for hotsplit and 18,000 for MariaDB semi-sync.
+Limits of 80 and 62 s cut three of the six searches short.
+
+| Round | hotsplit held | Missed, with the read p99 | MariaDB held | Missed | Wait, s |
+|---|---|---|---|---|---|
+| 1 | None before the limit | 50,000 (35.8), 46,297 (20.5), 39,693 (16.3) | 14,290, cut short | 16,667 | 0.9 |
+| 2 | 50,000, at 135 µs | 54,000 (18.2) | 19,440, cut short | 22,674 | 0.4 |
+| 3 | 50,000, at 142 µs | 54,000 (11.0) | 18,000 | 19,440 | 0.3 |
+
+The ratio was 2.6 and 2.8 in the last two rounds, against a target of 4. With MariaDB's next missed rate, the second round's is 2.2. The first round was slow for both systems although the host withheld no CPUs.
+It directly followed the build and MariaDB's installation, so the disk may have been busy; that was not checked.
