@@ -42,12 +42,15 @@ test-quick:
 	go test $$(go list $(addprefix ./internal/,base/... control/... data/... kv/... sql/...) | grep -vE '/(dashboard|placement|sqlengine|store)$$')
 
 # The core packages whose tests run them inside the test process. Package placement has no goroutines.
-RACE_PACKAGES := base/transport base/workerpool control/controlclient kv/admission kv/kvclient kv/scan kv/txn \
+RACE_PACKAGES := base/transport base/workerpool kv/scan kv/txn \
 	kv/hotspot kv/multiraft kv/partitionmap kv/raftlog kv/restartmarker kv/rowlock kv/slowness kv/statemachine kv/store \
-	kv/barrier kv/sequence sql/fastpath sql/mysqlserver sql/sqlengine
+	kv/sequence sql/fastpath sql/mysqlserver sql/sqlengine
 # These insert all their rows in one commit, which the race detector slows beyond the product's timeouts.
 RACE_SKIPS := LargeScansSurvive|SnapshotLimitIgnores|TopRowsCostDoesNotGrow|ScannedKeyLimitIgnores
+# These run many timers in synctest bubbles, so they get one thread; see test-race-controller.
+RACE_TIMER_PACKAGES := control/controlclient kv/admission kv/barrier kv/kvclient
 test-race: test-race-controller
+	GOMAXPROCS=1 go test -race -p 4 -timeout 15m $(addprefix ./internal/,$(RACE_TIMER_PACKAGES))
 	go test -race -timeout 15m -skip '$(RACE_SKIPS)' $(addprefix ./internal/,$(RACE_PACKAGES))
 
 # The race detector can crash if two threads run timers of one synctest bubble (https://go.dev/issue/78156).

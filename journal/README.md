@@ -24,6 +24,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Applying a retried write once](deduplication.md)
 - [The 2 s failover](failover.md)
 - [Catching up from the log](catch-up.md)
+- [A large move with history and the feed](large-move.md)
 - [Old, empty and cloned disks](old-disks.md)
 - [Proving a restart current](restart-marker.md)
 - [Disks of sole voters](sole-voters.md)
@@ -42,6 +43,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Shortcuts that skip a validation or a lock](validation-shortcuts.md)
 - [Consistent queries without row versions](consistent-queries.md)
 - [A seller's newest orders](ordered-scans.md)
+- [Lists of a hundred pieces from a thousand routers](wide-lists.md)
 - [Retention, copies and tables without a key](large-writes.md)
 - [Global secondary indexes](global-indexes.md)
 - [Column changes without a copy](column-changes.md)
@@ -76,9 +78,11 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [The order mix on data that is on disk](cold-data.md)
 - [Reads during moves, flushes and compactions](background-work.md)
 - [Overload](overload.md)
+- [Retries that keep a link saturated](retry-congestion.md)
 
 ## Measurements
 
+- [Where the time goes](where-the-time-goes.md)
 - [The baseline](baseline.md)
 - [The load generator](load-generator.md)
 - [A benchmark that varies](varied-benchmark.md)
@@ -110,8 +114,11 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [The barrier](barrier.md)
 - [A purge or backfill as one statement](batched-changes.md)
 - [Bulk loads that ingest table files](bulk-load.md)
+- [The copy of an import](import-copy.md)
 - [The change feed](change-feed.md)
+- [Following a MySQL binlog, verifying, and the cutover](import-follow.md)
 - [Commit timestamps](commit-timestamps.md)
+- [The CPU time of a request](request-cost.md)
 - [Foreign keys, CHECK constraints, generated columns and views](constraints.md)
 - [Continuous backup](continuous-backup.md)
 - [Several streams of the change feed](feed-streams.md)
@@ -119,6 +126,13 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Power loss, a zone and 51 stores on separate machines](fleet-runs.md)
 - [Zones, reboots and crash loops](fleet-liveness.md)
 - [The loss and return of a zone under load](zone-loss.md)
+- [The controller while requests time out in all routers](controller-overload.md)
+- [Elections on slow links](slow-elections.md)
+- [Lists beside slow pieces and changing leaders](lists-during-moves.md)
+- [Values that only seemed hot](false-hot-values.md)
+- [A limit on slow stores](slow-store-limit.md)
+- [A backup beside the change feed](backup-beside-feed.md)
+- [The archive against its targets](archive-targets.md)
 - [Lossy stores, and majorities beside missing stores](gray-failures.md)
 - [The held rate of a step, against the last release](held-rate.md)
 - [History on demand](history-on-demand.md)
@@ -140,6 +154,8 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Reads on busy stores](busy-reads.md)
 - [Reacting to a step before its stores saturate](step-reaction.md)
 - [Stalls of a store on one CPU](store-scheduling.md)
+- [One budget for a store's deferrable work](store-rounds.md)
+- [Queries before writes in a busy router](router-priorities.md)
 - [Table locks](table-locks.md)
 - [Types of placeholders](type-resolution.md)
 - [Window frames and ROLLUP](window-frames.md)

@@ -31,3 +31,14 @@ Neither found unwatched membership changes or a confirmation by other stores tha
 
 In the simulation of the real stores, 12 random runs missed a pause that stopped nothing, because Raft messages keep the clocks of a small cluster together.
 `TestBarrierOrdersWritesThatExchangeNoClock` finds that omission: it separates two partitions' stores and skews their clocks.
+
+## After a failure
+
+On [51 stores](fleet-runs.md), rounds over 10,200 partitions replaced each barrier that left a gap. They need the same leaders as the barrier, so above 512 partitions a router now
+repeats the barrier. It still uses rounds if the gap is in a table group that it does not read as a whole. `TestFailedBarrierOfALargeTableGroupIsRepeated` has 640 partitions without a quorum for 5 s.
+
+That does not shorten a barrier that succeeds. With round trips of 10 ms and a p99 of 100 ms, the model pauses 51 stores for 97 ms, after which they refuse pauses for 2 s.
+So a report each second waits for most of that, which fits the measured median of 2.2 s. A shorter interval would pause the writes for over 5% of the time.
+
+We also let the pause's timeout grow to 500 ms on such a network. In the model nothing changed for 51 stores. For 300, 40 barriers took 41 pauses instead of 48, and none instead of one failed its first 3 s.
+That did not justify raising the documented limit of 250 ms, and was removed.

@@ -15,7 +15,7 @@ At that rate 40 TB take about 16,000 CPU-hours.
 | How replicas get a file | In the Raft log. A replica that is down, old or new gets it from the log or a snapshot, with no new protocol. The log writer is 6% of the CPU time | Uploading to each replica, with a log entry that names the file: a replica that missed the upload cannot apply a committed entry |
 | Adding or replacing | Adding. Tables interleave under each hash vector, and workers share partitions | Excising the span, as a snapshot does |
 | Repetition | Every step is idempotent, so no progress is stored. A restore finds its tables by `load_id` and sends everything again | Receipts in the cluster. An import can save the `Counts` of finished sources itself |
-| Visibility | SQL refuses a table with a `load_id`. One catalog change publishes all tables and gives them a new version, which fences late workers, `AS OF` and older snapshots | A rename from a hidden name, which needs a fence for each table |
+| Visibility | SQL refuses a table with a `load_id`. One catalog change publishes all tables and gives them a new version, which fences late workers, `AS OF` and older snapshots | A rename from a hidden name, which needs a fence for each table. Omitting such tables from `SHOW TABLES`, which would let dumps succeed: the change feed has already created the table, so a replica that starts from such a dump would lack it |
 | Duplicates | The sort finds those of one run of files. The others overwrite each other, so a final count of each index is too low, and only then are the sources read again for both origins | A check at apply time: after a crash a replica has later files already, and would answer differently. A shuffle between workers: it spills everything |
 | Rows that arrive in key order | Sorted in memory, and cut between hash vectors. Only global indexes spill | |
 | Spill | One unnamed file. When the runs would fill half of the memory, they are merged and sent, so memory and disk are bounded and the stores compact the rounds | Merges in several passes, which `Sorter` needs and has |

@@ -142,3 +142,21 @@ One run changed the method every 3 s, on a contended host:
 Two runs that compared 14 processors, and a larger heap, collapsed while the host's disk or CPUs were slow, and showed nothing. The trace also had the collector marking for a
 quarter of the time: 25 ms, 8.5 times a second, because a 256 MiB store has about 20 MB for garbage. That remains. Random ids then held in three runs of three on a quiet machine.
 The planner now starts at most four merges on a store at a time.
+
+## A shortened soak
+
+`PHASE_SECONDS=27` and 15, with the full data, six CPUs a store and 4,200 requests/s each, on a machine whose CPUs and disk other work shared. One run each, so they only guide.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| The backup's share grew with the CPUs, to three quarters of the time, although the stores have one disk | It copied 300,000 rows/s. After 11 s the reads' p99 rose to 0.9 s for 5 s | The share halves, down to that of one CPU, while over 0.5% of the point reads of the tables take 6 ms. The next run copied about 130,000 rows/s, and its longest request took 0.12 s instead of 1.1. That the backup caused the stall is not proven |
+| The backup command's heap grew by 0.7 MiB for each partition | Its collector's trace: 253 MiB live after 379 of 607 files | It kept the last page of each. Fixed |
+| Seconds with a read p99 of 10 to 50 ms, about every 5 s | The time was in the disk read, on all three stores at once | None. Other processes wrote to that disk |
+| Compactions wrote 120 MB/s and took half a CPU of each store | Level 0 wrote 0.2 GB, and the next level 1.8 | None. Compacting at four sublevels instead of two would save an estimated quarter, and cost every seek one more |
+| A store collected garbage 10 times a second | 56% of its allocations were table blocks | None here |
+
+The second run still **missed** the gates, with a worst window of 19 ms for reads and 59 for writes.
+
+A run of the full 30 minutes had a sixth of the rate, a fifth of the data and four CPUs for all processes, so no partition reached the size limit. It had 2 splits, 4 merges and a backup. No answer was wrong, and no store exceeded 223 MiB.
+It **missed every gate**: 24,534 requests failed within about a minute, and the read p99 was under 10 ms in 448 of the first 600 seconds and 843 of all 1,810. Other measurements ran on the same CPUs at a higher priority, and no
+request took a second before the first of them began. So the run shows nothing about the gates, and the soak has still not run on an idle machine.

@@ -38,11 +38,13 @@ Once real time had caught up, a time within that interval showed the state befor
 | The controller records every lead over its own clock | A slow controller would change the catalog every second |
 | It records a lead during which the clock stalls | Used at first. It missed a jump that passed between its samples or without a leader |
 | Each log entry's lead, in the partition's state | A partition that is written only while the clocks are ahead has no evidence |
-| A store compares the clock with the median of its peers' times | That median follows a step back of under 10 s only after 10 s, and delayed reports lower it |
+| A store compares the clock with the median of its peers' times | Delayed reports lower that median |
 | Each store reports whether the clock leads its own wall clock by 750 ms, and one that sees a majority records the clock | Chosen. No delay affects it. The record is saved with the ceiling, travels in every batch, and returns with each read at a timestamp and each archive segment |
 
 The start of a jump is unknown, so all earlier times are refused too. Clocks that are wrong at a commit, and are corrected only while their stores are stopped until the lead has passed, leave no evidence
 for any method. A time is therefore defined by the stores' clocks.
+
+A step back of under 750 ms leaves no record. See [small clock steps](bugs/as_of_repeated_time_misses_writes.md).
 
 ## The upgrade
 

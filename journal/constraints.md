@@ -64,7 +64,21 @@ Single runs on four busy CPUs with three stores, 100,000 orders and 200,000 item
 | Deleting 20,000 orders by `CASCADE` | 11 s |
 | Checkouts that insert a child of one product and decrement it, without and with the key | 1,407 and 1,544; 1,401 and 1,335 a second |
 
-A cascade scans 16 parents' ranges in a round trip and locks their rows in another. `prepareScan`, which visits all locks for each range, took 30% of its CPU time. Larger groups were not tried. Reading all children once after the scans gained nothing (1.2 to 1.4 s before, 1.1 to 1.3 s after, three runs each), and was dropped.
+A cascade scans 16 parents' ranges in a round trip and locks their rows in another. Two later changes made it faster. The table has 5,000 parents with two children each,
+on three stores and four CPUs of a shared machine, in two series of three alternate runs. Cells are seconds / CPU seconds, and each row includes those above it.
+
+| Build | First series | Second series |
+|---|---|---|
+| Before | 1.97, 1.69, 1.75 / 2.3, 2.7, 2.7 | 2.68, 1.88, 1.90 / 2.4, 2.7, 2.8 |
+| `prepareScan` visits no locks until one is an increment or proposed | 1.61, 1.49, 1.55 / 1.9, 2.2, 2.4 | 2.24, 1.93, 1.74 / 2.4, 2.7, 2.8 |
+| Children beyond the limit of 10,000 locks are read together, not for each parent | 1.10, 1.01, 1.08 / 1.4, 1.9, 2.0 | 1.13, 1.49, 1.10 / 1.9, 2.4, 2.0 |
+| Not kept: 64 ranges in a round trip | 0.75, 0.83, 0.88 / 1.4, 1.6, 2.0 | |
+| For comparison, two statements without the foreign key | 0.31, 0.39, 0.49 / 0.8, 1.1, 1.5 | 0.43, 0.48, 0.82 / 1.0, 1.3, 1.6 |
+
+An earlier trial of reading the children together had gained nothing (1.2 to 1.4 s before, 1.1 to 1.3 s after). It helps only beyond the limit, because a lock caches its row.
+The kept version, in the second series, reads ahead only what fits the transaction's cache.
+Larger groups were left out because a group of more than 10,000 rows locks none, and one changed row repeats the whole group.
+What remains is one scan request for each parent, and one range check on each replica. A scan also still visits all buffered writes, which matters from a cascade's second level.
 
 The simulation passed 100 seeds. Without the validation of the children's range, 6 of 8 seeds found an orphan. Without the parent's new version, none of 8 did, because its routers
 are rarely outdated; `TestConstraints/outdated_router` fails then. 40 sequences of 400 generated statements agreed with MySQL 8.4.

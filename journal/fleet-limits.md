@@ -95,7 +95,7 @@ On that network a barrier a second still pauses writes for 6% of the time, and s
 
 ## Questions for separate machines
 
-[Later runs](fleet-runs.md) took the first, second and fourth.
+[Later runs](fleet-runs.md) took the first, second and fourth, and [further ones](where-the-time-goes.md#separate-machines) the last two.
 
 `scripts/fleet.py` runs one machine's part, and `scripts/rehearse-fleet.sh` shows the order of its commands. A rehearsal on 9 stores and 12 routers at 3,000 requests/s had a ramp, the feed, scans, reports, a backup, a
 router machine without controllers, and a zone that fell silent with one controller. No request or report failed, the longest took 1.02 s, and the feed's lag stayed under 0.3 s.

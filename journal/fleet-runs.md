@@ -87,15 +87,12 @@ That is inferred: no log names a barrier's gaps. The model in `fleet_test.go`, w
 Do they end the holds? That needs stores that are slow because of their hosts, so the step was repeated on 51 stores, with all three changes. The write p99 fell to that of the uniform run.
 But that cluster had at most 9 slow stores instead of 16, and had run no earlier load. The final combination has not run there.
 
-### Open
+### Found by these runs
 
-- **Nothing limits the number of slow stores.** The preload made 30 of 51 slow within two and a half minutes, most with 0.4 to 2% of late probes. The others led up to 680 partitions instead of 200, and the planner
-  moved at least 800 replicas after that load. 20 million orders took 200 s, against 150 s for 24 million on 12 stores. A store that leads nothing answers at once, and so lowers the baseline that its successors must meet.
-  We would take the baseline from the stores that lead, weigh the late share against the handover's cost, and admit at most a third of the stores, the worst first.
-- **A zone's loss takes the hot seller's requests to 4 s,** against 1.8 s on 12 stores. Peers noticed it within a second. One piece's term then rose from 5 to 8, and routers timed out on it. The cause is not known.
-  The backlog in the clients' pools lasted 5 s.
-- **A snapshot takes seconds on this network.** After a pause the stores wait 20 times its length, at most 2 s. Repeating the barrier would probably serve a large table group better than rounds.
-- **Sellers with 2 to 67% of the load were cut 32 ways before or beside the hot one,** in every sale, though their share of the offered load is small. They probably own the benchmark's contended rows. Their lists then read 32 pieces.
+- **Nothing limited the number of slow stores.** The preload made 30 of 51 slow, and the planner moved at least 800 replicas after it. 20 million orders took 200 s, against 150 s for 24 million on 12 stores. See [the limit](slow-store-limit.md).
+- **A zone's loss took the hot seller's requests to 4 s,** against 1.8 s on 12 stores. Peers noticed it within a second, and the backlog in the clients' pools lasted 5 s. See [elections on slow links](slow-elections.md).
+- **A snapshot takes seconds on this network.** See [the barrier](barrier.md#after-a-failure), and [backups beside the feed](backup-beside-feed.md) for the lag.
+- **Small sellers were cut 32 ways** in every sale. See [values that only seemed hot](false-hot-values.md).
 - **The next run needs more room on the router machines:** about 5,000 requests/s for each instead of 8,500.
 
 ## Earlier figures

@@ -86,3 +86,61 @@ Limits of 80 and 62 s cut three of the six searches short.
 
 The ratio was 2.6 and 2.8 in the last two rounds, against a target of 4. With MariaDB's next missed rate, the second round's is 2.2. The first round was slow for both systems although the host withheld no CPUs.
 It directly followed the build and MariaDB's installation, so the disk may have been busy; that was not checked.
+
+## The final code, on disturbed hosts
+
+The method was the same, on two more virtual machines. Their hosts withheld up to 9.7 CPUs, mostly during the runs with the highest load. "Wait" covers a whole run, with its preload and checks.
+No run had a wrong answer or a write of unknown outcome.
+
+Commit 490f6695 alternated with the release. `step 75000` ran after each miss of 90,000.
+
+| Commit | Scenario and rate | Seeds | Read p99 | Write p99 | Longest request | Failed requests | CPU µs a request | Wait, s | Runs held |
+|---|---|---|---|---|---|---|---|---|---|
+| eff73624 | `step 45000` | 14345, 1131, 7265 | 98, 23, 483 | 422, 43, 479 | 590, 260, 1,278 | 0 | 351, 364, 325 | 513, 69, 271 | 0 |
+| 490f6695 | `step 90000` | 30516, 32417, 7219 | 53, 22, 150 | 3,080, 77, 3,113 | 3,146, 135, 3,211 | 34,194, 0, 129,632 | 227, 198, 210 | 417, 307, 447 | 0 |
+| 490f6695 | `step 75000` | 2185, 18617, 14165 | 27, 24, 5.3 | 250, 111, 19 | 328, 178, 53 | 0 | 224, 231, 229 | 143, 78, 32 | 1 |
+| 490f6695 | `step 45000` with 10% lists | 18568, 31393, 15570 | 3,080, 10.4, 6.6 | 3,277, 39, 30 | 4,522, 557, 500 | 209,502, 0, 0 | 610, 418, 398 | 496, 2.2, 0.4 | 1 |
+| 490f6695 | `fast-changing 45000` | 30731, 19570, 11517 | 15, 8.7, 9.1 | 59, 31, 60 | 250, 182, 274 | 0 | 344, 338, 337 | 74, 15, 0.3 | 1 |
+
+The host does not explain two of these misses: the lists' read p99 of 10.4 ms, and the write p99 of 60 ms with the changing seller. So both scenarios are at their limit at 45,000.
+
+Commit dc59a351 then alternated with the first full version, faad8b1, which ran today's scripts with its own generator and a full final scan. By a rule that was set beforehand,
+the ramp followed a step with a wait under 100 s, and `step 60000` followed any other.
+
+| Commit | Scenario and rate | Seeds | Read p99 | Write p99 | Longest request | CPU µs a request | Wait, s | Runs held |
+|---|---|---|---|---|---|---|---|---|
+| faad8b1 | `step 10000` | 15836, 5942, 7004 | 37, 89, 44 | 52, 82, 50 | 141, 291, 150 | 1,035, 1,121, 1,070 | 8.3, 83, 27 | 0 |
+| dc59a351 | `step 90000` | 26753, 6570, 26271 | 13.8, 14.6, 22 | 46, 56, 170 | 137, 123, 299 | 207, 208, 215 | 78, 109, 158 | 0 |
+| dc59a351 | `step 60000` | 6253, 1494 | 6.8, 11.4 | 24, 39 | 80, 219 | 282, 280 | 78, 149 | 1 of 2 |
+| dc59a351 | `sale 90000 --ramp 60s` | 32637 | 42 | 680 | 1,147 | 212 | 572 | 0 of 1 |
+
+No request failed; the ramp had 8,983 retries. At nine times the rate of the first version, dc59a351 had the lower read p99 in each round.
+
+## The final code, on a quiet host
+
+Those misses could have been a regression, so the final code, 780fc8ee, alternated with af9c20bd on a third machine. No request failed, and no answer was wrong.
+
+| Commit | Scenario and rate | Seeds | Read p99 | Write p99 | Longest request | CPU µs a request | Wait, s | Runs held |
+|---|---|---|---|---|---|---|---|---|
+| af9c20bd | `step 90000` | 17354, 11846, 19283 | 13.7, 7.9, 8.0 | 35, 22, 23 | 145, 62, 75 | 206, 201, 202 | 20, 2.4, 0.9 | 2 |
+| 780fc8ee | `step 90000` | 20855, 12045, 13149 | 9.3, 6.4, 6.8 | 33, 25, 26 | 174, 122, 133 | 206, 204, 206 | 12, 1.7, 2.3 | 3 |
+| 780fc8ee | `read-mostly 12600 --hold 5s --preload 50000` | 5303, 22776, 27027 | 1.7, 1.7, 1.6 | 7.6, 7.6, 7.7 | 9.5, 10, 11 | 233, 228, 237 | 0 | 3 |
+| 780fc8ee | `many-routers 10000`, likewise | 8936, 11558, 24109 | 1.7, 2.0, 1.7 | 9.5, 10.2, 9.1 | 15, 15, 14 | 452, 476, 442 | 0 | 3 |
+
+In the two quiet rounds, the read p99 was 1.2 to 1.5 ms lower than af9c20bd's, the write p99 about 3 ms higher, and the longest request nearly twice as long.
+
+780fc8ee held 90,000 in its three runs, whose waits were at most 12 s. Its near predecessors missed in their six, whose waits were 78 s or more, which is 1.4 CPUs.
+So that rate leaves no slack for a host that withholds CPUs. A 60 s ramp to 90,000 has never held, and has no run of the final code on a quiet host.
+
+Each round also ran one trial of the order mix for each system, with seed 1, at the rates that the earlier searches had found. Higher rates were not tried, so the ratio of 2.8 is not that of a new search.
+
+```console
+$ hotsplit-peers --systems hotsplit,mariadb-semisync --search=false --rounds 1 --hold 10s --first-rate hotsplit=50000,mariadb-semisync=18000
+```
+
+| System | Requests/s | Read p99 | Write p99 | CPU µs a request | Runs held |
+|---|---|---|---|---|---|
+| 780fc8ee | 50,000 | 7.6, 10.9, 8.6 | 26, 34, 29 | 141, 144, 145 | 2 |
+| MariaDB semi-sync | 18,000 | 2.1, 1.9, 2.8 | 13, 11, 26 | 335, 348, 346 | 3 |
+
+An earlier series of `make compare` had found 42,400, 57,700 and 53,600 requests/s for f897b38, which had no row locks.

@@ -56,12 +56,33 @@ Such a batch now ends after 32,000 keys, which gave 41 / 42 and 22 / 26. Both ta
 Three later runs on twelve stores were all slower, also the reports that it cannot affect, so they show only the noise: the join 0.76 to 0.92 s, without items 0.28 to 0.31,
 the top three 0.20, the export 2.6, and the totals 6.0 to 6.3.
 
+### Less work on the statement's goroutine
+
+Three later changes, each row with those above it. Four routers shared three stores and four CPUs, and took the queries alternately, three runs each.
+Other work shared the machine (load average about 50). Cells are seconds / CPU seconds of the router and the stores. All checksums were equal.
+
+| Build | Totals | Export |
+|---|---|---|
+| Before | 4.79, 4.35, 4.47 / 6.8, 6.2, 6.4 | 2.48, 2.26, 2.13 / 3.4, 3.1, 3.0 |
+| [Runs are written and merged on a second goroutine](spilling.md#a-second-goroutine) | 4.12, 3.67, 3.92 / 6.9, 6.1, 6.4 | 2.09, 1.77, 1.70 / 3.2, 2.9, 2.7 |
+| `%`, `DIV` and `/` without `big.Int`, which the totals do not use | 4.24, 3.79, 5.01 / 6.9, 6.3, 6.8 | 1.87, 1.78, 2.50 / 2.7, 2.7, 3.0 |
+| [Small groups are sorted early](spilling.md#sorting-small-groups-early), which the export does not use | 2.96, 2.98, 3.90 / 5.6, 5.4, 5.5 | 1.51, 1.92, 2.47 / 2.4, 2.9, 2.8 |
+
+The second goroutine takes 0.6 s from the totals for the same CPU time, and the early sort about 0.8 s and 0.9 CPU seconds. The export's gains are within the noise:
+the division had 0.16 s of a run in a profile, and these runs cannot resolve that. Two earlier series were disturbed by other measurements. From the first build to the last,
+the totals went from 4.8 to 6.5 s to 3.6 to 4.0 in one, and from 3.8 to 7.5 to 4.0 to 9.3 in the other. Neither showed a gain of the export.
+
 ## What is still slow
 
-The totals and the export are bound by one goroutine of the router, so more stores do not help. Its profile is flat: decoding, encoding for the sort, compression and formatting.
+Both reports still miss MySQL's 1.0 and 1.1 s, by three times and by about 1.7.
+
+The totals keep the statement's goroutine busy for 2.45 s. Its profile is flat: 0.15 s or more each for decoding rows, evaluating, the hash lookup, encoding for the sort, decoding again, aggregating and formatting.
 MySQL reads the totals in the order of its primary key, while hashed rows must be sorted.
 
+I had assumed that the router also bounds the export. Its goroutine uses only about 1 s. The first row comes after 1.4 s, of which the stores' scans take about 1.1 CPU seconds,
+nearly one after another. The router and the client then take 0.6 s for the rows. So the next step is to scan partitions in parallel into sorted runs, with the position in storage order as the last sort key.
+
 - **Failed:** letting the stores send groups of two rows instead of those rows. The router still took 3.6 CPU seconds instead of about 4, and all servers 6.9 to 7.8 instead of 5.4 to 6.6,
-  because each group is several protobuf messages. A packed encoding of groups, and sorting runs on further goroutines, are untried.
+  because each group is several protobuf messages. A packed encoding of groups is untried.
 - A scan reads one batch ahead in each partition, so one that returns most rows keeps about one store busy.
 - `READ ONLY` and snapshot transactions join at the router, because they record their reads for a later write.

@@ -57,6 +57,8 @@ Collecting 16,000 outer rows first gave 1.3 s for the anti-join. Expecting four 
 
 Vendure 3.9.1, without its full-text search plugin, completed 18 of 18 checkouts of six concurrent buyers in three runs, if each bought another product. With one product for all it completed 12 to 14:
 `addItemToOrder` got 1213 at `COMMIT`, probably because it reads stock that another checkout changes, and Vendure does not retry that.
+At c9e959dd that was 13 of 18 in two runs. After `SET GLOBAL transaction_isolation = 'READ-COMMITTED'` it was 18 of 18 in three runs, and the allocated stock rose by exactly 18 each time.
+So the refused commits depended on a plain read, which MySQL's `REPEATABLE READ` does not check. The default stays serializable.
 
 The first search kept a set of sources for each step, and estimated the outer join again for each `IN`. A query with 200 of those took 5.2 s to plan, and one of 61 tables 0.3 s.
 With bit sets and one estimate they take 91 and 29 ms. The access path of a list, which is on the order path, has the same 23 allocations: 1.8 to 2.5 µs before and 2.4 to 2.5 µs after, in three alternate runs.

@@ -186,6 +186,26 @@ On a faster machine the sale at 165,000/s was shed only after 2.5 s, probably be
 
 In the last, the routers used 12 of their 13 CPUs, so requests waited in the generator. The stores' capacity was not measured on that machine.
 
+## Three times the capacity
+
+The aim is 1213 within 100 ms, with 90% of the capacity still served. **It is missed.** At e444f875, two rates alternated on an otherwise idle 32-CPU virtual machine, each from idle at once:
+
+```sh
+SERVER_CPUS=12-31 GENERATOR_CPUS=0-11 scripts/run-sale.sh --stores 3 --routers 8 --cpus-per-store 1 -- --rate RATE --warmup 6s --before 0s --ramp 0s --hold 6s \
+  --hot-share 0 --hot-preload 0 --no-retry --connections 8000 --timeout 3s --no-full-scan --preload 50000 --seed $RANDOM
+```
+
+| Offered/s | CPU time that the host withheld in the round, s | Served/s; of them writes | Refusal p50; p99, ms |
+|---|---|---|---|
+| 60,000 | 215, 79, 1.5 | 41,500; 15,400. 51,300; 23,000. 57,300; 27,400 | 5.1; 106. 4.4; 31. 0.9; 4.2 |
+| 165,000 | 452, 23, 2.9 | No result within 50 s. 82,000; 9,900. 97,100; 15,400 | No result. 1,720; 2,490. 2.3; 487 |
+
+Two things stand in the way.
+
+- **The onset.** Shedding starts after 0.5 to 1 s, so that a burst is delayed instead of refused. By then the clients hold a backlog of 2.5 s, which drains only as fast as the routers can refuse beyond the
+  offered rate. In the quiet run the longest request fell to 220 ms in 9 s. A refusal still costs the router its socket calls, which are half of a served request's cost there.
+- **The mix.** Cheap reads get through more often than writes, so more requests are served than at the capacity, but only 56% of its writes. Why was not traced.
+
 ## A pause is no overload
 
 In about one simulated run in ten, 1,500 clients that each wait for their answer got 1213. The partition paused for 600 ms behind a flush, and the window's queue was longer after
@@ -243,7 +263,7 @@ and its read waits too. Under bursts of 1,000 lists or 2,000 point reads of 1 MB
 
 While 1 MiB of replies is queued for a router, its reads of partitions with recent replies over 64 KiB wait up to 1 s before they run.
 A transaction's first request for several row locks waits while such requests and large commits have 4,096 keys in progress for the partition, or twice
-that on the store. Requests of a transaction that already holds a lock count but never wait, a [known issue](../docs/known-issues.md) for bulk writes.
+that on the store. Requests of a transaction that already holds a lock count, but wait only if they [start a bulk write](bugs/bulk_write_after_lock_bypasses_admission.md).
 The steps that release a transaction's locks are exempt. Raft messages pass the requests that wait in the routers' sockets.
 
 | State of a partition's queue | A request over the limit |

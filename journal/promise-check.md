@@ -1,6 +1,6 @@
 # The promise check
 
-The [latest check](#cluster-version-4) is at the end.
+The [latest check](#the-final-check-of-cluster-version-4) is at the end.
 
 A model that wrote none of the system read the changes since `a6a5007`, recorded what clients sent and received under faults, and checked
 those records. It then wrote the two fixes below, so it is not independent of those. The final round ran on `0dad6f0`, and two shorter runs
@@ -465,3 +465,131 @@ the next batch. Twelve repeats under load did not fail. The test now identifies 
 | Tests that mixed cluster version 1 or 2 with later nodes are deleted | Such nodes are now refused. No test checks `store forget` or `REVOKE` while nodes of version 3 still run |
 | `TestStoresThatAreLossyForRoutersHandOver` has more partitions and sellers; `TestStoreThatMissedATableIsReadyOnlyAfterItsPromotion` waits 2 s before the restart | The same limits, on an easier workload or timing, which sets up their preconditions |
 | The tests of `AUTO_INCREMENT` blocks set `AUTO_ID_CACHE`; the others | As strict, or stricter |
+
+## The tests that changed since `eff73624`
+
+Another model, which wrote none of these changes, read the removed lines of the fault tests and the history of the tests below.
+
+| Changed test | Verdict |
+|---|---|
+| `TestOverloadedSellerStarvesNoOther` has larger memtables | **Weaker**: with the default ones, `TestPausesOfAnOverloadedSellerRefuseNoWrite` accepts every refusal from the first second without a pause on, and does not check that the queue stood. The other sellers' limits are unchanged |
+| `TestStoresThatAreLossyForRoutersHandOver` has 72 partitions and 1,000 sellers | **Weaker**: it no longer covers a lossy store that gets no requests, or the return of leaderships below a share of 10. The product does neither. The limits are unchanged |
+| `TestUnreachableStoreHandsOverToVotersInTheirHoldTime` also drops relayed requests | It no longer covered a store that only relays reach. That store may keep its leaderships, and a new test requires that every write succeeds within the failover limit |
+| `TestStoreThatMissedATableIsReadyOnlyAfterItsPromotion` waits 2 s | As strict: without the wait the store can really be promoted, and is then rightly ready |
+| `lose-zone` ignores stores that were dead, faulty or empty before it | Stricter for the others, which are all checked instead of the first. It checks nothing about a zone with one such store left, for which nothing is promised |
+| `TestShareFollowsTheRequests` allows two turns between tasks instead of 10% | It was weaker at the two lowest shares: 15 and 33%. The limit is now 1.5 turns, which is 12 and 25%; one turn is unavoidable. 60 runs passed |
+| The surge tests use Poisson arrivals | They had lost the limit on the rate during a backlog, which is restored. **Weaker** on the slope, which was exact and must now be within a factor of 3; one seed is off by 2.1 |
+| `TestClassesShareEqually` runs at a request share of 0.6 | As strict in relative terms. Above an eighth the classes are no longer equal, which `TestBackgroundIsLimitedOnlyBesideRequests` checks |
+| `TestApplySliceGrowsWithWait` adds `freeWait` | As strict; it follows the new formula |
+| `testMemoryLimit` lost four statements | As strict: they now spill, and the spill tests check their results and the disk limit |
+| `TestDeployment` lowers the routers' priority only above 100 routers | As strict for the full deployment. With over 100 nodes and few routers, the stores run at a lower priority than the routers, so starved routers are not tested there |
+| `TestRevocationHoldsThroughAnUpgrade` stops all nodes at once | It left `REVOKE` between routers of two releases untested. `TestRollingUpgradeUnderLoad` now checks both directions |
+| `TestLongCopyNeedsOneSnapshot` counts granted snapshots; three known issues became ordinary tests; the crawling move records no commits | Stricter; stricter; as strict |
+
+## Snapshots, the archive, batches and imports
+
+That model then recorded clients under faults, splits, merges, moves and schema changes, on 4 shared CPUs, and scripted the cases in which two features meet.
+It wrote the fixes below, so it is not independent of those.
+
+| Promise | Check on the record | Largest run |
+|---|---|---|
+| A snapshot and its imports on all routers are one state; `AS OF` is that of its time | Each joins the list-append history as one transaction | 205 imports and 1,818 `AS OF` queries under 20 faults |
+| The feed has each transaction once, whole and in order | Its replay equals the tables; each old image equals the replayed row | 5,303 transactions under 19 faults of the S3 server: killed, paused, full, lost responses, cut downloads, and failed uploads that arrive later |
+| A restore is the state of its time | Each joins the history as a read of all keys | 4 in that run |
+| Foreign keys leave no orphan | Joins during the run, and the final rows | 1,050 children and 101 deletes of parents |
+| `BATCH` changes a row once, and counts truly | Each statement appends its number | 174 complete and 57 interrupted statements under 25 faults |
+| An import equals its source | All rows, on MySQL and MariaDB, with writes throughout | 4 imports of 440,000 rows, which resumed 159 times beside killed stores |
+
+No record had a lost write or a wrong answer. The scripts and reading found these:
+
+| Finding | Outcome |
+|---|---|
+| [`BATCH` ignored temporary tables](bugs/batch_ignores_temporary_tables.md), and could delete other rows; it repeated `RAND(1)` and ignored `--spill-limit` | Fixed |
+| [`AS OF` missed writes for 10 s after a small clock step](bugs/as_of_repeated_time_misses_writes.md) | Fixed, except for the repeated times |
+| `KILL QUERY` gave a paced `BATCH` error 1105 | Fixed |
+| An import applied DDL without its session's `sql_mode`, character set and time zone, and ignored a statement in a MariaDB comment. It also applied foreign keys that the source ignores or whose parent is not imported, and confused names that differ in case. Each silently left other rows than the source's | Fixed by its author; 91 scripted cases on both servers found 10 such causes, and a repeat of those cases none |
+| `import --verify` missed a difference in the seventh digit of a `FLOAT` | Fixed |
+| A dump fails while a table of its database is being restored | Kept; see [bulk-load.md](bulk-load.md). All three dump programs exit with an error that names the cause |
+
+These scripts found nothing: an imported snapshot across splits, moves, merges, the loss of all store processes, five kinds of DDL and its expiry; 361 random `BATCH` conditions and joins against `SELECT`;
+foreign keys added or dropped during a batched load; kills of an importer inside a transaction above the size limit; and a full backup and the feed during a restore that is killed and repeated.
+
+All 46 scenarios ran on `07efaf4e` and on `bf5c590e`, with the rolling upgrade from `eff73624`. The first run had two violations that were the checker's: it counted a killed router's connections, and
+required DDL while the controllers wait as documented. In the second, nine scenarios exceeded their limit on outages, with up to 16 s, while measurements at a higher priority took the same CPUs. At that priority all nine passed,
+with outages of up to 2.8 s, whose cause is unknown; a stall of the shared disk is likely. Run side by side, single kills and pauses cost 0.5 to 1.0 s, and 0.5 to 1.3 s at `eff73624`.
+
+Not covered: power loss, clock steps on real processes, and a copy that outlasts the log's retention, whose default exceeds this machine's writes. The simulation has all three.
+
+## Imports, exempt duplicates and shared log writes
+
+A third model, which wrote none of these mechanisms, read them where they meet others, and scripted those cases on 4 shared CPUs. It wrote the fixes, and each has a test that fails without it.
+
+| Finding | Result before the fix |
+|---|---|
+| The source's binlog is reset between two attempts of a copy | Stale rows were published |
+| `RENAME TABLE` gives a name to an equal table during the copy, as an online rebuild does | That table's earlier, incomplete rows were published |
+| The account has `SELECT` on another database, and on only some tables of this one | The other tables were left out without a message |
+| A dump's data file is empty, or is compressed with `xz` | Its rows were left out without a message |
+| A MySQL source's address moves to a replica that has lost a transaction | Following went on with a row that the source lacks |
+| A copy is dropped, and repeated at the same position | The earlier importer kept running, and the earlier cutover counted for the new copy |
+| The importer stands still for 10 s, as during an index build | `--verify` reported its backlog as differences |
+
+Kept: a transaction above the limits is applied in parts, since no application reads before the cutover, and a refusal inside one now says how many rows are applied.
+A `RENAME TABLE` of several tables stops the import with a remedy. A dump that lacks a file or whole statements is imported without them; mydumper 0.10 records no counts.
+
+| Check that found nothing | Size, one run each |
+|---|---|
+| Three sources and three shares that are killed, beside killed stores, drains, splits and DDL in another database. Writes move primary keys and unique values; string keys differ in case, accents and width. MySQL over TLS, and MariaDB with the archive on | 358,000 rows each, equal by SQL and by `--verify`, after 11 and 42 resumptions. No log had the password. `hotsplit check` passed for MariaDB; the other run ended before it |
+| The cutover while four clients keep writing | Equal tables on both servers |
+| A dump with CRLF, a byte order mark, gzip, or no final line feed; one with CR, UTF-16, zeros or a cut compressed file | The same rows; an error that names the file |
+| A replaced importer's `TRUNCATE`, `DROP`, `ALTER` and `RENAME`, paused before and after its check of ownership | The successor's row stays; now a test |
+| Random transactions around error 1062, beside another writer, under both isolation levels. MySQL 8.4 replays each at its commit, and only a statement that found no row before a 1062 may differ | 1,041 commits, of which 95 needed that exemption |
+| 13 scenarios under random faults, among them the rolling upgrade from `eff73624`; `model`, `snapshot`, `scan` and `upgrade` again for 70 s with all nodes on one CPU | All passed |
+
+Polling during lock handoffs needs idle CPUs, which these runs lacked, so it was only read. Like the elections' delays and a copy's retention, it changes timing alone.
+
+| Changed test | Verdict |
+|---|---|
+| `TestKeyReservations` uses a real schema and row | Stricter: it adds another primary key with the same value, and a value that must pass |
+| `TestOnlyTheFirstRequestForManyLocksWaits` sets `StartsBulkWrite` | **Narrower** than its known issue: a router sets that only for 16 or more keys, and over twice the held locks. The router's test checks 2 and 50 keys, and the docs state the limit |
+| `TestEmptyScanBeforeInsert` | Stricter: two known issues must now commit, and four more cases must fail |
+| `TestDocumentedSteps` pauses the writers before `super_read_only` | The same limit, which includes the pause, on the documented procedure. It no longer covers writes during that statement; the script above did, once |
+| The four tests of `07efaf4e` | Each only adds a case or tightens a limit |
+| `TestMinLogWriteIntervalDelaysOnlyDeferrableWork` | As strict: exact times for the new rule |
+| The simulated load's final publication could take `faultPeriod` longer | It was weaker; the limit is restored |
+| `TestDeployment` lowers running and restarted nodes by the same increment | As strict: at the default priority both get the nice values that they had |
+
+## The final check of cluster version 4
+
+A fourth model, which wrote none of the newest mechanisms, read and ran them. It wrote these two fixes, so it is not independent of those. No run had a lost write or a wrong answer.
+
+| Finding, in the simulation | Outcome |
+|---|---|
+| A list of over 32 pieces had no second relay if one store led the pieces that select them. It got 1213 when that store stopped answering | [Fixed](wide-lists.md#the-second-relay) |
+| One stalled partition used up a router's refreshes, so reads of partitions whose cached stores were all gone got 1213 | [Fixed](controller-overload.md), unless many partitions stall at once |
+| A router has missed the moves of all pieces, and their old stores drop its packets. Its lists of 40 pieces get 1213 for 7 s, the first after 3.1 s | **Open**, without a test; see [wide-lists.md](wide-lists.md#the-second-relay) |
+
+| Check on real processes that found nothing | Size, on 4 shared CPUs, shortly before the final code |
+|---|---|
+| Lists of 40 or more pieces, a `FOR UPDATE` counter, bulk inserts and their large results, beside splits, column and index changes, and killed and paused stores of one CPU each | 1,274 lists, 5,309 increments, 635 bulk inserts and 6 faults; two lists got 1213 |
+| The same through the rolling upgrade from `eff73624` | Two runs, with 6,530 lists and 28,402 increments |
+| The counter alone, so that idle CPUs allow polling, beside the same schema changes and faults | 28,933 increments; four of five stores and routers reported 1 to 5 s of polling |
+| Background sorts, small groups, `%` and `DIV` against Python, beside `KILL QUERY` and disconnects; one of two routers had the race detector | 21 equal results on 90,037 rows; no race, and no memory or file stayed reserved |
+| Routers that send only wide lists, while each store is paused, with and without controllers | 10 pauses; the longest list took 1.0 s |
+
+The paged status, the priority of reads, deferred log writes and paced retries were read, and otherwise ran only as far as these loads reach them. No run saturated a link. Deferred frames were not read.
+
+These ran on 8 CPUs beside the full test suite, once for each commit. `15c2e0d6` differs from `780fc8ee` only in when the controller records an event about an outage.
+
+| Check | Commit | Result |
+|---|---|---|
+| 46 scenarios, with the rolling upgrade from `eff73624` | `dc59a351`, `780fc8ee`, `15c2e0d6` | All passed |
+| `scripts/check-install.sh` | `dc59a351`, `780fc8ee` | Passed. Both demos on the first missed latency gates |
+| 177 reproductions of earlier bugs | `780fc8ee` | 174 passed, two of them by a refusal with error 1235. One showed its bug, and two were not measured |
+
+- A power loss with one missing store left 603 of 2,413 partitions unavailable until `store forget`, as documented for the default settings. With `--log-voters lazy` it left none.
+- The two that were not measured mix new nodes with those of `f897b38`, which is refused now. Both passed with `eff73624` instead.
+- `COUNT(*)` over 60,000 partitions passed on 8 CPUs, in 5.6 to 7.0 s. On 4 overloaded CPUs and earlier commits, three runs gave no result: the benchmark lost its connection while it created the schema twice, and ran out of time once.
+
+By reading, `test/compatibility` covers the earlier releases. `TestReleasedData` opens the data and restores the backups of four commits up to cluster version 2. `TestUpgradeOfKilledCluster` opens the data
+of versions 1 to 3, `TestBackupOfVersion3RestoresWhole` restores a backup of `eff73624`, and `TestRollingUpgradeUnderLoad` starts from it. The last three build those releases from the git history.

@@ -200,7 +200,7 @@ for every shard; the 87 shards that finished them had no wrong answer. "Requests
 
 ## Steps on 48 stores
 
-[Scale](../docs/scale.md#a-step-on-48-stores) has the method and the runs of c490b9c. These are the earlier ones, with 24 router machines, on data that f897b38 had loaded.
+[The runs of c490b9c](#the-published-runs) are below. These are the earlier ones, with 24 router machines, on data that f897b38 had loaded.
 
 | Seller | Build | Failed | Longest request, s |
 |---|---|---|---|
@@ -228,7 +228,7 @@ cannot be seen much sooner, and three sources need 0.15 s to send 57 MiB. So the
 
 ## 300 stores at 250,000 writes/s
 
-One run of d0728a7; [Scale](../docs/scale.md#300-stores-and-1200-routers) has the figures. A rehearsal on 18 stores and 72 routers, with the same load for each, failed no request,
+One run of d0728a7; [The figures](#the-published-runs) are below. A rehearsal on 18 stores and 72 routers, with the same load for each, failed no request,
 and its longest took 1.2 s.
 
 | Second | Event |
@@ -253,3 +253,51 @@ seller's lists read 120 pieces. System calls and the scheduler took 19% and 11% 
   whatever the request rate, so the sustained rate is set by how many requests share a segment.
 - **A missing repair was a planner bug.** A partition stayed at two voters beside two empty stores. With
   `--max-partition-size 100GiB` the planner reserves a tenth of each disk, which was more than those stores had free.
+
+## The published runs
+
+The manual had these figures up to commit eff73624.
+
+### A step on 48 stores
+
+48 stores and 40 routers take 120,000 requests/s of the order mix. One seller, never hot or split by hand, rises to 35% in 1 s.
+
+```console
+$ hotsplit bench flash-sale --zipf 0 --hot-preload 250000 --shard i/20 --state state --preload-only    # or 4100000; auto-split off
+$ hotsplit bench flash-sale --zipf 0 --shard i/20 --state state --rate 120000 --warmup 4s --before 0s --ramp 1s --hold 9s --timeout 3s --no-full-scan
+```
+
+No request failed, and none was retried.
+
+| Seller | Longest request of each run, s | From the start of the step until latency is steady |
+|---|---|---|
+| 944 MiB, which its size had [spread](../docs/placement.md#large-values) | 0.35, 0.12, 0.20 | At once; nothing moves |
+| 57 MiB in one partition | 1.75, 1.13, 1.41 (the last with 19 of 20 generators) | 2 to 3 s; one split and 30 moves of 0.5 to 1.1 s |
+| The same, with its leader killed after 0.7 s | 1.84 | 3 s |
+| The same, with the target of two moves killed after 0.7 s | 1.52 | 2 s |
+| The same at 87,900 writes/s for the seller (`--rate 140000 --read-ratio 0.2 --hot-share 0.785`) | 1.54 | 4 s |
+
+While the smaller seller moves, its requests fill the clients' connection pools, so other sellers' requests wait up to 0.8 s too.
+
+### 300 stores and 1,200 routers
+
+One run, with two stores on each of 150 eight-core machines, and 12 routers on each of 100 more. The table group has 60,000 partitions, with little data.
+The load is 500,000 requests/s, half of them writes. 408 routers are cut off from the controllers before the ramp, and a machine that leads a piece of the hot seller is
+destroyed at the peak. The bare round trip took 6.1 ms, with a p99 of 38 ms.
+
+```console
+$ hotsplit bench flash-sale --zipf 0 --sellers 1000000 --shard i/100 --state state --rate 500000 --connections 480 \
+    --warmup 15s --before 0s --ramp 60s --hold 15s --timeout 3s --no-full-scan
+```
+
+| Measure | Result | Target |
+|---|---|---|
+| Wrong answers; unknown outcomes | 0; 0, in 45 million operations | 0 |
+| Failed requests in the worst 10 s | 0.018% of all sellers' (885, all in 4 s of the ramp) | 0.1% |
+| Longest request | **3.8 s**, and over 2 s for 13 s of the ramp | 2 s: missed |
+| Longest request after the loss of the machine | 1.6 s; none failed | 2 s |
+| At the peak before that loss, p99 | Point reads 35 to 48 ms; writes 75 to 91 ms | |
+| CPU time for a request | 530 µs in the stores and 370 µs in the routers | Within 15% of 48 stores: missed |
+| `CREATE TABLE`, both tables, with the start of the stores | 19 s | |
+
+One store's network was probably saturated. The planner now [sees such a queue](router-queues.md); that is untested at this size.

@@ -42,5 +42,5 @@ whose load is uneven. It now covers only stores that a cut can relieve. `TestSpr
 ## Open
 
 - A lossy store that leads such a piece keeps its leaderships for up to 10 s longer.
-- A handover can still saturate its successors' links if no value can be cut, for example with all links above two thirds of their capacity. Nothing limits how many stores are slow at once.
+- A handover can still saturate its successors' links if no value can be cut, for example with all links above two thirds of their capacity. [A third of the stores](slow-store-limit.md) can then be slow.
 - Only the template path times its point reads. Other reads, and writes, count only when they time out.

@@ -106,6 +106,10 @@ A third run with only the reports had 128 ms, at its first barrier and again fro
 
 A later run, with only the reports and again on a shared machine, had a write p99 of 73 ms, and none of its 28 reports failed. It had no control run, so the cause is still open.
 
+At e444f875 the two then alternated on an otherwise idle machine, with `--hold 14s`. Without snapshots the worst window's write p99 was 33.8, 35.3 and 18.7 ms. With one scanning session and a report each second it was
+108.5, 46.1 and 39.4; the host withheld 452 s of CPU time in the first of those rounds, and 23 and 3 s in the others. None of the 52 reports and 7 scans failed. So the limit of 50 ms holds in two of three runs,
+and snapshots about double the p99 at this density. All six runs missed the read gate, with 19 to 66 ms.
+
 ## Paced bulk writes
 
 Both ran beside `step 42000` with the feed, on a copy of about 340,000 orders. No run had a quiet machine, so these figures only guide.

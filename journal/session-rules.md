@@ -16,7 +16,7 @@ An error skips the rest of a query of several statements. After 1213, 1180 or a 
 ## Find or create
 
 After error 1062, the duplicate no longer fails the `COMMIT` through an earlier statement that found no row, if the transaction wrote nothing or is `READ COMMITTED`.
-Known issues: `changed_duplicate_fails_commit` and `primary_key_update_1062_exempts_no_scan`.
+The duplicate may change afterwards. An `UPDATE` exempts only the stored row that it collided with, and an error that `IGNORE` hides exempts none.
 Django's `get_or_create` and Sequelize's `findOrCreate` rely on that. The earlier result can lack only the duplicate itself, joined with any rows of other tables.
 These reads stay checked, so the duplicate gives 1213:
 

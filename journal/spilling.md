@@ -22,6 +22,23 @@ Everything is built on the external sorter of bulk loads, now `base/spill`. Its 
 So an operator returns the same rows in the same order with any memory, except `INTERSECT` and `EXCEPT`, and the last digits of `SUM(DISTINCT)` of doubles.
 One connection of every conformance test sets `hotsplit_operator_memory = 300`, which spills after a row or two.
 
+## A second goroutine
+
+Above a 24th of the statement's memory, a sort hands its buffer to a goroutine that sorts and writes it, and fills a second one. Both count against the operator's 64 MiB,
+so a sort now reaches the disk at 11 MiB of pairs instead of 32. When memory is short, it waits for that goroutine and frees both. The last merge also runs on a goroutine, two blocks ahead.
+
+Each goroutine takes its own turns in the bulk class. Sharing the statement's task would let one run unpaced while the other waits for a turn.
+Sorts by JSON stay on one goroutine, because their comparison has state, and so do the merges of rows above 64 KiB.
+
+## Sorting small groups early
+
+The totals of each order filled the hash table with groups, and then sorted the other rows anyway. Lookups took 0.4 s, and sorting the held groups another 0.5 s.
+The table now stops growing at 16,384 groups if those had under four rows on average, and consecutive ones.
+
+A sample alone is unsafe: a key such as `id % 100000` starts a group with each of its first rows, and would then sort the whole table instead of holding 100,000 groups.
+So the keys must be a prefix of the primary key with all partition columns, and no aggregate may take a string.
+The remaining risk is a huge group after the sample. Its rows are then sorted, which takes time and temporary space. That case was not measured.
+
 ## What went wrong
 
 - The sorter merged all runs into one whenever it had too many, which is quadratic with the small buffers of a crowded router. It now merges in levels.

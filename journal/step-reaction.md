@@ -74,3 +74,29 @@ a spread seller again, which it [failed to do on 300 stores](real-machines.md#30
 
 The seller reaches a quarter of the hot threshold after about 120 ms, and is split 50 to 200 ms later: two intervals, a confirmation and the controller's log write. A move without
 data takes about 100 ms on busy stores. An instant change of seller therefore saturates one leader for at least 100 ms, which only spreading avoids.
+
+## A slow split on 300 stores
+
+In a [sale at full size](where-the-time-goes.md), the hot seller's 32 pieces were each cut four ways. 90% of those splits had ended 1.35 s after the step, but the first move began at 4.7 s.
+
+| Cause | Delay | Change |
+|---|---|---|
+| One split on saturated stores took 1.7 s, and no piece of a value moved while any was splitting | 1.25 s | A running urgent split counts as its future pieces, and the others move at once. `TestSlowSplitDelaysOnlyItsOwnPieces` |
+| The planner rested for three times a round's duration, which included its wait for the controller's mutex. It used 0.2 s of CPU time in those 4 s | About 2 s, inferred from the profile and the events | The wait no longer counts, and there is no rest while an urgent split runs |
+
+Neither gain was timed by itself. Pieces are still spread by store, not by machine; the two replica sets that collapsed in that run shared machines.
+
+## A seller that changes at once
+
+With [one budget for apply](store-rounds.md), an instant change no longer makes the leader's reads slow. In `fast-changing 55000` on a shared machine, the recorded stages of each read showed two other causes:
+
+| Cause | Hot reads over 10 ms, for each change | Change |
+|---|---|---|
+| The split's own backlog made a store look congested to the first move, which then held four pieces for 175 ms. That store answered its other reads in 2 ms | Up to 550 | A hold needs congestion at two checks 40 ms apart, and covers reads only if they queue too |
+| Reads wait from the proposal of a split until it is applied, behind the partition's writes, and then for the children's elections | 160 to 720 | The runs before a split may last 5 ms, on the leader and the followers |
+
+A window allows 960. The worst window's read p99 was 34 ms before, and 10.5 after with the same seed; another seed had 9.2. The two changes were not run apart. A split still delays 85 to 400 reads.
+
+A leader could serve reads until it applies the split if no follower learned of the commit earlier. That was not built, because probes and notices also carry the commit index, and one missed path would be a stale read.
+
+The first version, which those runs had, needed congestion at every check for 40 ms. Near its threshold the measure alternates, so in some simulation seeds a congested leader never held. The looser rule was not timed.

@@ -59,7 +59,7 @@ A commit that has been blocked for 500 ms **reserves** the keys that it writes, 
 nothing for 500 ms, they refuse to prepare other commits' reads of those keys, unless those commits were blocked earlier. A partition keeps the
 8 oldest reservations, each with the commit's first 256 rows and the keys whose locks blocked it, up to 512 keys.
 A write that changes nothing is prepared as a read. Once that has happened to a reserved key, the reservation also refuses to prepare writes of that key that may leave
-it unchanged. The router retries them.
+it unchanged, also through a unique index. The router retries them.
 
 If a prepare fails with an SQL error and the transaction has scanned, the router validates and locks all reads, and evaluates the mutations again, before it reports that error.
 

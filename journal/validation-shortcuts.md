@@ -82,6 +82,7 @@ In the last column, **new** says that only the new tests failed without the guar
 | `SKIP LOCKED` does not validate its candidates | The row that it locks is read again and checked | `CandidateChangesBeforeAndAfterItsLock` | Yes, old |
 | Rows past `MaxLockCount` are not locked | They are still checked | `RowPastLockLimitChanges` | Yes, new |
 | An unvalidated or discarded scan is forgotten | Earlier scans and kept ones stay checked | `RowEntersScanBeforeForgottenOne`, `RowEntersKeptScan` | Yes, new |
+| Equal range checks are sent once | Their digests are equal too | `RowEntersRepeatedScan`, `RowEntersAndLeavesBetweenRepeatedScans` | Not tried |
 | A large search is forgotten | A small one is not; a large one's error is not replaced by 1197 | `RowEntersSmallSearch`, `LargeSearchKeepsItsError` | Yes, new |
 | A unique global entry is not validated | Its row is; if the row has left the entry, the entry is too | `TestUniqueEntryShortcuts` | Yes, new |
 | A watch replaces a search's validation | After a split, a merge, an election or an overflow, the partition is searched again. A poll waits for prepared writes | `TestWatchReportsEveryRow` | Yes, new |

@@ -71,10 +71,16 @@ One run each on 32 CPUs, with all changes but that for slow stores in barriers. 
 | 30,000 requests/s | 1.11 s; from 2 s later, read p99 under 8 ms and write p99 under 18 ms in every second | 0.11 s; read p99 25 ms in the first second, then under 10 ms |
 | 300 stores, 40 routers, 800 requests/s | 0.81 s; none failed. Snapshots took 35 ms in the median, and one of 15 ended after 10 s | Replicated after 56 s. **45 requests failed, and the longest took 6.1 s**, all in the 5 s in which 100 processes started |
 
-In the last run the routers had the lowest priority, and the controllers' proxy shared a process with the launcher, so those 5 s may measure the machine.
+### Those failures were the test's
+
+Two later runs on 300 stores failed 278 and 304 requests at the return. The surviving stores had round trips over 1 s, and declared each other dead. 36 stores on 4 CPUs failed none in two runs.
+
+We blamed the ticks of the polling groups, a quarter of the survivors' CPU time. The second run skipped those ticks entirely and was no better, so that change was dropped.
+The scheduler's counters then showed that a survivor ran for 0.07 of a core and waited for 2, while processes without a positive nice value had 20 of the 32 CPUs.
+
+The test gave running stores the nice value 5, but restarted them with `nice -n 5`, which is relative. These measurements ran at a raised priority, so the returning stores had 28 times the survivors' weight.
+With equal values and the same product, **no request failed, and the longest after the return took 0.65 s** (one run; the zone was down for 25 s).
 
 ## Open
 
-- Nothing limits how many stores the routers' late probes mark slow. With starved routers, 96 of 300 were marked within 7 s.
 - The planner still names silent stores as leaders until they are down, 3 s after the loss. Those transfers never start, but they delay the useful ones by 1.5 s.
-- A follower reports its redirects one period after the leader has counted the request. At two requests a second for each store, stale routes after a return made a few stores think that routers cannot reach them.

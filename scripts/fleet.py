@@ -12,6 +12,8 @@ import signal
 import subprocess
 import sys
 import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 SCRIPT_DIRECTORY: Path = Path(__file__).resolve().parent
@@ -33,8 +35,9 @@ def start_process(options: argparse.Namespace, name: str, command: list[str]) ->
 def start_nodes(options: argparse.Namespace, extra_arguments: list[str]) -> None:
     for index in range(options.count):
         name, port = f"{options.role}-{index}", FIRST_PORTS[options.role] + index
-        command = [HOTSPLIT, options.role, "--insecure", "--join", format_controller_addresses(options),
-                   "--http-listen", f"127.0.0.1:{port + HTTP_PORT_OFFSET}"]
+        http_address = f"127.0.0.1:{port + HTTP_PORT_OFFSET}"
+        (options.output_directory / f"{name}.http").write_text(http_address)
+        command = [HOTSPLIT, options.role, "--insecure", "--join", format_controller_addresses(options), "--http-listen", http_address]
         if options.role != "feed":
             command += ["--listen", f"0.0.0.0:{port}"]
         if options.role in ("controller", "store"):
@@ -84,15 +87,34 @@ def run_load(options: argparse.Namespace, extra_arguments: list[str]) -> None:
         command += ["--state", str(options.data_directory / "load-state")]
     if options.run:
         command += ["--output", str(options.output_directory / f"{options.run}.result.json")]
+    (options.output_directory / "generator-0.pid").write_text(str(os.getpid()))
+    with open(options.output_directory / "load.phases", "ab") as log:
+        os.dup2(log.fileno(), sys.stdout.fileno())
     # A garbage collection stalls the generator for up to 40 ms, which would count as latency.
     os.execve(HOTSPLIT, command + extra_arguments, {"GOGC": "off", "GOMEMLIMIT": "4GiB", **os.environ})
 
 
 def start_monitor(options: argparse.Namespace, _: list[str]) -> None:
-    command = [sys.executable, str(SCRIPT_DIRECTORY / "fleet-monitor.py"), str(options.output_directory), "--peers", options.peers]
+    command = [sys.executable, str(SCRIPT_DIRECTORY / "fleet-monitor.py"), str(options.output_directory), "--data-directory", str(options.data_directory)]
     if options.status:
         command += ["--status-command", *build_client_command(options, ["status", "--json"])]
     start_process(options, "monitor-0", command)
+    # In one process, the sampling of counters would delay the probes.
+    start_process(options, "monitor-1", [sys.executable, str(SCRIPT_DIRECTORY / "fleet-probe.py"), str(options.output_directory), "--peers", options.peers])
+
+
+def mark_phase(options: argparse.Namespace, _: list[str]) -> None:
+    with open(options.output_directory / "faults.phases", "a") as phases:
+        print(options.name, file=phases)
+
+
+def save_profiles(options: argparse.Namespace, _: list[str]) -> None:
+    def save_profile(path: Path) -> None:
+        urllib.request.urlretrieve(f"http://{path.read_text()}/debug/pprof/profile?seconds={options.seconds}", path.with_suffix(".pprof"))
+
+    paths = list(options.output_directory.glob("*.http"))
+    with ThreadPoolExecutor(len(paths)) as executor:
+        list(executor.map(save_profile, paths))
 
 
 def build_parser() -> argparse.ArgumentParser:
@@ -121,14 +143,22 @@ def build_parser() -> argparse.ArgumentParser:
 
     commands.add_parser("client", help="run a command such as -- status, or -- settings --archive LOCATION").set_defaults(function=run_client)
 
-    load = commands.add_parser("load", help='run "bench flash-sale" through the routers of this machine')
+    load = commands.add_parser("load", help='run "bench flash-sale" through the routers of this machine, with its output in load.phases')
     load.add_argument("--run", help="name of the result, for fleet-summary.py")
     load.set_defaults(function=run_load)
 
-    monitor = commands.add_parser("monitor", help="sample the CPU time of this machine's nodes, and answer the other monitors")
+    monitor = commands.add_parser("monitor", help="sample the counters of this machine and its nodes, and answer the other monitors")
     monitor.add_argument("--peers", default="", help="hosts whose monitors are timed for the bare round trip, comma-separated")
     monitor.add_argument("--status", action="store_true", help="also sample the feed's lag and the partitions' health; one machine suffices")
     monitor.set_defaults(function=start_monitor)
+
+    mark = commands.add_parser("mark", help="have this machine's monitor record that a phase starts or ends now")
+    mark.add_argument("name", choices=["loss", "return", "backup-start", "backup-end"])
+    mark.set_defaults(function=mark_phase)
+
+    profile = commands.add_parser("profile", help="save a CPU profile of each node of this machine")
+    profile.add_argument("--seconds", type=int, default=5)
+    profile.set_defaults(function=save_profiles)
     return parser
 
 

@@ -6,6 +6,7 @@
 #
 # The scenarios with 12 stores use CPUs 0-31 by default; the others use those of run-sale.sh.
 # CLUSTER_FLAGS holds further flags of "cluster start", such as "--spread-size 0".
+# With MONITOR_DIRECTORY, it also prints where the time went; see run-sale.sh.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 scenario=${1:?expected a scenario} rate=${2:?expected a rate in requests/s}
@@ -58,6 +59,8 @@ text) use_twelve_stores --text ;;
 rebalance) use_twelve_stores && export MOVE_PARTITIONS=1 ;;
 sparse) use_twelve_stores "${load[@]}" --zipf 0 --partitions 256 --workload insert ;;
 mix) ;;
+read-mostly) load+=(--read-ratio 0.8) ;;
+many-routers) cluster=(--stores 6 --routers 48) ;;
 hot-row) load+=(--workload hot-row --preload 10000) ;;
 data-5x) use_large_data 800000 ;;
 data-10x) use_large_data 1600000 ;;
@@ -83,3 +86,7 @@ jq -j --arg scenario "$scenario" '.summary as $s
 	+ (.events | map(.kind) - ["settings"] | group_by(.) | map("\(length) \(.[0]), ") | add // "")
 	+ "\(.spread_after.partitions) hot parts,"' "$result.json"
 awk '/^balance / { $1 = ""; printf "%s,", $0 } /^stores / { print " tables", $4, "RSS", $9, "MiB" }' "$result"
+if [ -n "${MONITOR_DIRECTORY:-}" ]; then
+	cp "$result.json" "$MONITOR_DIRECTORY/$scenario.result.json"
+	scripts/fleet-summary.py "$MONITOR_DIRECTORY" "$scenario"
+fi

@@ -70,6 +70,7 @@ wait_for_second() { until ((EPOCHSECONDS >= start_time + $1)); do sleep 0.1; don
 # Packets are dropped without an error, as after a loss of power.
 cut_zone() {
 	wait_for_second "${LOSS_SECOND:-25}"
+	run_fleet "$admin_host" mark loss
 	local host
 	for host in "${controller_hosts[@]}" "${store_hosts[@]}"; do
 		[ "$(get_zone "$host")" != zone-1 ] || echo "rule add from $host blackhole"$'\n'"rule add to $host blackhole"
@@ -78,7 +79,9 @@ cut_zone() {
 
 run_backup() {
 	wait_for_second 10
+	run_fleet "$admin_host" mark backup-start
 	run_fleet "$admin_host" client -- backup "$directory/data/backup" >"$directory/output/backup.log" 2>&1
+	run_fleet "$admin_host" mark backup-end
 }
 
 ip link set lo up
@@ -92,6 +95,7 @@ for host in "${router_hosts[@]:1}"; do run_fleet "$host" monitor --peers "$(join
 run_fleet "$admin_host" monitor --status
 run_fleet "$admin_host" wait --stores ${#store_hosts[@]} --routers $((4 * ${#router_hosts[@]}))
 
+run_fleet "$admin_host" client -- events --json --follow >"$directory/output/events.jsonl" &
 run_fleet "$admin_host" load -- "${load_flags[@]}" --create-only
 run_shards preload --preload-only
 if has_extra feed; then
@@ -107,7 +111,7 @@ declare -ri start_time=$((EPOCHSECONDS + 3))
 ! has_extra zone || cut_zone &
 ! has_extra backup || run_backup &
 run_shards sale --start-at $start_time
-run_fleet "$admin_host" client -- events --limit 2000 >"$directory/output/events.log"
+sleep 1 # The monitors record the end of the check.
 "$scripts/fleet-summary.py" "$directory/output" sale
 ! has_extra backup || cat "$directory/output/backup.log"
 [ -z "${LINK_RATE:-}" ] || for host in "${store_hosts[@]}"; do run_on_host "$host" tc -s class show dev eth0; done |

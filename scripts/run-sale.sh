@@ -17,6 +17,7 @@
 # ZONE_OUTAGE="FROM TO"        seconds of the load at which the stores of zone-0 fall silent, and start again; needs --zones
 # ZONE_SIGNAL=KILL             close their connections instead
 # PROFILE_DIRECTORY            receives a 5 s CPU profile of each node, from the load's sixth second
+# MONITOR_DIRECTORY            new directory for the samples, events and profiles that fleet-summary.py reads
 set -euo pipefail
 hotsplit=$(dirname "$0")/../bin/hotsplit
 sql_port=${SQL_PORT:-9000}
@@ -35,6 +36,24 @@ trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
 list_nodes() { jq -r ".nodes[] | select(.role | test(\"$1\")) | $2" "$manifest"; }
 
 wait_for_load() { until grep -qs '^ sec ' "$directory/bench.log"; do sleep 0.05; done; }
+
+mark_phase() { [ -z "${MONITOR_DIRECTORY:-}" ] || echo "$1" >>"$MONITOR_DIRECTORY/faults.phases"; }
+
+register_process() { [ -z "${MONITOR_DIRECTORY:-}" ] || echo "$2" >"$MONITOR_DIRECTORY/$1.pid"; }
+
+start_monitor() {
+	mkdir "$MONITOR_DIRECTORY"
+	PROFILE_DIRECTORY=$MONITOR_DIRECTORY
+	list_nodes . '"\(.name) \(.pid) \(.http_address)"' | while read -r name pid address; do
+		register_process "$name" "$pid"
+		echo "$address" >"$MONITOR_DIRECTORY/$name.http"
+	done
+	touch "$MONITOR_DIRECTORY/load.phases"
+	ln -s "$(realpath "$MONITOR_DIRECTORY/load.phases")" "$directory/bench.log"
+	taskset -c "${GENERATOR_CPUS:-8-15}" "$(dirname "$0")/fleet-monitor.py" "$MONITOR_DIRECTORY" --data-directory "$data" --interval 0.25 \
+		--status-command "$hotsplit" status --dir "$data" --json &
+	until [ -s "$MONITOR_DIRECTORY/monitor.samples.jsonl" ]; do sleep 0.1; done
+}
 
 enable_splits() {
 	wait_for_load
@@ -67,29 +86,36 @@ run_backup() {
 	if [[ " ${cluster_flags[*]} " == *" --archive"* ]]; then
 		until grep -q '^checking' "$directory/bench.log"; do
 			date -u +'started at %FT%TZ'
+			mark_phase backup-start
 			taskset -c "${GENERATOR_CPUS:-8-15}" "$hotsplit" backup --dir "$data" 2>&1 | tail -n 2 || sleep 1
+			mark_phase backup-end
 		done >"$directory/backup.log"
 		return
 	fi
+	mark_phase backup-start
 	taskset -c "${GENERATOR_CPUS:-8-15}" nice -n 19 "$hotsplit" backup --dir "$data" "$directory/backup" >"$directory/backup.log" 2>&1 || true
+	mark_phase backup-end
 	rm -rf "$directory/backup"
 }
 
 interrupt_zone() {
-	local from to pids command
+	local from to pids name command
 	read -r from to <<<"$ZONE_OUTAGE"
 	local selected='.nodes[] | select(.zone == "zone-0")'
 	mapfile -t pids < <(jq "$selected | .pid" "$manifest")
 	wait_for_load
 	sleep "$from"
 	kill -"${ZONE_SIGNAL:-STOP}" "${pids[@]}"
+	mark_phase loss
 	sleep $((to - from))
 	kill -KILL "${pids[@]}" 2>/dev/null || true
 	sleep 0.5 # The ports and locks are free again.
 	trap 'kill $(jobs -p); wait' EXIT
-	while read -r command; do
+	mark_phase return
+	while read -r name command; do
 		eval "exec taskset -c ${SERVER_CPUS:-0-7} $command 2>&1" &
-	done < <(jq -r "$selected"' | "\(.command | @sh) >>\(.log_file | @sh)"' "$manifest")
+		register_process "$name" $!
+	done < <(jq -r "$selected"' | "\(.name) \(.command | @sh) >>\(.log_file | @sh)"' "$manifest")
 	wait
 }
 
@@ -165,6 +191,7 @@ if [[ " ${cluster_flags[*]} " != *" --auto-split=false "* ]]; then
 	"$hotsplit" settings --dir "$data" --auto-split=false >/dev/null
 	enable_splits &
 fi
+[ -z "${MONITOR_DIRECTORY:-}" ] || start_monitor
 [ -z "${STEP_SECOND:-}" ] || sample_balance &
 [ -z "${SIZE_SPLIT_SECONDS:-}" ] || force_size_splits &
 [ -z "${BACKUP_SECOND:-}" ] || run_backup &
@@ -178,7 +205,11 @@ sampler_pids=($!)
 sampler_pids+=($!)
 
 # A collection stalls the generator for up to 40 ms, which would count as latency.
-GOGC=off GOMEMLIMIT=8GiB taskset -c "${GENERATOR_CPUS:-8-15}" "$hotsplit" bench flash-sale --dir "$data" "$@" | tee "$directory/bench.log"
+{
+	register_process generator-0 $BASHPID
+	GOGC=off GOMEMLIMIT=8GiB exec taskset -c "${GENERATOR_CPUS:-8-15}" "$hotsplit" bench flash-sale --dir "$data" "$@"
+} | tee "$directory/bench.log"
+[ -z "${MONITOR_DIRECTORY:-}" ] || { sleep 0.5 && "$hotsplit" events --dir "$data" --json --limit 10000 | jq -c '.[]' >"$MONITOR_DIRECTORY/events.jsonl"; }
 
 [ -z "${STEP_SECOND:-}" ] || awk '$1 > 0 && $2 > highest { highest = $2 }
 	$2 > 1.25 { balanced = "" } $2 <= 1.25 && balanced == "" { balanced = $1 }

@@ -34,6 +34,9 @@ the ports and the node counts; stores can be added.`,
 			if err != nil {
 				return err
 			}
+			if err := local.AddCollectorOnDemand(command.Context()); err != nil {
+				command.PrintErrf("start a collector: %v; run \"hotsplit feed\" instead\n", err)
+			}
 			<-command.Context().Done()
 			command.Println("stopping")
 			local.Stop()

@@ -54,6 +54,7 @@ func newRootCommand() *cobra.Command {
 		newCheckCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
+		newImportCommand(),
 		newSettingsCommand(),
 		newCertCommand(),
 		newBenchCommand(),

@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,9 @@ type processorSizer struct {
 	lastNeeded    time.Time
 	yieldCount    atomic.Int64 // Since the last sample.
 	hasLongWork   chan struct{}
+
+	mu               sync.Mutex
+	preemptibleCount int // The calls of runPreemptibly in progress. Guarded by mu.
 }
 
 func newProcessorSizer(longWorkCount int) *processorSizer {
@@ -66,6 +70,23 @@ func (s *processorSizer) reportLongWork() {
 		wait.Notify(s.hasLongWork)
 		runtime.Gosched()
 	}
+}
+
+// runPreemptibly gives a process with one CPU a second processor during work. The kernel then lets the
+// requests interrupt it, which Go would do only every 10 ms. With more CPUs, reportLongWork has added one.
+func (s *processorSizer) runPreemptibly(work func()) {
+	if s.maxCount == 1 && !isProcessorCountFixed {
+		s.addPreemptibleCalls(1)
+		defer s.addPreemptibleCalls(-1)
+	}
+	work()
+}
+
+func (s *processorSizer) addPreemptibleCalls(count int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.preemptibleCount += count
+	runtime.GOMAXPROCS(1 + min(s.preemptibleCount, 1))
 }
 
 // run adapts GOMAXPROCS until ctx ends. It calls visit with the CPUs that this process used in each period.

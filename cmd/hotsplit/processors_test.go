@@ -47,3 +47,16 @@ func TestLongWorkGetsProcessorsAndReleasesThem(t *testing.T) {
 		}, time.Minute, 10*time.Millisecond)
 	}
 }
+
+func TestPreemptibleWorkHasASecondProcessor(t *testing.T) {
+	if isProcessorCountFixed {
+		t.Skip("GOMAXPROCS is set")
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	sizer := newProcessorSizer(storeLongWorkProcessorCount)
+	sizer.runPreemptibly(func() {
+		sizer.runPreemptibly(func() { require.Equal(t, 2, runtime.GOMAXPROCS(0)) })
+		require.Equal(t, 2, runtime.GOMAXPROCS(0))
+	})
+	require.Equal(t, 1, runtime.GOMAXPROCS(0))
+}

@@ -63,6 +63,7 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 	sizer := newProcessorSizer(routerLongWorkProcessorCount)
 	cpu := cpushare.Config{CPULimit: min(float64(runtime.GOMAXPROCS(0)), float64(runtime.NumCPU()), getCPUQuota()), Yield: sizer.newYield()}
 	go adaptRouterRuntime(ctx, sizer)
+	startBusyPolling(ctx, n.metrics)
 	n.logger.Info("loading the catalog and the partition map", "controllers", f.joinAddresses)
 	if err := (releaseCheck{n.network, n.logger, f.joinAddresses}).checkSeeds(ctx); err != nil {
 		return err

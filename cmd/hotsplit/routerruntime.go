@@ -22,19 +22,28 @@ const (
 	// collections. The live heap is so small that the default collects every second.
 	minBusyCPUs         = 0.25
 	busyHeapGrowthBytes = 64 << 20
+	// From minVeryBusyCPUs, a collection takes a processor that the requests need, for about 10 ms. The memory limit still applies.
+	minVeryBusyCPUs         = 1
+	veryBusyHeapGrowthBytes = 192 << 20
 )
 
 // adaptRouterRuntime fits the Go runtime to the CPU time in use until ctx ends, except
 // for what GOMAXPROCS and GOGC set. See journal/router-cpu.md.
 func adaptRouterRuntime(ctx context.Context, sizer *processorSizer) {
-	var lastBusy time.Time
+	var lastBusy, lastVeryBusy time.Time
 	sizer.run(ctx, func(usedCPUs float64) {
 		if usedCPUs >= minBusyCPUs {
 			lastBusy = time.Now()
 		}
-		if time.Since(lastBusy) <= routerReleaseDelay {
+		if usedCPUs >= minVeryBusyCPUs {
+			lastVeryBusy = lastBusy
+		}
+		switch {
+		case time.Since(lastVeryBusy) <= routerReleaseDelay:
+			osutil.SetMinHeapGrowth(veryBusyHeapGrowthBytes)
+		case time.Since(lastBusy) <= routerReleaseDelay:
 			osutil.SetMinHeapGrowth(busyHeapGrowthBytes)
-		} else {
+		default:
 			osutil.SetMinHeapGrowth(0)
 		}
 	})

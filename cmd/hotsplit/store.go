@@ -23,8 +23,9 @@ import (
 )
 
 const (
-	defaultStoreAddress = "127.0.0.1:7100"
-	minStoreMemory      = 64 << 20
+	defaultStoreAddress   = "127.0.0.1:7100"
+	minStoreMemory        = 64 << 20
+	defaultMinLogInterval = 3 * time.Millisecond
 	// maxMinLogInterval keeps two intervals, a leader's and a follower's, far below a router's timeout for an attempt.
 	maxMinLogInterval = 20 * time.Millisecond
 	// controllerWarningInterval spaces the warnings about an unreachable controller.
@@ -62,7 +63,7 @@ new store, and any earlier store at its address counts as lost.`,
 	flags.Var(&f.memoryBytes, "memory", "memory budget of the process; one below 256MiB can be exceeded")
 	flags.Var(&f.copyRate, "copy-rate", "bytes per second at which the store receives routine moves (default 64MiB)")
 	flags.BoolVar(&f.leaseReads, "lease-reads", false, "serve reads under a lease, which trusts clock rates; set it on all stores or on none")
-	flags.DurationVar(&f.minLogInterval, "min-log-interval", 0, "collect concurrent writes for this long even with idle CPUs, which saves CPU time and delays them")
+	flags.DurationVar(&f.minLogInterval, "min-log-interval", defaultMinLogInterval, "collect the writes of connections that write seldom for this long, which saves CPU time and disk syncs")
 	flags.BoolVar(&f.allowsDiskFaults, chaos.DiskFaultFlag, false, `let "hotsplit chaos" throttle the disk`)
 	flags.Lookup(chaos.DiskFaultFlag).Hidden = true
 	command.AddCommand(newStoreAdminCommands()...)
@@ -92,6 +93,7 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	heapBudget := getHeapBudget(int64(f.memoryBytes))
 	sizer := newProcessorSizer(storeLongWorkProcessorCount)
 	cpuCount := tuneStoreRuntime(signalContext, heapBudget, sizer)
+	startBusyPolling(signalContext, n.metrics)
 	if err := (releaseCheck{n.network, n.logger, f.joinAddresses}).checkDirectory(signalContext, f.dataDirectory, f.listenAddress); err != nil {
 		return ignoreCancellation(signalContext, err)
 	}
@@ -132,7 +134,7 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 		GetWitnesses: link.client.GetWitnesses, MarkerLocation: markerLocation, FS: fileSystem, KeepsBallast: true, MinLogWriteInterval: f.minLogInterval,
 		Zone: f.zone, Machine: f.machine, MemoryBytes: heapBudget, CPUCount: cpuCount, CPULimit: getCPUQuota(), Logger: n.logger, Metrics: n.metrics,
 		SnapshotBytesPerSecond: int(f.copyRate), GetCPUUtilization: newUtilizationSampler(), Yield: sizer.newYield(), LeaseReads: f.leaseReads,
-		YieldToNetwork: osutil.NewNetworkYield(), AllocatesMemTables: true,
+		YieldToNetwork: osutil.NewNetworkYield(), RunPreemptibly: sizer.runPreemptibly, AllocatesMemTables: true,
 	})
 	if err != nil {
 		return err

@@ -31,6 +31,9 @@ const (
 	storeLongWorkProcessorCount = 3
 )
 
+// cpuUsage holds mean numbers of CPUs.
+type cpuUsage struct{ busyCount, idleCount float64 }
+
 // getHeapBudget returns the part of a process's memory budget that it may allocate.
 func getHeapBudget(memoryBytes int64) int64 {
 	return max(memoryBytes-executableBytes, min(memoryBytes, minHeapBudget))

@@ -35,22 +35,23 @@ func getCPUQuota() float64 {
 func newUtilizationSampler() func() float64 {
 	var quota float64
 	sampleCPUs, quotaRefreshes := newCPUSampler(), rate.Sometimes{Interval: quotaRefreshInterval}
-	lastTime, lastCPUTime := time.Now(), osutil.GetProcessCPUTime()
+	lastTime, lastCPUTime, lastPollTime := time.Now(), osutil.GetProcessCPUTime(), osutil.GetPollTime()
 	return func() float64 {
 		quotaRefreshes.Do(func() { quota = getCPUQuota() })
-		now, cpuTime := time.Now(), osutil.GetProcessCPUTime()
-		usedCPUCount := float64(cpuTime-lastCPUTime) / float64(max(1, now.Sub(lastTime)))
-		lastTime, lastCPUTime = now, cpuTime
-		return max(sampleCPUs(), min(1, usedCPUCount/quota))
+		now, cpuTime, pollTime, usage := time.Now(), osutil.GetProcessCPUTime(), osutil.GetPollTime(), sampleCPUs()
+		elapsed := float64(max(1, now.Sub(lastTime)))
+		usedCPUCount, pollingCPUCount := float64(cpuTime-lastCPUTime)/elapsed, float64(pollTime-lastPollTime)/elapsed
+		lastTime, lastCPUTime, lastPollTime = now, cpuTime, pollTime
+		return max(0, (usage.busyCount-pollingCPUCount)/max(usage.busyCount+usage.idleCount, 1), min(1, usedCPUCount/quota))
 	}
 }
 
-// newCPUSampler returns a function that reports the busy fraction, since
+// newCPUSampler returns a function that reports the usage, since
 // its previous call, of the CPUs that this process may use, whichever process kept
-// them busy. It reports zero if the kernel does not tell.
-func newCPUSampler() func() float64 {
+// them busy. It reports zeros if the kernel does not tell.
+func newCPUSampler() func() cpuUsage {
 	var lastBusy, lastTotal float64
-	return func() float64 {
+	return func() cpuUsage {
 		cpus, _ := cluster.GetCPUAffinity()
 		statistics, _ := procfs.NewStat() //nolint:staticcheck // The replacement only adds a mount point parameter.
 		var busy, total float64
@@ -62,8 +63,9 @@ func newCPUSampler() func() float64 {
 		busyDelta, totalDelta := busy-lastBusy, total-lastTotal
 		lastBusy, lastTotal = busy, total
 		if totalDelta <= 0 {
-			return 0
+			return cpuUsage{}
 		}
-		return busyDelta / totalDelta
+		busyCount := float64(len(cpus)) * busyDelta / totalDelta
+		return cpuUsage{busyCount: busyCount, idleCount: float64(len(cpus)) - busyCount}
 	}
 }

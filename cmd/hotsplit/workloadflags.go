@@ -38,6 +38,7 @@ func (f *workloadFlags) addFlags(command *cobra.Command, defaults bench.Workload
 	flags.IntVar(&w.PreloadCount, "preload", w.PreloadCount, "orders to preload over all sellers")
 	flags.IntVar(&w.HotPreloadCount, "hot-preload", w.HotPreloadCount, "further orders to preload for each hot seller")
 	flags.IntVar(&w.HotSellerCount, "hot-sellers", w.HotSellerCount, fmt.Sprintf("number of sellers that share the sale, from id %d", bench.FirstHotSeller))
+	flags.Uint16Var(&w.HotSellerOffset, "hot-seller-offset", 0, "add this to the hot sellers' ids, so that a later run with --state finds them unsplit")
 	flags.Float64Var(&w.HotWriteShare, "hot-share", w.HotWriteShare, "the hot sellers' final share of the writes; 0 disables the sale")
 	flags.Float64Var(&w.HotReadShare, "hot-read-share", 0, "the hot sellers' final share of the reads (default: --hot-share)")
 	flags.BoolVar(&f.isReadHot, "read-hot", false, "apply --hot-share to reads only")

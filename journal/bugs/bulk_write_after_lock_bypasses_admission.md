@@ -11,5 +11,6 @@
   | 55885d9 | An insert of one row | 18 | 416 |
 
 - **Cause:** The [lock gate](../overload.md#bulk-inserts-under-row-locks) holds neither a request for one lock nor any request of an owner that has a lock. So all these transactions start, and time out in their commits.
-- **Open:** No fix was tried. A transaction that waited at the gate would keep its earlier rows locked meanwhile, which can include a hot one.
-- **Test:** `TestOnlyTheFirstRequestForManyLocksWaits` in `store` has the expected failure.
+- **Fix:** The router marks a request for at least 16 keys, and over twice as many as its transaction holds. It waits at the gate like a first request. The earlier rows stay locked meanwhile, so a transaction whose lock had a queue is exempt: that lock already limits the concurrency.
+- **Result:** The second load for 12 s on 4 CPUs of a busy machine, in two alternating runs: 309 and 604 transactions failed at `COMMIT` before, and 0 and 188 after. 904 and 336 committed before, and 546 and 885 after, which is within that machine's noise.
+- **Tests:** `TestOnlyTheFirstRequestForManyLocksWaits` in `store`; `TestOnlyTheFirstLargeLockRequestStartsBulkWrite` in `txn`.

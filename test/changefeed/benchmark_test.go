@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"flag"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,6 +26,16 @@ var (
 	saleRate             = flag.Int("sale-rate", 5000, "orders per second in BenchmarkFeed")
 	saleSeconds          = flag.Int("sale-seconds", 15, "duration of each sale in BenchmarkFeed")
 	benchmarkStreamCount = flag.Int("stream-count", 1, "streams, each with a consumer, in BenchmarkFeed")
+	benchmarkStoreCount  = flag.Int("store-count", 4, "stores in BenchmarkFeed")
+	benchmarkRouterCount = flag.Int("router-count", 1, "routers in BenchmarkFeed")
+)
+
+// parseMode selects whether a consumer decodes all events, or only the GTIDs.
+type parseMode int
+
+const (
+	parseAllEvents parseMode = iota
+	parseGTIDsOnly
 )
 
 // placeOrders runs a checked sale of only orders, each of which is a transaction with its items.
@@ -32,6 +43,7 @@ func (f *fixture) placeOrders(duration time.Duration) {
 	output, err := clustertest.RunCommand(f.t, "bench", "flash-sale", "--dir", f.Directory, "--rate", strconv.Itoa(*saleRate), "--mix", "place=1",
 		"--preload", "0", "--hot-preload", "0", "--warmup", "0s", "--before", "0s", "--ramp", "1s", "--hold", duration.String(), "--no-full-scan")
 	require.NoError(f.t, err, output)
+	f.t.Log(regexp.MustCompile(`(?m)^(throughput|p50/p99) .*`).FindAllString(output, -1)) // An overloaded cluster stays below -sale-rate.
 }
 
 // listCounts returns the last GTID of each stream.
@@ -43,7 +55,7 @@ func listCounts(status binlogStatus) (counts []int) {
 }
 
 // readLags returns the age of each transaction of all streams at its arrival, from start until end or, if that is nil, until ctx ends.
-func (f *fixture) readLags(ctx context.Context, users []string, start binlogStatus, end *binlogStatus) ([]time.Duration, error) {
+func (f *fixture) readLags(ctx context.Context, users []string, start binlogStatus, end *binlogStatus, mode parseMode) ([]time.Duration, error) {
 	var consumers errgroup.Group
 	lags := make([][]time.Duration, len(users))
 	for index, user := range users {
@@ -52,7 +64,7 @@ func (f *fixture) readLags(ctx context.Context, users []string, start binlogStat
 			count = listCounts(*end)[index] - listCounts(start)[index]
 		}
 		consumers.Go(func() (err error) {
-			lags[index], err = f.readStreamLags(ctx, user, start, count)
+			lags[index], err = f.readStreamLags(ctx, user, start, count, mode)
 			return err
 		})
 	}
@@ -60,8 +72,8 @@ func (f *fixture) readLags(ctx context.Context, users []string, start binlogStat
 	return slices.Concat(lags...), err
 }
 
-func (f *fixture) readStreamLags(ctx context.Context, user string, start binlogStatus, count int) (lags []time.Duration, err error) {
-	syncer := f.newSyncer(0, user, func(config *replication.BinlogSyncerConfig) { config.RawModeEnabled = true })
+func (f *fixture) readStreamLags(ctx context.Context, user string, start binlogStatus, count int, mode parseMode) (lags []time.Duration, err error) {
+	syncer := f.newSyncer(0, user, func(config *replication.BinlogSyncerConfig) { config.RawModeEnabled = mode == parseGTIDsOnly })
 	defer syncer.Close()
 	streamer, err := startSync(syncer, start, true)
 	for err == nil && len(lags) != count {
@@ -83,7 +95,10 @@ func (f *fixture) readStreamLags(ctx context.Context, user string, start binlogS
 //	go test ./test/changefeed -run xxx -bench Feed -benchtime 1x -sale-rate 5000
 func BenchmarkFeed(b *testing.B) {
 	saleDuration := time.Duration(*saleSeconds) * time.Second
-	f := startFixture(b, cluster.Options{StoreCount: 4, ControllerCount: 1, StoreMemoryBytes: 1 << 30, ArchiveStreamCount: uint32(*benchmarkStreamCount)})
+	f := startFixture(b, cluster.Options{
+		StoreCount: *benchmarkStoreCount, RouterCount: *benchmarkRouterCount, ControllerCount: 1,
+		StoreMemoryBytes: 1 << 30, ArchiveStreamCount: uint32(*benchmarkStreamCount),
+	})
 	users := f.createStreamAccounts(*benchmarkStreamCount)
 	measureLag := func(name string, onHalfway func()) {
 		ctx, cancel := context.WithCancel(b.Context())
@@ -91,7 +106,7 @@ func BenchmarkFeed(b *testing.B) {
 		var lags []time.Duration
 		var err error
 		start := f.readStatus(f.db)
-		consumer.Go(func() { lags, err = f.readLags(ctx, users, start, nil) })
+		consumer.Go(func() { lags, err = f.readLags(ctx, users, start, nil, parseAllEvents) })
 		time.AfterFunc(saleDuration/2, onHalfway)
 		f.placeOrders(saleDuration)
 		f.readStatus(f.db)
@@ -113,11 +128,13 @@ func BenchmarkFeed(b *testing.B) {
 	last := f.readStatus(f.db)
 	collectionTime := time.Since(startTime)
 
-	startTime = time.Now()
-	lags, err := f.readLags(b.Context(), users, before, &last)
-	require.NoError(b, err)
-	b.ReportMetric(float64(len(lags))/time.Since(startTime).Seconds(), "consumed/s")
-	b.ReportMetric(float64(len(lags))/collectionTime.Seconds(), "collected/s")
+	for mode, unit := range []string{parseAllEvents: "decoded/s", parseGTIDsOnly: "consumed/s"} {
+		startTime = time.Now()
+		lags, err := f.readLags(b.Context(), users, before, &last, parseMode(mode))
+		require.NoError(b, err)
+		b.ReportMetric(float64(len(lags))/time.Since(startTime).Seconds(), unit)
+		b.ReportMetric(float64(len(lags))/collectionTime.Seconds(), "collected/s")
+	}
 	f.reportPeakMemory(b)
 
 	measureLag("kill-lag", f.Stores[0].Kill)
@@ -153,7 +170,7 @@ func BenchmarkLargeTransactions(b *testing.B) {
 		_, err := startSync(syncer, start, true)
 		require.NoError(b, err)
 	}
-	_, err := f.readLags(b.Context(), users, start, &end)
+	_, err := f.readLags(b.Context(), users, start, &end, parseGTIDsOnly)
 	require.NoError(b, err)
 	f.reportPeakMemory(b)
 }

@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/go-mysql-org/go-mysql/replication"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
@@ -127,14 +131,31 @@ func TestFeedWaitsForUnwritableArchive(t *testing.T) {
 	load.stop()
 	f.Execute(f.db, "CREATE TABLE dropped (id INT PRIMARY KEY)", "DROP TABLE dropped")
 	f.waitForStatus("not a directory")
+	f.waitForReportedLag()
 	require.NoError(t, os.Remove(f.archive))
 	f.waitForStatus("lacks its last segment")
 	f.Collectors[0].Kill()
 	require.NoError(t, errors.Join(os.RemoveAll(f.archive), os.Rename(f.archive+".saved", f.archive)))
 	f.Restart(f.Collectors[0])
-	consumer := newShopConsumer()
-	require.NoError(t, consumer.consumeUntil(f, f.readStatus(f.db)))
+	consumer, end := newShopConsumer(), f.readStatus(f.db)
+	f.Stores[0].Kill() // A consumer that catches up needs no store.
+	require.NoError(t, consumer.consumeUntil(f, end))
+	f.Restart(f.Stores[0])
 	consumer.requireEqualTables(t, f)
+}
+
+// waitForReportedLag waits until "hotsplit status" and the controller's metrics both report a lag of at least 1 s.
+func (f *fixture) waitForReportedLag() {
+	require.EventuallyWithT(f.t, func(t *assert.CollectT) {
+		output, err := clustertest.RunCommand(f.t, "status", "--dir", f.Directory)
+		require.NoError(t, err, output)
+		require.Regexp(t, `change feed: .*, lag [1-9]`, output)
+		response, err := http.Get("http://" + f.Controllers[0].HTTPAddress + "/metrics")
+		require.NoError(t, err)
+		metrics, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Regexp(t, `(?m)^hotsplit_controller_feed_lag_seconds [1-9]`, string(metrics))
+	}, waitTimeout, 100*time.Millisecond)
 }
 
 func TestJSONKeyWithoutBinlogFormatIsRefused(t *testing.T) {

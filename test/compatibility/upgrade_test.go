@@ -22,6 +22,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 	"github.com/hotsplit/hotsplit/internal/tool/testenv"
+	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
 // stageDuration is how long each mix of the two releases carries the load.
@@ -79,6 +80,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	// The old router must be able to use a table that a new one creates.
 	c.Execute(c.OpenDatabase(0, "shop"), "CREATE TABLE mixed (id INT AUTO_INCREMENT PRIMARY KEY)", "INSERT INTO mixed VALUES ()")
 	c.Execute(c.OpenDatabase(1, "shop"), "ALTER TABLE mixed ADD n INT", "INSERT INTO mixed VALUES ()")
+	verifyRevocations(t, c)
 	snapshots.runAround(true, func() { // These transactions begin at the old version, and end at the new one.
 		upgradeNodes(t, c, c.Routers[1])
 		waitForVersion(t, c, clusterversion.Latest, 0)
@@ -120,6 +122,21 @@ func upgradeNodes(t *testing.T, c *clustertest.Cluster, nodes ...*cluster.Node) 
 		node.Command[0] = clustertest.BuildBinary(t)
 		c.Restart(node)
 		time.Sleep(stageDuration)
+	}
+}
+
+// verifyRevocations requires that each of two routers enforces a REVOKE through the other as soon as it returns.
+func verifyRevocations(t *testing.T, c *clustertest.Cluster) {
+	for index, other := range []*cluster.Node{c.Routers[1], c.Routers[0]} {
+		reader := testmysql.Open(t, "reader:example@tcp("+other.Address+")/")
+		readRow := func() error {
+			_, err := reader.Exec("SELECT * FROM shop.t WHERE id = 1")
+			return err
+		}
+		clustertest.WaitUntil(t, time.Minute, readRow)
+		c.Execute(c.OpenDatabase(index, ""), "REVOKE SELECT ON shop.* FROM reader")
+		require.ErrorContains(t, readRow(), "Error 1142", other.Name)
+		c.Execute(c.OpenDatabase(index, ""), "GRANT SELECT ON shop.* TO reader")
 	}
 }
 

@@ -55,6 +55,33 @@ func startLauncher(t *testing.T, directory string, arguments ...string) (manifes
 	}
 }
 
+func TestCollectorStartsWhenAnArchiveIsSet(t *testing.T) {
+	directory := t.TempDir()
+	_, db, stop := startLauncher(t, directory, "--controllers=1")
+	defer stop()
+	countCollectors := func() int {
+		manifest, err := cluster.ReadManifest(directory)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(manifest.ListAddresses(cluster.RoleCollector))
+	}
+	time.Sleep(2 * time.Second) // Two polls.
+	if count := countCollectors(); count != 0 {
+		t.Fatalf("%d collectors run without an archive", count)
+	}
+	if output, err := clustertest.RunCommand(t, "settings", "--dir", directory, "--archive", t.TempDir()); err != nil {
+		t.Fatal(err, output)
+	}
+	clustertest.WaitUntil(t, time.Minute, func() error {
+		_, err := db.ExecContext(t.Context(), "SHOW BINARY LOG STATUS")
+		if err == nil && countCollectors() != 1 {
+			return errors.New("cluster.json lists no collector")
+		}
+		return err
+	})
+}
+
 func TestClusterStart(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("restarted nodes are found through /proc")

@@ -61,18 +61,7 @@ type experiment struct {
 // and real catalog watchers, each on its own TCP connection. It checks that
 // every change reaches every watcher, and logs delays and CPU use.
 func TestControllerAtScale(t *testing.T) {
-	e := &experiment{t: t, stores: newStoreModel(), splitTimes: map[uint64]time.Time{}}
-	e.stores.onSplit = func(partitionID uint64) {
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		e.splitTimes[partitionID] = time.Now()
-	}
-	e.startControllers()
-	for index := range *storeCount {
-		e.stores.startStore(t, index, e.addresses)
-	}
-	e.waitForStores()
-	e.measurePhase("create the table", e.createTable)
+	e := startExperiment(t)
 	stopRouters := e.startRouters()
 	e.measurePhase("idle", func() { time.Sleep(*phaseDuration) })
 
@@ -89,6 +78,23 @@ func TestControllerAtScale(t *testing.T) {
 	t.Logf("failover: a new leader answers after %v", time.Since(killTime).Round(time.Millisecond))
 	e.measurePhase("reports to the new leader", e.waitForStores)
 	e.measurePhase("load and splits after the failover", e.splitRepeatedly)
+}
+
+// startExperiment starts the controllers and the stores, and creates the table.
+func startExperiment(t *testing.T) *experiment {
+	e := &experiment{t: t, stores: newStoreModel(), splitTimes: map[uint64]time.Time{}}
+	e.stores.onSplit = func(partitionID uint64) {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.splitTimes[partitionID] = time.Now()
+	}
+	e.startControllers()
+	for index := range *storeCount {
+		e.stores.startStore(t, index, e.addresses)
+	}
+	e.waitForStores()
+	e.measurePhase("create the table", e.createTable)
+	return e
 }
 
 func (e *experiment) startControllers() {

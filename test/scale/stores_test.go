@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -29,13 +30,15 @@ type storeModel struct {
 	byStart  map[string]*protocol.Descriptor       // The latest with each start key.
 	replicas map[uint64]map[uint64]*protocol.Route // By store id, then partition id.
 	changed  map[uint64]bool                       // Partition ids that are not reported yet.
-	onSplit  func(partitionID uint64)
+	// downIDs are the stores that neither send heartbeats nor answer.
+	downIDs map[uint64]bool
+	onSplit func(partitionID uint64)
 }
 
 func newStoreModel() *storeModel {
 	return &storeModel{
 		routes: map[uint64]*protocol.Route{}, byStart: map[string]*protocol.Descriptor{},
-		replicas: map[uint64]map[uint64]*protocol.Route{}, changed: map[uint64]bool{},
+		replicas: map[uint64]map[uint64]*protocol.Route{}, changed: map[uint64]bool{}, downIDs: map[uint64]bool{},
 	}
 }
 
@@ -99,6 +102,35 @@ func (m *storeModel) handleWrite(_ context.Context, request *protocol.WriteReque
 	return &protocol.WriteResponse{ResumeKey: m.byStart[string(request.Key)].End}, nil
 }
 
+func (m *storeModel) isDown(storeID uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.downIDs[storeID]
+}
+
+func (m *storeModel) handleSurvey(_ context.Context, request *protocol.SurveyRequest) (*protocol.SurveyResponse, error) {
+	if m.isDown(request.StoreId) {
+		return nil, fmt.Errorf("store %d is down", request.StoreId)
+	}
+	return &protocol.SurveyResponse{}, nil
+}
+
+// setDownStores replaces downIDs, and elects a leader for each partition that one of storeIDs leads.
+func (m *storeModel) setDownStores(storeIDs []uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	clear(m.downIDs)
+	for _, storeID := range storeIDs {
+		m.downIDs[storeID] = true
+	}
+	for _, route := range m.routes {
+		if m.downIDs[route.LeaderStoreId] {
+			voters := slices.DeleteFunc(route.Partition.ListVoterStoreIDs(), func(storeID uint64) bool { return m.downIDs[storeID] })
+			m.putRoute(&protocol.Route{Partition: route.Partition, LeaderStoreId: voters[rand.N(len(voters))], LeaderTerm: route.LeaderTerm + 1})
+		}
+	}
+}
+
 // startStore registers one store and sends its heartbeats as a real store does.
 func (m *storeModel) startStore(t *testing.T, index int, controllerAddresses []string) {
 	listener, err := transport.TCP{}.Listen("127.0.0.1:0")
@@ -106,6 +138,7 @@ func (m *storeModel) startStore(t *testing.T, index int, controllerAddresses []s
 	server, pool := transport.NewServer(nil), transport.NewPool(transport.TCP{})
 	transport.HandleUnary(server, protocol.MethodAdmin, m.handleAdmin)
 	transport.HandleUnary(server, protocol.MethodWrite, m.handleWrite)
+	transport.HandleUnary(server, protocol.MethodSurvey, m.handleSurvey)
 	server.Serve(listener)
 	client, address := controlclient.New(pool, controllerAddresses), listener.Addr().String()
 	client.RelayRoutes(server)
@@ -120,14 +153,24 @@ func (m *storeModel) startStore(t *testing.T, index int, controllerAddresses []s
 	var heartbeats sync.WaitGroup
 	heartbeats.Go(func() {
 		var sendTime, fullReportTime time.Time
+		hasFailed := false
 		for ctx, tick := t.Context(), uint64(0); ctx.Err() == nil; tick++ {
 			time.Sleep(250 * time.Millisecond)
-			request := &protocol.StoreHeartbeatRequest{Identity: identity, Zone: fmt.Sprint(index % 3), Machine: address, Full: time.Now().After(fullReportTime)}
+			if m.isDown(identity.StoreId) { // A new process starts at a random controller.
+				client, fullReportTime = controlclient.New(pool, controllerAddresses), time.Time{}
+				continue
+			}
+			request := &protocol.StoreHeartbeatRequest{
+				Identity: identity, Zone: fmt.Sprint(index % 3), Machine: address, Full: !hasFailed && time.Now().After(fullReportTime),
+			}
 			if m.fillHeartbeat(request, tick); !request.Full && len(request.Partitions) == 0 && time.Since(sendTime) < 900*time.Millisecond {
 				continue
 			}
 			sendTime = time.Now()
-			if response, err := client.SendHeartbeat(ctx, request); err != nil || response.FullReportRequired {
+			callContext, cancel := context.WithTimeout(ctx, 3*time.Second)
+			response, err := client.SendHeartbeat(callContext, request)
+			cancel()
+			if hasFailed = err != nil; hasFailed || response.FullReportRequired {
 				fullReportTime = time.Time{}
 			} else if request.Full {
 				fullReportTime = time.Now().Add(15*time.Second + rand.N(30*time.Second))

@@ -12,12 +12,17 @@ import (
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 )
 
-// lowerPriority sets the nice value of nodes, for later starts too. Otherwise a role with
+// lowerPriority adds increment to the nice value of nodes, for later starts too. Otherwise a role with
 // hundreds of processes would starve those that have machines of their own in production.
-func lowerPriority(t *testing.T, nodes []*cluster.Node, niceValue int) {
+func lowerPriority(t *testing.T, nodes []*cluster.Node, increment int) {
 	for _, node := range nodes {
-		require.NoError(t, unix.Setpriority(unix.PRIO_PGRP, node.GetPID(), niceValue))
-		node.Command = append([]string{"nice", "-n", fmt.Sprint(niceValue)}, node.Command...)
+		// Like "nice", this is relative. Otherwise restarted nodes would preempt the others in a test with a raised priority.
+		process, err := procfs.NewProc(node.GetPID())
+		require.NoError(t, err)
+		statistics, err := process.Stat()
+		require.NoError(t, err)
+		require.NoError(t, unix.Setpriority(unix.PRIO_PGRP, node.GetPID(), statistics.Nice+increment))
+		node.Command = append([]string{"nice", "-n", fmt.Sprint(increment)}, node.Command...)
 	}
 }
 

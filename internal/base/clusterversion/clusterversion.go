@@ -36,7 +36,7 @@ const (
 	// Stores join the tables of a table group (ScanRequest.join).
 	// Partitions can have log-only voters (Replica.log_voter_mode).
 	// Demoted learners are marked (Replica.was_voter), and can be retired (Reconfigure.retired_learner_id).
-	// Routers mark the requests of a transaction that others wait for (WriteRequest.is_urgent).
+	// Routers mark the requests of a transaction that others wait for (WriteRequest.is_urgent), and those of infrequent writers (is_deferrable).
 	// It stores account limits and the values of SET GLOBAL.
 	// Bulk loads ingest table files (IngestStep, Table.load_id).
 	// Partitions can record changes for the feed (RecordingStep, MethodReadStoreChanges), and stores upload full backups (MethodUpload).

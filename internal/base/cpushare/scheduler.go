@@ -68,6 +68,10 @@ type Config struct {
 	GetCPUTime func() time.Duration
 	// Yield returns once the goroutines that wait for a CPU have run; see osutil.NewYield.
 	Yield func()
+	// YieldToNetwork is Yield for Rounds; see osutil.NewNetworkYield.
+	YieldToNetwork func()
+	// HasOneCPU makes the Interactive tasks share Rounds, instead of yielding each by itself.
+	HasOneCPU bool
 	// CountDiskReads returns the disk reads in progress. Each allows one more turn; see NotifyDiskRead.
 	CountDiskReads func() int
 }
@@ -75,6 +79,8 @@ type Config struct {
 // Scheduler shares the CPUs of one process. It has no goroutine, and is safe for concurrent use.
 // Its times count from start.
 type Scheduler struct {
+	Rounds Rounds
+
 	config       Config
 	start        time.Time
 	slices       sliceSizer
@@ -137,10 +143,16 @@ func NewScheduler(config Config) *Scheduler {
 	if config.Yield == nil {
 		config.Yield = runtime.Gosched
 	}
+	if config.YieldToNetwork == nil {
+		config.YieldToNetwork = runtime.Gosched
+	}
 	if config.CountDiskReads == nil {
 		config.CountDiskReads = func() int { return 0 }
 	}
-	return &Scheduler{config: config, start: time.Now(), sample: usageSample{time: -sharePeriod}, requestTime: -idlePeriod}
+	return &Scheduler{
+		config: config, start: time.Now(), sample: usageSample{time: -sharePeriod}, requestTime: -idlePeriod,
+		Rounds: Rounds{yield: config.YieldToNetwork, isSerial: config.HasOneCPU, budget: minRoundBudget},
+	}
 }
 
 // RecordRequest notes a request whose latency matters. With few of them, turns may use all CPU time.

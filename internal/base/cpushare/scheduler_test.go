@@ -83,7 +83,7 @@ func TestShareFollowsTheRequests(t *testing.T) {
 		require.InDelta(t, expected, getShare(stepCounts...), 0.04, "request share %v", requestShare)
 		require.EqualValues(t, 1, p.maxRunningCount.Load())
 		// The run ends inside a round, and a turn ends inside a slice.
-		require.LessOrEqual(t, slices.Max(stepCounts)-slices.Min(stepCounts), int(2*turnDuration/stepDuration), stepCounts)
+		require.LessOrEqual(t, slices.Max(stepCounts)-slices.Min(stepCounts), int(turnDuration/stepDuration)*3/2, stepCounts)
 	}
 }
 

@@ -30,6 +30,16 @@ func (s *Scheduler) NewStatement() *Statement {
 	return &Statement{task: s.NewTask(Bulk)}
 }
 
+// Fork returns a Bulk Statement for a further goroutine of s, which takes its own turns and must call End.
+func (s *Statement) Fork() *Statement {
+	if s == nil {
+		return nil
+	}
+	fork := s.task.scheduler.NewStatement()
+	fork.stepCount.Store(BulkStepCount)
+	return fork
+}
+
 // WithStatement returns a context in which FindStatement finds statement, which may be nil.
 func WithStatement(ctx context.Context, statement *Statement) context.Context {
 	return context.WithValue(ctx, statementKey{}, statement)

@@ -55,6 +55,13 @@ func (t *Task) Checkpoint() {
 	if t.sliceEnd != 0 && now < t.sliceEnd {
 		return
 	}
+	if t.class == Interactive && s.Rounds.isSerial {
+		t.Pause()
+		duration := s.Rounds.Wait(TaskLane)
+		t.sliceStart = s.getElapsed()
+		t.sliceEnd = t.sliceStart + duration
+		return
+	}
 	cost, duration := time.Duration(0), s.slices.getFirstDuration(now)
 	if t.sliceEnd != 0 {
 		cost = t.endSlice(now)
@@ -94,6 +101,7 @@ func (t *Task) Pause() {
 func (t *Task) endSlice(now time.Duration) (cost time.Duration) {
 	cost = min(now, t.sliceEnd+turnTimeout) - t.sliceStart
 	t.cost, t.sliceEnd = t.cost+cost, 0
+	t.scheduler.Rounds.Charge(TaskLane, cost)
 	if t.hasTurn {
 		t.turn.deadline.Store(noDeadline)
 	}

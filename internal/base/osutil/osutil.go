@@ -3,6 +3,7 @@ package osutil
 
 import (
 	"errors"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -18,9 +19,17 @@ func SyncDirectory(fileSystem vfs.FS, path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// GetProcessCPUTime returns the user and system time of this process.
+var pollTime atomic.Int64
+
+// RecordPollTime notes CPU time in which this process only waited for the network.
+func RecordPollTime(duration time.Duration) { pollTime.Add(int64(duration)) }
+
+// GetPollTime returns the sum of the arguments of RecordPollTime.
+func GetPollTime() time.Duration { return time.Duration(pollTime.Load()) }
+
+// GetProcessCPUTime returns the user and system time of this process, without GetPollTime.
 func GetProcessCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for an invalid argument.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return time.Duration(usage.Utime.Nano()+usage.Stime.Nano()) - GetPollTime()
 }

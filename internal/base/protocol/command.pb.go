@@ -1191,6 +1191,9 @@ type WriteRequest struct {
 	// Other transactions wait for a lock of the owner, so no replica delays its log write to collect requests.
 	// It has no effect on evaluation, and requires cluster version 4.
 	IsUrgent bool `protobuf:"varint,25,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// The client writes so seldom that a few milliseconds hardly lower its rate, so replicas may collect further requests
+	// for their log writes even while their CPUs are idle. It has no effect on evaluation, and requires cluster version 4.
+	IsDeferrable bool `protobuf:"varint,27,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
 	// UnixNano at which a lock first blocked the commit, or zero. It identifies and orders the commit's key reservation at the
 	// leader, which a resolution with this field ends. It has no effect on evaluation, and requires cluster version 3.
 	BlockedSince int64 `protobuf:"fixed64,24,opt,name=blocked_since,json=blockedSince,proto3" json:"blocked_since,omitempty"`
@@ -1446,6 +1449,13 @@ func (x *WriteRequest) GetHasPredecessor() bool {
 func (x *WriteRequest) GetIsUrgent() bool {
 	if x != nil {
 		return x.IsUrgent
+	}
+	return false
+}
+
+func (x *WriteRequest) GetIsDeferrable() bool {
+	if x != nil {
+		return x.IsDeferrable
 	}
 	return false
 }
@@ -3642,7 +3652,7 @@ const file_command_proto_rawDesc = "" +
 	"\vindex_bytes\x18\x02 \x01(\x04R\n" +
 	"indexBytes\x12\x1d\n" +
 	"\n" +
-	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\x86\n" +
+	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\xab\n" +
 	"\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
@@ -3677,6 +3687,7 @@ const file_command_proto_rawDesc = "" +
 	"\rignores_locks\x18\x16 \x01(\bR\fignoresLocks\x12'\n" +
 	"\x0fhas_predecessor\x18\x17 \x01(\bR\x0ehasPredecessor\x12\x1b\n" +
 	"\tis_urgent\x18\x19 \x01(\bR\bisUrgent\x12#\n" +
+	"\ris_deferrable\x18\x1b \x01(\bR\fisDeferrable\x12#\n" +
 	"\rblocked_since\x18\x18 \x01(\x10R\fblockedSince\x12\"\n" +
 	"\rtable_lock_id\x18H \x01(\x06R\vtableLockId\x12,\n" +
 	"\x12breaks_table_locks\x18I \x01(\bR\x10breaksTableLocksB\t\n" +

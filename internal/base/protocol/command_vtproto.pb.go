@@ -343,6 +343,7 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 	r.IgnoresLocks = m.IgnoresLocks
 	r.HasPredecessor = m.HasPredecessor
 	r.IsUrgent = m.IsUrgent
+	r.IsDeferrable = m.IsDeferrable
 	r.BlockedSince = m.BlockedSince
 	r.TableLockId = m.TableLockId
 	r.BreaksTableLocks = m.BreaksTableLocks
@@ -1634,6 +1635,9 @@ func (this *WriteRequest) EqualVT(that *WriteRequest) bool {
 		return false
 	}
 	if this.IsUrgent != that.IsUrgent {
+		return false
+	}
+	if this.IsDeferrable != that.IsDeferrable {
 		return false
 	}
 	if !this.Budget.EqualVT(that.Budget) {
@@ -3755,6 +3759,18 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.IsDeferrable {
+		i--
+		if m.IsDeferrable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.IsUrgent {
 		i--
@@ -6527,6 +6543,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 		n += 10
 	}
 	if m.IsUrgent {
+		n += 3
+	}
+	if m.IsDeferrable {
 		n += 3
 	}
 	if m.Budget != nil {
@@ -9860,6 +9879,26 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUrgent = bool(v != 0)
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferrable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeferrable = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Budget", wireType)
@@ -17526,6 +17565,26 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUrgent = bool(v != 0)
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferrable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeferrable = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Budget", wireType)

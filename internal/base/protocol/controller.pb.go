@@ -1608,8 +1608,10 @@ func (x *ChangeViews) GetCreated() *View {
 
 // DropTables drops all of its tables or none. Each is checked like expected_name.
 type DropTables struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tables        []*RenameTable         `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tables []*RenameTable         `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	// Refuses a table without a load_id. Requires cluster version 4.
+	RequiresLoad  bool `protobuf:"varint,2,opt,name=requires_load,json=requiresLoad,proto3" json:"requires_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1649,6 +1651,13 @@ func (x *DropTables) GetTables() []*RenameTable {
 		return x.Tables
 	}
 	return nil
+}
+
+func (x *DropTables) GetRequiresLoad() bool {
+	if x != nil {
+		return x.RequiresLoad
+	}
+	return false
 }
 
 // RevokeBlocks ends once no router can generate an AUTO_INCREMENT value up to
@@ -4460,10 +4469,11 @@ const file_controller_proto_rawDesc = "" +
 	"\vChangeViews\x12/\n" +
 	"\adropped\x18\x01 \x03(\v2\x15.hotsplit.RenameTableR\adropped\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12(\n" +
-	"\acreated\x18\x03 \x01(\v2\x0e.hotsplit.ViewR\acreated\";\n" +
+	"\acreated\x18\x03 \x01(\v2\x0e.hotsplit.ViewR\acreated\"`\n" +
 	"\n" +
 	"DropTables\x12-\n" +
-	"\x06tables\x18\x01 \x03(\v2\x15.hotsplit.RenameTableR\x06tables\"?\n" +
+	"\x06tables\x18\x01 \x03(\v2\x15.hotsplit.RenameTableR\x06tables\x12#\n" +
+	"\rrequires_load\x18\x02 \x01(\bR\frequiresLoad\"?\n" +
 	"\fRevokeBlocks\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value\"\xae\x01\n" +

@@ -318,8 +318,10 @@ type BackupStatus struct {
 	DoneSpanCount uint32 `protobuf:"varint,3,opt,name=done_span_count,json=doneSpanCount,proto3" json:"done_span_count,omitempty"`
 	SpanCount     uint32 `protobuf:"varint,4,opt,name=span_count,json=spanCount,proto3" json:"span_count,omitempty"`
 	Error         string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// How long the collector's last interval waited for the archive. Zero if it needed no segment. Backups yield while that is long.
+	SegmentWriteNanoseconds int64 `protobuf:"varint,6,opt,name=segment_write_nanoseconds,json=segmentWriteNanoseconds,proto3" json:"segment_write_nanoseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *BackupStatus) Reset() {
@@ -385,6 +387,13 @@ func (x *BackupStatus) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *BackupStatus) GetSegmentWriteNanoseconds() int64 {
+	if x != nil {
+		return x.SegmentWriteNanoseconds
+	}
+	return 0
 }
 
 // CatalogChange is the difference between two versions of the catalog, without unfinished schema changes.
@@ -955,14 +964,15 @@ const file_feed_proto_rawDesc = "" +
 	"\tcollector\x18\x04 \x01(\tR\tcollector\x12'\n" +
 	"\x0fcollector_error\x18\x05 \x01(\tR\x0ecollectorError\x12#\n" +
 	"\rbacklog_bytes\x18\x06 \x01(\x04R\fbacklogBytes\x120\n" +
-	"\abackups\x18\x14 \x01(\v2\x16.hotsplit.BackupStatusR\abackups\"\xd5\x01\n" +
+	"\abackups\x18\x14 \x01(\v2\x16.hotsplit.BackupStatusR\abackups\"\x91\x02\n" +
 	"\fBackupStatus\x124\n" +
 	"\x16first_unix_nanoseconds\x18\x01 \x01(\x03R\x14firstUnixNanoseconds\x122\n" +
 	"\x15last_unix_nanoseconds\x18\x02 \x01(\x03R\x13lastUnixNanoseconds\x12&\n" +
 	"\x0fdone_span_count\x18\x03 \x01(\rR\rdoneSpanCount\x12\x1d\n" +
 	"\n" +
 	"span_count\x18\x04 \x01(\rR\tspanCount\x12\x14\n" +
-	"\x05error\x18\x05 \x01(\tR\x05error\"\xdd\x01\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\x12:\n" +
+	"\x19segment_write_nanoseconds\x18\x06 \x01(\x03R\x17segmentWriteNanoseconds\"\xdd\x01\n" +
 	"\rCatalogChange\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12+\n" +
 	"\achanged\x18\x02 \x01(\v2\x11.hotsplit.CatalogR\achanged\x12*\n" +

@@ -113,6 +113,7 @@ func (m *BackupStatus) CloneVT() *BackupStatus {
 	r.DoneSpanCount = m.DoneSpanCount
 	r.SpanCount = m.SpanCount
 	r.Error = m.Error
+	r.SegmentWriteNanoseconds = m.SegmentWriteNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -450,6 +451,9 @@ func (this *BackupStatus) EqualVT(that *BackupStatus) bool {
 		return false
 	}
 	if this.Error != that.Error {
+		return false
+	}
+	if this.SegmentWriteNanoseconds != that.SegmentWriteNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1024,6 +1028,11 @@ func (m *BackupStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SegmentWriteNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SegmentWriteNanoseconds))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Error) > 0 {
 		i -= len(m.Error)
@@ -1710,6 +1719,9 @@ func (m *BackupStatus) SizeVT() (n int) {
 	l = len(m.Error)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SegmentWriteNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SegmentWriteNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2751,6 +2763,25 @@ func (m *BackupStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Error = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SegmentWriteNanoseconds", wireType)
+			}
+			m.SegmentWriteNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SegmentWriteNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4976,6 +5007,25 @@ func (m *BackupStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Error = stringValue
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SegmentWriteNanoseconds", wireType)
+			}
+			m.SegmentWriteNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SegmentWriteNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

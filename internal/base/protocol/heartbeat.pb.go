@@ -605,6 +605,10 @@ type StoreStatistics struct {
 	// Nonempty while the store hands over its leaderships and should get none, because
 	// it is much slower than its peers or routers cannot reach it.
 	SlowReason string `protobuf:"bytes,20,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
+	// The store has recently measured a symptom itself, so is_over_slow_limit has no effect on it.
+	HasOwnSlowSymptom bool `protobuf:"varint,24,opt,name=has_own_slow_symptom,json=hasOwnSlowSymptom,proto3" json:"has_own_slow_symptom,omitempty"`
+	// How far the current load of the store's lightly loaded leaders exceeds their last reports, as in hotspot.GetClusterLoad.
+	UnreportedLoad float64 `protobuf:"fixed64,25,opt,name=unreported_load,json=unreportedLoad,proto3" json:"unreported_load,omitempty"`
 	// The store is working off the backlog of an outage, and should get no leadership yet.
 	IsCatchingUp bool `protobuf:"varint,21,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	// Of the stores that share a partition with this one, those that are not live, and the number that are.
@@ -742,6 +746,20 @@ func (x *StoreStatistics) GetSlowReason() string {
 		return x.SlowReason
 	}
 	return ""
+}
+
+func (x *StoreStatistics) GetHasOwnSlowSymptom() bool {
+	if x != nil {
+		return x.HasOwnSlowSymptom
+	}
+	return false
+}
+
+func (x *StoreStatistics) GetUnreportedLoad() float64 {
+	if x != nil {
+		return x.UnreportedLoad
+	}
+	return 0
 }
 
 func (x *StoreStatistics) GetIsCatchingUp() bool {
@@ -911,9 +929,11 @@ type StoreHeartbeatResponse struct {
 	Recording      *RecordingOrder `protobuf:"bytes,120,opt,name=recording,proto3" json:"recording,omitempty"`
 	ClusterVersion uint32          `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Nonempty while routers find this store much slower than the others.
-	SlowReason    string `protobuf:"bytes,31,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlowReason string `protobuf:"bytes,31,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
+	// Too many stores are slow, and the others are worse. The store should accept leaderships again.
+	IsOverSlowLimit bool `protobuf:"varint,32,opt,name=is_over_slow_limit,json=isOverSlowLimit,proto3" json:"is_over_slow_limit,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoreHeartbeatResponse) Reset() {
@@ -1016,6 +1036,13 @@ func (x *StoreHeartbeatResponse) GetSlowReason() string {
 	return ""
 }
 
+func (x *StoreHeartbeatResponse) GetIsOverSlowLimit() bool {
+	if x != nil {
+		return x.IsOverSlowLimit
+	}
+	return false
+}
+
 var File_heartbeat_proto protoreflect.FileDescriptor
 
 const file_heartbeat_proto_rawDesc = "" +
@@ -1070,7 +1097,7 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x04load\x18\x03 \x01(\v2\x17.hotsplit.PartitionLoadR\x04load\x127\n" +
 	"\flarge_values\x18\n" +
 	" \x03(\v2\x14.hotsplit.LargeValueR\vlargeValues\x12*\n" +
-	"\x11lagging_store_ids\x18\x0f \x03(\x04R\x0flaggingStoreIds\"\xc1\x05\n" +
+	"\x11lagging_store_ids\x18\x0f \x03(\x04R\x0flaggingStoreIds\"\x9b\x06\n" +
 	"\x0fStoreStatistics\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x01 \x01(\x04R\x11diskCapacityBytes\x120\n" +
 	"\x14disk_available_bytes\x18\x02 \x01(\x04R\x12diskAvailableBytes\x12&\n" +
@@ -1087,7 +1114,9 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x0fcpu_utilization\x18\f \x01(\x01R\x0ecpuUtilization\x12\x1c\n" +
 	"\tcongested\x18\x1e \x01(\bR\tcongested\x12\x1f\n" +
 	"\vslow_reason\x18\x14 \x01(\tR\n" +
-	"slowReason\x12$\n" +
+	"slowReason\x12/\n" +
+	"\x14has_own_slow_symptom\x18\x18 \x01(\bR\x11hasOwnSlowSymptom\x12'\n" +
+	"\x0funreported_load\x18\x19 \x01(\x01R\x0eunreportedLoad\x12$\n" +
 	"\x0eis_catching_up\x18\x15 \x01(\bR\fisCatchingUp\x122\n" +
 	"\x15unreachable_store_ids\x18\x16 \x03(\x04R\x13unreachableStoreIds\x12&\n" +
 	"\x0flive_peer_count\x18\x17 \x01(\rR\rlivePeerCount\x12.\n" +
@@ -1105,7 +1134,7 @@ const file_heartbeat_proto_rawDesc = "" +
 	"partitions\x12\x12\n" +
 	"\x04full\x18\a \x01(\bR\x04full\x122\n" +
 	"\tfollowers\x18\b \x03(\v2\x14.hotsplit.DescriptorR\tfollowers\x128\n" +
-	"\x18recovering_partition_ids\x18\t \x03(\x04R\x16recoveringPartitionIds\"\x8e\x04\n" +
+	"\x18recovering_partition_ids\x18\t \x03(\x04R\x16recoveringPartitionIds\"\xbb\x04\n" +
 	"\x16StoreHeartbeatResponse\x120\n" +
 	"\x14full_report_required\x18\x01 \x01(\bR\x12fullReportRequired\x12A\n" +
 	"\x11newer_descriptors\x18\x02 \x03(\v2\x14.hotsplit.DescriptorR\x10newerDescriptors\x12*\n" +
@@ -1118,7 +1147,8 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\trecording\x18x \x01(\v2\x18.hotsplit.RecordingOrderR\trecording\x12'\n" +
 	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12\x1f\n" +
 	"\vslow_reason\x18\x1f \x01(\tR\n" +
-	"slowReasonB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"slowReason\x12+\n" +
+	"\x12is_over_slow_limit\x18  \x01(\bR\x0fisOverSlowLimitB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_heartbeat_proto_rawDescOnce sync.Once

@@ -216,6 +216,8 @@ func (m *StoreStatistics) CloneVT() *StoreStatistics {
 	r.CpuUtilization = m.CpuUtilization
 	r.Congested = m.Congested
 	r.SlowReason = m.SlowReason
+	r.HasOwnSlowSymptom = m.HasOwnSlowSymptom
+	r.UnreportedLoad = m.UnreportedLoad
 	r.IsCatchingUp = m.IsCatchingUp
 	r.LivePeerCount = m.LivePeerCount
 	r.ChangeRecordBytes = m.ChangeRecordBytes
@@ -287,6 +289,7 @@ func (m *StoreHeartbeatResponse) CloneVT() *StoreHeartbeatResponse {
 	r.Recording = m.Recording.CloneVT()
 	r.ClusterVersion = m.ClusterVersion
 	r.SlowReason = m.SlowReason
+	r.IsOverSlowLimit = m.IsOverSlowLimit
 	if rhs := m.NewerDescriptors; rhs != nil {
 		tmpContainer := make([]*Descriptor, len(rhs))
 		for k, v := range rhs {
@@ -631,6 +634,12 @@ func (this *StoreStatistics) EqualVT(that *StoreStatistics) bool {
 	if this.LivePeerCount != that.LivePeerCount {
 		return false
 	}
+	if this.HasOwnSlowSymptom != that.HasOwnSlowSymptom {
+		return false
+	}
+	if this.UnreportedLoad != that.UnreportedLoad {
+		return false
+	}
 	if this.Congested != that.Congested {
 		return false
 	}
@@ -784,6 +793,9 @@ func (this *StoreHeartbeatResponse) EqualVT(that *StoreHeartbeatResponse) bool {
 		return false
 	}
 	if this.SlowReason != that.SlowReason {
+		return false
+	}
+	if this.IsOverSlowLimit != that.IsOverSlowLimit {
 		return false
 	}
 	if this.HistoryRetentionNanoseconds != that.HistoryRetentionNanoseconds {
@@ -1328,6 +1340,26 @@ func (m *StoreStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.UnreportedLoad != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.UnreportedLoad))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc9
+	}
+	if m.HasOwnSlowSymptom {
+		i--
+		if m.HasOwnSlowSymptom {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.LivePeerCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LivePeerCount))
 		i--
@@ -1628,6 +1660,18 @@ func (m *StoreHeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xe8
+	}
+	if m.IsOverSlowLimit {
+		i--
+		if m.IsOverSlowLimit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.SlowReason) > 0 {
 		i -= len(m.SlowReason)
@@ -1973,6 +2017,12 @@ func (m *StoreStatistics) SizeVT() (n int) {
 	if m.LivePeerCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LivePeerCount))
 	}
+	if m.HasOwnSlowSymptom {
+		n += 3
+	}
+	if m.UnreportedLoad != 0 {
+		n += 10
+	}
 	if m.Congested {
 		n += 3
 	}
@@ -2078,6 +2128,9 @@ func (m *StoreHeartbeatResponse) SizeVT() (n int) {
 	l = len(m.SlowReason)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsOverSlowLimit {
+		n += 3
 	}
 	if m.HistoryRetentionNanoseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryRetentionNanoseconds))
@@ -3571,6 +3624,37 @@ func (m *StoreStatistics) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOwnSlowSymptom", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOwnSlowSymptom = bool(v != 0)
+		case 25:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedLoad", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.UnreportedLoad = float64(math.Float64frombits(v))
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Congested", wireType)
@@ -4330,6 +4414,26 @@ func (m *StoreHeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SlowReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverSlowLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverSlowLimit = bool(v != 0)
 		case 45:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryRetentionNanoseconds", wireType)
@@ -5891,6 +5995,37 @@ func (m *StoreStatistics) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOwnSlowSymptom", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOwnSlowSymptom = bool(v != 0)
+		case 25:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedLoad", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.UnreportedLoad = float64(math.Float64frombits(v))
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Congested", wireType)
@@ -6666,6 +6801,26 @@ func (m *StoreHeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SlowReason = stringValue
 			iNdEx = postIndex
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverSlowLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverSlowLimit = bool(v != 0)
 		case 45:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryRetentionNanoseconds", wireType)

@@ -35,6 +35,8 @@ type IngestStep struct {
 	// A replica may add the file to its database as it is. Otherwise it writes each key, which costs
 	// more, but never makes the store's other writes wait for a flush.
 	AllowsLinking bool `protobuf:"varint,5,opt,name=allows_linking,json=allowsLinking,proto3" json:"allows_linking,omitempty"`
+	// The keys of the file are deleted instead. Excludes allows_linking.
+	DeletesKeys   bool `protobuf:"varint,6,opt,name=deletes_keys,json=deletesKeys,proto3" json:"deletes_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +106,13 @@ func (x *IngestStep) GetAllowsLinking() bool {
 	return false
 }
 
+func (x *IngestStep) GetDeletesKeys() bool {
+	if x != nil {
+		return x.DeletesKeys
+	}
+	return false
+}
+
 // IngestedIndex is an index of a table, or with index_id = table_id its rows.
 type IngestedIndex struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -167,8 +176,10 @@ func (x *IngestedIndex) GetIndexId() uint32 {
 
 // PublishTables ends the load of all of its tables or of none. A table whose load has ended is skipped.
 type PublishTables struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TableIds      []uint32               `protobuf:"varint,1,rep,packed,name=table_ids,json=tableIds,proto3" json:"table_ids,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	TableIds []uint32               `protobuf:"varint,1,rep,packed,name=table_ids,json=tableIds,proto3" json:"table_ids,omitempty"`
+	// The tables only get new versions, so that partitions refuse the delayed steps of earlier loaders.
+	ContinuesLoad bool `protobuf:"varint,2,opt,name=continues_load,json=continuesLoad,proto3" json:"continues_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,11 +221,18 @@ func (x *PublishTables) GetTableIds() []uint32 {
 	return nil
 }
 
+func (x *PublishTables) GetContinuesLoad() bool {
+	if x != nil {
+		return x.ContinuesLoad
+	}
+	return false
+}
+
 var File_ingest_proto protoreflect.FileDescriptor
 
 const file_ingest_proto_rawDesc = "" +
 	"\n" +
-	"\fingest.proto\x12\bhotsplit\"\xb4\x01\n" +
+	"\fingest.proto\x12\bhotsplit\"\xd7\x01\n" +
 	"\n" +
 	"IngestStep\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x19\n" +
@@ -222,13 +240,15 @@ const file_ingest_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x121\n" +
 	"\aindexes\x18\x04 \x03(\v2\x17.hotsplit.IngestedIndexR\aindexes\x12%\n" +
-	"\x0eallows_linking\x18\x05 \x01(\bR\rallowsLinking\"j\n" +
+	"\x0eallows_linking\x18\x05 \x01(\bR\rallowsLinking\x12!\n" +
+	"\fdeletes_keys\x18\x06 \x01(\bR\vdeletesKeys\"j\n" +
 	"\rIngestedIndex\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12#\n" +
 	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12\x19\n" +
-	"\bindex_id\x18\x03 \x01(\rR\aindexId\",\n" +
+	"\bindex_id\x18\x03 \x01(\rR\aindexId\"S\n" +
 	"\rPublishTables\x12\x1b\n" +
-	"\ttable_ids\x18\x01 \x03(\rR\btableIdsB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\ttable_ids\x18\x01 \x03(\rR\btableIds\x12%\n" +
+	"\x0econtinues_load\x18\x02 \x01(\bR\rcontinuesLoadB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_ingest_proto_rawDescOnce sync.Once

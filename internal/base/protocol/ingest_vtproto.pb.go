@@ -26,6 +26,7 @@ func (m *IngestStep) CloneVT() *IngestStep {
 	r := new(IngestStep)
 	r.SizeBytes = m.SizeBytes
 	r.AllowsLinking = m.AllowsLinking
+	r.DeletesKeys = m.DeletesKeys
 	if rhs := m.File; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -78,6 +79,7 @@ func (m *PublishTables) CloneVT() *PublishTables {
 		return (*PublishTables)(nil)
 	}
 	r := new(PublishTables)
+	r.ContinuesLoad = m.ContinuesLoad
 	if rhs := m.TableIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -127,6 +129,9 @@ func (this *IngestStep) EqualVT(that *IngestStep) bool {
 		}
 	}
 	if this.AllowsLinking != that.AllowsLinking {
+		return false
+	}
+	if this.DeletesKeys != that.DeletesKeys {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -179,6 +184,9 @@ func (this *PublishTables) EqualVT(that *PublishTables) bool {
 			return false
 		}
 	}
+	if this.ContinuesLoad != that.ContinuesLoad {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -218,6 +226,16 @@ func (m *IngestStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeletesKeys {
+		i--
+		if m.DeletesKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.AllowsLinking {
 		i--
@@ -341,6 +359,16 @@ func (m *PublishTables) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ContinuesLoad {
+		i--
+		if m.ContinuesLoad {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.TableIds) > 0 {
 		var pksize2 int
 		for _, num := range m.TableIds {
@@ -390,6 +418,9 @@ func (m *IngestStep) SizeVT() (n int) {
 	if m.AllowsLinking {
 		n += 2
 	}
+	if m.DeletesKeys {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -425,6 +456,9 @@ func (m *PublishTables) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ContinuesLoad {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -600,6 +634,26 @@ func (m *IngestStep) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowsLinking = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletesKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DeletesKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -835,6 +889,26 @@ func (m *PublishTables) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TableIds", wireType)
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuesLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContinuesLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1021,6 +1095,26 @@ func (m *IngestStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AllowsLinking = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletesKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DeletesKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1256,6 +1350,26 @@ func (m *PublishTables) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TableIds", wireType)
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuesLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContinuesLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

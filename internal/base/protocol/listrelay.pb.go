@@ -105,8 +105,10 @@ type RelayListResponse struct {
 	Positions []uint64 `protobuf:"varint,6,rep,packed,name=positions,proto3" json:"positions,omitempty"`
 	// For each piece, a later position in the same log at which the rows were still current, or the same one.
 	LastPositions []uint64 `protobuf:"varint,7,rep,packed,name=last_positions,json=lastPositions,proto3" json:"last_positions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// There is no result: the pieces answered in time, but the rows kept changing until the timeout.
+	IsDelayedByChanges bool `protobuf:"varint,8,opt,name=is_delayed_by_changes,json=isDelayedByChanges,proto3" json:"is_delayed_by_changes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RelayListResponse) Reset() {
@@ -188,6 +190,13 @@ func (x *RelayListResponse) GetLastPositions() []uint64 {
 	return nil
 }
 
+func (x *RelayListResponse) GetIsDelayedByChanges() bool {
+	if x != nil {
+		return x.IsDelayedByChanges
+	}
+	return false
+}
+
 var File_listrelay_proto protoreflect.FileDescriptor
 
 const file_listrelay_proto_rawDesc = "" +
@@ -197,7 +206,7 @@ const file_listrelay_proto_rawDesc = "" +
 	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12\x1b\n" +
 	"\trow_limit\x18\x02 \x01(\rR\browLimit\x12%\n" +
 	"\x05table\x18\x03 \x01(\v2\x0f.hotsplit.TableR\x05table\x12'\n" +
-	"\x06routes\x18\x04 \x03(\v2\x0f.hotsplit.RouteR\x06routes\"\xe4\x01\n" +
+	"\x06routes\x18\x04 \x03(\v2\x0f.hotsplit.RouteR\x06routes\"\x97\x02\n" +
 	"\x11RelayListResponse\x12!\n" +
 	"\fneeds_routes\x18\x01 \x01(\bR\vneedsRoutes\x12\x1b\n" +
 	"\tis_shared\x18\x02 \x01(\bR\bisShared\x12\x12\n" +
@@ -206,7 +215,8 @@ const file_listrelay_proto_rawDesc = "" +
 	"piece_ends\x18\x04 \x03(\fR\tpieceEnds\x12\x17\n" +
 	"\alog_ids\x18\x05 \x03(\x06R\x06logIds\x12\x1c\n" +
 	"\tpositions\x18\x06 \x03(\x04R\tpositions\x12%\n" +
-	"\x0elast_positions\x18\a \x03(\x04R\rlastPositionsB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\x0elast_positions\x18\a \x03(\x04R\rlastPositions\x121\n" +
+	"\x15is_delayed_by_changes\x18\b \x01(\bR\x12isDelayedByChangesB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_listrelay_proto_rawDescOnce sync.Once

@@ -344,7 +344,11 @@ type RaftMessage struct {
 	// In a pre-vote or its response: the term of the entry at applied.
 	AppliedTerm uint64 `protobuf:"varint,17,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	// An entry has an urgent write; see WriteRequest.is_urgent.
-	IsUrgent      bool `protobuf:"varint,18,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	IsUrgent bool `protobuf:"varint,18,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// In a heartbeat: the members for whose snapshots the leader retains log.
+	Copies []*SnapshotCopy `protobuf:"bytes,19,rep,name=copies,proto3" json:"copies,omitempty"`
+	// The entries hold only deferrable writes; see WriteRequest.is_deferrable.
+	IsDeferrable  bool `protobuf:"varint,20,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +509,73 @@ func (x *RaftMessage) GetIsUrgent() bool {
 	return false
 }
 
+func (x *RaftMessage) GetCopies() []*SnapshotCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetIsDeferrable() bool {
+	if x != nil {
+		return x.IsDeferrable
+	}
+	return false
+}
+
+type SnapshotCopy struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// The most that one attempt has copied, or 0 once the backlog needs no further retention.
+	CopiedBytes   uint64 `protobuf:"varint,2,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotCopy) Reset() {
+	*x = SnapshotCopy{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotCopy) ProtoMessage() {}
+
+func (x *SnapshotCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotCopy.ProtoReflect.Descriptor instead.
+func (*SnapshotCopy) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SnapshotCopy) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *SnapshotCopy) GetCopiedBytes() uint64 {
+	if x != nil {
+		return x.CopiedBytes
+	}
+	return 0
+}
+
 type RaftEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -517,7 +588,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +600,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +613,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -605,7 +676,7 @@ type RaftNotice struct {
 
 func (x *RaftNotice) Reset() {
 	*x = RaftNotice{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +688,7 @@ func (x *RaftNotice) String() string {
 func (*RaftNotice) ProtoMessage() {}
 
 func (x *RaftNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +701,7 @@ func (x *RaftNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftNotice.ProtoReflect.Descriptor instead.
 func (*RaftNotice) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftNotice) GetPartitionId() uint64 {
@@ -771,7 +842,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +854,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +867,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ConfirmRequest) GetClusterId() uint64 {
@@ -857,7 +928,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +940,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +953,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ConfirmResponse) GetConfirmed() []bool {
@@ -911,7 +982,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +994,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1007,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogEntry) GetTimestamp() int64 {
@@ -1004,7 +1075,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x14is_wall_clock_behind\x18) \x01(\bR\x11isWallClockBehind\x12$\n" +
 	"\x0eclock_jump_end\x18* \x01(\x06R\fclockJumpEnd\x122\n" +
 	"\x15history_lease_version\x182 \x01(\x06R\x13historyLeaseVersion\x12:\n" +
-	"\x19history_lease_nanoseconds\x183 \x01(\x03R\x17historyLeaseNanoseconds\"\xf1\x03\n" +
+	"\x19history_lease_nanoseconds\x183 \x01(\x03R\x17historyLeaseNanoseconds\"\xc6\x04\n" +
 	"\vRaftMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -1026,7 +1097,13 @@ const file_peer_proto_rawDesc = "" +
 	"\tall_match\x18\x0f \x01(\x04R\ballMatch\x12\x12\n" +
 	"\x04hint\x18\x10 \x01(\x04R\x04hint\x12!\n" +
 	"\fapplied_term\x18\x11 \x01(\x04R\vappliedTerm\x12\x1b\n" +
-	"\tis_urgent\x18\x12 \x01(\bR\bisUrgent\"]\n" +
+	"\tis_urgent\x18\x12 \x01(\bR\bisUrgent\x12.\n" +
+	"\x06copies\x18\x13 \x03(\v2\x16.hotsplit.SnapshotCopyR\x06copies\x12#\n" +
+	"\ris_deferrable\x18\x14 \x01(\bR\fisDeferrable\"P\n" +
+	"\fSnapshotCopy\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12!\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1098,34 +1175,36 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_peer_proto_goTypes = []any{
 	(NoticeKind)(0),           // 0: hotsplit.NoticeKind
 	(*RaftBatch)(nil),         // 1: hotsplit.RaftBatch
 	(*RaftMessage)(nil),       // 2: hotsplit.RaftMessage
-	(*RaftEntry)(nil),         // 3: hotsplit.RaftEntry
-	(*RaftNotice)(nil),        // 4: hotsplit.RaftNotice
-	(*ConfirmRequest)(nil),    // 5: hotsplit.ConfirmRequest
-	(*ConfirmResponse)(nil),   // 6: hotsplit.ConfirmResponse
-	(*LogEntry)(nil),          // 7: hotsplit.LogEntry
-	(*PerformanceReport)(nil), // 8: hotsplit.PerformanceReport
-	(*Descriptor)(nil),        // 9: hotsplit.Descriptor
-	(*ControlCommand)(nil),    // 10: hotsplit.ControlCommand
+	(*SnapshotCopy)(nil),      // 3: hotsplit.SnapshotCopy
+	(*RaftEntry)(nil),         // 4: hotsplit.RaftEntry
+	(*RaftNotice)(nil),        // 5: hotsplit.RaftNotice
+	(*ConfirmRequest)(nil),    // 6: hotsplit.ConfirmRequest
+	(*ConfirmResponse)(nil),   // 7: hotsplit.ConfirmResponse
+	(*LogEntry)(nil),          // 8: hotsplit.LogEntry
+	(*PerformanceReport)(nil), // 9: hotsplit.PerformanceReport
+	(*Descriptor)(nil),        // 10: hotsplit.Descriptor
+	(*ControlCommand)(nil),    // 11: hotsplit.ControlCommand
 }
 var file_peer_proto_depIdxs = []int32{
 	2,  // 0: hotsplit.RaftBatch.messages:type_name -> hotsplit.RaftMessage
-	4,  // 1: hotsplit.RaftBatch.notices:type_name -> hotsplit.RaftNotice
-	8,  // 2: hotsplit.RaftBatch.performance:type_name -> hotsplit.PerformanceReport
-	3,  // 3: hotsplit.RaftMessage.entries:type_name -> hotsplit.RaftEntry
-	0,  // 4: hotsplit.RaftNotice.kind:type_name -> hotsplit.NoticeKind
-	9,  // 5: hotsplit.RaftNotice.partition:type_name -> hotsplit.Descriptor
-	9,  // 6: hotsplit.RaftNotice.pending:type_name -> hotsplit.Descriptor
-	10, // 7: hotsplit.LogEntry.control:type_name -> hotsplit.ControlCommand
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	5,  // 1: hotsplit.RaftBatch.notices:type_name -> hotsplit.RaftNotice
+	9,  // 2: hotsplit.RaftBatch.performance:type_name -> hotsplit.PerformanceReport
+	4,  // 3: hotsplit.RaftMessage.entries:type_name -> hotsplit.RaftEntry
+	3,  // 4: hotsplit.RaftMessage.copies:type_name -> hotsplit.SnapshotCopy
+	0,  // 5: hotsplit.RaftNotice.kind:type_name -> hotsplit.NoticeKind
+	10, // 6: hotsplit.RaftNotice.partition:type_name -> hotsplit.Descriptor
+	10, // 7: hotsplit.RaftNotice.pending:type_name -> hotsplit.Descriptor
+	11, // 8: hotsplit.LogEntry.control:type_name -> hotsplit.ControlCommand
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1142,7 +1221,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -307,9 +307,11 @@ type LockRequest struct {
 	// How long the owner's scan has waited for rows that then left it. It joins the queue as if it had arrived that much earlier.
 	EarlierWaitUs uint64 `protobuf:"varint,19,opt,name=earlier_wait_us,json=earlierWaitUs,proto3" json:"earlier_wait_us,omitempty"`
 	// See ReadRequest.is_urgent.
-	IsUrgent      bool `protobuf:"varint,20,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUrgent bool `protobuf:"varint,20,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// With has_other_locks: the request has far more keys than the owner has locks, so it may wait like a first request.
+	StartsBulkWrite bool `protobuf:"varint,21,opt,name=starts_bulk_write,json=startsBulkWrite,proto3" json:"starts_bulk_write,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LockRequest) Reset() {
@@ -478,6 +480,13 @@ func (x *LockRequest) GetEarlierWaitUs() uint64 {
 func (x *LockRequest) GetIsUrgent() bool {
 	if x != nil {
 		return x.IsUrgent
+	}
+	return false
+}
+
+func (x *LockRequest) GetStartsBulkWrite() bool {
+	if x != nil {
+		return x.StartsBulkWrite
 	}
 	return false
 }
@@ -987,7 +996,7 @@ const file_rowlock_proto_rawDesc = "" +
 	"\tcolumn_id\x18\x01 \x01(\rR\bcolumnId\x12!\n" +
 	"\fnegative_sum\x18\x02 \x01(\x12R\vnegativeSum\x12!\n" +
 	"\fpositive_sum\x18\x03 \x01(\x12R\vpositiveSum\x12\x1a\n" +
-	"\bconstant\x18\x04 \x01(\fR\bconstant\"\xfb\x06\n" +
+	"\bconstant\x18\x04 \x01(\fR\bconstant\"\xa7\a\n" +
 	"\vLockRequest\x124\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1c.hotsplit.LockRequest.ActionR\x06action\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
@@ -1013,7 +1022,8 @@ const file_rowlock_proto_rawDesc = "" +
 	"extensions\x12(\n" +
 	"\x10is_repeated_poll\x18\x12 \x01(\bR\x0eisRepeatedPoll\x12&\n" +
 	"\x0fearlier_wait_us\x18\x13 \x01(\x04R\rearlierWaitUs\x12\x1b\n" +
-	"\tis_urgent\x18\x14 \x01(\bR\bisUrgent\"`\n" +
+	"\tis_urgent\x18\x14 \x01(\bR\bisUrgent\x12*\n" +
+	"\x11starts_bulk_write\x18\x15 \x01(\bR\x0fstartsBulkWrite\"`\n" +
 	"\x06Action\x12\v\n" +
 	"\aACQUIRE\x10\x00\x12\t\n" +
 	"\x05RENEW\x10\x01\x12\v\n" +

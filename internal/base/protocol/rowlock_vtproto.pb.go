@@ -63,6 +63,7 @@ func (m *LockRequest) CloneVT() *LockRequest {
 	r.IsRepeatedPoll = m.IsRepeatedPoll
 	r.EarlierWaitUs = m.EarlierWaitUs
 	r.IsUrgent = m.IsUrgent
+	r.StartsBulkWrite = m.StartsBulkWrite
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -434,6 +435,9 @@ func (this *LockRequest) EqualVT(that *LockRequest) bool {
 	if this.IsUrgent != that.IsUrgent {
 		return false
 	}
+	if this.StartsBulkWrite != that.StartsBulkWrite {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -792,6 +796,18 @@ func (m *LockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartsBulkWrite {
+		i--
+		if m.StartsBulkWrite {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.IsUrgent {
 		i--
@@ -1532,6 +1548,9 @@ func (m *LockRequest) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierWaitUs))
 	}
 	if m.IsUrgent {
+		n += 3
+	}
+	if m.StartsBulkWrite {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2385,6 +2404,26 @@ func (m *LockRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUrgent = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsBulkWrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartsBulkWrite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4161,6 +4200,26 @@ func (m *LockRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUrgent = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsBulkWrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartsBulkWrite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

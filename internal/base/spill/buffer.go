@@ -12,6 +12,8 @@ const (
 	pairRefBytes = 32
 	// prefixBytes hold the group id and the hash vector of two partition columns.
 	prefixBytes = 16
+	// maxPrefixOffset ends the sorting by prefixes, which never separates equal keys.
+	maxPrefixOffset = 4 * prefixBytes
 	// Below minRadixCount refs, comparisons cost less than a pass over 256 buckets.
 	minRadixCount = 48
 )
@@ -36,16 +38,22 @@ type pairRef struct {
 
 // Add copies key, and a value that consists of header and body.
 func (b *Buffer) Add(key, header, body []byte) {
-	var prefix [prefixBytes]byte
+	ref := pairRef{offset: len(b.data), keyLength: uint32(len(key)), valueLength: uint32(len(header) + len(body))}
 	if b.compare == nil {
-		copy(prefix[:], key)
+		ref.high, ref.low = readPrefix(key)
 	}
-	b.refs, b.data = growByDoubling(b.refs, 1), growByDoubling(b.data, len(key)+len(header)+len(body))
-	b.refs = append(b.refs, pairRef{
-		high: binary.BigEndian.Uint64(prefix[:]), low: binary.BigEndian.Uint64(prefix[8:]),
-		offset: len(b.data), keyLength: uint32(len(key)), valueLength: uint32(len(header) + len(body)),
-	})
+	b.refs, b.data = append(growByDoubling(b.refs, 1), ref), growByDoubling(b.data, len(key)+len(header)+len(body))
 	b.data = append(append(append(b.data, key...), header...), body...)
+}
+
+// readPrefix pads a short key with zeros.
+func readPrefix(key []byte) (high, low uint64) {
+	if len(key) < prefixBytes {
+		var padded [prefixBytes]byte
+		copy(padded[:], key)
+		key = padded[:]
+	}
+	return binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])
 }
 
 // growByDoubling copies a large slice a fifth as often as append does.
@@ -59,13 +67,17 @@ func growByDoubling[T any](elements []T, addedCount int) []T {
 // GetSizeBytes returns the used part of the memory.
 func (b *Buffer) GetSizeBytes() int { return len(b.data) + len(b.refs)*pairRefBytes }
 
+func (b *Buffer) getCapacityBytes() int { return cap(b.data) + cap(b.refs)*pairRefBytes }
+
+func (b *Buffer) freeMemory() { b.data, b.refs = nil, nil }
+
 func (b *Buffer) getKey(ref pairRef) []byte {
 	return b.data[ref.offset : ref.offset+int(ref.keyLength)]
 }
 
 // Drain calls visit for each pair in key order, equal keys in the order of add, and empties the buffer.
 func (b *Buffer) Drain(visit func(key, value []byte) error) (err error) {
-	b.sortRefs()
+	b.sortRefs(b.refs, 0)
 	err, b.stepError = b.stepError, nil
 	for index := 0; index < len(b.refs) && err == nil; index++ {
 		ref := b.refs[index]
@@ -83,10 +95,11 @@ func comparePrefixes(left, right pairRef) int {
 	return cmp.Compare(left.low, right.low)
 }
 
-// sortRefs sorts the prefixes first, which takes linear time if the rows came in key order.
-func (b *Buffer) sortRefs() {
-	if !slices.IsSortedFunc(b.refs, comparePrefixes) {
-		b.sortByPrefix(b.refs, 0)
+// sortRefs sorts keys that are equal before keyOffset, where their prefixes start. It sorts the prefixes first, which takes
+// linear time if the rows came in key order, and then each range of equal ones by the next bytes.
+func (b *Buffer) sortRefs(refs []pairRef, keyOffset int) {
+	if !slices.IsSortedFunc(refs, comparePrefixes) {
+		b.sortByPrefix(refs, 0)
 	}
 	compareRefs := func(left, right pairRef) int {
 		if !b.countStep() {
@@ -94,11 +107,23 @@ func (b *Buffer) sortRefs() {
 		}
 		return cmp.Or(compareKeys(b.compare, b.getKey(left), b.getKey(right)), left.offset-right.offset)
 	}
-	for start, end := 0, 0; start < len(b.refs); start = end {
-		for end++; end < len(b.refs) && comparePrefixes(b.refs[start], b.refs[end]) == 0; {
+	keyOffset += prefixBytes
+	for start, end := 0, 0; start < len(refs); start = end {
+		for end++; end < len(refs) && refs[start].high == refs[end].high && refs[start].low == refs[end].low; {
 			end++
 		}
-		slices.SortFunc(b.refs[start:end], compareRefs)
+		equal := refs[start:end]
+		if len(equal) == 1 {
+			continue
+		} else if b.compare != nil || keyOffset >= maxPrefixOffset {
+			slices.SortFunc(equal, compareRefs)
+			continue
+		}
+		for index := range equal {
+			key := b.getKey(equal[index])
+			equal[index].high, equal[index].low = readPrefix(key[min(len(key), keyOffset):])
+		}
+		b.sortRefs(equal, keyOffset)
 	}
 }
 
@@ -124,13 +149,24 @@ func (r *pairRef) getPrefixByte(position int) byte {
 	return byte(r.low >> (120 - 8*position))
 }
 
+// sortByInsertion sorts a few refs by their prefixes, without the calls of a generic sort.
+func sortByInsertion(refs []pairRef) {
+	for sortedCount := 1; sortedCount < len(refs); sortedCount++ {
+		ref, index := refs[sortedCount], sortedCount
+		for ; index > 0 && (ref.high < refs[index-1].high || ref.high == refs[index-1].high && ref.low < refs[index-1].low); index-- {
+			refs[index] = refs[index-1]
+		}
+		refs[index] = ref
+	}
+}
+
 // sortByPrefix is a radix sort in place, of refs whose prefixes are equal before position. The prefixes are mostly hashes.
 func (b *Buffer) sortByPrefix(refs []pairRef, position int) {
 	if len(refs) < 2 || position == prefixBytes || !b.countStep() {
 		return
 	}
 	if len(refs) < minRadixCount {
-		slices.SortFunc(refs, comparePrefixes)
+		sortByInsertion(refs)
 		return
 	}
 	var next, ends [256]int

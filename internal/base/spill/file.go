@@ -3,7 +3,6 @@ package spill
 import (
 	"bytes"
 	"cmp"
-	"container/heap"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +38,8 @@ type Options struct {
 	OnStep func() error
 	// KeepsPairs says that visited keys and values stay valid. Otherwise their memory is reused.
 	KeepsPairs bool
+	// MergesInBackground lets Sorter.Visit read and merge large runs on a second goroutine.
+	MergesInBackground bool
 }
 
 // File holds sorted runs in a temporary file without a name, so a killed process leaves nothing.
@@ -177,11 +178,15 @@ func (f *File) DivideKeys(spanCount int) [][]byte {
 
 // Merge visits the pairs in [start, end), where nil is no bound. Equal keys come in the order of their runs.
 func (f *File) Merge(ctx context.Context, start, end []byte, visit func(key, value []byte) error) error {
-	merged := &cursorHeap{compare: f.Compare}
-	reader, indexedStart := &blockReader{ctx: ctx, file: f}, start[:min(len(start), maxIndexedKeyBytes)]
-	for runIndex, run := range f.runs {
+	return f.mergeSpan(&blockReader{ctx: ctx, file: f, keepsPairs: f.KeepsPairs}, start, end, visit)
+}
+
+func (f *File) mergeSpan(reader *blockReader, start, end []byte, visit func(key, value []byte) error) error {
+	var cursors []*runCursor
+	indexedStart := start[:min(len(start), maxIndexedKeyBytes)]
+	for _, run := range f.runs {
 		blockIndex := sort.Search(len(run), func(index int) bool { return bytes.Compare(run[index].firstKey, indexedStart) >= 0 })
-		cursor := &runCursor{runIndex: runIndex, blocks: run[max(blockIndex-1, 0):]}
+		cursor := &runCursor{blocks: run[max(blockIndex-1, 0):]}
 		isValid, err := cursor.advance(reader)
 		for isValid && bytes.Compare(cursor.pair.Key, start) < 0 {
 			isValid, err = cursor.advance(reader)
@@ -189,28 +194,28 @@ func (f *File) Merge(ctx context.Context, start, end []byte, visit func(key, val
 		if err != nil {
 			return err
 		} else if isValid {
-			merged.cursors = append(merged.cursors, cursor)
+			cursors = append(cursors, cursor)
 		}
 	}
-	for heap.Init(merged); merged.Len() > 0 && (end == nil || bytes.Compare(merged.cursors[0].pair.Key, end) < 0); {
-		first := merged.cursors[0]
-		if err := visit(first.pair.Key, first.pair.Value); err != nil {
+	for tree := newLoserTree(cursors, f.Compare); ; {
+		first := tree.getFirst()
+		if first == nil || end != nil && bytes.Compare(first.pair.Key, end) >= 0 {
+			return nil
+		} else if err := visit(first.pair.Key, first.pair.Value); err != nil {
 			return err
 		}
-		if isValid, err := first.advance(reader); err != nil {
+		isValid, err := first.advance(reader)
+		if err != nil {
 			return err
-		} else if isValid {
-			heap.Fix(merged, 0)
-		} else {
-			heap.Pop(merged)
 		}
+		tree.replaceFirst(isValid)
 	}
-	return nil
 }
 
 type blockReader struct {
 	ctx        context.Context
 	file       *File
+	keepsPairs bool
 	compressed []byte
 }
 
@@ -225,14 +230,13 @@ func (r *blockReader) readBlock(buffer []byte, block Block) ([]byte, error) {
 	} else if err := r.ctx.Err(); err != nil {
 		return nil, err
 	}
-	if r.file.KeepsPairs {
+	if r.keepsPairs {
 		buffer = nil
 	}
 	return s2.Decode(buffer[:cap(buffer)], r.compressed)
 }
 
 type runCursor struct {
-	runIndex      int
 	pair          protocol.PackedRow
 	blocks        []Block // The unread ones.
 	block, unread []byte
@@ -250,27 +254,4 @@ func (c *runCursor) advance(reader *blockReader) (isValid bool, err error) {
 	}
 	c.pair, c.unread, err = protocol.ReadPackedRow(c.unread)
 	return err == nil, err
-}
-
-// cursorHeap implements heap.Interface.
-type cursorHeap struct {
-	cursors []*runCursor
-	compare func(left, right []byte) int
-}
-
-func (h *cursorHeap) Len() int { return len(h.cursors) }
-func (h *cursorHeap) Swap(left, right int) {
-	h.cursors[left], h.cursors[right] = h.cursors[right], h.cursors[left]
-}
-func (h *cursorHeap) Push(cursor any) { h.cursors = append(h.cursors, cursor.(*runCursor)) }
-
-func (h *cursorHeap) Less(leftIndex, rightIndex int) bool {
-	left, right := h.cursors[leftIndex], h.cursors[rightIndex]
-	return cmp.Or(compareKeys(h.compare, left.pair.Key, right.pair.Key), left.runIndex-right.runIndex) < 0
-}
-
-func (h *cursorHeap) Pop() any {
-	last := h.cursors[len(h.cursors)-1]
-	h.cursors = h.cursors[:len(h.cursors)-1]
-	return last
 }

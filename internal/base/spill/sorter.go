@@ -16,15 +16,30 @@ const minMergedRunCount = 4
 type Sorter struct {
 	options     Options
 	memoryBytes int
-	buffer      Buffer
+	buffer      *Buffer
 	// Each run of levels[i+1] is a merge of levels[i], and older than its runs. So a pair is rewritten once for each level.
 	levels       []*File
 	maxPairBytes int
+	// While writer is set, its goroutine owns spare and levels, and *onStep is its countStep instead of callerOnStep.
+	writer       *worker
+	spare        *Buffer
+	spareBytes   int
+	onStep       *func() error
+	callerOnStep func() error
 }
 
 // NewSorter returns an empty Sorter. The caller must call Close.
 func NewSorter(options Options, memoryBytes int) *Sorter {
-	return &Sorter{options: options, memoryBytes: memoryBytes, buffer: Buffer{compare: options.Compare, onStep: options.OnStep}}
+	onStep := options.OnStep
+	s := &Sorter{options: options, memoryBytes: memoryBytes, onStep: &onStep, callerOnStep: onStep}
+	s.options.OnStep = func() error {
+		if onStep == nil {
+			return nil
+		}
+		return onStep()
+	}
+	s.buffer, s.spare = &Buffer{compare: options.Compare, onStep: s.options.OnStep}, &Buffer{onStep: s.options.OnStep}
+	return s
 }
 
 // Add copies key and value.
@@ -41,32 +56,54 @@ func (s *Sorter) Append(key, value []byte) {
 	s.buffer.Add(key, nil, value)
 }
 
-// GetMemoryBytes returns the memory of the buffer, or after the input has ended, of a merge.
+// GetBufferedBytes returns the size of the pairs that the next flush would write.
+func (s *Sorter) GetBufferedBytes() int { return s.buffer.GetSizeBytes() }
+
+// GetMemoryBytes returns the memory of the buffers, or after the input has ended, of a merge.
 func (s *Sorter) GetMemoryBytes() int {
-	if s.buffer.GetSizeBytes() > 0 || len(s.levels) == 0 {
-		return 2 * s.buffer.GetSizeBytes() // Its slices grow by doubling.
+	if s.writer != nil || s.buffer.GetSizeBytes() > 0 || len(s.levels) == 0 {
+		return max(2*s.buffer.GetSizeBytes(), s.buffer.getCapacityBytes()) + s.spareBytes // Its slices grow by doubling.
 	}
-	return s.getLastLevel().getMemoryBytes(s.maxPairBytes)
+	byteCount := s.getLastLevel().getMemoryBytes(s.maxPairBytes)
+	if s.mergesInBackground() {
+		byteCount += backgroundMergeBytes
+	}
+	return byteCount
 }
 
 // Flush writes the buffer to disk and frees it.
 func (s *Sorter) Flush() error {
 	err := s.writeBuffer()
-	s.buffer.data, s.buffer.refs = nil, nil
+	s.freeBuffers()
 	return err
 }
 
+func (s *Sorter) freeBuffers() {
+	s.buffer.freeMemory()
+	s.spare.freeMemory()
+	s.spareBytes = 0
+}
+
 func (s *Sorter) writeBuffer() error {
-	if s.buffer.GetSizeBytes() == 0 {
+	if err := s.waitForWriter(); err != nil {
+		return err
+	}
+	return s.writeRun(s.buffer, s.maxPairBytes)
+}
+
+func (s *Sorter) writeRun(buffer *Buffer, maxPairBytes int) error {
+	if buffer.GetSizeBytes() == 0 {
 		return nil
 	}
-	_, err := s.getLevel(0).WriteRun(s.buffer.Drain)
-	maxRunCount := max(s.memoryBytes/2/(BlockBytes+s.maxPairBytes), minMergedRunCount)
+	_, err := s.getLevel(0).WriteRun(buffer.Drain)
+	maxRunCount := max(s.memoryBytes/2/(BlockBytes+maxPairBytes), minMergedRunCount)
 	for level := 0; err == nil && len(s.levels[level].runs) >= maxRunCount; level++ {
 		err = s.mergeLevel(level)
 	}
 	return err
 }
+
+func (s *Sorter) isInMemory() bool { return s.writer == nil && len(s.levels) == 0 }
 
 func (s *Sorter) getLevel(level int) *File {
 	if level == len(s.levels) {
@@ -87,7 +124,7 @@ func (s *Sorter) mergeLevel(level int) error {
 
 // EndInput moves all pairs into the last level, unless none has been written to disk. Add must not follow.
 func (s *Sorter) EndInput() error {
-	if len(s.levels) == 0 {
+	if s.isInMemory() {
 		return nil
 	}
 	err := s.Flush()
@@ -101,10 +138,12 @@ func (s *Sorter) EndInput() error {
 
 // Visit calls visit for each pair in key order. Only Close may follow.
 func (s *Sorter) Visit(ctx context.Context, visit func(key, value []byte) error) error {
-	if len(s.levels) == 0 {
+	if s.isInMemory() {
 		return s.buffer.Drain(visit)
 	} else if err := s.EndInput(); err != nil {
 		return err
+	} else if s.mergesInBackground() {
+		return s.getLastLevel().mergeInBackground(ctx, visit)
 	}
 	return s.VisitSpan(ctx, nil, nil, visit)
 }
@@ -112,7 +151,9 @@ func (s *Sorter) Visit(ctx context.Context, visit func(key, value []byte) error)
 // DivideKeys ends the input, and returns at most spanCount-1 ascending keys that divide the pairs into
 // spans of similar size. Only VisitSpan and Close may follow.
 func (s *Sorter) DivideKeys(spanCount int) ([][]byte, error) {
-	s.getLevel(0)
+	if s.isInMemory() {
+		s.getLevel(0)
+	}
 	if err := s.EndInput(); err != nil {
 		return nil, err
 	}
@@ -137,9 +178,14 @@ func (s *Sorter) VisitSpan(ctx context.Context, start, end []byte, visit func(ke
 
 // Close deletes the pairs. The Sorter can be used again.
 func (s *Sorter) Close() (err error) {
+	if s.writer != nil {
+		s.writer.cancel()
+		_ = s.waitForWriter() // Its run is deleted anyway.
+	}
 	for _, level := range s.levels {
 		err = errors.Join(err, level.Close())
 	}
-	s.levels, s.buffer.data, s.buffer.refs = nil, nil, nil
+	s.levels = nil
+	s.freeBuffers()
 	return err
 }

@@ -2,13 +2,17 @@ package spill
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 )
 
 type testPair struct{ key, value []byte }
@@ -16,7 +20,7 @@ type testPair struct{ key, value []byte }
 // drawPairs returns keys with many equal prefixes and duplicates, and the pairs in stable order.
 func drawPairs(random *rand.Rand, count int) (pairs, sorted []testPair) {
 	for index := range count {
-		key := make([]byte, 1+random.IntN(24))
+		key := make([]byte, 1+random.IntN(24+index%2*60))
 		for range 3 {
 			key[random.IntN(len(key))] = byte(random.IntN(3) * 127)
 		}
@@ -53,6 +57,92 @@ func TestSorterIsStableWithAnyMemory(t *testing.T) {
 		require.Equal(t, expected, actual)
 		require.NoError(t, sorter.Close())
 	}
+}
+
+// startSorting passes pairs to a new Sorter, and writes each runLength of them in the background.
+func startSorting(ctx context.Context, t *testing.T, quota *Quota, pairs []testPair, runLength int) (*Sorter, error) {
+	stepCount := 0 // The race detector reports a call on another goroutine.
+	countStep := func() error {
+		stepCount++
+		return nil
+	}
+	sorter := NewSorter(Options{Directory: t.TempDir(), Quota: quota, OnStep: countStep, MergesInBackground: true}, 1<<20)
+	for index, pair := range pairs {
+		sorter.Append(pair.key, pair.value)
+		require.NoError(t, countStep())
+		require.Positive(t, sorter.GetMemoryBytes())
+		if (index+1)%runLength == 0 {
+			if err := sorter.StartFlush(ctx); err != nil {
+				return sorter, err
+			}
+		}
+	}
+	return sorter, nil
+}
+
+func TestBackgroundSortIsStable(t *testing.T) {
+	ctx := cpushare.WithStatement(t.Context(), cpushare.NewScheduler(cpushare.Config{CPULimit: 1}).NewStatement())
+	pairs, expected := drawPairs(rand.New(rand.NewPCG(2, 0)), 30000)
+	for _, runLength := range []int{700, 15000, 30000} {
+		sorter, err := startSorting(ctx, t, nil, pairs, runLength)
+		require.NoError(t, err)
+		var actual []testPair
+		require.NoError(t, sorter.Visit(ctx, func(key, value []byte) error {
+			actual = append(actual, testPair{key, value})
+			return nil
+		}))
+		require.True(t, sorter.mergesInBackground())
+		require.Equal(t, expected, actual)
+		require.NoError(t, sorter.Close())
+	}
+}
+
+func TestBackgroundSortReportsErrors(t *testing.T) {
+	pairs, _ := drawPairs(rand.New(rand.NewPCG(3, 0)), 30000)
+	errVisit := errors.New("visit failed")
+	for name, test := range map[string]struct {
+		limitBytes int64
+		// finish returns the error, which must contain expected.
+		finish   func(ctx context.Context, cancel func(), sorter *Sorter) error
+		expected string
+	}{
+		"quota": {1000, func(_ context.Context, _ func(), sorter *Sorter) error { return sorter.EndInput() }, "--spill-limit"},
+		"visit": {1 << 30, func(ctx context.Context, _ func(), sorter *Sorter) error {
+			return sorter.Visit(ctx, func(_, _ []byte) error { return errVisit })
+		}, errVisit.Error()},
+		"cancellation": {1 << 30, func(ctx context.Context, cancel func(), sorter *Sorter) error {
+			return sorter.Visit(ctx, func(_, _ []byte) error {
+				cancel()
+				return nil
+			})
+		}, context.Canceled.Error()},
+		"corruption": {1 << 30, func(ctx context.Context, _ func(), sorter *Sorter) error {
+			require.NoError(t, sorter.EndInput())
+			file := sorter.getLastLevel()
+			_, err := file.file.WriteAt([]byte("damage"), file.sizeBytes.Load()-100)
+			require.NoError(t, err)
+			return sorter.Visit(ctx, func(_, _ []byte) error { return nil })
+		}, "checksum mismatch"},
+	} {
+		ctx, cancel := context.WithCancel(t.Context())
+		quota := NewQuota(test.limitBytes)
+		sorter, err := startSorting(ctx, t, quota, pairs, len(pairs))
+		require.NoError(t, err, name)
+		require.ErrorContains(t, test.finish(ctx, cancel, sorter), test.expected, name)
+		require.NoError(t, sorter.Close(), name)
+		require.Zero(t, quota.GetUsedBytes(), name)
+		cancel()
+	}
+}
+
+func TestCloseEndsBackgroundWrite(t *testing.T) {
+	pairs, _ := drawPairs(rand.New(rand.NewPCG(4, 0)), 30000)
+	quota := NewQuota(1 << 30)
+	sorter, err := startSorting(t.Context(), t, quota, pairs, len(pairs)/2)
+	require.NoError(t, err)
+	require.NoError(t, sorter.Close())
+	require.Zero(t, quota.GetUsedBytes())
+	require.Zero(t, sorter.GetMemoryBytes())
 }
 
 func TestSpansOfASpillFileHaveEachPairOnce(t *testing.T) {

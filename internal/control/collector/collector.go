@@ -58,11 +58,12 @@ type Config struct {
 
 // Collector archives the changes of one cluster.
 type Collector struct {
-	config    Config
-	id        uint64
-	lastError string
-	leased    atomic.Pointer[leasedFeed] // Nil while the Collector stands by.
-	backups   backupMonitor
+	config       Config
+	id           uint64
+	lastError    string
+	leased       atomic.Pointer[leasedFeed] // Nil while the Collector stands by.
+	backups      backupMonitor
+	segmentWrite time.Duration // See protocol.BackupStatus.
 	// CommitCount and ByteCount count the published commits and their compressed bytes.
 	CommitCount, ByteCount atomic.Uint64
 }
@@ -90,6 +91,7 @@ func (c *Collector) syncFeed(ctx context.Context, request *protocol.SyncFeedRequ
 	request.CollectorId, request.Collector, request.Error = c.id, strings.ToValidUTF8(c.config.Name, "?"), strings.ToValidUTF8(c.lastError, "?")
 	if feed := c.leased.Load(); feed != nil {
 		request.Backups = c.backups.getStatus(feed.Epoch)
+		request.Backups.SegmentWriteNanoseconds = int64(c.segmentWrite)
 	}
 	response, err := c.config.Controller.SyncFeed(ctx, request)
 	if feed := c.leased.Load(); err == nil && feed != nil && (!response.HasLease || response.Status.GetRecord().GetEpoch() != feed.Epoch) {
@@ -272,7 +274,7 @@ func (s *session) publish(ctx context.Context, read *intervalRead, change *proto
 	if err != nil {
 		return err
 	}
-	if len(batches) > 0 || change != nil || end.ClockJumpEnd > s.position.ClockJumpEnd {
+	if s.segmentWrite = 0; len(batches) > 0 || change != nil || end.ClockJumpEnd > s.position.ClockJumpEnd {
 		end.Sequence++
 		commitCount := s.countTransactions(header, builders)
 		if end.SegmentId, err = s.reserveSegment(ctx, read); err == nil && change != nil {
@@ -281,8 +283,9 @@ func (s *session) publish(ctx context.Context, read *intervalRead, change *proto
 		if err != nil {
 			return err
 		}
+		startTime := time.Now()
 		byteCount, err := s.feed.CreateSegment(ctx, header, builders...)
-		if errors.Is(err, fs.ErrExist) {
+		if s.segmentWrite = time.Since(startTime); errors.Is(err, fs.ErrExist) {
 			return errSuperseded
 		} else if err != nil {
 			return err

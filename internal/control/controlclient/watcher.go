@@ -126,9 +126,22 @@ func (w *Watcher) Refresh(ctx context.Context) (*catalog.Snapshot, error) {
 	}
 }
 
+type preconditionKey struct{}
+
+// WithSchemaPrecondition returns a context under which Watcher.ChangeSchema sends a request only if check then succeeds.
+// A request names the ids and versions of its tables, so however late it arrives, it changes none that was created after check.
+func WithSchemaPrecondition(ctx context.Context, check func() error) context.Context {
+	return context.WithValue(ctx, preconditionKey{}, check)
+}
+
 // ChangeSchema runs one DDL operation exactly once, and returns when it is
 // complete and visible through Get.
 func (w *Watcher) ChangeSchema(ctx context.Context, request *protocol.ChangeSchemaRequest) error {
+	if check, ok := ctx.Value(preconditionKey{}).(func() error); ok {
+		if err := check(); err != nil {
+			return err
+		}
+	}
 	changeErr := w.client.ChangeSchema(ctx, request)
 	if errors.Is(changeErr, ErrLeaderTimeout) {
 		return changeErr

@@ -16,27 +16,32 @@ const maxListedGroupCount = 8
 type availabilityLog struct {
 	sampled  []string // At the previous sample.
 	reported []string // In an event, since all partitions were last available.
+	// The numbers of unavailable partitions at the previous sample, and in the last such event.
+	sampledCount, reportedCount int
 }
 
 // observeAvailability records an event once a table group has been unavailable in two consecutive samples,
-// which outlasts an election, and another once no group is.
+// which outlasts an election, once two samples agree on more partitions than were reported, and once no group is.
 func (m *monitor) observeAvailability(overview *protocol.Overview) {
 	log, names := &m.availability, overview.UnavailableGroups
 	isNew := func(name string) bool {
 		return slices.Contains(log.sampled, name) && !slices.Contains(log.reported, name)
 	}
 	var description string
-	if slices.ContainsFunc(names, isNew) {
+	count := int(overview.Sample.UnavailableCount)
+	hasGrown := log.reported != nil && len(names) > 0 && count == log.sampledCount && count > log.reportedCount
+	if hasGrown || slices.ContainsFunc(names, isNew) {
 		listed := strings.Join(names[:min(len(names), maxListedGroupCount)], ", ")
 		if len(names) > maxListedGroupCount {
 			listed += fmt.Sprintf(" and %d more", len(names)-maxListedGroupCount)
 		}
-		description = fmt.Sprintf("%s of %s cannot serve", english.Plural(int(overview.Sample.UnavailableCount), "partition", ""), listed)
+		description = fmt.Sprintf("%s of %s cannot serve", english.Plural(count, "partition", ""), listed)
+		log.reportedCount = count
 		log.reported = slices.Compact(slices.Sorted(slices.Values(slices.Concat(log.reported, names))))
 	} else if len(names) == 0 && log.reported != nil {
 		description, log.reported = "all partitions serve again", nil
 	}
-	if log.sampled = names; description != "" {
+	if log.sampled, log.sampledCount = names, count; description != "" {
 		m.state.queueEvent(&protocol.ClusterEvent{Kind: "availability", Description: description})
 	}
 }

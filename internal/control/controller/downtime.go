@@ -37,15 +37,20 @@ func (d *downtime) beginOutage(startTime time.Time) {
 	}
 }
 
-// endOutage counts a restart between two heartbeats as the shortest outage that silence can show.
-func (d *downtime) endOutage() {
+// endOutage counts a restart between two heartbeats as the shortest outage that silence can show. So it counts
+// an outage that the store shared with its zone, whose duration says nothing about the store.
+func (d *downtime) endOutage(isZoneOutage bool) {
 	if d.isDown {
-		d.endedDuration += max(time.Since(d.changeTime), storeDownTimeout)
+		duration := max(time.Since(d.changeTime), storeDownTimeout)
+		if isZoneOutage {
+			duration = storeDownTimeout
+		}
+		d.endedDuration += duration
 		d.isDown, d.isDead, d.changeTime = false, false, time.Now()
 	}
 }
 
-// updateCrashLoop takes the duration of the current outage, or zero.
+// updateCrashLoop takes the duration of the current outage, or zero if there is none or the zone shares it.
 func (d *downtime) updateCrashLoop(silence, deadTimeout time.Duration) {
 	factor := time.Duration(stableFactor)
 	if d.isCrashLooping {
@@ -86,10 +91,13 @@ func (t *storeTable) recordHeartbeat(state *storeState, isRestarted bool) {
 	if time.Since(t.lastHeartbeatTime) >= storeDownTimeout {
 		t.observingSince = time.Now()
 	}
+	if state.downtime.isDown {
+		t.lastReturnTime = time.Now()
+	}
 	if t.lastHeartbeatTime = time.Now(); isRestarted {
 		state.downtime.beginOutage(time.Now())
 	}
-	state.downtime.endOutage()
+	state.downtime.endOutage(t.isAwaitedWithZone(state))
 }
 
 // recordOutage begins an outage if other stores were heard throughout the store's silence.
@@ -122,11 +130,12 @@ func (s *clusterState) updateLiveness(pauseDuration time.Duration) {
 		}
 		d, previous := &state.downtime, state.downtime
 		var silence time.Duration
-		if d.isDown {
+		isAwaited := t.isAwaitedWithZone(state)
+		if d.isDown && !isAwaited {
 			silence = t.measureSilence(state)
 		}
 		d.updateCrashLoop(silence, t.getDeadTimeout())
-		d.isDead = d.isDown && (silence > t.getDeadTimeout() || state.fault != "") && !t.isAwaitedWithZone(state)
+		d.isDead = d.isDown && (silence > t.getDeadTimeout() || state.fault != "") && !isAwaited
 		if d.isCrashLooping && !previous.isCrashLooping {
 			s.queueEventLocked(newStoreEvent(state.record, crashLoopFault))
 		}

@@ -42,7 +42,7 @@ func (i *startInventory) lacksReplica(partitionID uint64, now time.Time) bool {
 func (m *monitor) waitForHeartbeats(ctx context.Context) error {
 	start := time.Now()
 	isAwaited := func(state *storeState) bool {
-		return state.isRunning() && !isLost(state.record) && state.heartbeatTime.Before(start)
+		return state.isRunning() && !isLost(state.record) && state.reportTime.Before(start)
 	}
 	for {
 		m.state.mu.Lock()

@@ -107,6 +107,9 @@ func handleOnLeader[Request any, P interface {
 		if len(*encoded) > largeRequestBytes {
 			defer largeCount.Add(-1)
 			if largeCount.Add(1) > maxLargeRequests {
+				if method == protocol.MethodStoreHeartbeat {
+					s.storeHandler.recordRefusedHeartbeat(*encoded)
+				}
 				return c.newReply(nil, errOverloaded), nil
 			}
 		}

@@ -34,6 +34,7 @@ const (
 
 // testNode is a controller or a store on a simulated host.
 type testNode struct {
+	zone          string
 	name, address string
 	disk          *simdisk.Disk
 	host          *simnet.Host
@@ -148,7 +149,7 @@ func (c *testCluster) startStore(node *testNode) {
 	node.identity, err = store.Join(c.ctx, node.disk, dataDirectory, node.address, client)
 	require.NoError(c.t, err)
 	running, err := store.Open(store.Config{
-		FS: fillableDisk{node.disk, &node.isDiskFull}, Directory: dataDirectory, Network: node.host, Server: server, Identity: node.identity, Machine: node.name,
+		FS: fillableDisk{node.disk, &node.isDiskFull}, Directory: dataDirectory, Network: node.host, Server: server, Identity: node.identity, Machine: node.name, Zone: node.zone,
 		GetWitnesses: client.GetWitnesses,
 		Controller:   client, MemoryBytes: 32 << 20, LogSegmentBytes: 1 << 20, Logger: logger, GetCPUTime: func() time.Duration { return 0 },
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
@@ -61,7 +62,7 @@ func (h *storeHandler) handleHeartbeat(ctx context.Context, request *protocol.St
 	} else if reason == "" && state.statistics.GetSlowReason() != "" {
 		h.state.queueEventLocked(newStoreEvent(state.record, "accepts leaderships again"))
 	}
-	state.bootID, state.statistics, state.heartbeatTime = request.BootId, request.Statistics, now
+	state.bootID, state.statistics, state.heartbeatTime, state.reportTime = request.BootId, request.Statistics, now, now
 	state.version = clusterversion.Decode(request.Identity.FormatVersion)
 	state.recoveringIDs = slices.Sorted(slices.Values(request.RecoveringPartitionIds))
 
@@ -79,7 +80,7 @@ func (h *storeHandler) handleHeartbeat(ctx context.Context, request *protocol.St
 			h.state.directory.recordLeaderLoss(state.record.StoreId, partition.PartitionId, now)
 		}
 	}
-	response.SlowReason = state.routerSlowReason
+	response.SlowReason, response.IsOverSlowLimit = state.slownessVerdict.Reason, state.slownessVerdict.IsOverLimit
 	hasStaleReplicas := int(request.Statistics.GetReplicaCount()) != h.state.directory.replicaCounts[state.record.StoreId]
 	response.FullReportRequired = state.fullReportTime.IsZero() || hasStaleReplicas && now.Sub(state.fullReportTime) > staleReplicaCheckInterval
 	response.HistoryRetentionNanoseconds = h.state.cluster.Settings.GetHistoryRetentionNanoseconds()
@@ -87,6 +88,35 @@ func (h *storeHandler) handleHeartbeat(ctx context.Context, request *protocol.St
 	response.LargeValueBytes = GetSpreadValueBytes(h.state.cluster.Settings)
 	response.ForgottenStoreIds, response.ClusterVersion = h.state.stores.forgottenIDs, uint32(h.state.getClusterVersion())
 	return response, nil
+}
+
+// recordRefusedHeartbeat keeps the sender of an encoded heartbeat running, although this leader is too busy to decode
+// its report. A store repeats a refused report for longer than storeDownTimeout, and sends nothing else meanwhile.
+func (h *storeHandler) recordRefusedHeartbeat(encoded []byte) {
+	const bootIDFieldNumber = 2 // The identity precedes it.
+	headerLength := 0
+	for {
+		number, _, length := protowire.ConsumeField(encoded[headerLength:])
+		if length < 0 || number > bootIDFieldNumber {
+			break
+		}
+		headerLength += length
+	}
+	header := &protocol.StoreHeartbeatRequest{}
+	if header.UnmarshalVT(encoded[:headerLength]) != nil || h.state.checkClusterID(header.Identity) != nil {
+		return
+	}
+	h.state.mu.Lock()
+	defer h.state.mu.Unlock()
+	stores := &h.state.stores
+	switch state, err := stores.authorizeStore(header.Identity); {
+	case err != nil:
+	case state.isRunning() && state.bootID == header.BootId:
+		stores.recordHeartbeat(state, false)
+		state.heartbeatTime = time.Now()
+	case state.downtime.isDown:
+		stores.lastReturnTime = time.Now()
+	}
 }
 
 // updateStoreRecord saves changed labels. It also revives a superseded store

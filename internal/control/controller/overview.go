@@ -17,8 +17,6 @@ const (
 	// A sample has the hottest sampledValueCount values, of which at most groupValueCount are of one table group.
 	sampledValueCount = 12
 	groupValueCount   = 6
-	// sampledPageSize bounds the time for which a sample holds the state's mu.
-	sampledPageSize = 1000
 	// labelTimeout bounds the delay of a sample by the row lookups for its labels.
 	labelTimeout = 300 * time.Millisecond
 )
@@ -154,20 +152,7 @@ func (m *monitor) readDirectory(
 		partition := loadhistory.Partition{Route: entry.route, Load: entry.getCurrentLoad(stores, now)}
 		m.partitions = append(m.partitions, partition)
 	}
-	for next := new(directoryEntry); next != nil; {
-		first, count := next, 0
-		next = nil
-		m.state.mu.Lock()
-		m.state.directory.byStart.AscendGreaterOrEqual(first, func(entry *directoryEntry) bool {
-			if count++; count > sampledPageSize {
-				next = entry
-				return false
-			}
-			readEntry(entry)
-			return true
-		})
-		m.state.mu.Unlock()
-	}
+	m.state.scanDirectory(readEntry)
 	return groupNames, slices.Compact(unavailableGroups)
 }
 

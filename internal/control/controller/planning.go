@@ -35,12 +35,14 @@ func (s *scheduler) runPlanner() {
 	var config placement.Config
 	view := &placement.Cluster{}
 	lastRoundTime := time.Now()
-	var duration time.Duration
+	// duration excludes the wait for mu, which costs no CPU time and is longest in a surge.
+	var lockWait, duration time.Duration
 	for s.state.planRequests.wait(s.state.ctx, min(max(planInterval, (routinePauseFactor-urgentPauseFactor)*duration), maxPlanInterval)) {
-		startTime := time.Now()
+		wakeTime := time.Now()
 		s.state.mu.Lock()
-		s.state.updateLiveness(startTime.Sub(lastRoundTime) - (1+urgentPauseFactor)*duration)
-		lastRoundTime = startTime
+		s.state.updateLiveness(wakeTime.Sub(lastRoundTime) - lockWait - (1+urgentPauseFactor)*duration)
+		startTime := time.Now()
+		lastRoundTime, lockWait = wakeTime, startTime.Sub(wakeTime)
 		s.state.updateFaults()
 		s.state.judgeStoreLatencies()
 		s.operators.cancelBlockedOperators()

@@ -13,11 +13,14 @@ const (
 	// it again. A router that misses a change is redirected by a store.
 	routePageLifetime = 500 * time.Millisecond
 	maxRoutePageCount = 256
+	// maxConcurrentLookups bounds the lookups that queue for the state's mu ahead of a heartbeat or an operator.
+	maxConcurrentLookups = 16
 )
 
 // routePageCache holds the encoded full pages of routes, which all routers ask for when they start.
 type routePageCache struct {
-	state *clusterState
+	state       *clusterState
+	lookupSlots chan struct{} // Has capacity maxConcurrentLookups.
 
 	mu        sync.Mutex // Guards the fields below.
 	pages     map[routePageKey]encodedMessage
@@ -51,7 +54,9 @@ func (c *routePageCache) listRoutes(ctx context.Context, request *protocol.ListR
 		return encoded, nil
 	}
 
+	c.lookupSlots <- struct{}{}
 	routes, err := c.state.ListRoutes(ctx, request.Start, request.End, limit)
+	<-c.lookupSlots
 	if err != nil || !request.Compact {
 		return &protocol.ListRoutesResponse{Routes: routes}, err
 	}

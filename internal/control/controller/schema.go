@@ -33,7 +33,7 @@ func (u *update) applyChange(record *protocol.JobRecord, request *protocol.Chang
 	case *protocol.ChangeSchemaRequest_DropTableId:
 		return u.dropTable(record, operation.DropTableId)
 	case *protocol.ChangeSchemaRequest_DropTables:
-		return u.dropTables(record, operation.DropTables.GetTables())
+		return u.dropTables(record, operation.DropTables)
 	case *protocol.ChangeSchemaRequest_TruncateTableId:
 		return u.truncateTable(record, operation.TruncateTableId)
 	case *protocol.ChangeSchemaRequest_RenameTable:
@@ -53,7 +53,7 @@ func (u *update) applyChange(record *protocol.JobRecord, request *protocol.Chang
 	case *protocol.ChangeSchemaRequest_RevokeBlocks:
 		return u.revokeBlocks(record, operation.RevokeBlocks)
 	case *protocol.ChangeSchemaRequest_PublishTables:
-		return u.publishTables(record, operation.PublishTables.GetTableIds())
+		return u.publishTables(record, operation.PublishTables)
 	case *protocol.ChangeSchemaRequest_CheckFreeName:
 		table := &protocol.Table{Database: operation.CheckFreeName.Database, Name: operation.CheckFreeName.Name}
 		record.Description, record.Done = "wait for the name "+table.FormatName(), true

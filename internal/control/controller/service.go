@@ -39,7 +39,7 @@ func newService(ctx context.Context, c *Controller, term uint64) *service {
 		members:      &membership{state: state, lock: make(semaphore, 1)},
 		storeHandler: &storeHandler{state},
 		copier:       &catalogCopier{state: state, lock: make(semaphore, 1)},
-		routePages:   &routePageCache{state: state},
+		routePages:   &routePageCache{state: state, lookupSlots: make(chan struct{}, maxConcurrentLookups)},
 		hotValues:    &hotValueTable{state: state, texts: map[string]*valueText{}},
 		namedLocks:   &namedLockTable{state: state, leases: map[string]*namedLockLease{}, waits: map[uint64]namedLockWait{}},
 		kills:        &killRelay{startTime: state.startTime},
@@ -77,6 +77,7 @@ func (s *service) startServing() {
 	s.state.stores.observingSince = time.Now()
 	s.state.rows.UpdateClusterVersion(s.state.catalog)
 	s.state.stores.updateForgottenStores()
+	s.state.updateZoneOutages() // The first heartbeats can end one.
 	s.state.watchers.publishCatalog(s.state.catalog.Catalog)
 	s.state.startGoroutine(func() { s.state.watchers.deliverChanges(s.state.ctx) })
 	s.state.startGoroutine(s.state.flushChanges)

@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
@@ -83,6 +85,59 @@ func runWriterBesideReaders(t *testing.T, kind readerKind) {
 			require.NoError(c.t, err, "the write of table %s", row.Schema.Table.Name)
 		}
 	})
+}
+
+// The no-op writes have a new primary key each time, and find the writers' rows through a unique index.
+func TestWritersBesideUniqueDuplicates(t *testing.T) {
+	for _, writerCount := range []int{1, 48} {
+		t.Run(fmt.Sprintf("%dWriters", writerCount), func(t *testing.T) {
+			runCluster(t, 3, func(c *testCluster) { runWritersBesideUniqueDuplicates(c, writerCount) })
+		})
+	}
+}
+
+func runWritersBesideUniqueDuplicates(c *testCluster, writerCount int) {
+	const sessionCount, latency = 12, time.Millisecond
+	var tables []*rowcodec.Schema
+	for _, database := range []string{"shop", "other"} {
+		request := newCreateTable("orders", "", 1)
+		table := request.GetCreateTable().Table
+		table.Database, table.PartitionColumnIds = database, []uint32{1}
+		table.Indexes = []*protocol.Index{{Name: "by_amount", ColumnIds: []uint32{1, 3}, Unique: true}}
+		require.NoError(c.t, c.changeSchema(newCreateDatabase(database)))
+		require.NoError(c.t, c.changeSchema(request))
+		tables = append(tables, c.watcher.Get().GetTable(database, "orders"))
+	}
+	c.rows.UpdateClusterVersion(c.watcher.Get())
+	writeBothTables := func(kind protocol.MutationKind, orderID int64) error {
+		_, err := c.rows.Mutate(c.ctx, c.newMutation(kind, tables[0], orderID, 1), c.newMutation(kind, tables[1], orderID, 1))
+		return err
+	}
+	require.NoError(c.t, writeBothTables(kvclient.Insert, 1))
+	c.network.SetInterceptor(func(frame simnet.Frame) bool {
+		if frame.Method == protocol.MethodWrite {
+			frame.DeliverAfter(latency)
+		}
+		return frame.Method == protocol.MethodWrite
+	})
+	var isStopped atomic.Bool
+	var orderID atomic.Int64
+	var sessions, writers sync.WaitGroup
+	defer sessions.Wait()
+	defer isStopped.Store(true)
+	for range sessionCount {
+		sessions.Go(func() {
+			for !isStopped.Load() {
+				err := writeBothTables(kvclient.InsertIgnore, 1+orderID.Add(1))
+				assert.NoError(c.t, err, "the no-op write")
+			}
+		})
+		time.Sleep(latency / 2)
+	}
+	for range writerCount {
+		writers.Go(func() { assert.NoError(c.t, writeBothTables(kvclient.Replace, 1), "the write of both partitions") })
+	}
+	writers.Wait()
 }
 
 // KEY_RESERVED is not a recorded outcome, so it says nothing about an earlier copy of the prepare.

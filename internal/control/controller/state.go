@@ -83,6 +83,26 @@ func (s *clusterState) ListRoutes(_ context.Context, start, end []byte, limit in
 	return s.directory.listRoutes(start, end, limit), nil
 }
 
+// scanDirectory calls visit under mu for each entry, in key order. It releases mu after each scanPageSize
+// entries, so a concurrent split or merge can change their number. The caller does not hold mu.
+func (s *clusterState) scanDirectory(visit func(*directoryEntry)) {
+	const scanPageSize = 500
+	for next := new(directoryEntry); next != nil; {
+		first, count := next, 0
+		next = nil
+		s.mu.Lock()
+		s.directory.byStart.AscendGreaterOrEqual(first, func(entry *directoryEntry) bool {
+			if count++; count > scanPageSize {
+				next = entry
+				return false
+			}
+			visit(entry)
+			return true
+		})
+		s.mu.Unlock()
+	}
+}
+
 // GetCatalog implements kvclient.Directory.
 func (s *clusterState) GetCatalog(ctx context.Context) (*protocol.Catalog, error) {
 	if err := s.confirmLeadership(ctx); err != nil {

@@ -47,16 +47,14 @@ func (m *monitor) getStatus(ctx context.Context, request *protocol.GetStatusRequ
 	route, _ := m.state.controller.getLeadership()
 	slotCount := m.state.countBackgroundSlots()
 	m.state.mu.Lock()
-	defer m.state.mu.Unlock()
 	status := m.newStatus(route)
 	status.BackgroundSlotCount = uint32(slotCount)
 	stores, now := m.state.stores.addStoreStatus(status), time.Now()
-	for _, entry := range m.state.directory.byID {
-		m.state.stores.addPartitionStatus(status, stores, entry, now)
-	}
-	status.UnavailablePartitions = selectListedPartitions(status.UnavailablePartitions)
 	var err error
 	status.StopCheck, err = m.state.checkStop(request)
+	m.state.mu.Unlock()
+	m.state.scanDirectory(func(entry *directoryEntry) { m.state.stores.addPartitionStatus(status, stores, entry, now) })
+	status.UnavailablePartitions = selectListedPartitions(status.UnavailablePartitions)
 	return status, err
 }
 

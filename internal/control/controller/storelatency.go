@@ -50,21 +50,24 @@ func (t *storeTable) recordOverloads(storeIDs []uint64) {
 // judgeStoreLatencies finds the stores that are slow for the routers, and those to probe. The caller holds mu.
 func (s *clusterState) judgeStoreLatencies() {
 	t, now := &s.stores, time.Now()
-	stores := t.listStores()
-	var views []*slowness.RouterView
-	for _, state := range stores {
-		if !state.isRunning() || state.isSaturated() {
-			state.routerView = slowness.RouterView{}
-		} else {
-			views = append(views, &state.routerView)
+	var running []*storeState
+	var judged []slowness.Store
+	for _, state := range t.listStores() {
+		if !state.isRunning() {
+			state.routerView, state.slownessVerdict = slowness.RouterView{}, slowness.Verdict{}
+			continue
 		}
+		running = append(running, state)
+		judged = append(judged, slowness.Store{
+			View: &state.routerView, IsSaturated: state.isSaturated(),
+			IsSlow: state.statistics.GetSlowReason() != "", HasOwnSymptom: state.statistics.GetHasOwnSlowSymptom(),
+		})
 	}
-	t.lateBaseline = slowness.GetBaseline(now, views)
-	slowness.UpdateLossBaselines(now, views)
+	t.lateBaseline = slowness.JudgeStores(now, judged)
 	t.probeRequest = &protocol.RouterReportResponse{}
 	t.probeRequest.ProbeCount, t.probeShare = slowness.DivideProbes(s.watchers.getRouterCount())
-	for _, state := range stores {
-		if state.routerSlowReason = state.routerView.Judge(now, t.lateBaseline); state.routerView.NeedsProbes(now) {
+	for index, state := range running {
+		if state.slownessVerdict = judged[index].Verdict; state.routerView.NeedsProbes(now) {
 			node := &protocol.NodeAddress{StoreId: state.record.StoreId, Address: state.record.Address}
 			t.probeRequest.ProbedStores = append(t.probeRequest.ProbedStores, node)
 		}

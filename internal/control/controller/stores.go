@@ -31,6 +31,7 @@ type storeState struct {
 	inventory        startInventory
 	registrationTime time.Time // Zero if that was before this term.
 	heartbeatTime    time.Time // Zero before the first heartbeat.
+	reportTime       time.Time // Of the last heartbeat that was not refused.
 	fullReportTime   time.Time // Zero while a full report is required.
 	copyTime         time.Time // When a copy to the store last advanced.
 	cutOffTime       time.Time // Since when isCutOff holds, or zero.
@@ -38,7 +39,7 @@ type storeState struct {
 
 	downtime, savedDowntime downtime
 	routerView              slowness.RouterView
-	routerSlowReason        string // See judgeStoreLatencies.
+	slownessVerdict         slowness.Verdict // See judgeStoreLatencies.
 }
 
 func (s *storeState) isRunning() bool {
@@ -67,6 +68,7 @@ type storeTable struct {
 	// without interruption. Earlier silence does not count against a store.
 	observingSince    time.Time
 	lastHeartbeatTime time.Time             // Of any store.
+	lastReturnTime    time.Time             // Of the last heartbeat, refused or not, from a store that was down.
 	zoneOutages       map[string]zoneOutage // By zone.
 	// See judgeStoreLatencies.
 	lateBaseline float64

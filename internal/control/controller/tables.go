@@ -207,12 +207,14 @@ func (u *update) dropTable(record *protocol.JobRecord, tableID uint32) error {
 	return nil
 }
 
-func (u *update) dropTables(record *protocol.JobRecord, names []*protocol.RenameTable) error {
+func (u *update) dropTables(record *protocol.JobRecord, request *protocol.DropTables) error {
 	var tables []*protocol.Table
-	for _, name := range names {
+	for _, name := range request.GetTables() {
 		table, err := u.state.findTable(name.TableId)
 		if err != nil {
 			return err
+		} else if request.RequiresLoad && table.LoadId == 0 {
+			return sqlerror.New(sqlerror.WrongArguments, "drop table %s: its load has ended", table.FormatName())
 		} else if !slices.Contains(tables, table) {
 			tables = append(tables, table)
 			u.removeTable(record, table, false)

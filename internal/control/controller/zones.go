@@ -44,8 +44,14 @@ func (s *clusterState) updateZoneOutages() {
 	zones, outages := s.mapZones(), s.stores.zoneOutages
 	maps.DeleteFunc(outages, func(name string, _ zoneOutage) bool { return zones[name] == nil })
 	for _, name := range slices.Sorted(maps.Keys(zones)) {
+		isMajority := func(count int) bool {
+			return len(zones) > 1 && count >= minZoneOutageCount && 2*count > len(zones[name])
+		}
 		downCount := countStores(zones[name], func(state *storeState) bool { return state.downtime.isDown })
-		isDown := len(zones) > 1 && downCount >= minZoneOutageCount && 2*downCount > len(zones[name])
+		isDown := isMajority(downCount)
+		if _, isKnown := outages[name]; !isKnown {
+			outages[name] = zoneOutage{endTime: findOutageEnd(zones[name], downCount, isMajority)}
+		}
 		if isDown == outages[name].isCurrent {
 			continue
 		}
@@ -56,6 +62,24 @@ func (s *clusterState) updateZoneOutages() {
 		}
 		s.queueEventLocked(&protocol.ClusterEvent{Kind: "zone", Description: description})
 	}
+}
+
+// findOutageEnd returns the time of the return that left no majority of stores down, or zero.
+// A new leader needs it if the zone began to return under its predecessor.
+func findOutageEnd(stores []*storeState, downCount int, isMajority func(int) bool) time.Time {
+	var returnTimes []time.Time
+	for _, state := range stores {
+		if d := state.downtime; !d.isDown && d.failureCount > 0 {
+			returnTimes = append(returnTimes, d.changeTime)
+		}
+	}
+	slices.SortFunc(returnTimes, time.Time.Compare)
+	for _, returnTime := range slices.Backward(returnTimes) {
+		if downCount++; isMajority(downCount) {
+			return returnTime
+		}
+	}
+	return time.Time{}
 }
 
 // isAwaitedWithZone reports whether a store that is down keeps its replicas because its zone is down.

@@ -70,10 +70,9 @@ func (r *Runner) updateProgress(update func(*Progress)) {
 	update(&r.progress)
 }
 
-// retry repeats attempt for up to stallTimeout. No retry helps a new epoch or a damaged file.
+// retry repeats attempt for up to stallTimeout after its first failure. No retry helps a new epoch or a damaged file.
 func (r *Runner) retry(ctx context.Context, attempt func() error) error {
-	for start := time.Now(); ; {
-		err := attempt()
+	for err, start := attempt(), time.Now(); ; err = attempt() {
 		if err == nil || errors.Is(err, errNewEpoch) || errors.Is(err, archive.ErrDamaged) || time.Since(start) > stallTimeout {
 			return err
 		}
@@ -115,6 +114,7 @@ type backupWork struct {
 	backup  archive.Backup
 	plan    *protocol.BackupPlan
 	catalog *catalog.Snapshot // Of the plan's start.
+	window  *uploadWindow
 }
 
 func (r *Runner) openBackup(ctx context.Context) (*backupWork, error) {
@@ -122,7 +122,7 @@ func (r *Runner) openBackup(ctx context.Context) (*backupWork, error) {
 	if err != nil {
 		return nil, err
 	}
-	w, isResumed := &backupWork{Runner: r, backup: archive.Backup{Feed: r.Feed}}, false
+	w, isResumed := &backupWork{Runner: r, backup: archive.Backup{Feed: r.Feed}, window: newUploadWindow()}, false
 	if len(backups) > 0 {
 		w.backup = backups[len(backups)-1]
 		state, err := w.backup.ReadState(ctx)

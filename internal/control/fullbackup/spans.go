@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,10 +28,11 @@ func (w *backupWork) uploadSpans(ctx context.Context) error {
 	queueIndexes := map[uint64]int{}
 	for _, spanIndex := range rand.Perm(len(w.plan.Spans)) {
 		var storeID uint64
-		if entry, err := w.Stores.FindRoute(new(w.Stores.NewOperation(ctx)), w.plan.Spans[spanIndex].Start); err == nil {
-			leader, _ := entry.GetLeader()
-			storeID = leader.ID
-		} else if !errors.Is(err, kvclient.ErrStaleSchema) {
+		// A process that continues a backup has no routes yet, and loading them all may outlast one timeout.
+		if err := w.retry(ctx, func() (err error) {
+			storeID, err = w.findLeaderID(ctx, spanIndex)
+			return err
+		}); err != nil {
 			return err
 		}
 		if _, exists := queueIndexes[storeID]; !exists {
@@ -38,6 +40,11 @@ func (w *backupWork) uploadSpans(ctx context.Context) error {
 		}
 		queues[queueIndexes[storeID]] = append(queues[queueIndexes[storeID]], spanIndex)
 	}
+	followCtx, stopFollowing := context.WithCancel(ctx)
+	var following sync.WaitGroup
+	defer following.Wait()
+	defer stopFollowing()
+	following.Go(func() { w.followFeed(followCtx) })
 	var group errgroup.Group // The other stores continue after an error, which saves their work for the next Run.
 	for _, queue := range queues {
 		group.Go(func() error {
@@ -45,6 +52,18 @@ func (w *backupWork) uploadSpans(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// findLeaderID returns zero if the span's table group is dropped.
+func (w *backupWork) findLeaderID(ctx context.Context, spanIndex int) (uint64, error) {
+	entry, err := w.Stores.FindRoute(new(w.Stores.NewOperation(ctx)), w.plan.Spans[spanIndex].Start)
+	if errors.Is(err, kvclient.ErrStaleSchema) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	leader, _ := entry.GetLeader()
+	return leader.ID, nil
 }
 
 // completeSpan uploads a span unless the archive has its index, and counts the index that the archive has in the end.
@@ -60,14 +79,14 @@ func (w *backupWork) completeSpan(ctx context.Context, spanIndex int) error {
 		}
 		return err
 	}
-	err := w.retry(ctx, readIndex)
+	err := w.retry(ctx, func() error { return w.window.runUpload(readIndex) })
 	isUploaded := err == nil && !isStored
 	if isUploaded {
 		index, err = w.uploadSpan(ctx, spanIndex)
 	}
 	for err == nil && !isStored {
 		err = w.retry(ctx, func() error {
-			err := w.backup.CreateSpanIndex(ctx, spanIndex, index)
+			err := w.window.runUpload(func() error { return w.backup.CreateSpanIndex(ctx, spanIndex, index) })
 			if errors.Is(err, fs.ErrExist) {
 				return readIndex()
 			}
@@ -76,7 +95,7 @@ func (w *backupWork) completeSpan(ctx context.Context, spanIndex int) error {
 		})
 	}
 	if err == nil && isUploaded {
-		_ = w.backup.DeleteOrphans(ctx, spanIndex, index) // The rest expires with the backup.
+		_ = w.window.runUpload(func() error { return w.backup.DeleteOrphans(ctx, spanIndex, index) }) // The rest expires with the backup.
 	}
 	if err == nil {
 		w.updateProgress(func(progress *Progress) { progress.addSpan(index) })
@@ -109,7 +128,11 @@ func (w *backupWork) uploadSpan(ctx context.Context, spanIndex int) (*protocol.S
 	index := &protocol.SpanIndex{PlanId: w.plan.Id, Span: span}
 	for bytes.Compare(request.Span.Start, span.End) < 0 {
 		err := w.retry(ctx, func() error {
-			response, err := w.uploadFile(ctx, request)
+			var response *protocol.UploadResponse
+			err := w.window.runUpload(func() (err error) {
+				response, err = w.uploadFile(ctx, request)
+				return err
+			})
 			if err != nil {
 				return w.handleUploadError(ctx, request, err)
 			} else if response.File != nil {

@@ -112,7 +112,7 @@ func (r *round) listTransfers(source *store) iter.Seq2[*partition, placement] {
 				continue
 			}
 			for _, target := range p.voters {
-				if target != source && target.canLead() && !yield(p, placement{p.voters, target}) {
+				if target != source && target.acceptsRoutineLeader() && !yield(p, placement{p.voters, target}) {
 					return
 				}
 			}

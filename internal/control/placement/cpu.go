@@ -46,8 +46,6 @@ func (s *store) isBusy() bool {
 	return s.history.utilization > busyUtilization || s.history.congestion > busyCongestion || s.HasRouterQueue
 }
 
-func (s *store) hasRouterQueue() bool { return s.HasRouterQueue }
-
 // listOverloadedStores finds the leaders of the hot values that needsCut leaves alone until a store is busy.
 func (r *round) listOverloadedStores() {
 	for _, v := range r.values {

@@ -13,6 +13,8 @@ const (
 	// confirmationTime makes a split wait for one more report of a surge. The other
 	// stores report meanwhile, which shows whether the whole cluster's load has risen.
 	confirmationTime = 30 * time.Millisecond
+	// riseConfirmationTime replaces it while much load is unreported. The first interval that shows that began before the rise.
+	riseConfirmationTime = 300 * time.Millisecond
 	// pieceFraction of the mean store load is the target for the leader of a piece.
 	pieceFraction = 0.15
 	// A surge is cut for the load that its slope gives after stepDuration, but for at most
@@ -20,6 +22,8 @@ const (
 	stepDuration    = time.Second
 	rampDuration    = time.Minute
 	maxGrowthFactor = 8
+	// A spread value is cut early if routers see a queue at the leaders of minQueuedFraction of its pieces.
+	minQueuedFraction = 0.25
 	// A list of a value reads every piece. So a cut gives a value at most usualMaxPieceCount
 	// pieces, or up to maxFirstPieceCount if that puts two replicas on each store.
 	usualMaxPieceCount = 32
@@ -91,6 +95,9 @@ func (v *value) getKeyShare(p *partition) float64 {
 
 // needsCut reports whether one partition has too much of a hot value's ownLoad.
 func (r *round) needsCut(v *value, ownLoad load) bool {
+	if r.isLoadUnderreported(v) && r.now-v.history.hotStartTime < riseConfirmationTime {
+		return false
+	}
 	if r.now-v.history.hotStartTime < confirmationTime {
 		r.plan.NeedsNextRound = r.plan.NeedsNextRound || (v.isUrgent && len(v.partitions) == 1)
 		return false
@@ -102,6 +109,10 @@ func (r *round) needsCut(v *value, ownLoad load) bool {
 	if len(v.partitions) >= largeValuePieceCount && !v.hasStore((*store).mayBeBusy) {
 		return false
 	}
+	// Twice the pieces would add more load for lists than the cut can divide.
+	if len(v.partitions) >= usualMaxPieceCount && ownLoad.scan > ownLoad.getDivisibleCost() {
+		return false
+	}
 	largestShare := 0.0
 	for index := range v.partitions {
 		p := &v.partitions[index]
@@ -110,11 +121,22 @@ func (r *round) needsCut(v *value, ownLoad load) bool {
 		}
 		largestShare = max(largestShare, v.getKeyShare(p))
 	}
-	maxPieceCost := r.getHotCost()
-	if v.hasStore((*store).hasRouterQueue) {
+	maxPieceCost := r.getValueHotCost(v)
+	if v.hasWidespreadRouterQueue() {
 		maxPieceCost = min(maxPieceCost, v.hotCost) // A network may saturate well below twice the mean load.
 	}
 	return ownLoad.scale(largestShare).getCertainCost() >= maxPieceCost
+}
+
+// hasWidespreadRouterQueue ignores a few leaders of many pieces, since a large cluster always has some queue.
+func (v *value) hasWidespreadRouterQueue() bool {
+	queuedCount := 0
+	for index := range v.partitions {
+		if leader := v.partitions[index].leader; leader != nil && leader.HasRouterQueue {
+			queuedCount++
+		}
+	}
+	return float64(queuedCount) >= minQueuedFraction*float64(len(v.partitions))
 }
 
 // getStepFactor predicts by how much a surge raises the value's share of the load.
@@ -133,7 +155,8 @@ func (r *round) getGrowthFactor(v *value) float64 {
 // getPieceCount returns the number of pieces for a whole value with the given divisible cost.
 func (r *round) getPieceCount(v *value, cost float64) int {
 	storeCount, replicaCount := max(1, len(r.activeStores)), v.partitions[0].group.ReplicaCount
-	count := int(math.Ceil(cost / (pieceFraction * max(minBalancedLoad, r.meanCurrentLoad))))
+	meanLoad := r.meanCurrentLoad + max(0, v.getUnreportedLoad())
+	count := int(math.Ceil(cost / (pieceFraction * max(minBalancedLoad, meanLoad))))
 	// Each layerSize pieces give every store one replica, which keeps the stores even at any load.
 	layerSize := storeCount / replicaCount
 	if storeCount < 2*replicaCount {

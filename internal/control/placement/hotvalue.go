@@ -46,10 +46,34 @@ type valueHistory struct {
 
 // getHotCost returns the divisible cost from which any value is hot.
 func (r *round) getHotCost() float64 {
-	storeCount := float64(len(r.activeStores))
 	// While the whole load rises, the partitions that have yet to report the surge lower the mean.
-	meanLoad := r.meanCurrentLoad * (1 + r.growthPerSecond*surgeReportDelay.Seconds())
+	return r.convertToHotCost(r.meanCurrentLoad * (1 + r.growthPerSecond*surgeReportDelay.Seconds()))
+}
+
+func (r *round) convertToHotCost(meanLoad float64) float64 {
+	storeCount := float64(len(r.activeStores))
 	return max(minHotCost, hotFraction*meanLoad*storeCount/max(storeCount, minStoreCount))
+}
+
+// getValueHotCost is getHotCost for v. Light partitions report only every 2 s, so after a rise of the whole load
+// any heavier value would seem hot. Its leaders' reports show that rise as early as its own. See journal/false-hot-values.md.
+func (r *round) getValueHotCost(v *value) float64 {
+	return max(r.getHotCost(), r.convertToHotCost(r.meanCurrentLoad+v.getUnreportedLoad()))
+}
+
+// isLoadUnderreported reports whether the stores' loads and the value's share are too far off to predict anything.
+func (r *round) isLoadUnderreported(v *value) bool {
+	return v.getUnreportedLoad() > r.meanCurrentLoad/2
+}
+
+// getUnreportedLoad returns the mean of protocol.StoreStatistics.UnreportedLoad over the value's leaders.
+func (v *value) getUnreportedLoad() (meanLoad float64) {
+	for index := range v.partitions {
+		if leader := v.partitions[index].leader; leader != nil {
+			meanLoad += leader.Statistics.GetUnreportedLoad() / float64(len(v.partitions))
+		}
+	}
+	return meanLoad
 }
 
 // getUsualCost returns the cost that the value would have at its average share of the load.
@@ -79,7 +103,7 @@ func (r *round) classifyValues() {
 }
 
 func (r *round) classifyValue(v *value) {
-	history, cost, hotCost := v.history, v.totalLoad.getCertainCost(), r.getHotCost()
+	history, cost, hotCost := v.history, v.totalLoad.getCertainCost(), r.getValueHotCost(v)
 	earlyCost := max(minHotCost, earlyFraction*hotCost)
 	// On fewer stores, the pieces would stay on the stores that are busy.
 	canRelocate := len(r.activeStores) >= 2*len(v.partitions[0].voters)
@@ -88,6 +112,8 @@ func (r *round) classifyValue(v *value) {
 	}
 	overloadsStore, stepFactor := exceedsLoad(overloadFactor), r.getStepFactor(v)
 	switch {
+	case cost < hotCost && r.isLoadUnderreported(v):
+		v.hotCost = hotCost
 	case cost*stepFactor >= hotCost:
 		v.hotCost, v.isUrgent = max(minHotCost, surgeFraction*hotCost), true
 	case canRelocate && v.hasStore((*store).isBusy),

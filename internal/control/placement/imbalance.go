@@ -21,6 +21,9 @@ const (
 // with far too many leaders, as after a restart of the cluster, since transfers alone correct that.
 func (r *round) isRelaxed(s *store, dimension int) bool {
 	meanCount := r.meanUsage[leaderCountDimension]
+	if s.hasSlowPeer {
+		meanCount = max(meanCount, s.leaderShare)
+	}
 	return dimension == loadDimension && !s.mayBeBusy() && !s.history.isFilling &&
 		s.usage[leaderCountDimension] <= meanCount+relaxedTolerance*max(meanCount, minBalancedLeaderCount)
 }
@@ -41,8 +44,9 @@ func (r *round) recordImbalances() {
 		for dimension, previousSign := range s.history.imbalanceSigns {
 			deviation, sign := s.usage[dimension]-r.meanUsage[dimension], 0.0
 			tolerance, goal := r.getLimits(s, dimension)
-			// A slow store has given up its leaderships on purpose.
-			if !s.isSlow() && (math.Abs(deviation) > tolerance || deviation*previousSign > goal) {
+			// A slow store has given up its leaderships on purpose, and its peers will return them.
+			isExempt := s.leaderWeight < 1 || s.hasSlowPeer && dimension == leaderCountDimension
+			if !isExempt && (math.Abs(deviation) > tolerance || deviation*previousSign > goal) {
 				sign = math.Copysign(1, deviation)
 			}
 			if sign != previousSign {

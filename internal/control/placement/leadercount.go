@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"math"
+	"time"
 )
 
 // A store's share of leaderships is one for each n replicas that it has in partitions with n voters.
@@ -10,7 +11,34 @@ import (
 const (
 	leaderShareTolerance = 0.25
 	leaderShareGoal      = 0.1
+	// A slow store has no share, and regains it over leaderReturnDuration. So a relapse, which often
+	// follows within seconds, has few leaderships to hand over. See journal/slow-store-limit.md.
+	leaderReturnDuration = 30 * time.Second
 )
+
+func (r *round) setLeaderWeight(s *store) {
+	if s.isSlow() {
+		s.history.fullWeightTime = r.now + leaderReturnDuration
+	}
+	s.leaderWeight = min(1, 1-float64(s.history.fullWeightTime-r.now)/float64(leaderReturnDuration))
+}
+
+// addLeaderShares divides factor leaderships among the voters of p.
+func (p *partition) addLeaderShares(factor float64) {
+	totalWeight := 0.0
+	for _, s := range p.voters {
+		totalWeight += s.leaderWeight
+	}
+	for _, s := range p.voters {
+		s.leaderShare += factor * s.leaderWeight / max(totalWeight, 1e-9)
+		s.hasSlowPeer = s.hasSlowPeer || totalWeight < float64(len(p.voters))
+	}
+}
+
+// acceptsRoutineLeader reports whether balancing may give the store a leadership.
+func (s *store) acceptsRoutineLeader() bool {
+	return s.canLead() && (s.leaderWeight == 1 || s.getLeaderSurplus(0) < 0)
+}
 
 // getLeaderSurplus returns the distance of the store's leader count from its share, as a fraction of the share.
 func (s *store) getLeaderSurplus(addedCount float64) float64 {
@@ -24,7 +52,7 @@ func (r *round) restoreLeaderCounts() {
 	hasDeficit := false
 	for _, s := range r.activeStores {
 		distance := math.Abs(s.getLeaderSurplus(0))
-		s.history.hasUnevenLeaders = s.canLead() && s.leaderShare >= minBalancedLeaderCount &&
+		s.history.hasUnevenLeaders = s.canLead() && s.leaderShare >= s.leaderWeight*minBalancedLeaderCount &&
 			(distance > leaderShareTolerance || s.history.hasUnevenLeaders && distance > leaderShareGoal)
 		hasDeficit = hasDeficit || s.lacksLeaders()
 	}
@@ -66,7 +94,7 @@ func (r *round) findLeaderReceiver(p *partition) (best *store) {
 	source, leadership := p.leader, getLeadershipUsage(r.getReplicaUsage(p))
 	maxLoad := source.usage[loadDimension] + r.objective.margins[loadDimension]/2 - leadership[loadDimension]
 	for _, s := range p.voters {
-		isEligible := (source.history.hasUnevenLeaders || s.lacksLeaders()) && s.canLead() &&
+		isEligible := (source.history.hasUnevenLeaders || s.lacksLeaders()) && s.acceptsRoutineLeader() &&
 			s.getLeaderSurplus(1) <= source.getLeaderSurplus(-1) && s.usage[loadDimension] <= maxLoad
 		if isEligible && (best == nil || s.getLeaderSurplus(0) < best.getLeaderSurplus(0)) &&
 			r.keepsPiecesSpread(p, placement{p.voters, s}) {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -64,4 +65,49 @@ func TestAddedStoreIsFilledWithoutCPUPressure(t *testing.T) {
 	m.setStatistics(&protocol.StoreStatistics{CpuUtilization: 0.2})
 	m.runFor(10 * time.Second)
 	require.Less(t, getMaxDeviation(m.getStoreLoads()), 0.35)
+}
+
+// setSlow makes a store hand over its leaderships to random voters, as it does without the planner.
+func (m *model) setSlow(storeID uint64, isSlow bool) (handoverCount int) {
+	m.getStore(storeID).Statistics = &protocol.StoreStatistics{CpuUtilization: 0.3}
+	if !isSlow {
+		return 0
+	}
+	m.getStore(storeID).Statistics.SlowReason = "slow"
+	for index, p := range m.cluster.Partitions {
+		successorIDs := slices.DeleteFunc(listVoters(p.Route.Partition), func(id uint64) bool { return m.getStore(id).Statistics.SlowReason != "" })
+		if p.Route.LeaderStoreId == storeID && len(successorIDs) > 0 {
+			m.cluster.Partitions[index].Route = &protocol.Route{Partition: p.Route.Partition, LeaderStoreId: successorIDs[m.random.IntN(len(successorIDs))]}
+			handoverCount++
+		}
+	}
+	return handoverCount
+}
+
+// Eight of 48 stores are slow for 15 s, and again 3 s after each recovery.
+func TestRelapsingStoresCauseFewTransfers(t *testing.T) {
+	for _, requestsPerSecond := range []float64{0, 5} {
+		t.Run(fmt.Sprint(requestsPerSecond), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, modelOptions{storeCount: 48, zoneCount: 3, partitionCount: 4800})
+			m.setStatistics(&protocol.StoreStatistics{CpuUtilization: 0.3})
+			for index := range m.cluster.Partitions {
+				m.cluster.Partitions[index].Load = &protocol.PartitionLoad{WritesPerSecond: requestsPerSecond, ReadsPerSecond: requestsPerSecond}
+			}
+			m.runFor(20 * time.Second)
+			m.takeOperators()
+			handoverCount, slowIndexes := 0, m.random.Perm(48)[:8]
+			for phase := range 8 {
+				for _, index := range slowIndexes {
+					handoverCount += m.setSlow(uint64(index+1), phase%2 == 0)
+				}
+				m.runFor([]time.Duration{15 * time.Second, 3 * time.Second}[phase%2])
+			}
+			operatorCount := len(m.takeOperators())
+			t.Logf("%d handovers and %d operators", handoverCount, operatorCount)
+			require.Less(t, handoverCount+operatorCount, 3*len(slowIndexes)*100) // Each store leads 100.
+			elapsed := m.runUntil(time.Minute, "the leaders are even", func() bool { return getMaxDeviation(m.getLeaderCounts()) <= leaderShareTolerance })
+			t.Logf("even after %v and %d operators", elapsed, len(m.takeOperators()))
+		})
+	}
 }

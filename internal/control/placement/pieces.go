@@ -17,7 +17,8 @@ type pieceSet struct {
 	totalLoad  float64
 	// A hot set is spread without delay, and an urgent one without the limit on copies too.
 	isHot, isUrgent bool
-	// isSplitting is set while more pieces are about to appear.
+	// isSplitting is set while the set must wait for more pieces. It does not wait
+	// for an urgent split of an earlier round, which a saturated store can delay.
 	isSplitting bool
 	// counts is indexed by store.index. It and limits are set by round.countPieces.
 	counts []pieceCounts
@@ -44,9 +45,17 @@ func (r *round) groupPieces() {
 		set.sizeBytes += p.SizeBytes
 		set.totalLoad += p.currentLoad.getTotal()
 		set.isUrgent = set.isUrgent || r.now < p.history.urgentEndTime
-		set.isSplitting = set.isSplitting || (p.operator != nil && len(p.operator.SplitKeys) > 0)
+		set.isSplitting = set.isSplitting || (p.operator != nil && len(p.operator.SplitKeys) > 0 && p.countPendingPieces() == 0)
 		p.set = set
 	}
+}
+
+// countPendingPieces returns the number of pieces that an urgent split has yet to add on the stores of p.
+func (p *partition) countPendingPieces() int {
+	if p.operator == nil || !p.operator.IsUrgent || p.operator.Partition.GetGeneration() != p.descriptor.Generation {
+		return 0
+	}
+	return len(p.operator.SplitKeys)
 }
 
 // countPieces sets the counts and limits of set. round.addUsage maintains them from then on.
@@ -55,10 +64,12 @@ func (r *round) countPieces(set *pieceSet) {
 		return
 	}
 	set.counts = make([]pieceCounts, len(r.stores))
-	voterCount := 0
+	pieceCount, voterCount := 0, 0
 	for index := range set.partitions {
-		set.addPlacement(set.partitions[index].placement, 1)
-		voterCount += set.partitions[index].getVoterCount()
+		p := &set.partitions[index]
+		count := 1 + p.countPendingPieces()
+		set.addPlacement(p.placement, int32(count))
+		pieceCount, voterCount = pieceCount+count, voterCount+count*p.getVoterCount()
 	}
 	// A value with many pieces on each store gets slack, so that balancing can move them.
 	getShare := func(count, storeCount int) int32 {
@@ -67,7 +78,7 @@ func (r *round) countPieces(set *pieceSet) {
 	}
 	set.limits = pieceCounts{
 		replicaCount: getShare(voterCount, len(r.activeStores)),
-		leaderCount:  getShare(len(set.partitions), r.leaderStoreCount),
+		leaderCount:  getShare(pieceCount, r.leaderStoreCount),
 	}
 }
 

@@ -163,6 +163,7 @@ func (r *round) addRunningOperators() {
 		}
 		if operator.IsUrgent {
 			r.postponeRoutineWork()
+			r.plan.NeedsNextRound = r.plan.NeedsNextRound || len(operator.SplitKeys) > 0
 		}
 	}
 	for index := range r.partitions {
@@ -214,9 +215,8 @@ func (r *round) findPartitions(keys span) []partition {
 func (r *round) addUsage(p *partition, factor float64) {
 	p.set.addPlacement(p.placement, int32(factor))
 	followerUsage, leaderUsage := r.getReplicaUsage(p)
-	leaderShare := factor / float64(len(p.voters))
+	p.addLeaderShares(factor)
 	for _, s := range p.voters {
-		s.leaderShare += leaderShare
 		if s == p.leader {
 			s.usage.add(leaderUsage, factor)
 			s.currentLoad += factor * p.currentLoad.getLeaderCost()

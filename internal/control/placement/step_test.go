@@ -210,6 +210,33 @@ func TestListsCauseNoSplit(t *testing.T) {
 	m.runUntil(5*time.Minute, "the seller is merged", func() bool { return len(m.listValuePartitions(saleSeller)) == 1 })
 }
 
+func TestManyPiecesAreNotCutAgainWhileListsDominate(t *testing.T) {
+	t.Parallel()
+	m, w := startUniformModel(t, modelOptions{storeCount: 96, zoneCount: 3}, 20_000)
+	m.splitSeller(saleSeller, usualMaxPieceCount)
+	sendOrders, listsPerSecond := m.sendRequests, 500.0
+	m.sendRequests = func() {
+		sendOrders()
+		for _, piece := range m.listValuePartitions(saleSeller) {
+			tracker := m.partitions[m.findPartitionIndex(piece.Route.Partition.Start)].tracker
+			for range int(listsPerSecond * m.interval.Seconds()) {
+				tracker.RecordScan(m.makeKey(saleSeller), 50, 8000)
+			}
+		}
+	}
+	m.runFor(3 * time.Second)
+	for index := range m.cluster.Stores {
+		m.cluster.Stores[index].HasRouterQueue = true
+	}
+	m.runStep(w, 0.7, 1)
+	m.runFor(3 * time.Second)
+	require.Equal(t, usualMaxPieceCount, len(m.listValuePartitions(saleSeller)))
+
+	listsPerSecond = 0
+	m.runFor(6 * time.Second)
+	require.Greater(t, len(m.listValuePartitions(saleSeller)), usualMaxPieceCount)
+}
+
 func TestSlowStoreReceivesNoLeaderOrReplica(t *testing.T) {
 	m, w := startUniformModel(t, modelOptions{storeCount: 12}, 4000)
 	m.setStatistics(nil)
@@ -246,4 +273,36 @@ func TestStartOfLoadMovesNothing(t *testing.T) {
 	}
 	m.runFor(time.Minute)
 	require.Empty(t, formatOperators(m.takeOperators()))
+}
+
+// Each of the seller's 8 pieces has 0.6 times the mean load.
+func TestOnlyQueuesThatACutCanRelieveCauseOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		queuedCount    int
+		unreportedLoad float64
+		isCut          bool
+	}{
+		"all leaders":          {queuedCount: largeValuePieceCount, isCut: true},
+		"one leader":           {queuedCount: 1},
+		"the whole load rises": {queuedCount: largeValuePieceCount, unreportedLoad: 8000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(t, modelOptions{storeCount: 48, zoneCount: 3, config: spreadingConfig})
+			m.setStatistics(&protocol.StoreStatistics{CpuUtilization: 0.3, UnreportedLoad: test.unreportedLoad})
+			m.copyBytesPerSecond = math.Inf(1)
+			m.setSaleSellerBytes(900 << 20)
+			m.runFor(10 * time.Second)
+			m.checkSpread(saleSeller, largeValuePieceCount, 48)
+			pieces := m.listValuePartitions(saleSeller)
+			for index, p := range m.cluster.Partitions {
+				m.cluster.Partitions[index].Load = &protocol.PartitionLoad{ReadsPerSecond: 1000}
+				if position := slices.IndexFunc(pieces, func(piece Partition) bool { return piece.Route == p.Route }); position >= 0 {
+					m.cluster.Partitions[index].Load = &protocol.PartitionLoad{ReadsPerSecond: 1500}
+					m.getStore(p.Route.LeaderStoreId).HasRouterQueue = position < test.queuedCount
+				}
+			}
+			m.runFor(2 * time.Second)
+			require.Equal(t, test.isCut, len(m.listValuePartitions(saleSeller)) > largeValuePieceCount)
+		})
+	}
 }

@@ -16,8 +16,10 @@ type store struct {
 	index, zoneNumber, machineNumber int
 	// usage counts every running and planned move as complete.
 	usage usage
-	// leaderShare is the leader count that an even choice among each partition's voters would give.
-	leaderShare float64
+	// leaderShare is the leader count that a choice among each partition's voters, by their leaderWeight, would give.
+	leaderShare, leaderWeight float64
+	// hasSlowPeer is set if it shares a partition with a store whose leaderWeight is below 1, which may be itself.
+	hasSlowPeer bool
 	// currentLoad is the load by the latest reports. usage holds its average.
 	currentLoad float64
 	// availableBytes counts arriving replicas, but not leaving ones, whose space
@@ -60,6 +62,7 @@ type storeHistory struct {
 	// See round.restoreLeaderCounts.
 	hasUnevenLeaders     bool
 	nextLeaderSearchTime time.Duration
+	fullWeightTime       time.Duration
 
 	// See round.recordDisruption.
 	disruptionEndTime time.Duration
@@ -96,6 +99,7 @@ func (r *round) addStore(reported Store) *store {
 	if s.State != StoreUp || len(s.Statistics.GetUnreachableStoreIds()) > 0 {
 		r.recordDisruption(s)
 	}
+	r.setLeaderWeight(s)
 	s.wasFull = r.now < s.history.fullHoldEndTime
 	r.stores = append(r.stores, s)
 	r.storesByID[s.ID] = s

@@ -108,8 +108,14 @@ func Modulo(left, right Value) (Value, error) {
 // is meaningful only for a scale of 0.
 func divideExact(left, right Value, scale int) (quotient, remainder Value) {
 	commonScale := max(left.Scale(), right.Scale())
-	dividend, divisor := left.Rescale(commonScale+scale).GetCoefficient(), right.Rescale(commonScale).GetCoefficient()
-	dividend, rest := dividend.QuoRem(dividend, divisor, new(big.Int))
+	left, right = left.Rescale(commonScale+scale), right.Rescale(commonScale)
+	leftNumber, isLeftSmall := left.GetSmallCoefficient()
+	rightNumber, isRightSmall := right.GetSmallCoefficient()
+	if isLeftSmall && isRightSmall && leftNumber != math.MinInt64 { // Only math.MinInt64 / -1 overflows.
+		return NewDecimal(leftNumber/rightNumber, scale), NewDecimal(leftNumber%rightNumber, commonScale)
+	}
+	dividend := left.GetCoefficient()
+	dividend, rest := dividend.QuoRem(dividend, right.GetCoefficient(), new(big.Int))
 	return NewBigDecimal(dividend, scale), NewBigDecimal(rest, commonScale)
 }
 

@@ -92,7 +92,7 @@ func (k *ForeignKey) EncodeParentKey(childRow []Value) []byte {
 	}
 	switch {
 	case k.ParentIndex.Global != nil:
-		return holder.completeEntry(row, nil)
+		return holder.completeEntry(nil, row, nil)
 	case k.ParentIndex == holder.Primary:
 		return holder.AppendKey(make([]byte, 0, 48), row)
 	}

@@ -19,6 +19,8 @@ const (
 	discriminatorColumnID
 )
 
+const typicalEntryBytes = 96
+
 // GlobalIndex is the compiled form of an index's entries.
 type GlobalIndex struct {
 	Entries *Schema
@@ -91,11 +93,22 @@ func (s *Schema) compileGlobalIndexes() error {
 // EncodeEntry returns the entry of row in a global index. There is none if row is empty or the index's
 // first column is NULL: only an equality on that column reads the index, and NULL would be its hottest value.
 func (s *Schema) EncodeEntry(index *Index, row []Value) (key, value []byte, err error) {
+	return s.EncodeEntryInto(&EntryBuffer{}, index, row)
+}
+
+// EntryBuffer is the reusable memory of EncodeEntryInto.
+type EntryBuffer struct {
+	entry      []Value
+	key, value []byte
+}
+
+// EncodeEntryInto is EncodeEntry whose results are valid until the next use of buffer.
+func (s *Schema) EncodeEntryInto(buffer *EntryBuffer, index *Index, row []Value) (key, value []byte, err error) {
 	if len(row) == 0 || row[index.Columns[0]].IsNull() {
 		return nil, nil, nil
 	}
 	entries := index.Global.Entries
-	entry := make([]Value, len(entries.Columns))
+	entry := append(buffer.entry[:0], make([]Value, len(entries.Columns))...)
 	for _, columnIndex := range index.Global.storedColumnIndexes {
 		entry[columnIndex] = row[columnIndex]
 	}
@@ -103,18 +116,19 @@ func (s *Schema) EncodeEntry(index *Index, row []Value) (key, value []byte, err 
 	if index.Unique && slices.ContainsFunc(index.Columns, func(column int) bool { return row[column].IsNull() }) {
 		discriminator = s.GetIndexValue(s.AppendKey(nil, row))
 	}
-	if key = entries.completeEntry(entry, discriminator); len(key) > MaxKeyBytes {
+	if key = entries.completeEntry(buffer.key, entry, discriminator); len(key) > MaxKeyBytes {
 		return nil, nil, sqlerror.New(sqlerror.KeyTooLong,
 			"Specified key '%s' was too long; max key length is %d bytes", index.Name, MaxKeyBytes)
 	}
-	value, err = entries.AppendRow(make([]byte, 0, 96), entry)
+	value, err = entries.AppendRow(slices.Grow(buffer.value[:0], typicalEntryBytes), entry)
+	*buffer = EntryBuffer{entry, key, value}
 	return key, value, err
 }
 
-// completeEntry sets the two last columns of entry, a row of s, and returns its key.
-func (s *Schema) completeEntry(entry []Value, discriminator []byte) []byte {
+// completeEntry sets the two last columns of entry, a row of s, and returns its key, for which it reuses buffer.
+func (s *Schema) completeEntry(buffer []byte, entry []Value, discriminator []byte) []byte {
 	entry[len(entry)-1] = NewBytes(discriminator)
-	buffer := make([]byte, 0, 96)
+	buffer = slices.Grow(buffer[:0], typicalEntryBytes)
 	for _, columnIndex := range s.Primary.Columns {
 		buffer = s.Columns[columnIndex].appendKeyColumn(buffer, entry[columnIndex])
 	}
@@ -132,7 +146,7 @@ func (i *Index) buildEntryPrefix(equalValues []Value) []byte {
 	for position, columnIndex := range i.Columns {
 		entry[columnIndex] = equalValues[position]
 	}
-	return slices.Clip(entries.completeEntry(entry, nil)[:entries.vectorLength])
+	return slices.Clip(entries.completeEntry(nil, entry, nil)[:entries.vectorLength])
 }
 
 // DeriveEntry is EncodeEntry for an encoded row, which may be nil.

@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
 
 var updateGolden = flag.Bool("update-golden", false, "rewrite testdata/encodings.txt; a changed line is a change of the on-disk format")
@@ -171,8 +172,18 @@ func TestExactArithmetic(t *testing.T) {
 			if actual != expected {
 				t.Fatalf("%s / %s = %s, expected %s", left, right, actual, expected)
 			}
+			quotient := new(big.Rat).Quo(parseRational(left), parseRational(right))
+			quotient.SetInt(new(big.Int).Quo(quotient.Num(), quotient.Denom()))
+			expectedRemainder := new(big.Rat).Sub(parseRational(left), quotient.Mul(quotient, parseRational(right)))
+			if remainder, _ := Modulo(left, right); parseRational(remainder).Cmp(expectedRemainder) != 0 {
+				t.Fatalf("%s %% %s = %s, expected %s", left, right, remainder, expectedRemainder)
+			}
 		}
 	})
+	_, err := IntegerDivide(NewInt(math.MinInt64), NewInt(-1))
+	if !sqlerror.HasCode(err, sqlerror.ArithmeticOverflow) {
+		t.Errorf("math.MinInt64 DIV -1 returns the error %v, expected an overflow", err)
+	}
 }
 
 func TestIndexEntries(t *testing.T) {

@@ -21,6 +21,9 @@ import (
 const (
 	s3Scheme = "s3://"
 	s3Syntax = "s3://BUCKET[/PREFIX][?endpoint=URL&region=REGION]"
+	// maxIdleConnectionCount exceeds the concurrent requests of a backup of 1,000 stores. A request that finds the
+	// pool full closes its connection, whose port then stays in TIME_WAIT for a minute.
+	maxIdleConnectionCount = 4096
 )
 
 type s3Location struct {
@@ -61,9 +64,15 @@ func openS3Bucket(location string) (Bucket, error) {
 	if keyID == "" || secret == "" {
 		return nil, fmt.Errorf("open the archive %s: AWS_ACCESS_KEY_ID or AWS_SECRET_ACCESS_KEY is not set", location)
 	}
+	isSecure := parsed.endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(isSecure)
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
 	client, err := minio.New(parsed.endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(keyID, secret, os.Getenv("AWS_SESSION_TOKEN")),
-		Secure: parsed.endpoint.Scheme == "https", Region: parsed.region, MaxRetries: 3,
+		Secure: isSecure, Region: parsed.region, MaxRetries: 3, Transport: transport,
 	})
 	return &s3Bucket{parsed, minio.Core{Client: client}}, err
 }

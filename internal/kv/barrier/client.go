@@ -22,7 +22,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 )
 
-// UncoveredError reports a table group that is dropped, or has an unavailable partition.
+// UncoveredError reports the first requested table group that is dropped, or has an unavailable partition.
 type UncoveredError struct{ TableGroupID uint32 }
 
 func (e *UncoveredError) Error() string {

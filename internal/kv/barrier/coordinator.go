@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// requestTimeout is how long attempts are repeated for a request. It exceeds a failover.
-	requestTimeout = 3 * time.Second
+	// RequestTimeout is how long attempts are repeated for a request. It exceeds a failover.
+	RequestTimeout = 3 * time.Second
 	retryInterval  = 50 * time.Millisecond
 )
 
@@ -66,7 +66,7 @@ func NewCoordinator(send SendFunc) *Coordinator {
 
 // ServeRequest handles protocol.MethodTakeBarrier.
 func (c *Coordinator) ServeRequest(ctx context.Context, request *protocol.TakeBarrierRequest) (*protocol.TakeBarrierResponse, error) {
-	w := &waiter{ctx: ctx, request: request, deadline: time.Now().Add(requestTimeout), done: make(chan error, 1)}
+	w := &waiter{ctx: ctx, request: request, deadline: time.Now().Add(RequestTimeout), done: make(chan error, 1)}
 	c.mu.Lock()
 	c.arrived = append(c.arrived, w)
 	c.mu.Unlock()

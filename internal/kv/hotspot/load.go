@@ -40,3 +40,12 @@ func GetReadLoad(load *protocol.PartitionLoad) float64 {
 func GetLoad(load *protocol.PartitionLoad) float64 {
 	return GetWriteLoad(load) + GetReadLoad(load) + load.GetScanLoad()
 }
+
+// GetClusterLoad returns the sum of a partition's loads on the stores of its replicaCount replicas. load may be nil.
+func GetClusterLoad(load *protocol.PartitionLoad, replicaCount int) float64 {
+	return addReplicationLoad(GetLoad(load), GetWriteLoad(load), replicaCount)
+}
+
+func addReplicationLoad(totalLoad, writeLoad float64, replicaCount int) float64 {
+	return totalLoad + writeLoad*(LeaderWriteOverhead+float64(replicaCount-1))
+}

@@ -16,10 +16,11 @@ import (
 // surgeFixture reports a tracker like a store: periodically, and after each alarm. It needs a synctest bubble.
 type surgeFixture struct {
 	*Tracker
-	random     *rand.Rand
-	alarm      chan struct{}
-	reportTime time.Time
-	report     *protocol.PartitionLoad
+	random             *rand.Rand
+	alarm              chan struct{}
+	reportTime         time.Time
+	report             *protocol.PartitionLoad
+	maxWritesPerSecond float64 // Of all reports.
 }
 
 // newSurgeFixture returns a tracker that has seen writesPerSecond for over 3 s.
@@ -57,7 +58,8 @@ func (f *surgeFixture) runUntilSurge(duration time.Duration, writesPerSecond, sl
 			}
 		}
 		f.reportTime = time.Now()
-		if f.report = f.Report(f.reportTime); f.report.GetGrowthPerSecond() > 0 {
+		f.report = f.Report(f.reportTime)
+		if f.maxWritesPerSecond = max(f.maxWritesPerSecond, f.report.GetWritesPerSecond()); f.report.GetGrowthPerSecond() > 0 {
 			return true
 		}
 	}
@@ -76,6 +78,7 @@ func TestSurgeIsReportedEarlyAtItsPresentRateAndSlope(t *testing.T) {
 				checkNear(t, "WritesPerSecond", f.report.WritesPerSecond, presentRate, 0.3)
 				checkNear(t, "Load", f.report.HotPrefixes[0].Load, presentRate-writesPerSecond, 0.4)
 				require.Greater(t, f.report.GrowthPerSecond*f.report.WritesPerSecond, slope/3.0)
+				require.Less(t, f.report.GrowthPerSecond*f.report.WritesPerSecond, slope*3.0)
 
 				for f.runUntilSurge(time.Second, presentRate, 0) {
 					require.Less(t, time.Since(start), 2*time.Second, "a steady rate ends the surge")
@@ -96,6 +99,7 @@ func TestBacklogAfterAStallIsNoSurge(t *testing.T) {
 					require.False(t, f.runUntilSurge(time.Duration(float64(stall)/(catchUpFactor-1)), catchUpFactor*writesPerSecond, 0))
 					require.False(t, f.runUntilSurge(time.Second, writesPerSecond, 0))
 					checkNear(t, "WritesPerSecond", f.report.WritesPerSecond, writesPerSecond, 0.15)
+					checkNear(t, "the highest WritesPerSecond", f.maxWritesPerSecond, writesPerSecond, 0.15)
 				})
 			})
 		}

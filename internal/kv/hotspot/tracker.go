@@ -82,6 +82,7 @@ type Tracker struct {
 	mu sync.Mutex
 	// recent covers the current interval, and average the time before it.
 	recent, average counts
+	lastInterval    counts
 	intervalStart   time.Time
 	age             time.Duration
 	// requestCount is the number of requests in the current interval.
@@ -226,6 +227,14 @@ func (t *Tracker) Report(now time.Time) *protocol.PartitionLoad {
 	}
 }
 
+// GetLastClusterLoad is GetClusterLoad for the last interval alone, which does not lag like the average of Report.
+func (t *Tracker) GetLastClusterLoad(replicaCount int) float64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	last := &t.lastInterval
+	return addReplicationLoad(last.unitCount, getUnitCount(last.writeCount, last.writeBytes), replicaCount) / max(last.seconds, minSeconds)
+}
+
 // endInterval folds the recent requests into the averages. It does nothing, and returns false, before MinInterval.
 func (t *Tracker) endInterval(now time.Time) (hasEnded bool) {
 	interval := usualInterval
@@ -246,7 +255,7 @@ func (t *Tracker) endInterval(now time.Time) (hasEnded bool) {
 		decayFactor = 0
 	}
 	t.average = t.recent.addDecayed(t.average, decayFactor)
-	t.recent, t.requestCount, t.intervalStart = counts{}, 0, now
+	t.lastInterval, t.recent, t.requestCount, t.intervalStart = t.recent, counts{}, 0, now
 	t.fullUnitCount = getElevatedUnitCount(t.surges.getAverageLoad(), minSeconds)
 	for index := range t.sketches {
 		t.sketches[index].endInterval(decayFactor)

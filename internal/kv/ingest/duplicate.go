@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/spill"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -23,6 +24,7 @@ type Origin struct {
 // DuplicateError reports two rows with the same value in the primary key or in a unique index.
 type DuplicateError struct {
 	Err           error // Error 1062.
+	Table         *protocol.Table
 	First, Second Origin
 }
 
@@ -83,21 +85,22 @@ func (l *Loader) describeDuplicate(ctx context.Context, sources []Source, err er
 	}
 	indexID, _ := rowcodec.GetIndexID(l.config.Catalog.GetGroupByID(hashvector.GetGroupID(duplicate.key)).Layout, duplicate.key)
 	first, second := duplicate.first, duplicate.second
-	var rowNumber uint64
+	encoder := l.newRowEncoder()
 	readErr := sources[first.sourceIndex].Read(ctx, func(schema *rowcodec.Schema, row []byte) error {
-		if rowNumber++; rowNumber < first.rowNumber {
+		hasKey := false
+		err := encoder.encodeRow(schema, row, func(_ *rowcodec.Schema, key, _ []byte) error {
+			hasKey = hasKey || bytes.Equal(key, duplicate.key)
 			return nil
-		}
-		values, err := schema.DecodeRow(nil, row)
-		if err != nil {
+		})
+		if err != nil || !hasKey {
 			return err
 		}
-		index := schema.FindIndex(indexID)
+		index, values := schema.FindIndex(indexID), encoder.values
 		if index == nil || !index.Unique || hasNull(index, values) { // The key includes the primary key.
 			index = schema.Primary
 		}
 		return &DuplicateError{
-			Err:   schema.NewDuplicateError(index, values),
+			Err: schema.NewDuplicateError(index, values), Table: schema.Table,
 			First: Origin{sources[first.sourceIndex].Name, first.rowNumber}, Second: Origin{sources[second.sourceIndex].Name, second.rowNumber},
 		}
 	})
@@ -112,10 +115,13 @@ func hasNull(index *rowcodec.Index, row []rowcodec.Value) bool {
 }
 
 // findDuplicate sorts all keys that sources yield for a table or an index, and returns a DuplicateError or nil.
-func (l *Loader) findDuplicate(ctx context.Context, sources []Source, indexID uint32) error {
+func (l *Loader) findDuplicate(ctx context.Context, sources []Source, table *rowcodec.Schema, indexID uint32) error {
 	sorter, encoder := spill.NewSorter(spill.Options{Directory: l.config.SpillDirectory}, l.config.MemoryBytes), l.newRowEncoder()
 	defer sorter.Close()
 	for sourceIndex, source := range sources {
+		if source.TableID != 0 && source.TableID != table.Table.Id {
+			continue
+		}
 		position := origin{sourceIndex: sourceIndex}
 		addKey := func(schema *rowcodec.Schema, key, _ []byte) error {
 			if id, _ := rowcodec.GetIndexID(schema.Table.Layout, key); id != indexID {

@@ -17,6 +17,7 @@ type rowEncoder struct {
 
 	values           []rowcodec.Value
 	rowKey, entryKey []byte
+	entry            rowcodec.EntryBuffer
 }
 
 type tableCounts struct {
@@ -53,7 +54,7 @@ func (e *rowEncoder) encodeRow(schema *rowcodec.Schema, row []byte, visit pairVi
 		}
 	}
 	for position, index := range schema.GlobalIndexes {
-		key, entry, err := schema.EncodeEntry(index, e.values)
+		key, entry, err := schema.EncodeEntryInto(&e.entry, index, e.values)
 		if err == nil && key != nil {
 			counts.entryCounts[position]++
 			err = visit(index.Global.Entries, key, entry)
@@ -72,7 +73,9 @@ func visitIndexKey(schema *rowcodec.Schema, index *rowcodec.Index, key, value []
 	return visit(schema, key, value)
 }
 
-func (e *rowEncoder) getCounts() Counts {
+// takeCounts returns the counts since its last call.
+func (e *rowEncoder) takeCounts() Counts {
+	defer clear(e.tables)
 	counts := Counts{}
 	for schema, table := range e.tables {
 		counts[schema.Table.Id] += table.rowCount

@@ -12,7 +12,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -45,7 +47,7 @@ type Config struct {
 	Parallelism int
 	// MemoryBytes limits the buffers for sorting.
 	MemoryBytes int
-	// SpillDirectory gets at most MemoryBytes² / (256 KiB · Parallelism²) bytes, compressed.
+	// SpillDirectory gets at most MemoryBytes² / (128 KiB · Parallelism²) bytes, compressed.
 	SpillDirectory string
 	// FileBytes of keys and values end a table file.
 	FileBytes int
@@ -53,6 +55,8 @@ type Config struct {
 	CountSlots func() int
 	// OnProgress, if set, is called concurrently with the rows and the sources that were read since its last call.
 	OnProgress func(rowCount, sourceCount uint64)
+	// OnSent, if set, is called concurrently with the number of keys that were sent since its last call.
+	OnSent func(keyCount uint64)
 }
 
 // Source is a part of the input.
@@ -62,8 +66,12 @@ type Source struct {
 	// IsClustered says that the rows come roughly in the order of their keys, and that other sources have
 	// other key ranges. Then only the entries of global indexes are spilled. It affects only the speed.
 	IsClustered bool
+	// TableID, unless zero, is the table of all rows. The search for another table's duplicates then skips the source.
+	TableID uint32
 	// Read calls add for each row, from Schema.AppendRow. Each call of Read must yield the same rows.
 	Read func(ctx context.Context, add func(schema *rowcodec.Schema, row []byte) error) error
+	// OnCounts, if set, gets the source's part of the result of Load, before its keys are saved.
+	OnCounts func(Counts)
 }
 
 // Counts has the number of rows by table id, and the number of entries by index id.
@@ -119,6 +127,8 @@ type load struct {
 	sources         []Source
 	nextSourceIndex atomic.Int64
 	sender          *sender
+	// bufferBytes limits each of a worker's buffers. Together they get half of its memory.
+	bufferBytes int
 
 	// A worker holds one of spillSlots to write a run, and all of them to send and delete the runs.
 	spillSlots *semaphore.Weighted
@@ -133,10 +143,13 @@ func (l *Loader) Load(ctx context.Context, sources []Source) (Counts, error) {
 	}
 	ld := &load{Loader: l, sources: sources, sender: l.newSender(ctx), spill: spill.File{Options: spill.Options{Directory: l.config.SpillDirectory}}}
 	ld.spillSlots = semaphore.NewWeighted(int64(l.config.Parallelism))
+	if ld.bufferBytes = l.config.MemoryBytes / l.config.Parallelism / 2; slices.ContainsFunc(sources, func(source Source) bool { return source.IsClustered }) {
+		ld.bufferBytes /= 2
+	}
 	workers := make([]worker, min(l.config.Parallelism, len(sources)))
 	group, workerContext := errgroup.WithContext(ld.sender.ctx)
 	for index := range workers {
-		workers[index] = worker{load: ld, ctx: workerContext, encoder: l.newRowEncoder()}
+		workers[index] = worker{load: ld, ctx: workerContext, encoder: l.newRowEncoder(), counts: Counts{}}
 		group.Go(workers[index].run)
 	}
 	err := group.Wait()
@@ -148,22 +161,20 @@ func (l *Loader) Load(ctx context.Context, sources []Source) (Counts, error) {
 	}
 	counts := Counts{}
 	for index := range workers {
-		counts.Add(workers[index].encoder.getCounts())
+		counts.Add(workers[index].counts)
 	}
 	return counts, nil
 }
 
-// getBufferBytes returns the limit of each of a worker's two buffers.
-func (l *Loader) getBufferBytes() int { return l.config.MemoryBytes / l.config.Parallelism / 4 }
-
-// spillBuffer empties buffer. Once a merge would need half of the memory, it sends all runs.
+// spillBuffer empties buffer. Once a merge would need all of the memory, it sends all runs.
+// Each further round overlaps the earlier ones, which the stores then have to compact.
 func (l *load) spillBuffer(ctx context.Context, buffer *spill.Buffer) error {
 	if err := l.spillSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	runCount, err := l.spill.WriteRun(buffer.Drain)
 	l.spillSlots.Release(1)
-	if err != nil || runCount != max(2*l.getBufferBytes()/spill.BlockBytes, minRunCount) {
+	if err != nil || runCount != max(l.config.MemoryBytes/l.config.Parallelism/spill.BlockBytes, minRunCount) {
 		return err
 	}
 	return l.sendSpill(ctx)
@@ -177,7 +188,7 @@ func (l *load) sendSpill(ctx context.Context) error {
 	bounds := l.spill.DivideKeys(spansPerWorker * l.config.Parallelism)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(l.config.Parallelism)
-	for index := range len(bounds) - 1 {
+	for _, index := range rand.Perm(len(bounds) - 1) { // Adjacent spans share a partition, which takes one file at a time.
 		group.Go(func() error {
 			return l.sender.sendPairs(func(visit func(key, value []byte) error) error {
 				return l.spill.Merge(ctx, bounds[index], bounds[index+1], visit)
@@ -195,12 +206,14 @@ type worker struct {
 	*load
 	ctx     context.Context
 	encoder *rowEncoder
+	counts  Counts
 	// clustered is sent as it is, and scattered is spilled.
 	clustered, scattered spill.Buffer
 	lastVector           []byte // Of the last key in clustered.
 }
 
 func (w *worker) run() error {
+	defer func() { w.clustered, w.scattered = spill.Buffer{}, spill.Buffer{} }() // The merge needs their memory.
 	for index := int(w.nextSourceIndex.Add(1) - 1); index < len(w.sources); index = int(w.nextSourceIndex.Add(1) - 1) {
 		if err := w.readSource(index); err != nil {
 			return err
@@ -219,7 +232,7 @@ func (w *worker) readSource(sourceIndex int) error {
 		if source.IsClustered && !schema.Table.HoldsIndexEntries {
 			return w.addClustered(key[:hashvector.GetVectorLength(schema.Table.Layout)], key, header, value)
 		}
-		if w.scattered.Add(key, header, value); w.scattered.GetSizeBytes() < w.getBufferBytes() {
+		if w.scattered.Add(key, header, value); w.scattered.GetSizeBytes() < w.bufferBytes {
 			return nil
 		}
 		return w.spillBuffer(w.ctx, &w.scattered)
@@ -239,6 +252,10 @@ func (w *worker) readSource(sourceIndex int) error {
 	if err != nil {
 		return fmt.Errorf("load %s: %w", source.Name, err)
 	}
+	counts := w.encoder.takeCounts()
+	if w.counts.Add(counts); source.OnCounts != nil {
+		source.OnCounts(counts)
+	}
 	return w.reportProgress(position.rowNumber%rowsPerReport, 1)
 }
 
@@ -252,7 +269,7 @@ func (w *worker) reportProgress(rowCount, sourceCount uint64) error {
 // addClustered sends the buffer between two hash vectors if it can. Otherwise the index entries
 // in one file overlap the rows in the next, and the stores have to compact them.
 func (w *worker) addClustered(vector, key, header, value []byte) (err error) {
-	sizeBytes, maxBytes := w.clustered.GetSizeBytes(), w.getBufferBytes()
+	sizeBytes, maxBytes := w.clustered.GetSizeBytes(), w.bufferBytes
 	if isNewVector := !bytes.Equal(vector, w.lastVector); sizeBytes >= maxBytes || isNewVector && sizeBytes >= min(w.config.FileBytes, maxBytes/2) {
 		err = w.sender.sendPairs(w.clustered.Drain)
 	}

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/spill"
@@ -19,6 +21,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/blocksummary"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
 	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
@@ -29,6 +32,10 @@ const (
 	// pacedFileDivisor shortens the log writes and the applies for which other requests wait.
 	pacedFileDivisor  = 4
 	requestsPerWorker = 2
+	// filesPerWorker wait or are being sent, so that the files of the slowest store leave room for the others.
+	filesPerWorker = 4
+	// A store sheds further files, each of which would then be sent again.
+	maxPartitionRequests, maxStoreRequests = 2, 8
 	// attemptTimeout is long, because a retry sends the whole file again.
 	attemptTimeout = 20 * time.Second
 	// retryTimeout is how long a load waits for an unavailable partition.
@@ -39,15 +46,16 @@ const (
 // sender builds table files, and sends a limited number of them at a time. It is safe for concurrent use.
 type sender struct {
 	*Loader
-	ctx      context.Context // Ends at the first failed request.
-	cancel   context.CancelCauseFunc
-	requests errgroup.Group
+	ctx                        context.Context // Ends at the first failed request.
+	cancel                     context.CancelCauseFunc
+	requests                   errgroup.Group
+	partitionSlots, storeSlots slotsByID
 }
 
 func (l *Loader) newSender(ctx context.Context) *sender {
 	s := &sender{Loader: l}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	s.requests.SetLimit(requestsPerWorker * l.config.Parallelism)
+	s.requests.SetLimit(filesPerWorker * l.config.Parallelism)
 	return s
 }
 
@@ -65,13 +73,21 @@ func (s *sender) finish(err error) error {
 
 // sendPairs starts the requests for pairs, whose values begin with their origin.
 func (s *sender) sendPairs(pairs spill.PairSequence) error {
-	builder := &fileBuilder{sender: s, send: s.startRequest}
+	var keyCount uint64
+	builder := &fileBuilder{sender: s, send: func(request *protocol.WriteRequest) error {
+		if s.config.OnSent != nil {
+			s.config.OnSent(keyCount)
+		}
+		keyCount = 0
+		return s.startRequest(request)
+	}}
 	detector := &duplicateDetector{}
 	return builder.finish(pairs(func(key, value []byte) error {
 		value, err := detector.checkPair(key, value)
 		if err != nil {
 			return err
 		}
+		keyCount++
 		return builder.add(key, value)
 	}))
 }
@@ -95,7 +111,7 @@ func (s *sender) sendRequest(request *protocol.WriteRequest) error {
 		op := &kvclient.Operation{Ctx: s.ctx, Deadline: time.Now().Add(attemptTimeout)}
 		route, err := client.FindRoute(op, request.Key)
 		if isSplit = err == nil && !route.ContainsKey(step.LastKey); err == nil && !isSplit {
-			_, err = client.WriteIdempotent(op, request, nil)
+			err = s.writeInSlots(route, request)
 		}
 		return err
 	}
@@ -105,13 +121,36 @@ func (s *sender) sendRequest(request *protocol.WriteRequest) error {
 	} else if !isSplit {
 		return nil
 	}
-	builder := &fileBuilder{sender: s, send: s.sendRequest}
+	builder := &fileBuilder{sender: s, send: s.sendRequest, deletesKeys: step.DeletesKeys}
 	return builder.finish(storage.VisitTableFile(step.File, builder.add))
 }
 
+func (s *sender) writeInSlots(route *partitionmap.Entry, request *protocol.WriteRequest) error {
+	leader, _ := route.GetLeader()
+	for _, slots := range []*semaphore.Weighted{s.partitionSlots.getSlots(route.PartitionID, maxPartitionRequests), s.storeSlots.getSlots(leader.ID, maxStoreRequests)} {
+		if err := slots.Acquire(s.ctx, 1); err != nil {
+			return err
+		}
+		defer slots.Release(1)
+	}
+	_, err := s.config.Client.WriteIdempotent(&kvclient.Operation{Ctx: s.ctx, Deadline: time.Now().Add(attemptTimeout)}, request, nil)
+	return err
+}
+
+// slotsByID has a semaphore for each partition or store.
+type slotsByID struct{ semaphores sync.Map }
+
+func (s *slotsByID) getSlots(id uint64, slotCount int64) *semaphore.Weighted {
+	slots, _ := s.semaphores.LoadOrStore(id, semaphore.NewWeighted(slotCount))
+	return slots.(*semaphore.Weighted)
+}
+
+// ErrTableChanged reports that a table has another version than in Config.Catalog.
+var ErrTableChanged = errors.New("was dropped or published during the load")
+
 func describeFailure(table *protocol.Table, err error) error {
 	if errors.Is(err, kvclient.ErrStaleSchema) {
-		return fmt.Errorf("table %s, or another in its table group, was dropped or published during the load", table.FormatName())
+		return fmt.Errorf("table %s, or another in its table group, %w", table.FormatName(), ErrTableChanged)
 	}
 	return fmt.Errorf("table %s: %w", table.FormatName(), err)
 }
@@ -134,7 +173,8 @@ func retryWhileUnavailable(ctx context.Context, attempt func() error) error {
 // fileBuilder cuts ascending keys into files for one partition each.
 type fileBuilder struct {
 	*sender
-	send func(*protocol.WriteRequest) error
+	send        func(*protocol.WriteRequest) error
+	deletesKeys bool
 
 	writer   *storage.TableWriter // Nil between files.
 	firstKey []byte
@@ -181,7 +221,7 @@ func (b *fileBuilder) startFile(key []byte) error {
 	}
 	// A file that overlaps recent writes of another table would stop the store's writes for a flush.
 	isInUse := slices.ContainsFunc(tables, func(schema *rowcodec.Schema) bool { return schema.Table.LoadId == 0 })
-	b.step = &protocol.IngestStep{AllowsLinking: !isInUse && snapshot.Catalog.FeedEpoch == 0}
+	b.step = &protocol.IngestStep{AllowsLinking: !isInUse && snapshot.Catalog.FeedEpoch == 0 && !b.deletesKeys, DeletesKeys: b.deletesKeys}
 	if b.maxBytes = uint64(b.config.FileBytes); !b.step.AllowsLinking {
 		b.maxBytes /= writtenFileDivisor
 	}

@@ -117,6 +117,8 @@ type Client struct {
 	lookups   map[lookupKey]*lookup // Guarded by mu.
 	taskCount int                   // Guarded by mu.
 	isClosed  bool                  // Guarded by mu.
+
+	timeoutRefreshes, misrouteRefreshes refreshBudget // Guarded by mu.
 }
 
 // New returns a Client. The caller must close it before the Pool.

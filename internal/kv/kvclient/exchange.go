@@ -31,6 +31,12 @@ const (
 	// refreshDelay is how long replicas may answer "not leader", as they do
 	// during an election, before the directory is asked too.
 	refreshDelay = 1200 * time.Millisecond
+	// minPacedRoundTrip is the round trip of a refusal from which a timeout makes the partition paced; see partitionmap.Entry.IsPaced.
+	minPacedRoundTrip = 100 * time.Millisecond
+	// From congestedRoundTrip, no failover would end within the timeout, so a refusal does that at once.
+	congestedRoundTrip = 300 * time.Millisecond
+	// A store counts as busy for lateAnswerPeriod after an answer that took AttemptTimeout. Its peers cannot have replaced it by then.
+	lateAnswerPeriod = 600 * time.Millisecond
 )
 
 // response is a *protocol.ReadResponse or a *protocol.WriteResponse.
@@ -57,20 +63,23 @@ type exchange struct {
 	// ambiguity describes the first such attempt. Later ones may have been refused, or sent just before the deadline.
 	ambiguity string
 
-	entry        *partitionmap.Entry
-	leaderTerm   uint64
-	elapsed      time.Duration // When the latest attempt or backoff began.
-	firstStore   *partitionmap.Store
-	pending      [maxPendingAttempts]*partitionmap.Store
-	pendingCalls [maxPendingAttempts]transport.AsyncCall
-	pendingCount int
-	tried        []*partitionmap.Store // Have failed in this round.
-	hasReplica   bool                  // A store answered as a replica in this round.
-	isMisrouted  bool                  // A store disowned the key in this round.
-	isLeaderLive bool                  // The latest reply names a live leader that has not failed in this round.
-	refresh      *lookup
-	window       *admission.Window // Counts the request until the exchange ends. May be nil.
-	reason       string            // Why the last attempt failed.
+	entry            *partitionmap.Entry
+	leaderTerm       uint64
+	elapsed          time.Duration // When the latest attempt or backoff began.
+	firstStore       *partitionmap.Store
+	pending          [maxPendingAttempts]*partitionmap.Store
+	pendingCalls     [maxPendingAttempts]transport.AsyncCall
+	sendTimes        [maxPendingAttempts]time.Time
+	pendingCount     int
+	tried            []*partitionmap.Store // Have failed in this round.
+	hasReplica       bool                  // A store answered as a replica in this round.
+	isMisrouted      bool                  // A store disowned the key in this round.
+	isLeaderLive     bool                  // The latest reply names a live leader that has not failed in this round.
+	ownsRound        bool                  // This round is the one that a paced partition gets.
+	refusalRoundTrip time.Duration         // That of the latest reply, unless the leader sent it.
+	refresh          *lookup
+	window           *admission.Window // Counts the request until the exchange ends. May be nil.
+	reason           string            // Why the last attempt failed.
 }
 
 // run returns nil once e.response holds a result, or a failure that another
@@ -86,6 +95,9 @@ func (e *exchange) run(op *Operation) error {
 	e.leaveWindow(err)
 	if e.entry != nil && sqlerror.HasCode(err, sqlerror.Retryable) {
 		e.logTimeout()
+		if _, term := e.entry.GetLeader(); e.refusalRoundTrip >= minPacedRoundTrip && term == e.leaderTerm && !e.entry.IsPaced() {
+			e.entry.DelayNextRound(e.refusalRoundTrip)
+		}
 	}
 	if e.pendingCount > 0 {
 		for index := range e.pendingCount {
@@ -137,7 +149,7 @@ func (e *exchange) sendUntilAnswered(op *Operation) error {
 		if store != nil {
 			busyStore = nil
 		} else if store = e.chooseStore(entry); store != nil {
-			e.sendAttempt(store, remaining)
+			e.sendAttempt(store, op.Deadline.Add(-remaining), remaining)
 			delay = max(delay, op.pollTimeout+AttemptTimeout/2)
 		} else {
 			isLeaderLive := e.isLeaderLive
@@ -179,7 +191,12 @@ func (e *exchange) getAttemptTimeout() time.Duration {
 func (e *exchange) chooseStore(entry *partitionmap.Entry) *partitionmap.Store {
 	leader, term := entry.GetLeader()
 	if entry != e.entry || term != e.leaderTerm {
-		e.entry, e.leaderTerm, e.tried = entry, term, e.tried[:0]
+		e.entry, e.leaderTerm, e.tried, e.refusalRoundTrip = entry, term, e.tried[:0], 0
+	}
+	if entry.IsPaced() && !e.ownsRound {
+		if e.ownsRound = e.pendingCount == 0 && entry.TryBeginRound(); !e.ownsRound {
+			return nil
+		}
 	}
 	isEligible := func(store *partitionmap.Store) bool {
 		return e.pendingCount < maxPendingAttempts && !slices.Contains(e.tried, store) && !slices.Contains(e.pending[:e.pendingCount], store)
@@ -200,7 +217,7 @@ func (e *exchange) chooseStore(entry *partitionmap.Entry) *partitionmap.Store {
 	return nil
 }
 
-func (e *exchange) sendAttempt(store *partitionmap.Store, remaining time.Duration) {
+func (e *exchange) sendAttempt(store *partitionmap.Store, now time.Time, remaining time.Duration) {
 	// A write that is still in the store's queue at the deadline would end in error 1180.
 	if write, isWrite := e.request.(*protocol.WriteRequest); isWrite && remaining < admission.MaxDelay*3/2 {
 		write.QueueTimeoutMs = uint32(remaining.Milliseconds()/2) + 1
@@ -211,7 +228,7 @@ func (e *exchange) sendAttempt(store *partitionmap.Store, remaining time.Duratio
 	} else {
 		callback = e.slot.newCallback(store)
 	}
-	e.pending[e.pendingCount] = store
+	e.pending[e.pendingCount], e.sendTimes[e.pendingCount] = store, now
 	e.pendingCalls[e.pendingCount] = e.client.Config.Pool.CallAsync(store.GetTarget(), e.method, e.request, callback)
 	e.pendingCount++
 }
@@ -227,9 +244,9 @@ func (e *exchange) endRound() (isDropped bool) {
 		}
 	}
 	if !e.hasReplica || e.isMisrouted || e.elapsed > refreshDelay {
-		e.refresh = e.client.startLookup(e.key, true)
+		e.refresh = e.client.startRefresh(e.key, e.isMisrouted)
 	}
-	e.tried, e.hasReplica, e.isMisrouted, e.isLeaderLive = e.tried[:0], false, false, false
+	e.tried, e.hasReplica, e.isMisrouted, e.isLeaderLive, e.ownsRound = e.tried[:0], false, false, false, false
 	return isDropped
 }
 
@@ -242,7 +259,8 @@ func (e *exchange) handleReply(op *Operation, received reply) bool {
 	e.pendingCount--
 	e.isLeaderLive = false
 	index := slices.Index(e.pending[:], store)
-	e.pending[index], e.pendingCalls[index] = e.pending[e.pendingCount], e.pendingCalls[e.pendingCount]
+	roundTrip := time.Since(e.sendTimes[index])
+	e.pending[index], e.pendingCalls[index], e.sendTimes[index] = e.pending[e.pendingCount], e.pendingCalls[e.pendingCount], e.sendTimes[e.pendingCount]
 	err := received.err
 	if store.SetSilent(err != nil); err == nil {
 		err = transport.Decode(e.response, received.payload)
@@ -257,6 +275,10 @@ func (e *exchange) handleReply(op *Operation, received reply) bool {
 		return false
 	}
 	failure := e.response.GetFailure()
+	if roundTrip >= AttemptTimeout {
+		store.RecordLateAnswer()
+	}
+	e.updatePacing(failure, roundTrip)
 	if failure == nil {
 		e.entry.ConfirmLeader(store)
 		return true
@@ -291,10 +313,26 @@ func (e *exchange) handleReply(op *Operation, received reply) bool {
 	return false
 }
 
+// updatePacing takes the failure of a reply, which may be nil. A route in it may end the pacing afterwards.
+func (e *exchange) updatePacing(failure *protocol.Failure, roundTrip time.Duration) {
+	switch failure.GetCode() {
+	case protocol.FailureCode_NOT_LEADER, protocol.FailureCode_UNAVAILABLE:
+		isPaced := e.entry.IsPaced()
+		if e.refusalRoundTrip = roundTrip; isPaced && e.ownsRound || !isPaced && roundTrip >= congestedRoundTrip {
+			e.ownsRound = true
+			e.entry.DelayNextRound(roundTrip)
+		}
+	case protocol.FailureCode_NOT_OWNER, protocol.FailureCode_OUTCOME_UNKNOWN:
+	default:
+		e.refusalRoundTrip = 0
+		e.entry.EndPacing()
+	}
+}
+
 // handleTimeout reports whether store, which has the latest attempt, is only busy.
 func (e *exchange) handleTimeout(store *partitionmap.Store, elapsed time.Duration) (isBusy bool) {
 	store.RecordResponse(true)
-	if elapsed < busyStoreTimeout && e.pendingCalls[e.pendingCount-1].CheckPeerActivity() {
+	if elapsed < busyStoreTimeout && (e.pendingCalls[e.pendingCount-1].CheckPeerActivity() || store.HasAnsweredLate(lateAnswerPeriod)) {
 		return true
 	}
 	store.SetSilent(true)

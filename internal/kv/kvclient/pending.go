@@ -5,12 +5,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/admission"
 	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
 	"github.com/hotsplit/hotsplit/internal/kv/slowness"
 )
+
+// minDeferrableWriteGap is the time since the start of a connection's previous write from which a write is deferrable.
+// A client that sends each write as soon as the previous one has ended stays below it, and so loses no throughput.
+const minDeferrableWriteGap = 25 * time.Millisecond
 
 // PendingCall sends the first attempt of one request at a time, without a goroutine that waits for it.
 // After a Start method has sent it, notify runs once, when the leader has answered or the attempt has
@@ -20,6 +25,8 @@ type PendingCall struct {
 	notify  func()
 	onReply func([]byte, error)
 	timer   *time.Timer
+	// lastWriteTime is the startTime of the latest write, or zero.
+	lastWriteTime time.Time
 
 	mu sync.Mutex
 	// Guarded by mu.
@@ -70,11 +77,15 @@ func (p *PendingCall) FinishRead() {
 	}
 }
 
-// StartWrite sends request, after FindLeader and TryWindow have succeeded.
-func (p *PendingCall) StartWrite(request *protocol.WriteRequest) {
+// StartWrite sends request, after FindLeader and TryWindow have succeeded. mayBlockOthers
+// says that its transaction has locks for which others may be waiting, so it is not deferrable.
+func (p *PendingCall) StartWrite(request *protocol.WriteRequest, mayBlockOthers bool) {
 	p.slot = p.client.acquireWriteSlot(request.Key)
 	p.client.assignRequestID(request, p.slot, p.entry)
+	request.IsDeferrable = !mayBlockOthers && !p.lastWriteTime.IsZero() && time.Since(p.lastWriteTime) >= minDeferrableWriteGap &&
+		p.client.GetClusterVersion() >= clusterversion.V4
 	p.sendAttempt(protocol.MethodWrite, request)
+	p.lastWriteTime = p.startTime
 }
 
 // StartLock sends request, after FindLeader has succeeded.
@@ -88,7 +99,7 @@ func (p *PendingCall) FindLeader(key []byte) *partitionmap.Entry {
 	if p.entry = p.client.Routes.Find(key); p.entry == nil {
 		return nil
 	}
-	if p.leader, p.leaderTerm = p.entry.GetLeader(); p.leader.IsSilent() {
+	if p.leader, p.leaderTerm = p.entry.GetLeader(); p.leader.IsSilent() || p.entry.IsPaced() {
 		return nil
 	}
 	return p.entry
@@ -176,7 +187,7 @@ func (p *PendingCall) TakeSuccess(response *protocol.ReadResponse) bool {
 // it will go to the slot of e.
 func (e *exchange) adoptAttempt(p *PendingCall) (received reply, hasArrived bool) {
 	e.entry, e.leaderTerm, e.firstStore, e.window = p.entry, p.leaderTerm, p.leader, p.window
-	e.pending[0], e.pendingCalls[0], e.pendingCount = p.leader, p.attempt, 1
+	e.pending[0], e.pendingCalls[0], e.sendTimes[0], e.pendingCount = p.leader, p.attempt, p.startTime, 1
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.isInFlight {

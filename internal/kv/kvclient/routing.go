@@ -74,7 +74,7 @@ func (c *Client) FindRoute(op *Operation, key []byte) (*partitionmap.Entry, erro
 	timer := time.NewTimer(time.Until(op.Deadline))
 	defer timer.Stop()
 	for reason := "the controller did not answer a route lookup"; ; {
-		pending := c.startLookup(key, false)
+		pending := c.startLookup(key)
 		select {
 		case <-pending.done:
 			if errors.Is(pending.err, errGroupDropped) {
@@ -97,31 +97,45 @@ func (c *Client) FindRoute(op *Operation, key []byte) (*partitionmap.Entry, erro
 	}
 }
 
-// startLookup returns the lookup in flight near key, and starts one if there is none.
-// A miss loads its gap from the start, so that all routers ask for the same pages
-// of a new table group.
-func (c *Client) startLookup(key []byte, isRefresh bool) *lookup {
-	start, end := hashvector.GetGroupSpan(hashvector.GetGroupID(key))
-	id := lookupKey{isRefresh: isRefresh}
-	if isRefresh {
-		id.position, start = string(key[:min(len(key), hashvector.GroupPrefixLength+1)]), key
-	} else if gapStart, gapEnd := c.Routes.FindGap(key, start, end); gapStart < gapEnd {
-		id.position, start, end = gapStart, []byte(gapStart), []byte(gapEnd)
-	} else { // The route has just arrived.
+// startLookup returns the lookup in flight for the gap at key, and starts one if there is none.
+// It loads the gap from its start, so that all routers ask for the same pages of a new table group.
+func (c *Client) startLookup(key []byte) *lookup {
+	groupStart, groupEnd := hashvector.GetGroupSpan(hashvector.GetGroupID(key))
+	start, end := c.Routes.FindGap(key, groupStart, groupEnd)
+	if start >= end { // The route has just arrived.
 		finished := &lookup{done: make(chan struct{})}
 		close(finished.done)
 		return finished
 	}
+	id := lookupKey{position: start}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if pending := c.lookups[id]; pending != nil {
 		return pending
 	}
+	return c.launchLookupLocked(id, []byte(start), []byte(end), func(pending *lookup) (mustWait bool) {
+		var isFound bool
+		isFound, pending.err = c.fetchRoutes(pending, false)
+		return !isFound && !errors.Is(pending.err, errGroupDropped)
+	})
+}
+
+// launchLookupLocked calls fetch in the background. If that returns true, the lookup ends lookupInterval later.
+func (c *Client) launchLookupLocked(id lookupKey, start, end []byte, fetch func(*lookup) (mustWait bool)) *lookup {
 	pending := &lookup{start: bytes.Clone(start), end: end, done: make(chan struct{})}
-	if !c.isClosed {
-		c.lookups[id] = pending
-		c.tasks.Go(func() { c.runLookup(id, pending) })
+	if c.isClosed {
+		return pending
 	}
+	c.lookups[id] = pending
+	c.tasks.Go(func() {
+		if fetch(pending) {
+			_ = wait.Sleep(c.Background, lookupInterval)
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.lookups, id)
+		close(pending.done)
+	})
 	return pending
 }
 
@@ -145,18 +159,6 @@ func (c *Client) fetchRoutes(pending *lookup, isRefresh bool) (isFound bool, err
 	}
 	c.Routes.Insert(routes)
 	return err == nil, err
-}
-
-func (c *Client) runLookup(id lookupKey, pending *lookup) {
-	isFound, err := c.fetchRoutes(pending, id.isRefresh)
-	if id.isRefresh && err == nil || !isFound && !errors.Is(err, errGroupDropped) {
-		_ = wait.Sleep(c.Background, lookupInterval)
-	}
-	pending.err = err
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.lookups, id)
-	close(pending.done)
 }
 
 // checkGroupExists returns errGroupDropped if the group is gone for good. A

@@ -28,16 +28,18 @@ type reportCall struct {
 
 // startReportCall returns the id of the follower that it asks, or zero if the leader must ask.
 func (p *PendingCall) startReportCall() uint64 {
-	follower := p.entry.ChooseFollower(p.leader)
+	now := time.Now()
+	follower := p.entry.ChooseFollower(p.leader, now)
 	if follower == nil {
 		return 0
 	}
-	call := &reportCall{follower: follower, startTime: time.Now()}
+	call := &reportCall{follower: follower, startTime: now}
 	p.mu.Lock()
 	p.reportCall = call
 	p.mu.Unlock()
 	request := &protocol.TermReport{PartitionId: p.entry.PartitionID}
 	p.client.Config.Pool.CallAsync(follower.GetTarget(), protocol.MethodReportTerm, request, func(payload []byte, err error) {
+		follower.EndReport()
 		p.mu.Lock()
 		if err != nil || call.report.UnmarshalVTUnsafe(payload) != nil {
 			call.report.Reset()

@@ -7,13 +7,13 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
 const (
 	// maxClockOffset is how far a store's physical time may be from the median of its own and its peers'.
 	maxClockOffset = 250 * time.Millisecond
 	// originLifetime is how long a peer's wall time outweighs its later reports that imply a slower clock.
-	// A report that is slower by more than that counts at once, because it shows a corrected clock.
 	originLifetime = 10 * time.Second
 	// ceilingMargin is how far above the clock a new ceiling is, and so how long a restart can wait.
 	ceilingMargin = hlc.Timestamp(250 * time.Millisecond)
@@ -87,14 +87,20 @@ func (n *Node) getOrigin(wallTime int64) int64 {
 	return wallTime - int64(time.Since(n.ticks.startTime))
 }
 
-// recordWallTime takes the wall time of a batch from p. A delay only lowers the origin that it implies, so the highest recent one counts.
-func (n *Node) recordWallTime(p *peer, wallTime int64, now time.Time) {
-	origin := n.getOrigin(wallTime)
-	rise := time.Duration(origin - p.clockOrigin)
-	if wallTime == 0 || rise < 0 && max(-rise, now.Sub(p.clockOriginTime)) < originLifetime {
+// recordWallTime takes the wall time of a batch from p. A delay only lowers the origin that it implies, so the highest
+// recent one counts, unless the wall clock of p has stepped back against its monotonic clock or p has restarted.
+func (n *Node) recordWallTime(p *peer, batch *protocol.RaftBatch, now time.Time) {
+	if batch.WallTime == 0 {
 		return
 	}
-	if p.clockOrigin, p.clockOriginTime = origin, now; rise > maxClockOffset/2 {
+	origin, startWallTime := n.getOrigin(batch.WallTime), batch.WallTime-batch.Timestamp
+	isChanged := time.Duration(startWallTime-p.startWallTime).Abs() > maxClockOffset/2
+	p.startWallTime = startWallTime
+	rise := time.Duration(origin - p.clockOrigin)
+	if rise < 0 && !isChanged && now.Sub(p.clockOriginTime) < originLifetime {
+		return
+	}
+	if p.clockOrigin, p.clockOriginTime = origin, now; isChanged || rise > maxClockOffset/2 {
 		n.updateMedianOrigin()
 	}
 }

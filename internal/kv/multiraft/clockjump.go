@@ -58,7 +58,7 @@ func (n *Node) completeClockReport(batch *protocol.RaftBatch) {
 }
 
 func (n *Node) receiveClockReport(p *peer, batch *protocol.RaftBatch, now time.Time) {
-	n.recordWallTime(p, batch.WallTime, now)
+	n.recordWallTime(p, batch, now)
 	n.raiseClockJumpEnd(hlc.Timestamp(batch.ClockJumpEnd))
 	wasBehind := p.isWallClockBehind
 	if p.isWallClockBehind = batch.IsWallClockBehind; p.isWallClockBehind && !wasBehind {

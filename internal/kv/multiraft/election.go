@@ -19,7 +19,11 @@ const (
 	// electionRetryInterval grows with each failed campaign, up to maxElectionRetries times.
 	electionRetryInterval = 120 * time.Millisecond
 	maxElectionRetries    = 8
-	pingInterval          = 100 * time.Millisecond
+	// Each step of an election also waits for voteDelayFactor times the measured time of a vote, at most maxVoteDelay.
+	// A candidate that starts again discards the votes that are in flight. See journal/slow-elections.md.
+	voteDelayFactor = 2
+	maxVoteDelay    = 2 * time.Second
+	pingInterval    = 100 * time.Millisecond
 	// copyResumeTimeout is how long the log is kept for a learner that fell silent
 	// during its snapshot. Truncating it would make the learner start over.
 	copyResumeTimeout = time.Minute
@@ -122,10 +126,11 @@ func (g *Group) tickElection(now time.Time) bool {
 		g.electionDeadline = now.Add(time.Duration(g.getElectionRank()) * electionStagger)
 	}
 	// A campaign's time starts when its vote requests leave. On a slow disk it would otherwise end first.
-	if g.state == raft.StateCandidate && g.durableTerm < g.hardState.Term {
-		g.electionDeadline = now.Add(g.drawElectionTimeout())
+	if g.state == raft.StateCandidate && g.timedTerm < g.hardState.Term {
+		g.electionDeadline, g.timedTerm = now.Add(g.drawElectionTimeout()+g.getVoteDelay()), g.durableTerm
 	}
 	if !now.Before(g.electionDeadline) && !g.isBoundByLease() {
+		// The responses to an earlier pre-vote still count, so its repetition need not wait for them.
 		g.electionCount = min(g.electionCount+1, maxElectionRetries)
 		g.electionDeadline, g.hasYielded = now.Add(g.drawElectionTimeout()), false
 		g.step(&raftpb.Message{Type: raftpb.MsgHup.Enum(), From: new(raft.LocalAppendThread)})
@@ -136,6 +141,21 @@ func (g *Group) tickElection(now time.Time) bool {
 func (g *Group) drawElectionTimeout() time.Duration {
 	interval := time.Duration(max(g.electionCount, 1)) * electionRetryInterval
 	return interval + rand.N(interval)
+}
+
+// getVoteDelay returns how long a vote of the slowest live voter may take. It includes that voter's log write.
+func (g *Group) getVoteDelay() (delay time.Duration) {
+	for _, m := range g.members {
+		if p := m.peer; p != nil && p.live && m.Role != protocol.ReplicaRole_ROLE_LEARNER {
+			delay = max(delay, p.performance.getRecentRoundTrip()+p.performance.Report.LogWrite)
+		}
+	}
+	return min(voteDelayFactor*delay, maxVoteDelay)
+}
+
+// postponeCampaign gives another replica time to win. Without the random part, two candidates that split the vote would do so again.
+func (g *Group) postponeCampaign() {
+	g.electionDeadline = time.Now().Add(electionStagger + rand.N(firstElectionDelay) + g.getVoteDelay())
 }
 
 // resolveConcurrentPreVote decides which of two pre-candidates continues.
@@ -152,6 +172,7 @@ func (g *Group) resolveConcurrentPreVote(request *protocol.RaftMessage) {
 		g.electionDeadline = g.node.lastTick
 	} else if request.From < g.replicaID && request.Term > g.hardState.Term {
 		g.hasYielded = true
+		g.electionDeadline = time.Now().Add(electionRetryInterval + g.getVoteDelay())
 	}
 }
 

@@ -167,6 +167,7 @@ type Group struct {
 	// liveMatch and allMatch are the lowest acknowledged indexes; see protocol.RaftMessage.
 	liveMatch, allMatch uint64
 	urgentIndex         uint64 // The last entry with an urgent proposal.
+	immediateIndex      uint64 // The last entry that is known not to be deferrable.
 	// announceIndex is the last index whose commit followers must learn at once.
 	announceIndex    uint64
 	sendEmptyAppends bool
@@ -175,7 +176,8 @@ type Group struct {
 	urgent           bool
 	electionDeadline time.Time
 	electionCount    int
-	hasYielded       bool // The current pre-vote is abandoned; see resolveConcurrentPreVote.
+	timedTerm        uint64 // The last term whose vote requests have started electionDeadline.
+	hasYielded       bool   // The current pre-vote is abandoned; see resolveConcurrentPreVote.
 	lastPing         time.Time
 
 	active, dirty, removed bool
@@ -218,7 +220,7 @@ func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 	}
 	if !isContinued {
 		n.logQueue.batch.Reset(g.id, g.replicaID, g.hardState, config.AppliedIndex, config.AppliedTerm)
-		g.queueLogWrite(nil)
+		g.queueLogWrite(nil, false)
 	}
 	g.durableTerm = g.hardState.Term // It is that of the log, or of the applied entry.
 	g.raw, err = raft.NewRawNode(&raft.Config{

@@ -23,7 +23,9 @@ type logQueue struct {
 	writes  []logWrite
 	waiters []chan struct{}
 	isDue   bool
-	ceiling hlc.Timestamp // The clock ceiling that is durable after the write.
+	// isDeferred is set if the write starts at Node.deferralEnd, unless it becomes due before.
+	isDeferred bool
+	ceiling    hlc.Timestamp // The clock ceiling that is durable after the write.
 	// requestCount counts proposals and entries from leaders.
 	requestCount int
 }
@@ -34,11 +36,26 @@ type logWrite struct {
 	term    uint64          // The group's term, which is durable after the write.
 }
 
-func (g *Group) queueLogWrite(m *raftpb.Message) {
+func (g *Group) queueLogWrite(m *raftpb.Message, isDeferrable bool) {
 	queue := g.node.logQueue
 	queue.writes = append(queue.writes, logWrite{g, m, g.hardState.Term})
 	g.writeCount++
-	g.node.requestLogWrite()
+	g.node.scheduleLogWrite(isDeferrable)
+}
+
+// scheduleLogWrite is requestLogWrite for work that may be deferrable.
+func (n *Node) scheduleLogWrite(isDeferrable bool) {
+	queue := n.logQueue
+	if !isDeferrable {
+		n.requestLogWrite()
+	} else if !queue.isDue && !queue.isDeferred {
+		if delay := time.Until(n.deferralEnd); delay > 0 {
+			queue.isDeferred = true
+			n.deferralTimer.Reset(delay)
+		} else {
+			n.requestLogWrite()
+		}
+	}
 }
 
 func (n *Node) requestLogWrite() {
@@ -88,6 +105,7 @@ func (n *Node) runLogWriter() {
 		case <-n.stop:
 			return
 		case <-n.logWakeup:
+		case <-n.deferralTimer.C:
 		}
 		queue := n.takeLogQueue(spare)
 		if queue == nil {
@@ -104,7 +122,7 @@ func (n *Node) runLogWriter() {
 		}
 		n.finishLogWrites(queue)
 		queue.batch.Clear()
-		if delay := max(n.pacer.scale(maxLogWriteInterval), n.config.MinLogWriteInterval) - time.Since(start); delay > 0 && queue.requestCount > 1 {
+		if delay := n.pacer.scale(maxLogWriteInterval) - time.Since(start); delay > 0 && queue.requestCount > 1 {
 			pacingTimer.Reset(delay)
 			select {
 			case <-pacingTimer.C:
@@ -123,6 +141,10 @@ func (n *Node) takeLogQueue(spare *logQueue) *logQueue {
 	defer n.unlock()
 	queue := n.logQueue
 	queue.isDue = true // Suppresses a wake-up of this goroutine by itself.
+	if queue.isDeferred {
+		queue.isDeferred = false
+		n.deferralTimer.Stop()
+	}
 	var proposers []*Group
 	if len(n.barrier.pauseIDs) == 0 {
 		proposers, n.proposerGroups = n.proposerGroups, nil
@@ -136,6 +158,7 @@ func (n *Node) takeLogQueue(spare *logQueue) *logQueue {
 	}
 	n.renewCeiling(queue)
 	n.logQueue, n.logWriteStart = spare, time.Now()
+	n.deferralEnd = n.logWriteStart.Add(n.config.MinLogWriteInterval)
 	return queue
 }
 

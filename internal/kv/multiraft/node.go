@@ -84,9 +84,8 @@ type Config struct {
 	// a stale read. Turn it on, on all stores, where clocks are trusted and reads
 	// dominate the cost. See journal/reads.md.
 	LeaseReads bool
-	// MinLogWriteInterval spaces the log writes of concurrent requests even while the CPUs are idle. 3 ms saves a lightly
-	// loaded store over a fifth of its CPU time. It is zero by default because writes then take about that much longer, which
-	// closed-loop clients pay in throughput. Set it where CPU time is billed or shared. See journal/single-processor.md.
+	// MinLogWriteInterval is the least time from the start of a log write to that of one with only deferrable
+	// proposals and entries, even while the CPUs are idle. See journal/request-cost.md.
 	MinLogWriteInterval time.Duration
 }
 
@@ -101,13 +100,15 @@ type Node struct {
 	clock  storeClock
 	polls  *rate.Limiter
 
-	logWakeup    chan struct{}
-	urgentWakeup chan struct{}
-	stop         chan struct{}
-	stopped      sync.WaitGroup
-	stalled      atomic.Bool // A log write is overdue or has failed.
-	isLogFull    atomic.Bool
-	dropCount    atomic.Uint64 // Counts the calls of DropLog.
+	logWakeup chan struct{}
+	// deferralTimer runs while logQueue.isDeferred is set. It is reset and stopped under mu.
+	deferralTimer *time.Timer
+	urgentWakeup  chan struct{}
+	stop          chan struct{}
+	stopped       sync.WaitGroup
+	stalled       atomic.Bool // A log write is overdue or has failed.
+	isLogFull     atomic.Bool
+	dropCount     atomic.Uint64 // Counts the calls of DropLog.
 
 	// groupsMu and mu are both held to change groups, and either to read it.
 	groupsMu sync.RWMutex
@@ -131,33 +132,37 @@ type Node struct {
 	barrier         barrierState
 	entryCacheBytes int64
 	logWriteStart   time.Time // Zero unless a log write is in progress.
-	appliers        *applyScheduler
-	callbacks       []func() // Run after mu is released.
-	lastTick        time.Time
-	draining        bool
-	halted          bool // Closed or failed.
+	// deferralEnd is MinLogWriteInterval after the start of the last log write.
+	deferralEnd time.Time
+	appliers    *applyScheduler
+	callbacks   []func() // Run after mu is released.
+	lastTick    time.Time
+	draining    bool
+	halted      bool // Closed or failed.
 }
 
 // NewNode returns a Node without groups. Call Start after adding the stored ones.
 func NewNode(config Config) *Node {
 	cluster := transport.Cluster{ID: config.Identity.ClusterId, Clock: cmp.Or(config.Clock, &hlc.Clock{})}
 	n := &Node{
-		config:       config,
-		polls:        rate.NewLimiter(maxPollRate, maxPollBurst),
-		pacer:        pacer{getUtilization: config.GetCPUUtilization},
-		ticks:        tickTimer{timer: time.NewTimer(tickInterval), startTime: time.Now()},
-		bootID:       rand.Uint64() | 1,
-		pool:         transport.NewClusterPool(config.Network, cluster),
-		logWakeup:    make(chan struct{}, 1),
-		urgentWakeup: make(chan struct{}, 1),
-		stop:         make(chan struct{}),
-		groups:       map[uint64]*Group{},
-		peers:        map[uint64]*peer{},
-		lineage:      newLineage(config.Marker),
-		forgotten:    map[uint64]bool{},
-		logQueue:     &logQueue{},
-		logReader:    logReader{wakeup: make(chan struct{}, 1)},
+		config:        config,
+		polls:         rate.NewLimiter(maxPollRate, maxPollBurst),
+		pacer:         pacer{getUtilization: config.GetCPUUtilization},
+		ticks:         tickTimer{timer: time.NewTimer(tickInterval), startTime: time.Now()},
+		bootID:        rand.Uint64() | 1,
+		pool:          transport.NewClusterPool(config.Network, cluster),
+		logWakeup:     make(chan struct{}, 1),
+		deferralTimer: time.NewTimer(time.Hour),
+		urgentWakeup:  make(chan struct{}, 1),
+		stop:          make(chan struct{}),
+		groups:        map[uint64]*Group{},
+		peers:         map[uint64]*peer{},
+		lineage:       newLineage(config.Marker),
+		forgotten:     map[uint64]bool{},
+		logQueue:      &logQueue{},
+		logReader:     logReader{wakeup: make(chan struct{}, 1)},
 	}
+	n.deferralTimer.Stop()
 	n.clock.Clock = cluster.Clock
 	n.restoreClock()
 	n.lastTick = time.Now()

@@ -48,7 +48,8 @@ type peer struct {
 	// clockOrigin is Node.getOrigin of the wall time that it reported at clockOriginTime, or zero.
 	clockOrigin       int64
 	clockOriginTime   time.Time
-	isWallClockBehind bool // Of its last batch.
+	isWallClockBehind bool  // Of its last batch.
+	startWallTime     int64 // The wall time of its own start, as its last batch implies it.
 
 	lineage peerLineage
 	dirty   bool

@@ -25,13 +25,13 @@ type Workload struct {
 // performanceMonitor measures this store for a slowness.Detector, in periods that end
 // with each heartbeat. It is guarded by Node.mu.
 type performanceMonitor struct {
-	detector        slowness.Detector
-	periodStart     time.Time
-	leadingTime     time.Time     // When the store last led a group or was not slow.
-	workload        Workload      // At periodStart.
-	logWrite        time.Duration // The longest in this period.
-	timerDelay      time.Duration // Likewise. Owned by the ticker.
-	reportedSymptom string        // From MarkSlow in this period.
+	detector    slowness.Detector
+	periodStart time.Time
+	leadingTime time.Time        // When the store last led a group or was not slow.
+	workload    Workload         // At periodStart.
+	logWrite    time.Duration    // The longest in this period.
+	timerDelay  time.Duration    // Likewise. Owned by the ticker.
+	verdict     slowness.Verdict // From SetSlownessVerdict in this period.
 
 	disk             DiskState
 	hasExhaustedPeer atomic.Bool
@@ -43,6 +43,7 @@ type peerPerformance struct {
 	isSlow, hasHandedOver, hasRecovered bool
 	disk                                DiskState
 	latestRoundTrip                     time.Duration
+	previousRoundTrip                   time.Duration // The longest of the previous period.
 	// Each batch echoes timestamp, which arrived at arrivalTime. It is replaced only once it has
 	// been echoed, because the first batch that is read after a pause has waited longest.
 	timestamp   int64
@@ -51,6 +52,11 @@ type peerPerformance struct {
 	// In this period, the requests that the peer redirected here, and the reverse.
 	receivedRedirects uint64
 	sentRedirects     atomic.Uint64
+}
+
+// getRecentRoundTrip returns the longest round trip of this period and the previous one.
+func (p *peerPerformance) getRecentRoundTrip() time.Duration {
+	return max(p.RoundTrip, p.previousRoundTrip, p.latestRoundTrip)
 }
 
 // stampBatch lets every batch measure a round trip. Heartbeats alone would miss a
@@ -94,18 +100,18 @@ func (g *Group) RecordRedirect() {
 	}
 }
 
-// GetSlowReason returns why the store hands over its leaderships, or "".
-func (n *Node) GetSlowReason() string {
+// GetSlowReason returns why the store hands over its leaderships, or "", and the result of slowness.Detector.HasOwnSymptom.
+func (n *Node) GetSlowReason() (reason string, hasOwnSymptom bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.performance.detector.GetReason()
+	return n.performance.detector.GetReason(), n.performance.detector.HasOwnSymptom()
 }
 
-// MarkSlow makes the store hand over its leaderships for a symptom that others have measured.
-func (n *Node) MarkSlow(reason string) {
+// SetSlownessVerdict passes on the controller's judgment of the store.
+func (n *Node) SetSlownessVerdict(verdict slowness.Verdict) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.performance.reportedSymptom = reason
+	n.performance.verdict = verdict
 }
 
 // HasHandedOver reports whether a peer is slow and has led nothing for a second.
@@ -166,7 +172,7 @@ func (n *Node) takeObservation(peers []*peer, now time.Time) slowness.Observatio
 		CPUCores:       float64(workload.CPUTime-monitor.workload.CPUTime) / float64(max(1, now.Sub(monitor.periodStart))),
 		CPUUtilization: n.pacer.utilization, TimerDelay: monitor.timerDelay,
 	}
-	observation.ReportedSymptom, monitor.reportedSymptom = monitor.reportedSymptom, ""
+	observation.Verdict, monitor.verdict = monitor.verdict, slowness.Verdict{}
 	if !n.logWriteStart.IsZero() {
 		observation.LogWrite = max(observation.LogWrite, now.Sub(n.logWriteStart))
 	}
@@ -176,6 +182,7 @@ func (n *Node) takeObservation(peers []*peer, now time.Time) slowness.Observatio
 			observation.Peers = append(observation.Peers, p.performance.Peer)
 			observation.RedirectCount += p.performance.receivedRedirects
 		}
+		p.performance.previousRoundTrip = p.performance.RoundTrip
 		p.performance.RoundTrip, p.performance.MinRoundTrip, p.performance.receivedRedirects = 0, 0, 0
 	}
 	return observation

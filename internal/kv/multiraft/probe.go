@@ -234,6 +234,7 @@ func (g *Group) admitHeartbeat(heartbeat *protocol.RaftMessage) bool {
 		return true
 	}
 	g.liveMatch, g.allMatch = heartbeat.LiveMatch, heartbeat.AllMatch
+	g.recordCopies(heartbeat.Copies)
 	for _, verified := range []entryID{{heartbeat.Term, g.hardState.Commit}, g.lastQueued, g.lastAcknowledged} {
 		if verified.term == heartbeat.Term && verified.index >= heartbeat.Commit {
 			return true

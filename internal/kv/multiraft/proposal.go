@@ -22,7 +22,11 @@ type Proposal struct {
 	Owner   ProposalOwner
 	// IsUrgent exempts the log writes of all replicas from pacing.
 	IsUrgent bool
+	// IsDeferrable subjects them to Config.MinLogWriteInterval, unless IsUrgent is set.
+	IsDeferrable bool
 }
+
+func (p *Proposal) isImmediate() bool { return !p.IsDeferrable || p.IsUrgent }
 
 // ProposalOwner waits for the outcome of a Proposal.
 type ProposalOwner interface {
@@ -48,8 +52,9 @@ func (g *Group) Propose(proposal *Proposal) bool {
 		return false
 	}
 	if len(g.pending) == 0 {
-		g.requestProposal()
+		n.proposerGroups = append(n.proposerGroups, g)
 	}
+	n.scheduleLogWrite(!proposal.isImmediate())
 	if proposal.Control != nil || proposal.IsUrgent {
 		n.skipPacing()
 	}
@@ -90,6 +95,9 @@ func (g *Group) proposePending() {
 		g.lastProposed++
 		if slices.ContainsFunc(proposals, func(proposal *Proposal) bool { return proposal.IsUrgent }) {
 			g.urgentIndex = g.lastProposed
+		}
+		if slices.ContainsFunc(proposals, (*Proposal).isImmediate) {
+			g.immediateIndex = g.lastProposed
 		}
 		g.node.logQueue.requestCount += count - 1 // The entry itself counts as one.
 		g.inflight = append(g.inflight, inflightEntry{g.lastProposed, proposals, timestamp})

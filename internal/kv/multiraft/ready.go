@@ -74,10 +74,10 @@ func (g *Group) processReady() {
 // empty entry that starts its term.
 func (g *Group) startLeading(entries []*raftpb.Entry) {
 	g.readIndex = entries[len(entries)-1].GetIndex()
-	g.announceIndex, g.lastProposed = g.readIndex, g.readIndex
+	g.announceIndex, g.lastProposed, g.immediateIndex = g.readIndex, g.readIndex, g.readIndex
 	g.electionCount, g.termStart = 0, termStart{g.readIndex, g.node.lastTick}
 	for _, m := range g.members {
-		m.applied, m.lag = 0, lagTracker{}
+		m.applied, m.lag = 0, lagTracker{snapshotBytes: m.lag.snapshotBytes}
 	}
 	g.publishLaggingStores()
 	g.settledTicks, g.lazy = 0, lazySchedule{isWaiting: g.lazy.isWaiting}
@@ -99,11 +99,11 @@ func (g *Group) handleStorageAppend(m *raftpb.Message, previous raftlog.HardStat
 		if !slices.ContainsFunc(g.members, (*member).isOtherOldVoter) {
 			g.node.logQueue.batch.RequireSeal() // No peer would report the loss of these entries.
 		}
-		g.queueLogWrite(m)
+		g.queueLogWrite(m, !isElection && m.Entries[0].GetIndex() > g.immediateIndex)
 	} else if g.writeCount == 0 {
 		g.deliverResponses(m.Responses)
 	} else if len(m.Responses) > 0 {
-		g.queueLogWrite(m)
+		g.queueLogWrite(m, false)
 	}
 }
 
@@ -154,7 +154,12 @@ func (g *Group) transmitMessage(to *member, m *raftpb.Message) *protocol.RaftMes
 		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		wire.LiveMatch, wire.AllMatch = g.liveMatch, g.allMatch
+		if m.GetType() == raftpb.MsgHeartbeat {
+			wire.Copies = g.listCopies()
+		}
 		wire.IsUrgent = len(m.Entries) > 0 && m.GetIndex() < g.urgentIndex
+		// A follower that lacks committed entries is catching up.
+		wire.IsDeferrable = len(m.Entries) > 0 && m.GetIndex() >= max(g.immediateIndex, g.hardState.Commit)
 		if len(m.Entries) == 0 {
 			g.release.index = g.applied
 		}

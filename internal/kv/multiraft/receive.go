@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -155,6 +154,9 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 		if g.leaderHint = (LeaderHint{wire.Applied, wire.Hint}); wire.IsUrgent {
 			g.node.skipPacing()
 		}
+		if len(wire.Entries) > 0 && !wire.IsDeferrable {
+			g.immediateIndex = max(g.immediateIndex, wire.Index+uint64(len(wire.Entries)))
+		}
 		return !g.node.stalled.Load() && g.hasSpaceForAppend(wire)
 	case raftpb.MsgAppResp:
 		g.sendEmptyAppends = g.sendEmptyAppends || wire.Reject
@@ -181,9 +183,7 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 		g.resolveConcurrentPreVote(wire)
 		return g.recovery.admitsVote(wire)
 	case raftpb.MsgVote:
-		// The candidate gets time to win before this replica campaigns. Without the
-		// random part, two candidates that split the vote would do so again.
-		g.electionDeadline = time.Now().Add(electionStagger + rand.N(firstElectionDelay))
+		g.postponeCampaign()
 		return g.recovery.admitsVote(wire) && (isTransferVote(wire) || !g.isBoundByLease())
 	case raftpb.MsgPreVoteResp:
 		return g.admitsPreVoteResponse(wire.Reject)

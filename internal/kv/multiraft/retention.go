@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
 // Retention bounds the log that a group keeps for members that are behind.
@@ -12,7 +14,7 @@ type Retention struct {
 	LiveBytes uint64
 	// DeadBytes applies to the others.
 	DeadBytes uint64
-	// SnapshotFactor times the bytes that a member has copied of a snapshot is added to LiveBytes on the leader.
+	// SnapshotFactor times the bytes that a member has copied of a snapshot is added to LiveBytes.
 	SnapshotFactor uint64
 }
 
@@ -31,7 +33,7 @@ func (g *Group) TruncateLog(durableIndex uint64, retention Retention) {
 		index = min(index, g.liveMatch)
 	}
 	for _, m := range g.members {
-		if !m.lag.needsSnapshot && backlogBytes <= retention.LiveBytes {
+		if g.state == raft.StateLeader && !m.lag.needsSnapshot && backlogBytes <= retention.LiveBytes {
 			m.lag.snapshotBytes = 0
 		}
 	}
@@ -59,10 +61,32 @@ func (g *Group) TruncateLog(durableIndex uint64, retention Retention) {
 // so a crawling copy gains little. A fixed limit would restart every attempt to copy a large, busy partition.
 func (g *Group) getLiveRetentionBytes(retention Retention) uint64 {
 	var snapshotBytes uint64
-	if g.state == raft.StateLeader {
-		for _, m := range g.members {
-			snapshotBytes = max(snapshotBytes, m.lag.snapshotBytes)
-		}
+	for _, m := range g.members {
+		snapshotBytes = max(snapshotBytes, m.lag.snapshotBytes)
 	}
 	return retention.LiveBytes + retention.SnapshotFactor*snapshotBytes
+}
+
+// listCopies returns the members for whose snapshots the leader retains log.
+func (g *Group) listCopies() []*protocol.SnapshotCopy {
+	var copies []*protocol.SnapshotCopy
+	for _, m := range g.members {
+		if m.lag.snapshotBytes > 0 || m.hasStartedPull && m.Role == protocol.ReplicaRole_ROLE_LEARNER {
+			copies = append(copies, &protocol.SnapshotCopy{ReplicaId: m.ReplicaId, CopiedBytes: m.lag.snapshotBytes})
+		}
+	}
+	return copies
+}
+
+// recordCopies makes a follower retain the same log as its leader. Otherwise a change
+// of leader would restart a copy, or hide from the new leader how far a learner lags.
+func (g *Group) recordCopies(copies []*protocol.SnapshotCopy) {
+	for _, m := range g.members {
+		m.lag.snapshotBytes = 0
+		for _, snapshot := range copies {
+			if snapshot.ReplicaId == m.ReplicaId && m.ReplicaId != g.replicaID {
+				m.lag.snapshotBytes, m.hasStartedPull = snapshot.CopiedBytes, true
+			}
+		}
+	}
 }

@@ -17,6 +17,17 @@ func (s *Store) RecordRoundTrip(roundTrip time.Duration) {
 	}
 }
 
+// EndReport follows the answer, or the failure, of each request to the result of ChooseFollower.
+func (s *Store) EndReport() { s.unansweredSince.Store(0) }
+
+// estimateRoundTrip rises as soon as the store stalls, whereas a measurement would end only after the stall.
+func (s *Store) estimateRoundTrip(now time.Time) int64 {
+	if since := s.unansweredSince.Load(); since != 0 {
+		return max(s.roundTrip.Load(), now.UnixNano()-since)
+	}
+	return s.roundTrip.Load()
+}
+
 // SetBusy records the hint of the store's latest read; see protocol.ReadResponse.
 func (s *Store) SetBusy(isBusy bool) {
 	if s.isBusy.Load() != isBusy {
@@ -27,7 +38,7 @@ func (s *Store) SetBusy(isBusy bool) {
 // ChooseFollower returns the follower that a read should ask for its term, in parallel with leader.
 // It returns nil if the leader should ask: one follower is no quorum, or both are near and leader is not busy.
 // Between busy stores, each of the three steps of the leader's confirmation waits for a CPU. See journal/busy-reads.md.
-func (e *Entry) ChooseFollower(leader *Store) *Store {
+func (e *Entry) ChooseFollower(leader *Store, now time.Time) *Store {
 	if len(e.Stores) != 3 {
 		return nil
 	}
@@ -40,9 +51,10 @@ func (e *Entry) ChooseFollower(leader *Store) *Store {
 	if chosen.isNear.Load() && other.isNear.Load() && !leader.isBusy.Load() {
 		return nil
 	}
-	if other.roundTrip.Load() < chosen.roundTrip.Load() {
+	if other.estimateRoundTrip(now) < chosen.estimateRoundTrip(now) {
 		chosen, other = other, chosen
 	}
+	chosen.unansweredSince.CompareAndSwap(0, now.UnixNano())
 	other.roundTrip.Add(-other.roundTrip.Load() / decayDivisor)
 	// Only one read measures a follower again, since each waits for a timeout if it is still slow.
 	if measured := chosen.measuredRoundTrip.Load(); chosen.roundTrip.Load() != measured {

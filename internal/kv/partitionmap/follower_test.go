@@ -14,7 +14,9 @@ func TestSingleReadsMeasureASlowFollowerAgain(t *testing.T) {
 	fast.RecordRoundTrip(2 * time.Millisecond)
 	slow.RecordRoundTrip(200 * time.Millisecond)
 	for range readCount {
-		if entry.ChooseFollower(leader) == slow {
+		chosen := entry.ChooseFollower(leader, time.Now())
+		chosen.EndReport()
+		if chosen == slow {
 			probeCount++
 		}
 	}
@@ -28,9 +30,21 @@ func TestNearFollowerIsAskedOnlyWhileTheLeaderIsBusy(t *testing.T) {
 	for _, store := range entry.Stores {
 		store.RecordRoundTrip(nearRoundTrip / 2)
 	}
-	require.Nil(t, entry.ChooseFollower(leader))
+	require.Nil(t, entry.ChooseFollower(leader, time.Now()))
 	leader.SetBusy(true)
-	require.NotNil(t, entry.ChooseFollower(leader))
+	require.NotNil(t, entry.ChooseFollower(leader, time.Now()))
 	leader.SetBusy(false)
-	require.Nil(t, entry.ChooseFollower(leader))
+	require.Nil(t, entry.ChooseFollower(leader, time.Now()))
+}
+
+func TestStalledFollowerIsAvoidedBeforeItAnswers(t *testing.T) {
+	leader, fast, slow := new(Store), new(Store), new(Store)
+	entry, start := &Entry{Stores: []*Store{leader, fast, slow}}, time.Now()
+	fast.RecordRoundTrip(300 * time.Microsecond)
+	slow.RecordRoundTrip(600 * time.Microsecond)
+	require.Same(t, fast, entry.ChooseFollower(leader, start))
+	require.Same(t, fast, entry.ChooseFollower(leader, start.Add(500*time.Microsecond)))
+	require.Same(t, slow, entry.ChooseFollower(leader, start.Add(700*time.Microsecond)))
+	fast.EndReport()
+	require.Same(t, fast, entry.ChooseFollower(leader, start.Add(800*time.Microsecond)))
 }

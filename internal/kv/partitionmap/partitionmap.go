@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
@@ -31,7 +32,10 @@ type Store struct {
 	isProbed                     atomic.Bool
 	isNear, isBusy               atomic.Bool
 	roundTrip, measuredRoundTrip atomic.Int64
+	lateAnswerTime               atomic.Pointer[time.Time]
 	timelyCount, lateCount       atomic.Uint32
+	// unansweredSince is the time, in Unix nanoseconds, of the first request for a report since the last answer, or zero.
+	unansweredSince atomic.Int64
 }
 
 // GetTarget returns the node that requests to the store mean.
@@ -80,10 +84,18 @@ type Entry struct {
 	leaderTerm       atomic.Uint64
 	minimumTimestamp atomic.Int64
 	isRefreshed      atomic.Bool
+	isConfirmed      atomic.Bool
+	nextRoundTime    atomic.Pointer[time.Time] // Nil unless the partition is paced.
 }
 
 // ClaimRefresh returns true to its first caller only.
 func (e *Entry) ClaimRefresh() bool { return e.isRefreshed.CompareAndSwap(false, true) }
+
+// Confirm records that a lookup in the directory has left the entry unchanged.
+func (e *Entry) Confirm() { e.isConfirmed.Store(true) }
+
+// IsConfirmed reports whether Confirm was called.
+func (e *Entry) IsConfirmed() bool { return e.isConfirmed.Load() }
 
 // ContainsKey reports whether key is in the entry's span.
 func (e *Entry) ContainsKey(key []byte) bool {
@@ -119,6 +131,7 @@ func (e *Entry) updateLeader(storeID, term uint64) {
 	if known := e.leaderTerm.Load(); index >= 0 && (term > known || known == 0) {
 		e.leader.Store(e.Stores[index])
 		e.leaderTerm.Store(term)
+		e.EndPacing()
 	}
 }
 

@@ -11,13 +11,17 @@ import (
 const (
 	minAppendBufferBytes = 16 << 10
 	maxAppendBufferBytes = 4 << 20
+	// During a bulk load, a buffer of up to maxBulkBufferBytes is kept until maxSmallWriteCount writes in a row have not needed it.
+	maxBulkBufferBytes = 32 << 20
+	maxSmallWriteCount = 16
 )
 
 // appender writes whole, aligned blocks to the end of one segment, as direct
 // I/O requires. A write repeats the bytes that precede it in its first block,
 // so a torn write cannot change them if the device writes sectors atomically.
 type appender struct {
-	file vfs.File
+	smallWriteCount int
+	file            vfs.File
 	// buffer is aligned and holds the segment's bytes from offset to its end.
 	buffer []byte
 	offset int64
@@ -57,7 +61,10 @@ func (a *appender) writeAndSync() error {
 	completeBytes := len(a.buffer) &^ (blockBytes - 1)
 	a.offset += int64(completeBytes)
 	a.buffer = append(a.buffer[:0], a.buffer[completeBytes:]...)
-	if cap(a.buffer) > maxAppendBufferBytes {
+	if a.smallWriteCount++; len(blocks) > maxAppendBufferBytes/2 {
+		a.smallWriteCount = 0
+	}
+	if cap(a.buffer) > maxBulkBufferBytes || cap(a.buffer) > maxAppendBufferBytes && a.smallWriteCount > maxSmallWriteCount {
 		a.reallocate(0)
 	}
 	return nil

@@ -55,6 +55,7 @@ func (l *Log) rotateSegment(recordBytes int64, class reserveClass) error {
 		return err
 	}
 	previous := w.appender
+	appender.buffer, appender.smallWriteCount = previous.buffer[:0], previous.smallWriteCount
 	l.mu.Lock()
 	l.segments = append(l.segments, w.next)
 	l.mu.Unlock()

@@ -33,8 +33,10 @@ type list struct {
 	byteLimit  int // Of the watched rows; 0 selects maxQueryBytes.
 	done       chan error
 	isCanceled atomic.Bool
+	roundCount atomic.Int64 // Of the rounds that have ended.
 	// hasSeenChanges tells the caller, after a timeout, that writes have delayed the list.
 	hasSeenChanges atomic.Bool
+	hasLostCursor  atomic.Bool
 
 	// The result. The cursors of firstPieces precede the instant, and rows are current at those of lastPieces.
 	rows                    []scannedRow
@@ -44,7 +46,7 @@ type list struct {
 	isShared, hasBusyPiece bool // In any round; see listDemand.
 
 	needsScan                 bool
-	scan                      *keyScan // Of the current round, if needsScan.
+	scan                      *keyScan // Of the current round. It may be nil unless needsScan.
 	scanCount, shortScanCount int
 	isRarelyMatched           bool
 	expectedPageBytes         int          // Set with ErrNeedsPages if the rows were too large for the group.
@@ -77,18 +79,41 @@ type listEntry struct {
 	sortKey    []byte // Nil if the row is absent, outside the range or rejected by the filter.
 }
 
-// waitForResult returns nil once l has its result. After an error the group may still own it.
-func (l *list) waitForResult(op *kvclient.Operation) error {
+// errRelayed ends the wait for a list that a relay has answered first.
+var errRelayed = errors.New("a relay has answered the list")
+
+const listTimeoutReason = "the partitions of a list did not answer in time"
+
+// waitForResult returns nil once l has its result, or errRelayed once relayed, which may be nil, is closed.
+// After an error the group may still own l.
+//
+// A list that has lost a cursor gets twice its time. The snapshot that replaces it needs stable leaders
+// too, and those of many routers would wait seconds for each other's holds.
+func (l *list) waitForResult(op *kvclient.Operation, relayed <-chan struct{}) error {
 	timer := time.NewTimer(time.Until(op.Deadline))
 	defer timer.Stop()
-	select {
-	case err := <-l.done:
-		return err
-	case <-timer.C:
-	case <-op.Ctx.Done():
+	for isExtended := false; ; isExtended = true {
+		select {
+		case err := <-l.done:
+			return err
+		case <-relayed:
+			l.isCanceled.Store(true)
+			return errRelayed
+		case <-timer.C:
+		case <-op.Ctx.Done():
+		}
+		if isExtended || !l.hasLostCursor.Load() {
+			l.isCanceled.Store(true)
+			return op.CheckDeadline(listTimeoutReason)
+		}
+		op.ExtendDeadline(op.Deadline.Sub(l.startTime))
+		timer.Reset(time.Until(op.Deadline))
 	}
-	l.isCanceled.Store(true)
-	return op.CheckDeadline("the partitions of a list did not answer in time")
+}
+
+// isDelayedByChanges tells a timeout that writes have caused from one that a slow piece has, on which a snapshot would wait too.
+func (l *list) isDelayedByChanges() bool {
+	return l.hasSeenChanges.Load() && time.Since(l.startTime) < time.Duration(l.roundCount.Load()+1)*kvclient.FanOutTimeout
 }
 
 // getWatchLimit returns how many rows to watch, so that a few deletions need no further round.

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -19,6 +20,9 @@ const (
 	minLocalListCount = 8
 	// A seller's lists grow with its pieces, and so do its relays.
 	piecesPerRelay = 16
+	// A span of more pieces is wide. Its lists go to relays from the start, and stay there while those are late: own rounds
+	// and snapshots of a thousand routers would triple the stores' reads, and keep the relays late. See journal/wide-lists.md.
+	maxNarrowPieceCount = 32
 )
 
 // listDemand is what a router knows about the lists of one listGroupID.
@@ -29,15 +33,19 @@ type listDemand struct {
 }
 
 // startList reports whether a new list should go to a ListRelay. The caller must call endList.
-func (s *listScheduler) startList(id listGroupID) (shouldForward bool) {
+func (s *listScheduler) startList(id listGroupID, pieceCount int) (shouldForward bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	demand, now := s.demands[id], time.Now()
-	if demand.runningCount++; demand.runningCount > minLocalListCount {
+	isWide, localListCount := pieceCount > maxNarrowPieceCount, minLocalListCount
+	if isWide {
+		localListCount = pieceCount / 2
+	}
+	if demand.runningCount++; demand.runningCount > localListCount {
 		demand.localUntil = now.Add(2 * maxCyclePause)
 	}
 	s.demands[id] = demand
-	return now.Before(demand.forwardUntil) && now.After(demand.localUntil)
+	return (isWide || now.Before(demand.forwardUntil)) && now.After(demand.localUntil)
 }
 
 // endList also forgets the spans that have no more lists.
@@ -57,33 +65,115 @@ func (s *listScheduler) endList(id listGroupID, forwardUntil time.Time) {
 	}
 }
 
-// runSharedList runs l in this router's group of its span, or in a relay's.
-func (s *listSource) runSharedList(l *list) error {
+// runSharedList runs l in this router's group of its span, or in a relay's. It returns the list with the result.
+func (s *listSource) runSharedList(l *list) (_ *list, err error) {
 	scheduler, id := s.client.lists, getListGroupID(s.selection)
 	var forwardUntil time.Time
 	defer func() { scheduler.endList(id, forwardUntil) }()
-	if scheduler.startList(id) {
-		if response := s.forwardList(); response != nil && s.takeRelayedList(l, response) {
-			if response.IsShared {
+	call, pieces := &relayCall{}, s.listCachedPieces()
+	if scheduler.startList(id, len(pieces)) && pieces != nil {
+		forwardUntil = time.Now()
+		if len(pieces) > maxNarrowPieceCount {
+			if call, err = s.runWideList(l, pieces); err != nil {
+				return l, s.convertTimeout(l, err)
+			}
+		} else {
+			defer s.startRelayCall(call, pieces, s.chooseRelay(pieces, nil))()
+		}
+	}
+	// A late relay keeps running beside the router's own rounds, because it is far ahead of them if the pieces are slow.
+	if !call.waitForList(kvclient.FanOutTimeout) {
+		l.startScan()
+		if err = s.waitForList(l, call.succeeded, func() { s.client.submitList(s.schema, l) }); !errors.Is(err, errRelayed) {
+			if err == nil && l.hasBusyPiece && forwardUntil.IsZero() {
 				forwardUntil = time.Now().Add(forwardPeriod)
 			}
-			scheduler.forwardCount.Inc()
-			return nil
+			return l, err
 		}
-		forwardUntil = time.Now()
 	}
-	l.startScan()
-	err := s.waitForList(l, func() { s.client.submitList(s.schema, l) })
-	if err == nil && l.hasBusyPiece && forwardUntil.IsZero() {
+	if forwardUntil = (time.Time{}); call.list.isShared {
 		forwardUntil = time.Now().Add(forwardPeriod)
 	}
-	return err
+	scheduler.forwardCount.Inc()
+	return call.list, nil
 }
 
-// forwardList returns nil unless the relay has run the list. The relays of a span
-// are the leaders of evenly spaced pieces, and a router always uses the same one.
-func (s *listSource) forwardList() *protocol.RelayListResponse {
-	var entries []*partitionmap.Entry
+// runWideList asks a second relay if the first fails or is late. It returns the call that has succeeded, or
+// the zero value if both relays refuse the list in time. A relay answers after two timeouts if it has lost a cursor.
+func (s *listSource) runWideList(l *list, pieces []*partitionmap.Entry) (*relayCall, error) {
+	calls, firstRelay := [...]*relayCall{{}, {}}, s.chooseRelay(pieces, nil)
+	defer s.startRelayCall(calls[0], pieces, firstRelay)()
+	if calls[0].waitForList(kvclient.FanOutTimeout) {
+		return calls[0], nil
+	}
+	defer s.startRelayCall(calls[1], pieces, s.chooseRelay(pieces, firstRelay))()
+	timer := time.NewTimer(time.Until(s.op.Deadline) + s.client.Config.Timeout + kvclient.FanOutTimeout)
+	defer timer.Stop()
+	for running := [...]chan struct{}{calls[0].ended, calls[1].ended}; running[0] != nil || running[1] != nil; {
+		index := 0
+		select {
+		case <-running[0]:
+		case <-running[1]:
+			index = 1
+		case <-timer.C:
+			return nil, s.op.CheckDeadline(listTimeoutReason)
+		}
+		if running[index] = nil; calls[index].list != nil {
+			return calls[index], nil
+		} else if calls[index].isDelayedByChanges {
+			l.hasSeenChanges.Store(true)
+		}
+		if err := s.op.CheckDeadline(listTimeoutReason); err != nil {
+			return nil, err
+		}
+	}
+	return &relayCall{}, nil
+}
+
+// relayCall is a list at a relay. Its zero value is one that was not sent.
+type relayCall struct {
+	// ended is closed last. succeeded is closed once list is set.
+	succeeded, ended   chan struct{}
+	list               *list
+	isDelayedByChanges bool // Valid once ended is closed.
+}
+
+// startRelayCall returns a function that cancels call and waits for its end.
+func (s *listSource) startRelayCall(call *relayCall, pieces []*partitionmap.Entry, relay *partitionmap.Store) (stop func()) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	call.succeeded, call.ended = make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(call.ended)
+		relayed := &list{selection: s.selection, limit: s.limit}
+		response := s.forwardList(ctx, pieces, relay)
+		if call.isDelayedByChanges = response.GetIsDelayedByChanges(); response != nil && s.takeRelayedList(relayed, response) {
+			call.list, relayed.isShared = relayed, response.IsShared
+			close(call.succeeded)
+		}
+	}()
+	return func() {
+		cancel()
+		<-call.ended
+	}
+}
+
+// waitForList reports whether the call succeeds within timeout.
+func (c *relayCall) waitForList(timeout time.Duration) bool {
+	if c.ended == nil {
+		return false
+	}
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case <-c.ended:
+		return c.list != nil
+	case <-timer.C:
+		return false
+	}
+}
+
+// listCachedPieces returns nil if the route of a piece is missing.
+func (s *listSource) listCachedPieces() (entries []*partitionmap.Entry) {
 	for key := s.selection.Start; string(key) < string(s.selection.End); {
 		entry := s.client.Routes.Find(key)
 		if entry == nil {
@@ -91,26 +181,49 @@ func (s *listSource) forwardList() *protocol.RelayListResponse {
 		}
 		entries, key = append(entries, entry), []byte(entry.End)
 	}
+	return entries
+}
+
+// chooseRelay returns a store that is neither silent nor failedRelay, or nil. The relays of a span are the leaders of evenly
+// spaced pieces, and a router always prefers the same one. Their followers replace a failedRelay that leads them all.
+func (s *listSource) chooseRelay(entries []*partitionmap.Entry, failedRelay *partitionmap.Store) *partitionmap.Store {
+	var leaders, followers []*partitionmap.Store
 	relayCount := uint64(max(1, len(entries)/piecesPerRelay))
-	relay, _ := entries[s.client.Session/2%relayCount*piecesPerRelay].GetLeader()
-	ctx, cancel := context.WithTimeout(s.ctx, kvclient.FanOutTimeout)
-	defer cancel()
+	for offset := range relayCount {
+		entry := entries[(s.client.Session/2+offset)%relayCount*piecesPerRelay]
+		leader, _ := entry.GetLeader()
+		if leaders = append(leaders, leader); failedRelay != nil {
+			followers = append(followers, entry.Stores...)
+		}
+	}
+	for _, store := range append(leaders, followers...) {
+		if store != failedRelay && !store.IsSilent() {
+			return store
+		}
+	}
+	return nil
+}
+
+// forwardList returns nil unless relay, which may be nil, has run the list.
+func (s *listSource) forwardList(ctx context.Context, entries []*partitionmap.Entry, relay *partitionmap.Store) *protocol.RelayListResponse {
+	if relay == nil {
+		return nil
+	}
 	request := &protocol.RelayListRequest{Selection: s.selection, RowLimit: uint32(s.limit)}
-	for !relay.IsSilent() {
+	for {
 		response := &protocol.RelayListResponse{}
 		err := s.client.Config.Pool.Call(ctx, relay.GetTarget(), protocol.MethodRelayList, request, response)
 		if err == nil && !response.NeedsRoutes {
 			return response
 		}
 		if err != nil || request.Table != nil {
-			break
+			return nil
 		}
 		request.Table = s.schema.Table
 		for _, entry := range entries {
 			request.Routes = append(request.Routes, convertToRoute(entry))
 		}
 	}
-	return nil
 }
 
 func convertToRoute(entry *partitionmap.Entry) *protocol.Route {

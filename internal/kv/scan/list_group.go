@@ -23,6 +23,11 @@ const (
 	// followed by a pause of cyclePauseFactor times its duration, which grows with the stores' load.
 	cyclePauseFactor = 3
 	maxCyclePause    = 25 * time.Millisecond
+	// After a round of slowRoundDuration, the waiting lists join the next round instead of the next cycle.
+	slowRoundDuration = 2 * maxCyclePause
+	// For rescanDuration after a lost cursor, every round also scans for all lists, so that another loss costs one round instead
+	// of two. The pieces of a hot seller change their leaders in waves. See journal/lists-during-moves.md.
+	rescanDuration = time.Second
 
 	// A list is starved at this age, if its rows have changed in at least this many rounds.
 	StarvationTime       = 250 * time.Millisecond
@@ -83,16 +88,17 @@ type listGroup struct {
 	spanEnd string
 	waiting []*list // Guarded by listScheduler.mu.
 
-	memory       backgroundMemory // Has no limit in a private group, whose rows its Scanner has charged.
-	lists        []*list
-	pieces       []*listPiece
-	scans        []*keyScan                 // Of the current round.
-	checks       []*phantomCheck            // Of the current round.
-	isCursorLost bool                       // In the current round, by a piece that may have changed.
-	scanWriters  map[protocol.WriterID]bool // Of the current round; see writerTracker.
-	lockTimes    map[string]time.Time       // When each reported transaction was first seen, by id.
-	holdID       uint64                     // Nonzero while the rounds hold writes.
-	holdTime     time.Time                  // When the last hold began or ended.
+	memory         backgroundMemory // Has no limit in a private group, whose rows its Scanner has charged.
+	lists          []*list
+	pieces         []*listPiece
+	scans          []*keyScan                 // Of the current round.
+	checks         []*phantomCheck            // Of the current round.
+	isCursorLost   bool                       // In the current round, by a piece that may have changed.
+	cursorLossTime time.Time                  // When a lost cursor last made a list start again.
+	scanWriters    map[protocol.WriterID]bool // Of the current round; see writerTracker.
+	lockTimes      map[string]time.Time       // When each reported transaction was first seen, by id.
+	holdID         uint64                     // Nonzero while the rounds hold writes.
+	holdTime       time.Time                  // When the last hold began or ended.
 }
 
 // newListGroup retains selection.
@@ -155,8 +161,12 @@ func (g *listGroup) run() {
 
 func (g *listGroup) runCycle() {
 	for roundCount := 0; roundCount < roundsPerCycle && len(g.lists) > 0; roundCount++ {
+		startTime := time.Now()
 		if err := g.runRound(); err != nil && !errors.Is(err, errStalePieces) {
 			g.failLists(err)
+		}
+		if len(g.lists) > 0 && time.Since(startTime) >= slowRoundDuration {
+			g.admitLists()
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
@@ -20,12 +21,13 @@ type keyScan struct {
 	matchCount, examinedCount uint64
 }
 
-// planScans gives each list that needs keys a scan in g.scans.
+// planScans gives each list that needs keys, or may need them after this round, a scan in g.scans.
 func (g *listGroup) planScans() {
 	g.scans = g.scans[:0]
 	scans := map[[3]string]*keyScan{}
+	expectsCursorLoss := time.Since(g.cursorLossTime) < rescanDuration
 	for _, l := range g.lists {
-		if !l.needsScan {
+		if l.scan = nil; !l.needsScan && !expectsCursorLoss {
 			continue
 		}
 		id := [3]string{string(l.selection.Lower), string(l.selection.Upper), string(l.selection.Filter)}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -55,7 +56,7 @@ func (emptyDirectory) GetCatalog(context.Context) (*protocol.Catalog, error) {
 // NewListRelay returns a relay that the caller must close before pool. Its lists hold at most memoryBytes of rows.
 func NewListRelay(pool *transport.Pool, now func() time.Time, memoryBytes int64) *ListRelay {
 	client := kvclient.New(kvclient.Config{
-		Pool: pool, Directory: emptyDirectory{}, Now: now, Timeout: kvclient.FanOutTimeout, Memory: memorybudget.New(memoryBytes),
+		Pool: pool, Directory: emptyDirectory{}, Now: now, Memory: memorybudget.New(memoryBytes),
 	})
 	return &ListRelay{client: NewReader(client, nil), schemas: map[listGroupID]*rowcodec.Schema{}}
 }
@@ -88,7 +89,10 @@ func (r *ListRelay) ServeList(
 	}
 	l.startScan()
 	r.client.submitList(schema, l)
-	if err := l.waitForResult(new(r.client.NewOperation(ctx))); err != nil {
+	if err := l.waitForResult(new(r.client.NewOperation(ctx)), nil); err != nil {
+		if sqlerror.HasCode(err, sqlerror.Retryable) && l.isDelayedByChanges() {
+			return &protocol.RelayListResponse{IsDelayedByChanges: true}, nil
+		}
 		return nil, err
 	}
 	if byteCount := countRowBytes(l.rows); byteCount > maxBackloggedListBytes && transport.IsBacklogged(ctx) {
@@ -152,6 +156,3 @@ func encodeRelayedList(l *list) *protocol.RelayListResponse {
 	}
 	return response
 }
-
-// SetTimeout replaces the timeout of each list. It must precede ServeList.
-func (r *ListRelay) SetTimeout(timeout time.Duration) { r.client.Config.Timeout = timeout }

@@ -321,19 +321,23 @@ func (g *listGroup) advanceLists() {
 	cursors := g.listCursors()
 	g.lists = slices.DeleteFunc(g.lists, func(l *list) (isDone bool) {
 		var err error
-		switch {
-		case l.needsScan:
-			l.writers = writerTracker{scanRound: g.round, scanWriters: g.scanWriters}
-			l.firstPieces, err = cursors, l.finishScan(&g.rowTable)
-		case g.isCursorLost:
+		if g.isCursorLost && !l.needsScan {
 			l.recordChangedKeys()
 			l.startScan()
-		default:
+			l.hasLostCursor.Store(true)
+			g.cursorLossTime = time.Now()
+		}
+		switch {
+		case l.needsScan && l.scan != nil:
+			l.writers = writerTracker{scanRound: g.round, scanWriters: g.scanWriters}
+			l.firstPieces, err = cursors, l.finishScan(&g.rowTable)
+		case !l.needsScan:
 			if isDone, err = l.evaluate(&g.rowTable); !isDone || l.changingPiece == nil {
 				l.lastPieces = cursors
 			}
 		}
 		l.hasSeenChanges.Store(l.changeCount > 0)
+		l.roundCount.Add(1)
 		if isDone = isDone || err != nil || l.isCanceled.Load(); isDone {
 			l.done <- err
 		}

@@ -96,7 +96,7 @@ func (s *listSource) runList() (*list, error) {
 	}
 	l := &list{selection: s.selection, limit: s.limit, startTime: time.Now()}
 	if entry.End < string(s.selection.End) && len(s.selection.Start) > hashvector.GroupPrefixLength {
-		if err = s.runSharedList(l); !errors.Is(err, ErrNeedsPages) {
+		if l, err = s.runSharedList(l); !errors.Is(err, ErrNeedsPages) {
 			return l, err
 		}
 		// All lists of the round are about to read their own copies of the rows, from every piece at once.
@@ -112,19 +112,23 @@ func (s *listSource) runList() (*list, error) {
 		if isFirst { // Each page had a timeout of its own.
 			s.op = s.client.NewOperation(s.ctx)
 		}
-		if err = s.waitForList(l, func() { go g.run() }); !errors.Is(err, ErrNeedsPages) {
+		if err = s.waitForList(l, nil, func() { go g.run() }); !errors.Is(err, ErrNeedsPages) {
 			return l, err
 		}
 	}
 }
 
-// waitForList calls start, which passes l to a group.
-func (s *listSource) waitForList(l *list, start func()) error {
+// waitForList calls start, which passes l to a group. relayed is as in waitForResult.
+func (s *listSource) waitForList(l *list, relayed <-chan struct{}, start func()) error {
 	// The group may still hold a canceled list when the caller reuses its buffers.
 	l.selection, l.done = s.selection.CloneVT(), make(chan error, 1)
 	s.client.lists.listCount.Inc()
 	start()
-	err := l.waitForResult(&s.op)
+	return s.convertTimeout(l, l.waitForResult(&s.op, relayed))
+}
+
+// convertTimeout returns err, or restarts the query on a snapshot if writes have delayed l.
+func (s *listSource) convertTimeout(l *list, err error) error {
 	if reads := s.list.reads; reads.requiresSnapshot && l.hasSeenChanges.Load() && sqlerror.HasCode(err, sqlerror.Retryable) {
 		reads.Abandon() // A list does not fail because rows change.
 		return errNewSnapshot

@@ -103,53 +103,82 @@ func (c *Reader) takeBarrierSource(ctx context.Context, spans spanSet) (snapshot
 
 // needsBarrier also holds for a table group whose routes are not cached.
 func (c *Reader) needsBarrier(spans spanSet) bool {
-	partitionCount, limit := 0, maxRoundPartitions
+	if !slices.ContainsFunc(spans, func(span kvclient.KeySpan) bool { return len(span.Start) <= hashvector.GroupPrefixLength }) {
+		partitionCount, _ := c.countCachedPartitions(spans, maxRoundPartitions)
+		return partitionCount > maxRoundPartitions
+	}
+	partitionCount, hasGap := c.countCachedPartitions(spans, maxGroupRoundPartitions)
+	return hasGap || partitionCount > maxGroupRoundPartitions
+}
+
+// countCachedPartitions stops above limit, and in each span at the first key without a route.
+func (c *Reader) countCachedPartitions(spans spanSet, limit int) (partitionCount int, hasGap bool) {
 	var lastEnd string
 	for _, span := range spans {
-		if len(span.Start) <= hashvector.GroupPrefixLength {
-			limit = maxGroupRoundPartitions
-		}
 		for key := max(span.Start, lastEnd); key < span.End && partitionCount <= limit; key = lastEnd {
 			entry := c.Routes.Find([]byte(key))
-			if entry == nil && limit == maxGroupRoundPartitions {
-				return true
-			} else if entry == nil {
+			if entry == nil {
+				hasGap = true
 				break
 			}
 			partitionCount, lastEnd = partitionCount+1, entry.End
 		}
 	}
-	return partitionCount > limit
+	return partitionCount, hasGap
 }
 
-func (c *Reader) takeBarrier(ctx context.Context, spans spanSet) (hlc.Timestamp, error) {
-	var groupIDs []uint32
+// listBarrierGroups returns the table groups of spans, and then the others. Any group can have the primary of a transaction.
+func (c *Reader) listBarrierGroups(spans spanSet) (groupIDs []uint32) {
 	for _, span := range spans {
 		for id := hashvector.GetGroupID([]byte(span.Start)); kvclient.NewGroupSpan(id).Start < span.End; id++ {
 			groupIDs = append(groupIDs, id)
 		}
 	}
-	if known := c.Catalog.Load(); known != nil { // Any group can have the primary of a transaction.
-		for _, group := range known.Catalog.Groups {
+	groupIDs = slices.Compact(groupIDs)
+	readCount := len(groupIDs)
+	for _, group := range c.listKnownGroups() {
+		if _, isRead := slices.BinarySearch(groupIDs[:readCount], group.Id); !isRead {
 			groupIDs = append(groupIDs, group.Id)
 		}
 	}
-	slices.Sort(groupIDs)
+	return groupIDs
+}
+
+func (c *Reader) listKnownGroups() []*protocol.TableGroup {
+	if known := c.Catalog.Load(); known != nil {
+		return known.Catalog.Groups
+	}
+	return nil
+}
+
+// shouldRepeatBarrier reports whether rounds cannot replace a barrier that left groupID uncovered: they would need the same
+// partitions, and would hold the writes of too many. Those of a dropped group fail at once, with the proper error.
+func (c *Reader) shouldRepeatBarrier(spans spanSet, groupID uint32) bool {
+	partitionCount, _ := c.countCachedPartitions(spans, maxRoundPartitions)
+	return partitionCount > maxRoundPartitions && spans.hasSpans(kvclient.NewGroupSpan(groupID)) &&
+		slices.ContainsFunc(c.listKnownGroups(), func(group *protocol.TableGroup) bool { return group.Id == groupID })
+}
+
+func (c *Reader) takeBarrier(ctx context.Context, spans spanSet) (hlc.Timestamp, error) {
 	if err := c.discoverStores(ctx, spans[0].Start); err != nil {
 		return 0, err
 	}
 	limited, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
-	timestamp, err := c.barriers.TakeTimestamp(limited, slices.Compact(groupIDs))
-	switch {
-	case ctx.Err() != nil:
-		return 0, sqlerror.ErrInterrupted
-	case errors.As(err, new(*barrier.UncoveredError)):
-		return 0, errUncoveredGroup
-	case err != nil:
-		return 0, sqlerror.New(sqlerror.Retryable, "%v; not applied, retry", err)
+	for startTime := time.Now(); ; {
+		timestamp, err := c.barriers.TakeTimestamp(limited, c.listBarrierGroups(spans))
+		uncovered, isUncovered := errors.AsType[*barrier.UncoveredError](err)
+		switch {
+		case ctx.Err() != nil:
+			return 0, sqlerror.ErrInterrupted
+		case err == nil:
+			return timestamp, nil
+		case isUncovered && !c.shouldRepeatBarrier(spans, uncovered.TableGroupID):
+			return 0, errUncoveredGroup
+		case !isUncovered || time.Since(startTime)+barrier.RequestTimeout > snapshotTimeout:
+			return 0, sqlerror.New(sqlerror.Retryable, "%v; not applied, retry", err)
+		}
 	}
-	return timestamp, nil
 }
 
 // discoverStores fetches the route of key unless the address of some store is known.

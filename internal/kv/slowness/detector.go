@@ -75,8 +75,8 @@ type Observation struct {
 	// RequestCount counts the requests that reached this store or were still unanswered there,
 	// and RedirectCount those that its followers refused by naming it as the leader.
 	RequestCount, RedirectCount uint64
-	// ReportedSymptom is the controller's result of RouterView.Judge.
-	ReportedSymptom string
+	// Verdict is the controller's result of JudgeStores.
+	Verdict Verdict
 }
 
 // Detector follows one store. Its zero value is a store that is not slow.
@@ -84,12 +84,14 @@ type Detector struct {
 	// One bit for each of the last periods is set if it had the symptom.
 	roundTripHistory, severeHistory, logWriteHistory, redirectHistory uint8
 
-	current, previous Report
-	reason            string
-	observationTime   time.Time
-	symptomTime       time.Time
-	holdTime          time.Duration
-	awaitsRequest     bool // No router has reached the store since it was found unreachable.
+	current, previous    Report
+	reason               string
+	previousRequestCount uint64
+	observationTime      time.Time
+	symptomTime          time.Time
+	ownSymptomTime       time.Time // Excludes the symptoms of a Verdict.
+	holdTime             time.Duration
+	awaitsRequest        bool // No router has reached the store since it was found unreachable.
 }
 
 // GetReason returns why the store is slow, or "".
@@ -97,6 +99,11 @@ func (d *Detector) GetReason() string { return d.reason }
 
 // IsUnreachable reports whether the store serves no router at all.
 func (d *Detector) IsUnreachable() bool { return d.awaitsRequest }
+
+// HasOwnSymptom reports whether the store's own measurements keep it slow, whatever the limit on slow stores.
+func (d *Detector) HasOwnSymptom() bool {
+	return d.reason != "" && (d.awaitsRequest || d.observationTime.Sub(d.ownSymptomTime) <= minHoldTime)
+}
 
 // HasRecovered reports whether the store would not be slow but for earlier relapses. It then
 // takes the leaderships for which a store with current symptoms has no other voter.
@@ -134,24 +141,29 @@ func (d *Detector) Observe(o Observation) {
 	for range d.countPeriods(o.Now) {
 		isSustained := recordSymptom(&d.roundTripHistory, minBadPeriods, isOwnFault && isLate)
 		if recordSymptom(&d.severeHistory, minSeverePeriods, isOwnFault && isSevere) || isSustained {
-			d.markSlow(o.Now, describeDelay("round trips", roundTrip, peerRoundTrip))
+			d.recordOwnSymptom(o.Now, describeDelay("round trips", roundTrip, peerRoundTrip))
 		}
 	}
 	// A write that spans a wait for the CPU says nothing about the disk.
 	isDiskSlow := isOutlier(o.LogWrite, peerLogWrite) && (o.TimerDelay <= 0 || isOutlier(o.LogWrite, o.TimerDelay))
 	if recordSymptom(&d.logWriteHistory, minBadPeriods, !isHot && isDiskSlow) {
-		d.markSlow(o.Now, describeDelay("log writes", o.LogWrite, peerLogWrite))
+		d.recordOwnSymptom(o.Now, describeDelay("log writes", o.LogWrite, peerLogWrite))
 	}
 	// A router with a stale route follows each redirect with a request to the leader. One that
 	// waits for the leader's answer causes a redirect in each period.
-	if recordSymptom(&d.redirectHistory, minUnreachablePeriods, o.RedirectCount > maxRedirectsPerRequest*o.RequestCount) {
-		d.markSlow(o.Now, "routers cannot reach it")
+	// A follower reports its redirects up to a period after the leader has counted their requests.
+	isBypassed := o.RedirectCount > maxRedirectsPerRequest*max(o.RequestCount, d.previousRequestCount)
+	d.previousRequestCount = o.RequestCount
+	if recordSymptom(&d.redirectHistory, minUnreachablePeriods, isBypassed) {
+		d.recordOwnSymptom(o.Now, "routers cannot reach it")
 		d.awaitsRequest = o.RequestCount == 0
 	} else if o.RequestCount > 0 {
 		d.awaitsRequest = false
 	}
-	if o.ReportedSymptom != "" {
-		d.markSlow(o.Now, o.ReportedSymptom)
+	if o.Verdict.Reason != "" {
+		d.markSlow(o.Now, o.Verdict.Reason)
+	} else if o.Verdict.IsOverLimit && !d.HasOwnSymptom() {
+		d.reason = ""
 	}
 	if quietTime := o.Now.Sub(d.symptomTime); quietTime > d.holdTime && (!d.awaitsRequest || quietTime > maxHoldTime) {
 		d.reason, d.awaitsRequest = "", false
@@ -163,6 +175,11 @@ func (d *Detector) countPeriods(now time.Time) int {
 	elapsed := now.Sub(cmp.Or(d.observationTime, now))
 	d.observationTime = now
 	return min(max(int(elapsed.Round(Period)/Period), 1), maxPeriodsPerObservation)
+}
+
+func (d *Detector) recordOwnSymptom(now time.Time, reason string) {
+	d.ownSymptomTime = now
+	d.markSlow(now, reason)
 }
 
 func (d *Detector) markSlow(now time.Time, reason string) {

@@ -145,3 +145,12 @@ func TestStoreThatServesThroughTunnelsIsNotUnreachable(t *testing.T) {
 	require.NotEmpty(t, f.GetReason())
 	require.False(t, f.IsUnreachable())
 }
+
+func TestSparseRequestsOnStaleRoutesAreNoSymptom(t *testing.T) {
+	var detector Detector
+	for period := range 50 {
+		isReported := uint64(period % 2)
+		detector.Observe(Observation{Now: time.Unix(1000, 0).Add(time.Duration(period) * Period), RequestCount: 1 - isReported, RedirectCount: isReported})
+		require.Empty(t, detector.GetReason())
+	}
+}

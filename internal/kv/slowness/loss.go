@@ -20,10 +20,7 @@ func (v *RouterView) RecordSegments(now time.Time, segments Responses, hasProbes
 	v.recordResponses(now, window, segments, v.loss.baseline)
 }
 
-// UpdateLossBaselines makes each of views compare its lost segments with those of the median store.
-func UpdateLossBaselines(now time.Time, views []*RouterView) {
-	baseline := getMedianShare(now, views, func(v *RouterView) (_, _ *responseWindow) { return &v.loss.unprobed, &v.loss.probed })
-	for _, view := range views {
-		view.loss.baseline = baseline
-	}
+// getLossBaseline returns the median store's share of lost segments.
+func getLossBaseline(now time.Time, views []*RouterView) float64 {
+	return getMedianShare(now, views, func(v *RouterView) (_, _ *responseWindow) { return &v.loss.unprobed, &v.loss.probed })
 }

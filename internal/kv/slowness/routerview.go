@@ -104,9 +104,13 @@ type RouterView struct {
 	overloadTime     time.Time
 	// The probes have been late from lateStartTime to lateEndTime, without a gap of a whole window.
 	lateStartTime, lateEndTime time.Time
+	lateShare                  float64 // Of the symptom at lateEndTime.
+	// When admitStores last admitted the store, and its highest lateShare since it became slow.
+	admissionTime time.Time
+	admittedShare float64
 }
 
-// Record adds one router's report. baseline is a recent result of GetBaseline.
+// Record adds one router's report. baseline is a recent result of JudgeStores.
 func (v *RouterView) Record(now time.Time, requests, probes Responses, baseline float64) {
 	v.recordResponses(now, &v.requests, requests, baseline)
 	v.recordResponses(now, &v.probes, probes, baseline)
@@ -131,20 +135,22 @@ func (v *RouterView) NeedsProbes(now time.Time) bool {
 // would saturate that of its successors too, until all stores are slow. See journal/router-queues.md.
 func (v *RouterView) RecordOverload(now time.Time) { v.overloadTime = now }
 
-// Judge returns why the store is slow, or "".
-func (v *RouterView) Judge(now time.Time, baseline float64) string {
+// findSymptom returns why the store should be slow, or "".
+func (v *RouterView) findSymptom(now time.Time, baseline float64) string {
 	var reason string
-	if share := v.loss.probed.getSustainedShare(now, v.loss.baseline); share > 0 {
-		reason = fmt.Sprintf("%.1f%% of the routers' packets to it are lost", 100*share)
-	} else if share = v.probes.getSustainedShare(now, baseline); share > 0 {
-		reason = fmt.Sprintf("%.1f%% of the routers' probes take over %v", 100*share, LateResponseDelay)
+	lateShare := v.probes.getSustainedShare(now, baseline)
+	lostShare := v.loss.probed.getSustainedShare(now, v.loss.baseline)
+	if lostShare > 0 {
+		reason = fmt.Sprintf("%.1f%% of the routers' packets to it are lost", 100*lostShare)
+	} else if lateShare > 0 {
+		reason = fmt.Sprintf("%.1f%% of the routers' probes take over %v", 100*lateShare, LateResponseDelay)
 	} else {
 		return ""
 	}
 	if now.Sub(v.lateEndTime) > windowPeriods*ProbePeriod {
 		v.lateStartTime = now
 	}
-	v.lateEndTime = now
+	v.lateEndTime, v.lateShare = now, max(lateShare, lostShare)
 	if now.Sub(v.overloadTime) < overloadDuration && now.Sub(v.lateStartTime) < reliefTimeout {
 		return ""
 	}
@@ -159,9 +165,9 @@ func (v *RouterView) HasQueue(now time.Time, baseline float64) bool {
 	return awaitsRelief || latePeriodCount >= minQueuedPeriods && total.getLateShare() > minQueuedShare+lateShareFactor*baseline
 }
 
-// GetBaseline returns the median store's share of late responses. Routers that are slow themselves
+// getBaseline returns the median store's share of late responses. Routers that are slow themselves
 // raise it, and a minority of lossy stores does not.
-func GetBaseline(now time.Time, views []*RouterView) float64 {
+func getBaseline(now time.Time, views []*RouterView) float64 {
 	return getMedianShare(now, views, func(v *RouterView) (_, _ *responseWindow) { return &v.requests, &v.probes })
 }
 
@@ -181,5 +187,5 @@ func getMedianShare(now time.Time, views []*RouterView, getWindows func(*RouterV
 		}
 	}
 	slices.Sort(shares)
-	return shares[len(shares)/2]
+	return shares[max(0, min(len(shares)/2, len(shares)-2))] // The worse of two stores is not its own baseline.
 }

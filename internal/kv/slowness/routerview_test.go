@@ -19,10 +19,10 @@ func judgeViews(periodCount int, getResponses func(storeIndex, period int) (requ
 			requests, probes := getResponses(index, period)
 			view.Record(now, requests, probes, baseline)
 		}
-		baseline = GetBaseline(now, views)
+		baseline = getBaseline(now, views)
 	}
 	for index, view := range views {
-		if view.Judge(now, baseline) != "" {
+		if view.findSymptom(now, baseline) != "" {
 			slowIndexes = append(slowIndexes, index)
 		}
 	}
@@ -93,7 +93,7 @@ func TestOverloadedStoreIsSlowOnlyIfThePlannerCannotRelieveIt(t *testing.T) {
 	var view RouterView
 	startTime := time.Unix(1000, 0)
 	now := startTime
-	for ; view.Judge(now, 0) == ""; now = now.Add(ProbePeriod) {
+	for ; view.findSymptom(now, 0) == ""; now = now.Add(ProbePeriod) {
 		require.Less(t, now.Sub(startTime), reliefTimeout+windowPeriods*ProbePeriod)
 		require.Equal(t, now.Sub(startTime) >= minLatePeriods*ProbePeriod, view.HasQueue(now, 0))
 		view.RecordOverload(now)
@@ -123,10 +123,13 @@ func TestOnlyALastingLossAboveTheMedianMakesAStoreSlow(t *testing.T) {
 				}
 				view.RecordSegments(now, segments, test.hasProbes)
 			}
-			UpdateLossBaselines(now, views)
+			baseline := getLossBaseline(now, views)
+			for _, view := range views {
+				view.loss.baseline = baseline
+			}
 		}
 		require.Equal(t, test.isSuspect, views[0].NeedsProbes(now), name)
-		require.Equal(t, test.isSlow, views[0].Judge(now, 0) != "", name)
-		require.Empty(t, views[5].Judge(now, 0), name)
+		require.Equal(t, test.isSlow, views[0].findSymptom(now, 0) != "", name)
+		require.Empty(t, views[5].findSymptom(now, 0), name)
 	}
 }

@@ -116,7 +116,8 @@ func (c *cursor) seekNextVector() bool {
 	}
 	for index := len(c.vector) - 1; index >= 0; index-- {
 		if target[index]++; target[index] != 0 {
-			return c.iterator.SeekGE(target)
+			// Pebble would position every level even for a target beyond the upper bound.
+			return bytes.Compare(target, c.end) < 0 && c.iterator.SeekGE(target)
 		}
 	}
 	return false

@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -22,6 +23,9 @@ func ValidateIngest(layout *protocol.KeyLayout, request *protocol.WriteRequest, 
 	step := request.GetIngest()
 	if layout == nil || request.Session != 0 || request.RequiredTerm != 0 || step.SizeBytes > maxWrittenBytes {
 		return fmt.Errorf("an ingest needs a table group, no request id, no required term and at most %d bytes", maxWrittenBytes)
+	}
+	if step.DeletesKeys && step.AllowsLinking {
+		return errors.New("an ingest that deletes keys cannot allow linking")
 	}
 	var sizeBytes uint64
 	var hasLastKey bool
@@ -46,9 +50,9 @@ func ValidateIngest(layout *protocol.KeyLayout, request *protocol.WriteRequest, 
 }
 
 // MayLinkFile reports whether Apply will accept an ingest whose key the partition owns, and needs no ChangeSet of it.
-// Other ingests do not change the answer.
+// Other ingests do not change the answer. A file of deletions is never linked, even in an entry with files that are.
 func (s *State) MayLinkFile(partition *protocol.Descriptor, request *protocol.WriteRequest) bool {
-	return !s.recording.GetIsRecording() && s.GetHeldBackupID() == 0 && s.checkIngest(partition, request.GetIngest()) == nil
+	return !request.GetIngest().DeletesKeys && !s.recording.GetIsRecording() && s.GetHeldBackupID() == 0 && s.checkIngest(partition, request.GetIngest()) == nil
 }
 
 // DiscardCaches must follow the linking of a file, whose keys no cache has seen. The partition must have no
@@ -102,7 +106,9 @@ func (a *Applier) evaluateIngest(request *protocol.WriteRequest) error {
 		if hasKeys {
 			oldValue, err = a.writeSet.get(state, key)
 		}
-		if err == nil && (oldValue == nil || !bytes.Equal(oldValue, value)) {
+		if err == nil && step.DeletesKeys && oldValue != nil {
+			a.addWrite(bytes.Clone(key), oldValue, nil)
+		} else if err == nil && !step.DeletesKeys && (oldValue == nil || !bytes.Equal(oldValue, value)) {
 			pair := slices.Concat(key, value)
 			a.addWrite(pair[:len(key):len(key)], oldValue, pair[len(key):])
 		}

@@ -41,6 +41,25 @@ func TestRepeatedIngestHasNoChanges(t *testing.T) {
 	}
 }
 
+// A linked file would put its keys.
+func TestIngestOfDeletionsIsNeverLinked(t *testing.T) {
+	f := newFixture(t, 1<<20)
+	request, changeCount := f.startLoad(), 0
+	require.Nil(t, f.write(request).Failure)
+	request.GetIngest().DeletesKeys = true
+	require.False(t, f.state.MayLinkFile(f.partition, request))
+	f.applier.OnChanges = func(set *ChangeSet) {
+		for _, change := range set.Changes {
+			require.Nil(t, change.NewValue)
+			changeCount++
+		}
+	}
+	for range 2 {
+		require.Nil(t, f.write(request).Failure)
+		require.Equal(t, 3, changeCount)
+	}
+}
+
 func TestIngestIsRefusedAfterASplitOrAPublication(t *testing.T) {
 	f := newFixture(t, 1<<20)
 	request, end := f.startLoad(), f.partition.End

@@ -19,8 +19,10 @@ const (
 	maxPageBytes       = 256 << 10 // A page ends with the row that passes this size.
 	maxPageVisitedKeys = 16384
 	maxPointReadKeys   = 8
-	// A read of more keys bypasses the row cache, whose rows it would evict.
-	maxCachedReadKeys = 32
+	// A read of more than maxCacheFillKeys adds no rows to the row cache, whose rows it would evict.
+	// One of more than maxCacheLookupKeys bypasses the cache, because its lookups hold the replica's lock.
+	maxCacheFillKeys   = 32
+	maxCacheLookupKeys = 256
 )
 
 // ReadPlan is a read that has passed the checks against a State.
@@ -138,7 +140,7 @@ func (s *State) planCurrentRead(partition *protocol.Descriptor, request *protoco
 	response, _ := toReadResponse(nil, err)
 	if err == nil && request.Scan == nil && len(request.MoreKeys) == 0 {
 		response = s.planPointRead(&plan)
-	} else if err == nil && request.Scan == nil && len(request.MoreKeys) < maxCachedReadKeys && !request.IsBulk {
+	} else if err == nil && request.Scan == nil && len(request.MoreKeys) < maxCacheLookupKeys && !request.IsBulk {
 		response = s.planKeysRead(&plan)
 	}
 	return plan, response
@@ -173,12 +175,15 @@ func (s *State) planKeysRead(plan *ReadPlan) *protocol.ReadResponse {
 		toucher.addKey(key)
 	}
 	toucher.flush()
-	plan.lookups = make([]cacheLookup, len(keys))
-	isComplete := plan.request.ProbedPrefix == nil
-	for index, key := range keys {
-		lookup := &plan.lookups[index]
-		lookup.miss, lookup.isHit = s.rows.get(key, func(value []byte) { lookup.value = bytes.Clone(value) })
-		isComplete = isComplete && lookup.isHit
+	plan.lookups = make([]cacheLookup, 0, len(keys))
+	isComplete, byteCount := plan.request.ProbedPrefix == nil, 0
+	for index := 0; index < len(keys) && byteCount < maxPageBytes; index++ { // The page ends there too.
+		var lookup cacheLookup
+		lookup.miss, lookup.isHit = s.rows.get(keys[index], func(value []byte) { lookup.value = bytes.Clone(value) })
+		if len(plan.request.MoreKeys) >= maxCacheFillKeys {
+			lookup.miss = CacheMiss{}
+		}
+		plan.lookups, isComplete, byteCount = append(plan.lookups, lookup), isComplete && lookup.isHit, byteCount+len(lookup.value)
 	}
 	if !isComplete {
 		return nil

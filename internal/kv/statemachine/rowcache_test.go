@@ -97,6 +97,31 @@ func newPointRead(key []byte) *protocol.ReadRequest {
 	return &protocol.ReadRequest{Key: key, TableId: 20, TableVersion: 1}
 }
 
+func TestReadOfManyKeysUsesTheCacheWithoutFillingIt(t *testing.T) {
+	f := newFixture(t, smallMemTable)
+	var rows []*protocol.Mutation
+	request := &protocol.ReadRequest{TableId: 20, TableVersion: 1}
+	for id := range int64(maxCacheLookupKeys) {
+		rows = append(rows, newInsert(f.orders, 1, id, 0))
+		request.MoreKeys = append(request.MoreKeys, rows[id].Key)
+	}
+	request.Key, request.MoreKeys = request.MoreKeys[0], request.MoreKeys[1:]
+	uncached, cached := newRequest(rows[:100]...), newRequest(rows[100:]...)
+	require.Nil(t, f.write(uncached).Failure)
+	require.Nil(t, f.write(cached).Failure)
+	expected := f.read(request)
+	require.EqualValues(t, len(rows), expected.RowCount)
+
+	f.state.UseRowCache(NewRowCache(16 << 20))
+	f.newPrefetcher().Load(f.partition.Layout, f.listCacheMisses(cached))
+	require.Equal(t, expected.Rows, f.read(request).Rows)
+	require.Len(t, f.listCacheMisses(uncached), len(uncached.Mutations))
+
+	f.newPrefetcher().Load(f.partition.Layout, f.listCacheMisses(uncached))
+	_, response := f.state.PlanRead(f.partition, request)
+	require.Equal(t, expected.Rows, response.GetRows(), "the cache answers without an iterator")
+}
+
 func TestCacheAndPrefetchChangeNoResult(t *testing.T) {
 	var hitCount int
 	for seed := range uint64(12) {

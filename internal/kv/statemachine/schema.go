@@ -72,6 +72,12 @@ func (s *State) getSchemaForKey(tableID uint32, version uint64, key []byte) (*ro
 	return schema, nil
 }
 
+// FindSchema returns nil unless s has that version of the table.
+func (s *State) FindSchema(tableID uint32, version uint64) *rowcodec.Schema {
+	schema, _ := s.getSchema(tableID, version) // The error only says why it has none.
+	return schema
+}
+
 func (a *Applier) setSchema(state *State, definition *protocol.Table) error {
 	if definition.Id == 0 {
 		return newInvalidRequest("schema has no table id")

@@ -33,8 +33,9 @@ type gates struct {
 // queues holds a replica's state in the gates.
 type queues struct {
 	writes, reads, scans, bulkReads, oldestReads, locks admission.Queue
-	holdTime                                            time.Time // When the last hold began. Owned by the goroutine that set replica.isBusy.
-	largeReply                                          replyEstimate
+	// holdTime is when the last hold began; see holdIfCongested. Both are owned by the goroutine that set replica.isBusy.
+	holdTime, congestionStart time.Time
+	largeReply                replyEstimate
 }
 
 func newGates(cpuCount int, memoryBytes int64) gates {
@@ -100,8 +101,11 @@ func (w *write) submit() {
 
 // Admit implements admission.Owner.
 func (w *write) Admit() {
-	w.isAdmitted = true
-	w.propose()
+	if w.isAdmitted = true; w.request.GetIngest() != nil {
+		go w.proposeIngest()
+	} else {
+		w.propose()
+	}
 }
 
 // Shed implements admission.Owner.

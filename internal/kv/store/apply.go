@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 )
@@ -18,15 +19,21 @@ var (
 
 // Apply implements multiraft.StateMachine.
 func (r *replica) Apply(entries []multiraft.Entry) {
+	// The partition serves no read from the proposal of a split until its children have leaders.
+	hasSplit := false
+	for index := range entries {
+		hasSplit = hasSplit || entries[index].Control.GetSplit() != nil
+	}
 	for len(entries) > 0 && !r.stopped.Load() {
 		count := 0
 		if r.isLogOnly && !isAppliedWithoutRows(entries[0].Control) {
 			count = r.skipEntries(entries)
 		} else if entries[0].Control == nil {
-			run, start := r.store.writeRuns.Get().(*writeRun), time.Now()
-			count = run.apply(r, r.store.applySlices.limitRun(entries))
-			r.store.writeRuns.Put(run)
-			r.store.applySlices.endRun(time.Since(start), r.store.config.YieldToNetwork)
+			duration := r.store.cpu.Rounds.Wait(cpushare.ApplyLane)
+			if hasSplit || r.isSplitProposed.Load() {
+				duration = max(duration, urgentRunDuration)
+			}
+			count = r.applyRun(limitRun(entries, duration))
 		} else if r.store.node.RunOnApplier(func() error {
 			count = r.applyUnlessStopped(&entries[0], func() (int, error) { return 1, r.applyControl(&entries[0]) })
 			return nil
@@ -40,6 +47,51 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 			proposal.Owner.Refuse(true)
 		}
 	}
+}
+
+const (
+	// writeApplyCost is the approximate CPU time of applying a small write.
+	writeApplyCost = 16 * time.Microsecond
+	// urgentRunDuration replaces the budget of a round for the runs that precede a split.
+	urgentRunDuration = 5 * time.Millisecond
+	// A write of minBulkWriteBytes can have hundreds of rows, which take milliseconds.
+	minBulkWriteBytes = 32 << 10
+)
+
+// applyRun applies the first of entries, which start with writes, and returns their count.
+func (r *replica) applyRun(entries []multiraft.Entry) (count int) {
+	s, start := r.store, time.Now()
+	run := s.writeRuns.Get().(*writeRun)
+	if hasBulkWrite(entries) {
+		var bulkCount int // The closure moves it to the heap.
+		s.config.RunPreemptibly(func() { bulkCount = run.apply(r, entries) })
+		count = bulkCount
+	} else {
+		count = run.apply(r, entries)
+	}
+	s.writeRuns.Put(run)
+	s.cpu.Rounds.Charge(cpushare.ApplyLane, time.Since(start))
+	return count
+}
+
+func hasBulkWrite(entries []multiraft.Entry) bool {
+	for index := range entries {
+		if slices.ContainsFunc(entries[index].Writes, func(write []byte) bool { return len(write) >= minBulkWriteBytes }) {
+			return true
+		}
+	}
+	return false
+}
+
+// limitRun returns the first entries that fit into duration, and at least one.
+func limitRun(entries []multiraft.Entry, duration time.Duration) []multiraft.Entry {
+	remainingCount := int(duration / writeApplyCost)
+	for index := range entries {
+		if remainingCount -= len(entries[index].Writes); remainingCount <= 0 {
+			return entries[:index+1]
+		}
+	}
+	return entries
 }
 
 // applyUnlessStopped calls apply with applyMu held. apply returns how many entries from first it has

@@ -80,9 +80,11 @@ type Config struct {
 	Yield func()
 	// YieldToNetwork is like Yield, for work that requests wait for; see osutil.NewNetworkYield.
 	YieldToNetwork func()
+	// RunPreemptibly runs work that takes milliseconds and cannot yield, such as the apply of a bulk write.
+	RunPreemptibly func(work func())
 	// LeaseReads is off by default; see multiraft.Config.LeaseReads.
 	LeaseReads bool
-	// MinLogWriteInterval is zero by default; see multiraft.Config.MinLogWriteInterval.
+	// MinLogWriteInterval is multiraft.Config.MinLogWriteInterval. Zero defers no write.
 	MinLogWriteInterval time.Duration
 	// SnapshotChunkBytes is the size of the first and smallest chunk of a snapshot.
 	SnapshotChunkBytes int
@@ -118,6 +120,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.YieldToNetwork == nil {
 		c.YieldToNetwork = runtime.Gosched
+	}
+	if c.RunPreemptibly == nil {
+		c.RunPreemptibly = func(work func()) { work() }
 	}
 	if c.OpenBucket == nil {
 		c.OpenBucket = archive.OpenBucket

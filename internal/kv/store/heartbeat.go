@@ -11,6 +11,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/kv/hotspot"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
+	"github.com/hotsplit/hotsplit/internal/kv/slowness"
 )
 
 const (
@@ -32,6 +33,7 @@ type reportSummary struct {
 	term         uint64
 	sizeBytes    uint64
 	load         float64
+	clusterLoad  float64
 	laggingCount int
 	valueSurvey  *valueSurvey
 }
@@ -101,14 +103,18 @@ func (h *heartbeater) buildRequest() *protocol.StoreHeartbeatRequest {
 		}
 		statistics.LeaderCount++
 		var load *protocol.PartitionLoad
+		var lastClusterLoad float64
+		replicaCount := len(partition.ListDataReplicas())
 		if tracker := r.tracker.Load(); tracker != nil {
 			load = tracker.Report(now)
+			lastClusterLoad = tracker.GetLastClusterLoad(replicaCount)
 			tracker.NotifyOnSurge(h.surgeAlarm)
 		}
 		laggingStoreIDs := r.group.GetLaggingStoreIDs()
 		summary := reportSummary{
 			generation: partition.Generation, term: status.Term, sizeBytes: uint64(max(r.sizeBytes.Load(), 0)),
 			load: hotspot.GetLoad(load), laggingCount: len(laggingStoreIDs), valueSurvey: h.valueSurveys.find(partition),
+			clusterLoad: hotspot.GetClusterLoad(load, replicaCount),
 		}
 		isUrgent := summary.generation != r.lastReport.generation || summary.term != r.lastReport.term ||
 			summary.laggingCount != r.lastReport.laggingCount || max(summary.load, r.lastReport.load) >= lightLoad
@@ -120,6 +126,9 @@ func (h *heartbeater) buildRequest() *protocol.StoreHeartbeatRequest {
 				Route: route, SizeBytes: summary.sizeBytes, Load: load, LaggingStoreIds: laggingStoreIDs,
 				LargeValues: summary.valueSurvey.getValues(),
 			})
+		}
+		if summary.load < lightLoad {
+			statistics.UnreportedLoad += lastClusterLoad - r.lastReport.clusterLoad
 		}
 	}
 	return request
@@ -158,8 +167,8 @@ func (h *heartbeater) send(request *protocol.StoreHeartbeatRequest) {
 	h.RaiseClusterVersion(clusterversion.Decode(response.ClusterVersion))
 	h.setHistoryRetention(time.Duration(response.HistoryRetentionNanoseconds))
 	h.setRecordingOrder(response.Recording)
-	if response.SlowReason != "" {
-		h.node.MarkSlow(response.SlowReason)
+	if response.SlowReason != "" || response.IsOverSlowLimit {
+		h.node.SetSlownessVerdict(slowness.Verdict{Reason: response.SlowReason, IsOverLimit: response.IsOverSlowLimit})
 	}
 	h.valueSurveys.minBytes.Store(response.LargeValueBytes)
 	knownIDs := h.node.ListForgottenStores()
@@ -181,7 +190,8 @@ func (h *heartbeater) measureResources(statistics *protocol.StoreStatistics) {
 	}
 	_, statistics.LogBytes = h.log.GetUsage()
 	statistics.DiskUsedBytes = statistics.LogBytes + h.metrics.tableBytes.Load()
-	statistics.SlowReason, statistics.IsCatchingUp = h.node.GetSlowReason(), h.node.IsCatchingUp()
+	statistics.SlowReason, statistics.HasOwnSlowSymptom = h.node.GetSlowReason()
+	statistics.IsCatchingUp = h.node.IsCatchingUp()
 	unreachableIDs, liveCount := h.node.ListUnreachableStores()
 	statistics.UnreachableStoreIds, statistics.LivePeerCount = unreachableIDs, uint32(liveCount)
 	statistics.ChangeRecordBytes = h.changeRecords.sizeBytes.Load()

@@ -16,9 +16,11 @@ const (
 	maxHeldBytes = 64 << 20
 	// minHoldInterval keeps a stuck move from taking more than a tenth of the partition's time.
 	minHoldInterval = 10 * maxHoldDuration
+	// A hold needs congestion at two checks minCongestedDuration apart, which outlasts the backlog of the preceding split.
+	minCongestedDuration = 40 * time.Millisecond
 )
 
-// holdIfCongested stops the partition's requests while an urgent move copies it from a store that
+// holdIfCongested stops the partition's writes while an urgent move copies it from a store that
 // cannot keep up with them. The copy then has the CPUs and the network, and leaves nothing to catch
 // up. Routers stop sending once their windows are full. A hold only delays requests, so safety does
 // not depend on it. See journal/stop-and-stream.md.
@@ -28,10 +30,18 @@ func (s *reconfigureStep) holdIfCongested() {
 		return expected.IsNewVoter() && expected.HasRows() && (member == nil || member.Role == protocol.ReplicaRole_ROLE_LEARNER)
 	})
 	gates, queues := &s.store.gates, &s.queues
-	if s.target.Urgent && isCopying && s.sizeBytes.Load() <= maxHeldBytes &&
-		time.Since(queues.holdTime) >= minHoldInterval && gates.isCongested() {
+	switch {
+	case !s.target.Urgent || !isCopying || s.sizeBytes.Load() > maxHeldBytes || time.Since(queues.holdTime) < minHoldInterval:
+		queues.congestionStart = time.Time{}
+	case !gates.isCongested(): // It alternates near its threshold, so this does not restart the wait.
+	case queues.congestionStart.IsZero():
+		queues.congestionStart = time.Now()
+	case time.Since(queues.congestionStart) >= minCongestedDuration:
 		queues.holdTime = time.Now()
-		gates.hold(queues, maxHoldDuration)
+		gates.writes.Hold(&queues.writes, maxHoldDuration)
+		if gates.reads.IsCongested() { // Otherwise they cost little, and have the stricter latency gate.
+			gates.reads.Hold(&queues.reads, maxHoldDuration)
+		}
 		s.store.logger.Info("holding requests during a move", "partition", s.id)
 	}
 }
@@ -40,12 +50,8 @@ func (s *reconfigureStep) holdIfCongested() {
 func (r *replica) endHold() {
 	if elapsed := time.Since(r.queues.holdTime); elapsed < maxHoldDuration {
 		r.queues.holdTime = time.Now().Add(-maxHoldDuration)
-		r.store.gates.hold(&r.queues, 0)
+		r.store.gates.writes.Hold(&r.queues.writes, 0)
+		r.store.gates.reads.Hold(&r.queues.reads, 0)
 		r.store.logger.Info("released the held requests", "partition", r.id, "duration", elapsed)
 	}
-}
-
-func (g *gates) hold(queues *queues, duration time.Duration) {
-	g.writes.Hold(&queues.writes, duration)
-	g.reads.Hold(&queues.reads, duration)
 }

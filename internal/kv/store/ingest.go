@@ -27,20 +27,22 @@ const stagingTimeout = 10 * time.Second
 // maxLinkSublevels keeps overlapping files from stopping the store's writes.
 const maxLinkSublevels = 12
 
-// dispatchIngest reads the whole file, so it does not run on the connection's goroutine.
-func (w *write) dispatchIngest() {
+// proposeIngest reads the whole file, so it follows the admission, on a goroutine of its own.
+func (w *write) proposeIngest() {
 	release, task := w.store.acquireCopySlot(), w.store.cpu.NewTask(cpushare.Interactive)
 	err := statemachine.ValidateIngest(w.replica.getPartition().Layout, &w.request, func() { task.CountSteps(1) })
 	if release(); err != nil {
 		w.finish(&protocol.WriteResponse{Failure: newInvalidFailure(err)})
 	} else {
-		w.dispatch()
+		w.propose()
 	}
 }
 
-// allowsLinking reports whether the requests of an entry are all ingests, of which one allows it.
+// allowsLinking reports whether the requests of an entry are all ingests that put keys, of which one allows it.
 func allowsLinking(requests []*protocol.WriteRequest) bool {
-	return !slices.ContainsFunc(requests, func(request *protocol.WriteRequest) bool { return request.GetIngest() == nil }) &&
+	return !slices.ContainsFunc(requests, func(request *protocol.WriteRequest) bool {
+		return request.GetIngest() == nil || request.GetIngest().DeletesKeys
+	}) &&
 		slices.ContainsFunc(requests, func(request *protocol.WriteRequest) bool { return request.GetIngest().AllowsLinking })
 }
 
@@ -83,7 +85,11 @@ func writeSyncedFile(fileSystem vfs.FS, path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(slices.Clone(data)) // A vfs.File may modify its argument.
+	const pieceBytes = 256 << 10
+	for piece := []byte(nil); len(data) > 0 && err == nil; data = data[len(piece):] {
+		piece = append(piece[:0], data[:min(len(data), pieceBytes)]...) // A vfs.File may modify its argument.
+		_, err = file.Write(piece)
+	}
 	return errors.Join(err, file.Sync(), file.Close())
 }
 

@@ -36,6 +36,7 @@ func newLifecycle(config Config) *lifecycle {
 	l.workers = workerpool.NewScheduler(config.CPUCount)
 	l.cpu = cpushare.NewScheduler(cpushare.Config{
 		CPULimit: config.CPULimit, GetCPUTime: config.GetCPUTime, Yield: config.Yield, CountDiskReads: l.workers.CountDiskReads,
+		YieldToNetwork: config.YieldToNetwork, HasOneCPU: config.CPUCount == 1,
 	})
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l

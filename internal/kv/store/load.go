@@ -29,11 +29,11 @@ func (r *replica) recordWrite(request *protocol.WriteRequest, byteCount int) {
 }
 
 // recordRead counts a request that spans a whole first-column value as a scan, since
-// every piece of that value receives it.
+// every piece of that value receives it. A step of a list is one even on a piece of a single hash.
 func (r *replica) recordRead(request *protocol.ReadRequest, scannedKeyCount, byteCount int) {
 	if request.Scan == nil {
 		r.getTracker().Record(request.Key, false, byteCount)
-	} else if prefix, columnCount := getScanPrefix(r.getPartition().Layout, request); columnCount > 1 {
+	} else if prefix, columnCount := getScanPrefix(r.getPartition().Layout, request); columnCount > 1 && request.List == nil {
 		r.getTracker().Record(prefix, false, byteCount)
 	} else {
 		r.getTracker().RecordScan(prefix, scannedKeyCount, byteCount)

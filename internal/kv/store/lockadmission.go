@@ -5,8 +5,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/admission"
 )
 
-// gates.locks paces the transactions that lock many rows. Only a transaction's first request waits
-// there. Its later requests and its commit count as load, so those that have started finish first.
+// gates.locks paces the transactions that lock many rows. Only a transaction's first request, or its first
+// large one, waits there. Its later requests and its commit count as load, so those that have started finish first.
 // Otherwise all would time out in their last step, and start again. See journal/overload.md.
 const (
 	// lockBytes is about the memory of one lock.
@@ -35,7 +35,7 @@ func (c *lockCall) submit() {
 		c.Shed(true)
 	case c.request.Action != protocol.LockRequest_ACQUIRE || len(c.request.Keys) == 1:
 		c.startOn(r)
-	case c.request.HasOtherLocks:
+	case c.request.HasOtherLocks && !c.request.StartsBulkWrite:
 		c.queue = &r.queues.locks
 		g.locks.AddRunning(c.queue, byteCount)
 		c.startOn(r)

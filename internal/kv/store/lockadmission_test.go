@@ -7,7 +7,6 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func TestOnlyTheFirstRequestForManyLocksWaits(t *testing.T) {
@@ -30,17 +29,13 @@ func TestOnlyTheFirstRequestForManyLocksWaits(t *testing.T) {
 	later := &protocol.LockRequest{Owner: 2, Keys: [][]byte{makeKey(3), makeKey(4)}, HasOtherLocks: true}
 	require.Len(t, lockKeys(later).Outcomes, 2)
 	require.Len(t, lockKeys(&protocol.LockRequest{Owner: 3, Keys: [][]byte{makeKey(5)}}).Outcomes, 1)
-	knownissue.Expect(t, "bulk_write_after_lock_bypasses_admission", func() error {
-		// Owner 3 holds one lock, and has not passed the gate.
-		response := lockKeys(&protocol.LockRequest{Owner: 3, Keys: [][]byte{makeKey(6), makeKey(7)}, HasOtherLocks: true})
-		if response.Failure == nil {
-			return knownissue.NewViolation("a full gate admitted the owner's first request for %d locks", len(response.Outcomes))
-		}
-		return nil
-	})
+	// Owner 3 holds one lock, and has not passed the gate.
+	bulk := &protocol.LockRequest{Owner: 3, Keys: [][]byte{makeKey(6), makeKey(7)}, HasOtherLocks: true, StartsBulkWrite: true}
+	require.Equal(t, protocol.FailureCode_OVERLOADED, lockKeys(bulk).Failure.GetCode())
 
 	gate.Release(&r.queues.locks, partitionLockLimit.ByteCount+1)
 	require.Len(t, lockKeys(first).Outcomes, 2)
+	require.Len(t, lockKeys(bulk).Outcomes, 2)
 	runningCount, waitingCount := gate.CountRequests()
 	require.Zero(t, runningCount+waitingCount)
 }

@@ -119,10 +119,12 @@ func (q *read) Confirm(readIndex uint64) {
 	switch {
 	case r.appliedIndex.Load() < readIndex:
 		s.tasks.Go(q.waitForApply)
+	case q.isDeferrable() && s.cpu.Rounds.MustWait():
+		q.enqueue(&r.readsAfterPoll)
 	case !r.mu.TryRLock():
 		q.enqueue(&r.readsAfterEvaluation)
 	default:
-		planned := q.plan()
+		planned := q.planInRound()
 		r.mu.RUnlock()
 		q.dispatch(&planned)
 	}
@@ -143,8 +145,12 @@ func (q *read) dispatch(p *plannedRead) {
 }
 
 func (q *read) submitPointRead(plan statemachine.ReadPlan, iterator *storage.Iterator) {
+	s, start := q.store, time.Since(q.store.start)
 	// The pool accepts it, because it is closed only after the store's tasks have ended.
-	q.store.pointReaders.Submit(pointReadCost, func() { q.complete(plan, iterator, nil, nil) })
+	s.pointReaders.Submit(pointReadCost, func() {
+		q.complete(plan, iterator, nil, nil)
+		s.pacer.recordPointRead(time.Since(s.start) - start)
+	})
 }
 
 // waitForApply runs again once the replica has reached the read's index, unless it has or is stopped.
@@ -180,6 +186,19 @@ func (q *read) complete(plan statemachine.ReadPlan, iterator *storage.Iterator, 
 		response.PartitionId, response.AppliedIndex = q.replica.id, q.changeIndex
 	}
 	q.finish(response)
+}
+
+// isDeferrable reports whether planning the read can examine hundreds of cached rows, which point reads should not wait for.
+func (q *read) isDeferrable() bool {
+	return q.request.Pin == nil && (q.request.List != nil || q.request.Scan.GetOrder() != protocol.ScanOrder_ORDER_STORAGE)
+}
+
+// planInRound is plan, and charges a deferrable read to the store's cpushare.Rounds.
+func (q *read) planInRound() plannedRead {
+	if q.isDeferrable() {
+		defer func(start time.Time) { q.store.cpu.Rounds.Charge(cpushare.TaskLane, time.Since(start)) }(time.Now())
+	}
+	return q.plan()
 }
 
 // plan sets changeIndex to that of the applied state. The caller holds a read lock on replica.mu.

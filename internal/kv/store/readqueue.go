@@ -2,9 +2,12 @@ package store
 
 import (
 	"sync"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 )
 
-// readQueue holds the confirmed reads that wait for a lock of their replica. One goroutine plans them
+// readQueue holds the confirmed reads that wait for a lock of their replica, or for a round. One goroutine plans them
 // together, because a goroutine for each would cost more than the read. It is safe for concurrent use.
 type readQueue struct {
 	mu        sync.Mutex
@@ -21,7 +24,11 @@ func (q *read) enqueue(queue *readQueue) {
 		r := q.replica
 		r.store.tasks.Go(func() {
 			for reads := queue.takeReads(); reads != nil; reads = queue.takeReads() {
-				r.executeReads(reads, queue == &r.readsAfterCommit)
+				if queue != &r.readsAfterPoll {
+					r.executeReads(reads, queue == &r.readsAfterCommit)
+					continue
+				}
+				r.executeInRounds(reads)
 			}
 		})
 	}
@@ -34,6 +41,18 @@ func (queue *readQueue) takeReads() (reads []*read) {
 	return reads
 }
 
+// executeInRounds executes as many reads in each round as its budget allows.
+func (r *replica) executeInRounds(reads []*read) {
+	var deadline time.Time
+	for index := range reads {
+		if !time.Now().Before(deadline) {
+			remaining := r.store.cpu.Rounds.Wait(cpushare.TaskLane)
+			deadline = time.Now().Add(remaining)
+		}
+		r.executeReads(reads[index:index+1], false)
+	}
+}
+
 func (r *replica) executeReads(reads []*read, waitsForCommit bool) {
 	if waitsForCommit {
 		r.commitMu.RLock()
@@ -41,7 +60,7 @@ func (r *replica) executeReads(reads []*read, waitsForCommit bool) {
 	r.mu.RLock()
 	plans := make([]plannedRead, len(reads))
 	for index, q := range reads {
-		plans[index] = q.plan()
+		plans[index] = q.planInRound()
 	}
 	if r.mu.RUnlock(); waitsForCommit {
 		r.commitMu.RUnlock()

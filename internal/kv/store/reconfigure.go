@@ -48,6 +48,9 @@ type catchUp struct {
 	lagBytes uint64
 	lagTime  time.Time
 	lagIndex uint64 // The commit index at lagTime.
+	// isLagComplete is false if the leader had discarded the start of that log. lagBytes
+	// then grows however fast the member applies, and must not throttle writes.
+	isLagComplete bool
 	// settleDuration is how much longer it must stay caught up.
 	settleDuration time.Duration
 }
@@ -323,11 +326,14 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 		if s.catchUp == nil {
 			s.catchUp = map[uint64]*catchUp{}
 		}
-		state = &catchUp{startTime: now, targetIndex: s.commitIndex, targetTime: now, lagBytes: lagBytes, lagTime: now, lagIndex: s.commitIndex}
+		state = &catchUp{
+			startTime: now, targetIndex: s.commitIndex, targetTime: now, lagBytes: lagBytes, lagTime: now, lagIndex: s.commitIndex,
+			isLagComplete: s.hasEntriesAfter(member.AppliedIndex),
+		}
 		s.catchUp[member.ReplicaId] = state
 	}
 	if now.Sub(state.lagTime) >= throttlePeriod {
-		if now.Sub(state.lagTime) < 2*throttlePeriod {
+		if now.Sub(state.lagTime) < 2*throttlePeriod && state.isLagComplete {
 			gainedBytes, writtenBytes := state.lagBytes-min(lagBytes, state.lagBytes), s.store.log.GetBytesAfter(s.id, state.lagIndex)
 			isNearEnd := lagBytes <= finalPeriodCount*gainedBytes
 			// The writes take 60% to 86% of the member's apply rate.
@@ -335,6 +341,7 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 			s.adjustThrottle(now, gainedBytes > 0, member.AppliedIndex >= state.targetIndex || gainedBytes > 0 && (isNearEnd || isSteady))
 		}
 		state.lagBytes, state.lagTime, state.lagIndex = lagBytes, now, s.commitIndex
+		state.isLagComplete = s.hasEntriesAfter(member.AppliedIndex)
 	}
 	allowedLag := caughtUpLag
 	if s.target.Urgent {
@@ -355,6 +362,11 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 	}
 	s.throttledUntil.Store(0)
 	return true
+}
+
+func (s *reconfigureStep) hasEntriesAfter(index uint64) bool {
+	state, _ := s.store.log.GetState(s.id)
+	return index >= state.BaseIndex
 }
 
 // getCatchUpTarget returns the index that member must apply next. A saturated leader

@@ -80,7 +80,9 @@ type replica struct {
 	// an entry of its own term, and openView refuses. Guarded by mu.
 	partialWriteCount int
 
-	readsAfterEvaluation, readsAfterCommit readQueue // They wait for mu, and for commitMu.
+	isSplitProposed atomic.Bool // See urgentRunDuration.
+
+	readsAfterEvaluation, readsAfterCommit, readsAfterPoll readQueue // They wait for mu, for commitMu, and for a round.
 
 	tracker      atomic.Pointer[hotspot.Tracker] // Nil until the leader has a request.
 	queues       queues

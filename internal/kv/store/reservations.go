@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/mutation"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 )
 
@@ -19,6 +21,7 @@ const (
 	maxReservationCount  = 8
 	maxReservedMutations = 256
 	maxReservedKeys      = 2 * maxReservedMutations
+	maxNoOpKeys          = 4 * maxReservedKeys
 )
 
 // keyReservations keeps new shared locks off the keys that blocked commits write. Otherwise the
@@ -32,8 +35,11 @@ type keyReservations struct {
 type reservation struct {
 	blockedSince int64 // See protocol.WriteRequest.
 	keys         [][]byte
-	noOpKeys     [][]byte // The keys on which a later commit's mutations have since taken shared locks.
-	expiry       time.Time
+	// noOpKeys are the keys on which a later commit's mutations have since taken shared locks,
+	// and the unique index entries that led them there. noOpSchemas are the tables of those entries.
+	noOpKeys    [][]byte
+	noOpSchemas []*rowcodec.Schema
+	expiry      time.Time
 }
 
 func (r *reservation) precedesRequest(request *protocol.WriteRequest) bool {
@@ -45,12 +51,30 @@ func mayBeNoOp(encoded *protocol.Mutation) bool {
 	return !encoded.MustChange && encoded.Kind != protocol.MutationKind_MUTATION_INSERT
 }
 
-// mayShareAnyKey reports whether a mutation of one of keys in request can take a shared lock.
-func mayShareAnyKey(request *protocol.WriteRequest, keys [][]byte) bool {
+// mayShareAnyKey reports whether a mutation in request can take a shared lock on one of keys:
+// that of its row or, in a table of schemas, one of its unique index entries.
+func mayShareAnyKey(request *protocol.WriteRequest, keys [][]byte, schemas []*rowcodec.Schema) bool {
 	isListed := newKeySet(keys)
 	return slices.ContainsFunc(request.Mutations, func(encoded *protocol.Mutation) bool {
-		return mayBeNoOp(encoded) && isListed[string(encoded.Key)]
+		if !mayBeNoOp(encoded) {
+			return false
+		}
+		index := slices.IndexFunc(schemas, func(schema *rowcodec.Schema) bool { return isSchemaOf(schema, encoded) })
+		return isListed[string(encoded.Key)] ||
+			index >= 0 && slices.ContainsFunc(listUniqueKeys(schemas[index], encoded), func(key []byte) bool { return isListed[string(key)] })
 	})
+}
+
+func isSchemaOf(schema *rowcodec.Schema, encoded *protocol.Mutation) bool {
+	return schema.Table.Id == encoded.TableId && schema.Table.Version == encoded.TableVersion
+}
+
+// listUniqueKeys returns the unique index entries through which encoded can find a row that it then leaves unchanged.
+func listUniqueKeys(schema *rowcodec.Schema, encoded *protocol.Mutation) [][]byte {
+	if encoded.Kind != protocol.MutationKind_MUTATION_INSERT_IGNORE && encoded.Kind != protocol.MutationKind_MUTATION_UPSERT {
+		return nil
+	}
+	return new(mutation.Evaluator).AppendUniqueKeys(nil, &mutation.Mutation{Schema: schema, Row: encoded.Row})
 }
 
 func newKeySet(keys [][]byte) map[string]bool {
@@ -72,39 +96,68 @@ func (r *keyReservations) blocksPrepare(request *protocol.WriteRequest) bool {
 		return false
 	}
 	var keys, noOpKeys [][]byte
+	var noOpSchemas []*rowcodec.Schema
 	r.mu.Lock()
 	r.deleteExpired()
 	for _, entry := range r.entries {
 		if entry.precedesRequest(request) {
 			keys, noOpKeys = append(keys, entry.keys...), append(noOpKeys, entry.noOpKeys...)
+			noOpSchemas = append(noOpSchemas, entry.noOpSchemas...)
 		}
 	}
 	r.mu.Unlock()
-	return len(noOpKeys) > 0 && mayShareAnyKey(request, noOpKeys) ||
+	return len(noOpKeys) > 0 && mayShareAnyKey(request, noOpKeys, noOpSchemas) ||
 		len(keys) > 0 && len(request.RowChecks)+len(request.RangeChecks) > 0 && statemachine.ReadsAnyKey(request, keys)
 }
 
 // recordSharedLocks extends noOpKeys by the sharedKeys of an applied request. Only evaluation shows whether
 // a mutation writes, so a reservation admits all mutations until one has taken a shared lock on its keys.
-func (r *keyReservations) recordSharedLocks(request *protocol.WriteRequest, sharedKeys [][]byte) {
+func (r *keyReservations) recordSharedLocks(request *protocol.WriteRequest, sharedKeys [][]byte, schemas schemaSource) {
 	if len(sharedKeys) == 0 || !isRefusablePrepare(request) || !slices.ContainsFunc(request.Mutations, mayBeNoOp) {
 		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for index := range r.entries {
-		entry := &r.entries[index]
-		if !entry.precedesRequest(request) {
+		if entry := &r.entries[index]; entry.precedesRequest(request) {
+			entry.addNoOpKeys(request, sharedKeys, schemas)
+		}
+	}
+}
+
+// schemaSource is implemented by statemachine.State.
+type schemaSource interface {
+	// FindSchema returns nil unless the partition has that version of the table.
+	FindSchema(tableID uint32, version uint64) *rowcodec.Schema
+}
+
+func (r *reservation) addNoOpKeys(request *protocol.WriteRequest, sharedKeys [][]byte, schemas schemaSource) {
+	isRecorded, isShared, hasSharedKey := newKeySet(r.noOpKeys), newKeySet(sharedKeys), false
+	addKey := func(key []byte) {
+		if !isRecorded[string(key)] && len(r.noOpKeys) < maxNoOpKeys {
+			isRecorded[string(key)], r.noOpKeys = true, append(r.noOpKeys, bytes.Clone(key))
+		}
+	}
+	for _, key := range r.keys {
+		if isShared[string(key)] {
+			addKey(key)
+			hasSharedKey = true
+		}
+	}
+	if !hasSharedKey {
+		return
+	}
+	for _, encoded := range request.Mutations {
+		schema := schemas.FindSchema(encoded.TableId, encoded.TableVersion)
+		if schema == nil || !isShared[string(encoded.Key)] { // It has written its row.
 			continue
 		}
-		isUnrecorded := newKeySet(entry.keys)
-		for _, key := range entry.noOpKeys {
-			delete(isUnrecorded, string(key))
-		}
-		for _, key := range sharedKeys {
-			if isUnrecorded[string(key)] {
-				delete(isUnrecorded, string(key))
-				entry.noOpKeys = append(entry.noOpKeys, bytes.Clone(key))
+		for _, key := range listUniqueKeys(schema, encoded) {
+			if !isShared[string(key)] {
+				continue
+			}
+			if addKey(key); !slices.Contains(r.noOpSchemas, schema) {
+				r.noOpSchemas = append(r.noOpSchemas, schema)
 			}
 		}
 	}

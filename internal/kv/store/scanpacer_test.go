@@ -41,3 +41,24 @@ func TestScansArePacedOnlyWhileRequestsArrive(t *testing.T) {
 		})
 	}
 }
+
+func TestScanShareFollowsSlowPointReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := scanPacer{requestCount: new(atomic.Uint64), cpuCount: 8}
+		countPages := func(period, readDuration time.Duration) (pageCount int) {
+			for start := time.Now(); time.Since(start) < period; pageCount++ {
+				endPage := pacer.startPage()
+				time.Sleep(time.Millisecond)
+				pacer.requestCount.Add(1)
+				pacer.recordPointRead(readDuration)
+				endPage(t.Context())
+			}
+			return pageCount
+		}
+		require.Equal(t, 1000, countPages(time.Second, slowReadDuration/2))
+		countPages(time.Second, slowReadDuration)
+		require.Equal(t, 1000/scanShareDivisor, countPages(time.Second, slowReadDuration))
+		countPages(10*time.Second, slowReadDuration/2)
+		require.Equal(t, 1000, countPages(time.Second, slowReadDuration/2))
+	})
+}

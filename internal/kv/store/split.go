@@ -35,8 +35,9 @@ func (r *replica) split(ctx context.Context, partition *protocol.Descriptor, spl
 	if len(split.LeaderStoreIds) > 0 {
 		split.LeaderStoreIds = r.filterPromptVoters(split.LeaderStoreIds)
 	}
+	r.isSplitProposed.Store(true)
 	failure := r.proposeControl(ctx, &protocol.ControlCommand{ExpectedGeneration: partition.Generation, Command: &protocol.ControlCommand_Split{Split: split}})
-	if failure == nil && len(split.LeaderStoreIds) > 0 {
+	if r.isSplitProposed.Store(false); failure == nil && len(split.LeaderStoreIds) > 0 {
 		r.store.waitForLeaders(ctx, split.ChildIds)
 	}
 	return failure

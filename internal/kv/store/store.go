@@ -48,7 +48,6 @@ type Store struct {
 	raftFiles
 
 	writerOptions sstable.WriterOptions
-	applySlices   applySlicer
 	droppedKeys   droppedKeyPacer
 	node          *multiraft.Node
 	layouts       layoutRegistry

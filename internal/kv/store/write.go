@@ -53,8 +53,6 @@ func (w *write) start(payload []byte) {
 		w.finish(&protocol.WriteResponse{Failure: failure})
 	case w.request.GetSetSchema() != nil:
 		go w.dispatchSchemaChange() // The connection must not wait for the replica's lock.
-	case w.request.GetIngest() != nil:
-		go w.dispatchIngest()
 	default:
 		w.dispatch()
 	}
@@ -100,7 +98,7 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 		r.recordWrite(&w.request, len(payload))
 	}
 	s.recordRouterTime(w.request.IssuedAt) // A lock can pass its row on before the write is applied.
-	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w, IsUrgent: w.request.IsUrgent}
+	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w, IsUrgent: w.request.IsUrgent, IsDeferrable: w.request.IsDeferrable}
 	if s.diskFull.Load() && !s.config.WritesBelowReserve && !isAllowedOnFullDisk(&w.request) {
 		return protocol.NewFailure(protocol.FailureCode_DISK_FULL, "store %d has less than %d bytes of free disk space", s.config.Identity.StoreId, s.config.DiskReserveBytes)
 	}

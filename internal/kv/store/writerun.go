@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/hotsplit/hotsplit/internal/base/busypoll"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
@@ -122,9 +123,12 @@ func (run *writeRun) evaluateEntry(entry *multiraft.Entry, requests []*protocol.
 		if err != nil {
 			return err
 		}
+		if requests[index].IsUrgent {
+			busypoll.RecordHandoff()
+		}
 		if entry.Proposals != nil {
 			w := entry.Proposals[index].Owner.(*write)
-			r.reservations.recordSharedLocks(&w.request, applier.GetSharedKeys())
+			r.reservations.recordSharedLocks(&w.request, applier.GetSharedKeys(), r.machine)
 			run.responses = append(run.responses, response)
 		}
 	}

@@ -60,6 +60,8 @@ type commitBuffers struct {
 	locks       *lockSet // Nil until the first lock request.
 	// assumedInserts is set by assumeParents.
 	assumedInserts []kvclient.Mutation
+	// exemptions is nil unless a range check expects the duplicates that error 1062 has shown.
+	exemptions *outdatedChecks
 	// mutations is zero beyond its length, and pointers refers to its elements.
 	mutations []protocol.Mutation
 	pointers  []*protocol.Mutation
@@ -83,7 +85,7 @@ func (c *Client) releaseCommitBuffers(b *commitBuffers) {
 	}
 	b.writes.Truncate(0)
 	clear(b.mutations)
-	b.locks, b.assumedInserts = nil, nil
+	b.locks, b.assumedInserts, b.exemptions = nil, nil, nil
 	b.work, b.schemas, b.size = workload{}, slices.Delete(b.schemas, 0, len(b.schemas)), transactionSize{}
 	b.mutations, b.request, b.response = b.mutations[:0], protocol.WriteRequest{}, protocol.WriteResponse{}
 	c.commitBuffers.Put(b)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/busypoll"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
@@ -33,6 +34,9 @@ func (c *Client) commit(op kvclient.Operation, buffers *commitBuffers) (kvclient
 	}
 	op.Deadline = op.Deadline.Add(buffers.getExtraTimeout(buffers.getMaxReadBytes()))
 	op.IsSheddable = buffers.getExtraTimeout(0) == 0 // Few commits read as much as they could.
+	if buffers.locks != nil && buffers.locks.isUrgent {
+		busypoll.RecordHandoff()
+	}
 	var blockedKey []byte
 	confirmsError := false
 	for {
@@ -71,6 +75,9 @@ func (c *Client) commit(op kvclient.Operation, buffers *commitBuffers) (kvclient
 			op.ExtendDeadline(c.Config.Timeout)
 		default:
 			err = kvclient.ConvertFailure(refused.response.Failure, refused.response.Detail)
+		}
+		if buffers.exemptions != nil && errors.Is(err, kvclient.ErrConflict) {
+			err = c.refreshDuplicates(&op, buffers)
 		}
 		if err != nil {
 			buffers.locks.releaseAll()

@@ -46,6 +46,7 @@ type fakeReplica struct {
 type fakeStore struct {
 	t       testing.TB
 	address string
+	server  *transport.Server
 
 	mu                sync.Mutex
 	random            *rand.Rand
@@ -90,7 +91,7 @@ func newFakeStore(t testing.TB, seed uint64) *fakeStore {
 	t.Cleanup(f.compareReplicas)
 	server, address := startServer(t)
 	start, end := hashvector.GetGroupSpan(testGroupID)
-	f.address = address
+	f.address, f.server = address, server
 	f.partitions = []*protocol.Descriptor{{
 		PartitionId: 1, Generation: 1, Start: start, End: end, Layout: hashvector.NewLayout(2),
 		Replicas: []*protocol.Replica{{StoreId: 1, Address: address}},

@@ -57,6 +57,8 @@ func (e *foreignKeyEnforcer) scanChildren(key *rowcodec.ForeignKey, ranges []row
 		}
 	}
 	var values []rowcodec.Value
+	var cacheableKeys [][]byte
+	cachedBytes := e.cachedBytes
 	collectRows := func(scanner *scan.Scanner) (err error) {
 		defer scanner.Close()
 		for row, hasRow := scanner.Next(); hasRow; row, hasRow = scanner.Next() {
@@ -64,8 +66,11 @@ func (e *foreignKeyEnforcer) scanChildren(key *rowcodec.ForeignKey, ranges []row
 				return err
 			}
 			parent, _ := newChildRange(key, values, key.Columns)
-			if children[string(parent.Lower)] = append(children[string(parent.Lower)], key.Child.AppendKey(nil, values)); stopsAtFirst {
+			childKey := key.Child.AppendKey(nil, values)
+			if children[string(parent.Lower)] = append(children[string(parent.Lower)], childKey); stopsAtFirst {
 				return nil
+			} else if cachedBytes += len(row.Value); cachedBytes <= maxCachedBytes && len(ranges) > 1 {
+				cacheableKeys = append(cacheableKeys, childKey)
 			}
 		}
 		return scanner.Err()
@@ -75,7 +80,9 @@ func (e *foreignKeyEnforcer) scanChildren(key *rowcodec.ForeignKey, ranges []row
 			return children, err
 		}
 	}
-	return children, nil
+	// A lock has cached its row. The rows beyond MaxLockCount would otherwise take one round trip for each parent.
+	_, err := e.GetMany(e.ctx, key.Child, cacheableKeys)
+	return children, err
 }
 
 // prefetchChildren shares round trips among the rows of a DELETE. Its actions can remove children, but add none.

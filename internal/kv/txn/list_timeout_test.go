@@ -9,6 +9,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
 )
@@ -17,7 +18,22 @@ import (
 func TestListThatWritesDelayUntilTimeoutAsksForSnapshot(t *testing.T) {
 	t.Parallel()
 	store, _ := newListFixture(t, 100, 2)
-	client := store.newClient(kvclient.Config{Timeout: 300 * time.Millisecond})
+	requireListAsksForSnapshot(t, store, store.newClient(kvclient.Config{Timeout: 300 * time.Millisecond}))
+}
+
+// A list of over 32 pieces runs only at relays, which have the default timeout.
+func TestRelayedListThatWritesDelayUntilTimeoutAsksForSnapshot(t *testing.T) {
+	t.Parallel()
+	store, _ := newListFixture(t, 100, 40)
+	client := store.newClient(kvclient.Config{Timeout: 1900 * time.Millisecond})
+	relay := scan.NewListRelay(client.Config.Pool, time.Now, 1<<30)
+	defer relay.Close()
+	transport.HandleUnary(store.server, protocol.MethodRelayList, relay.ServeList)
+	runList(t, client, newList(listedTable.Primary, 10)) // The client learns the routes.
+	requireListAsksForSnapshot(t, store, client)
+}
+
+func requireListAsksForSnapshot(t *testing.T, store *fakeStore, client *Client) {
 	setClusterVersion(client, clusterversion.V3)
 	store.setReadHook(func(*protocol.ReadRequest) {
 		for id := int64(90); id < 100; id++ {

@@ -39,6 +39,8 @@ type lockSet struct {
 	isUrgent       bool
 	isPipelined    bool // See TransactionOptions.PipelinesLocks.
 	hasPredecessor bool // A lock was granted with LockOutcome.is_proposed.
+	// hasHadUnsettledLock is false until a lock isUnsettled. Until then, a scan need not visit the locks.
+	hasHadUnsettledLock bool
 
 	// The fields below are written under mu by the owning goroutine, which reads them without it.
 	mu         sync.Mutex
@@ -94,7 +96,11 @@ func (s *lockSet) countLocks() int {
 	return len(s.locks.Writes)
 }
 
+// isUnsettled reports whether a pipelined commit or another increment can still change the stored row.
+func (l heldLock) isUnsettled() bool { return l.isProposed || l.mode == rowlock.Increment }
+
 func (s *lockSet) setLock(key []byte, lock heldLock) {
+	s.hasHadUnsettledLock = s.hasHadUnsettledLock || lock.isUnsettled()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if index := s.locks.Find(key); index >= 0 {
@@ -105,6 +111,13 @@ func (s *lockSet) setLock(key []byte, lock heldLock) {
 	if s.renewal == nil {
 		s.renewal = time.AfterFunc(renewalInterval, s.renewLocks)
 	}
+}
+
+// mayBlockOthers reports whether s, which may be nil, has locked an existing row, or a key that had a queue.
+func (s *lockSet) mayBlockOthers() bool {
+	return s != nil && (s.isUrgent || slices.ContainsFunc(s.locks.Writes, func(write mutation.Write[heldLock]) bool {
+		return !write.Annotation.wasAbsent && !s.hasEmptyPrefix(write.Key)
+	}))
 }
 
 func (s *lockSet) isCommitted(key []byte) bool {

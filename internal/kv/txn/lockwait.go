@@ -21,6 +21,8 @@ const (
 	// deadlockCheckDelay is how long an owner of other locks waits before it publishes its
 	// wait. Most waits end sooner, and then cost no further message.
 	deadlockCheckDelay = 5 * time.Millisecond
+	// minBulkKeyCount is the smallest lock request that stores pace although its owner has other locks.
+	minBulkKeyCount = 16
 )
 
 // WaitPolicy says what a locking read does with a row that another transaction has locked.
@@ -187,6 +189,7 @@ func (s *lockSet) acquireKeys(
 		return []*protocol.LockOutcome{outcome}, err
 	}
 	request.Owner, request.HasOtherLocks = s.owner, s.countLocks() > 0
+	request.StartsBulkWrite = s.startsBulkWrite(len(request.Keys))
 	keys := request.Keys
 	outcomes, err := s.client.sendLockRequest(ctx, request)
 	var remaining []int
@@ -214,6 +217,12 @@ func (s *lockSet) acquireKeys(
 		err = errLockUnavailable
 	}
 	return outcomes, err
+}
+
+// startsBulkWrite reports whether most of the owner's work lies in a request for keyCount keys.
+// An urgent owner never waits for admission: its queue would wait too, and its lock already limits the concurrency.
+func (s *lockSet) startsBulkWrite(keyCount int) bool {
+	return keyCount >= minBulkKeyCount && keyCount > 2*s.countLocks() && !s.isUrgent
 }
 
 func isRefused(outcome *protocol.LockOutcome) bool { return !outcome.GetIsGranted() }

@@ -37,7 +37,6 @@ func TestRelayRefusesLargeList(t *testing.T) {
 	store.splitSeller(16)
 	relay := scan.NewListRelay(client.Config.Pool, time.Now, 1<<30)
 	defer relay.Close()
-	relay.SetTimeout(client.Config.Timeout)
 	selection := scan.NewSelection(newList(listedTable.Primary, 0))
 	routes := must(store.ListRoutes(t.Context(), selection.Start, selection.End, 100))
 	for rowLimit, expected := range map[uint32]error{orderCount / 10: nil, orderCount / 2: scan.ErrNeedsPages} {

@@ -90,6 +90,6 @@ func (p *PendingCall) startCommit(buffers *commitBuffers) bool {
 	}
 	request := buffers.locks.markRequest(buffers.work.fillRequest(&buffers.request, nil))
 	p.buffers, request.Budget = buffers, maxCost
-	p.call.StartWrite(request)
+	p.call.StartWrite(request, buffers.locks.mayBlockOthers())
 	return true
 }

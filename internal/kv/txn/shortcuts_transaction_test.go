@@ -454,6 +454,22 @@ func TestForgottenScanShortcuts(t *testing.T) {
 			f.writeRows(kvclient.Insert, absentRow)
 			f.requireConflict(transaction)
 		},
+		"RowEntersRepeatedScan": func(f *shortcutFixture) {
+			transaction := f.beginTransaction(lockingOptions)
+			f.scanRows(transaction, f.table.newScan(f.table.Primary, 1))
+			f.scanRows(transaction, f.table.newScan(f.table.Primary, 1))
+			require.Len(f, transaction.listDistinctRangeChecks(), len(transaction.rangeChecks)/2)
+			f.writeRows(kvclient.Insert, absentRow)
+			f.requireConflict(transaction)
+		},
+		"RowEntersAndLeavesBetweenRepeatedScans": func(f *shortcutFixture) {
+			transaction := f.beginTransaction(lockingOptions)
+			f.scanRows(transaction, f.table.newScan(f.table.Primary, 1))
+			f.writeRows(kvclient.Insert, absentRow)
+			f.scanRows(transaction, f.table.newScan(f.table.Primary, 1))
+			f.writeRows(kvclient.Delete, absentRow)
+			f.requireConflict(transaction)
+		},
 		"RowEntersSmallSearch": func(f *shortcutFixture) {
 			transaction := f.beginTransaction(lockingOptions)
 			require.True(f, must(transaction.RunSearch(f.Context(), func() error {

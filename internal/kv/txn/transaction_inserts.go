@@ -158,12 +158,8 @@ func (t *Transaction) confirmDuplicates(ctx context.Context, table, schema *rowc
 	if err != nil || !t.hasEmptyScan() {
 		return err
 	}
-	// The insert meets the transaction's own write of a key, not the stored value.
-	unwritten := slices.DeleteFunc(slices.Clone(rows), func(row scan.Row) bool { return t.writes.Find(row.Key) >= 0 })
-	duplicates, err := t.client.readReferencedRows(ctx, table, schema, unwritten)
-	for _, duplicate := range duplicates {
-		t.outdated.candidates = append(t.outdated.candidates, tableRow{table, duplicate})
-	}
+	duplicates, err := t.readDuplicates(ctx, table, schema, rows)
+	t.outdated.candidates = append(t.outdated.candidates, duplicates...)
 	return err
 }
 

@@ -205,10 +205,13 @@ func (r *reader) Count(ctx context.Context, tableScan scan.Scan) (rowCount uint6
 // the scanned hash vectors. Otherwise the scan would record rows that are about to change.
 // Afterwards, a row that still has an increment lock is outside the scan, or is skipped by it.
 func (t *Transaction) prepareScan(ctx context.Context, scan scan.Scan) error {
+	if t.locks == nil || !t.locks.hasHadUnsettledLock {
+		return nil
+	}
 	table := scan.Schema.Table
 	for index := range t.locks.countLocks() {
 		key, lock := t.locks.locks.Writes[index].Key, t.locks.locks.Writes[index].Annotation
-		if !lock.isProposed && lock.mode != rowlock.Increment || !bytes.HasPrefix(key, scan.Range.Prefix) {
+		if !lock.isUnsettled() || !bytes.HasPrefix(key, scan.Range.Prefix) {
 			continue
 		}
 		if id, _ := rowcodec.GetIndexID(table.Layout, key); id == table.Id {

@@ -120,7 +120,7 @@ func (t *Transaction) retainRangeChecks(set *scan.ReadSet) error {
 		if err != nil {
 			return err
 		}
-		value, digest := retainedRangeCheck{string(encoded), t.outdated.requiredRanges[check]}, t.outdated.getExpectedDigest(check)
+		value, digest := retainedRangeCheck{string(encoded), t.outdated.requiredRanges[check]}, t.outdated.getExpectedDigest(&t.expressions, check)
 		switch index, isRetained := t.retained.ranges[value]; {
 		case set.IsAbandoned():
 		case !isRetained:

@@ -10,7 +10,9 @@ type statementReads struct {
 	hasFoundRow bool
 	// isDuplicateFirstRow says that hasFoundRow was false when an insert found its duplicate.
 	isDuplicateFirstRow bool
-	absentRows          map[*protocol.RowCheck]bool
+	// ignoresDuplicates says that the client does not see error 1062.
+	ignoresDuplicates bool
+	absentRows        map[*protocol.RowCheck]bool
 	// requiredRows and requiredRanges were read while areReadsRequired was set.
 	areReadsRequired bool
 	requiredRows     map[*protocol.RowCheck]bool
@@ -45,6 +47,9 @@ func (t *Transaction) SetReadsRequired(areRequired bool) (wereRequired bool) {
 func (t *Transaction) BeginStatement() {
 	t.statement = statementReads{isOpen: true, firstRangeIndex: len(t.rangeChecks)}
 }
+
+// IgnoreDuplicates says that the statement hides error 1062 from the client, so that it outdates no scan.
+func (t *Transaction) IgnoreDuplicates() { t.statement.ignoresDuplicates = true }
 
 // AssumeRowFound makes EndStatement treat the statement as one that has read a row.
 func (t *Transaction) AssumeRowFound() { t.statement.hasFoundRow = true }

@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
@@ -33,7 +36,7 @@ func canInsertUnchecked(m *kvclient.Mutation) bool {
 // Without ChecksInserts, an insert of a key that is already stored may fail only in Commit.
 func (t *Transaction) Mutate(ctx context.Context, mutations ...kvclient.Mutation) (total kvclient.Result, err error) {
 	savepoint, readCount := t.GetSavepoint(), len(t.reads)
-	defer func() { t.resolveDuplicateCandidates(mutations, err) }()
+	defer func() { err = t.resolveDuplicates(ctx, mutations, err) }()
 	t.firstRead.Disprove()
 	t.hasLeftSnapshot = true
 	isIncrement, readColumns := false, rowcodec.ColumnSet(0)
@@ -89,6 +92,8 @@ func (t *Transaction) applyMutation(m *kvclient.Mutation) (kvclient.Result, erro
 		err = t.size.check()
 	} else if errors.Is(err, mutation.ErrStaleEntry) {
 		err = kvclient.ErrConflict
+	} else if sqlerror.HasCode(err, sqlerror.DuplicateKey) && t.writes.Find(t.outdated.lastRead.row.Key) < 0 {
+		t.outdated.collidingTable = m.Schema
 	}
 	return result, err
 }
@@ -119,7 +124,12 @@ func (t *Transaction) prefetchRows(ctx context.Context, mutations []kvclient.Mut
 type transactionStorage Transaction
 
 func (s *transactionStorage) Get(schema *rowcodec.Schema, key []byte) ([]byte, error) {
-	t := (*Transaction)(s)
+	value, err := (*Transaction)(s).readForMutation(schema, key)
+	s.outdated.lastRead = tableRow{schema, scan.Row{Key: key, Value: value}}
+	return value, err
+}
+
+func (t *Transaction) readForMutation(schema *rowcodec.Schema, key []byte) ([]byte, error) {
 	if t.isBlindInsert {
 		value, found := t.findLocal(schema, key, rowcodec.AllColumns)
 		if _, wasRead := t.reads[string(key)]; found || !wasRead {
@@ -237,7 +247,7 @@ func (t *Transaction) buildWorkload() workload {
 		}
 	}
 	work := t.newWorkload(mutationCount)
-	work.rowChecks, work.rangeChecks = t.rowChecks, t.rangeChecks
+	work.rowChecks, work.rangeChecks = t.rowChecks, t.listDistinctRangeChecks()
 	var inserts []kvclient.Mutation
 	for index := range t.writes.Writes {
 		last := &t.writes.Writes[index]
@@ -271,6 +281,21 @@ func (t *Transaction) buildWorkload() workload {
 		work.addMutation(&inserts[index])
 	}
 	return work
+}
+
+// listDistinctRangeChecks omits each check that equals the previous one with the same bounds, as when
+// a transaction updates a range and then reads it. Exempt checks stay, because their digests can still change.
+func (t *Transaction) listDistinctRangeChecks() []*protocol.RangeCheck {
+	if len(t.rangeChecks) < 2 || t.exemptions != nil || t.size.hasGroupedChecks {
+		return t.rangeChecks
+	}
+	previousChecks := make(map[[2]uint64]*protocol.RangeCheck, len(t.rangeChecks))
+	return slices.DeleteFunc(slices.Clone(t.rangeChecks), func(check *protocol.RangeCheck) bool {
+		bounds := [2]uint64{xxh3.Hash(check.Selection.Start), xxh3.Hash(check.Selection.Lower)}
+		previous := previousChecks[bounds]
+		previousChecks[bounds] = check
+		return previous.EqualVT(check)
+	})
 }
 
 // findFirstWrite returns the earliest write with the key of write.

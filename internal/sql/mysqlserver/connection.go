@@ -37,7 +37,7 @@ const (
 )
 
 // errSuspended reports that the poller will resume the connection at its next command,
-// or when its pending statement can continue.
+// or when its pending or deferred statement can continue.
 var errSuspended = errors.New("connection is suspended")
 
 // connection is one client. Only close, interruptRead and wake may be called from
@@ -68,6 +68,9 @@ type connection struct {
 	statements   statementTable
 	pending      pendingCommand
 	stateChanges stateChanges
+	// isQuery describes the latest command, and deferredPacket is that while it waits; see deferCommand.
+	isQuery        bool
+	deferredPacket []byte
 	// localFile is the LOAD DATA LOCAL transfer of the running statement, if any.
 	localFile     *localFile
 	isLastCommand bool
@@ -153,6 +156,10 @@ func (c *connection) serveCommand() error {
 	if c.pending.isActive {
 		return c.sendResponse(c.resumeCommand())
 	}
+	if payload := c.deferredPacket; payload != nil {
+		c.deferredPacket = nil
+		return c.servePacket(payload)
+	}
 	if c.server.isDraining.Load() && (c.session.GetStatus()&(StatusInTransaction|StatusAutocommit) == StatusAutocommit || c.ctx.Err() != nil) {
 		if c.hasSucceededInDrain && c.isBetweenTransactions() {
 			return io.EOF // See isAutocommitReset: errShutdown would deny the commit.
@@ -184,11 +191,20 @@ func (c *connection) serveCommand() error {
 	if payload[0] == commandQuit {
 		return io.EOF
 	}
+	if c.deferCommand(payload) {
+		return errSuspended
+	}
+	return c.servePacket(payload)
+}
+
+// servePacket answers a command, or suspends it. An error ends the connection.
+func (c *connection) servePacket(payload []byte) error {
 	if c.server.isDraining.Load() && c.isBetweenTransactions() && !isAutocommitReset(payload) {
 		return c.refusePacket(errShutdown)
 	}
 	c.pending.isAllowed = c.polled != nil && len(payload) <= maxPendingCommandBytes
-	if err = c.runCommand(payload[0], payload[1:]); errors.Is(err, ErrPending) {
+	err := c.runCommand(payload[0], payload[1:])
+	if errors.Is(err, ErrPending) {
 		return c.suspendCommand(payload)
 	}
 	return c.sendResponse(err)

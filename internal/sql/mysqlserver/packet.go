@@ -26,6 +26,8 @@ const (
 	maxIdleParameterCount = 256
 	// flushThresholdBytes of buffered rows are sent before the result is complete.
 	flushThresholdBytes = 48 << 10
+	// maxPooledOutputBytes covers a buffer that has grown to flushThresholdBytes.
+	maxPooledOutputBytes = 2 * flushThresholdBytes
 	// writeTimeout limits how long a client may leave a large result unread.
 	writeTimeout = time.Minute
 )
@@ -274,6 +276,9 @@ func (s *packetStream) releaseLargeBuffers() {
 	s.memory.Release(&s.inputCharge)
 	s.memory.Release(&s.outputCharge)
 	if cap(s.output) > maxIdleBufferBytes {
+		if cap(s.output) <= maxPooledOutputBytes {
+			largeOutputPool.Put(new(s.output[:0]))
+		}
 		s.output = nil
 	}
 	if cap(s.input) > maxIdleBufferBytes && s.inputOffset == len(s.input) {
@@ -292,6 +297,19 @@ type buffers struct {
 
 // bufferPool gives a command the buffers that its CPU used last.
 var bufferPool = sync.Pool{New: func() any { return &buffers{} }}
+
+// largeOutputPool holds empty *[]byte above maxIdleBufferBytes. Growing a buffer for each list was a third of a router's garbage.
+var largeOutputPool sync.Pool
+
+// reserveOutput moves a buffered result that is about to exceed maxIdleBufferBytes into a pooled buffer, if there is one.
+func (s *packetStream) reserveOutput() {
+	if len(s.output) < maxIdleBufferBytes*3/4 || cap(s.output) > maxIdleBufferBytes {
+		return
+	}
+	if large, isPooled := largeOutputPool.Get().(*[]byte); isPooled {
+		s.output = append(*large, s.output...)
+	}
+}
 
 // releaseBuffers requires that all input is consumed and all output is sent.
 func (s *packetStream) releaseBuffers() {

@@ -47,8 +47,12 @@ func (c *connection) suspendCommand(packet []byte) error {
 
 // wake implements Client.Wake.
 func (c *connection) wake() {
-	if c.pending.hasFirstEvent.Swap(true) {
+	switch {
+	case !c.pending.hasFirstEvent.Swap(true):
+	case c.isQuery:
 		c.server.poller.Run(c)
+	default:
+		c.server.poller.Defer(c)
 	}
 }
 

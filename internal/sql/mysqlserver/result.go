@@ -53,6 +53,7 @@ func (w *ResultWriter) WriteRow(values []rowcodec.Value) (err error) {
 	if len(values) != len(columns) {
 		return fmt.Errorf("write row: %d values for %d columns", len(values), len(columns))
 	}
+	c.reserveOutput()
 	offset := c.beginPacket()
 	output := c.output
 	bitmapOffset := len(output) + 1

@@ -27,6 +27,7 @@ type preparedStatement struct {
 	id        uint32
 	statement Statement
 	textBytes int
+	isQuery   bool
 	binder    parameterBinder
 	// longDataErr is reported by the next execution, because
 	// COM_STMT_SEND_LONG_DATA has no response.
@@ -76,7 +77,9 @@ func (c *connection) prepareStatement(payload []byte) error {
 	if parameterCount > math.MaxUint16 || len(columns) > math.MaxUint16 {
 		return errTooManyParameters
 	}
-	id := table.addStatement(&preparedStatement{statement: statement, textBytes: len(text), binder: parameterBinder{parameterCount: parameterCount}})
+	id := table.addStatement(&preparedStatement{
+		statement: statement, textBytes: len(text), isQuery: startsWithSelect(text), binder: parameterBinder{parameterCount: parameterCount},
+	})
 	if err := c.chargeStatements(); err != nil {
 		c.removeStatement(id)
 		return err

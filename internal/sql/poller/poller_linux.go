@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
 )
 
 const (
@@ -41,6 +43,7 @@ func New() (*Poller, error) {
 	}
 	err = unix.SetNonblock(descriptor, true)
 	p := &Poller{file: os.NewFile(uintptr(descriptor), "epoll"), descriptor: descriptor}
+	p.workers.yield = osutil.NewNetworkYield()
 	raw, rawErr := p.file.SyscallConn()
 	// Setting a deadline fails unless the runtime watches the file.
 	if err := errors.Join(err, rawErr, p.file.SetDeadline(time.Time{})); err != nil {

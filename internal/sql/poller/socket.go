@@ -77,7 +77,7 @@ func (s *Socket) unlockAndNotify() {
 	s.isSuspended = s.isSuspended && !mustResume
 	s.mu.Unlock()
 	if mustResume {
-		s.poller.workers.run(s.resume)
+		s.poller.Run(s.resume)
 	}
 }
 

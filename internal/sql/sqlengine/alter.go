@@ -94,7 +94,7 @@ func (x *execution) applyAlter(stored *protocol.Table, request *protocol.AlterTa
 		if latest == nil {
 			return newStaleSchemaError(stored)
 		}
-		return x.engine.setMinAutoIncrement(x.ctx, latest.Table, request.MinAutoIncrement)
+		return x.engine.SetMinAutoIncrement(x.ctx, latest.Table, request.MinAutoIncrement)
 	})
 	if err != nil && isRedefined {
 		return sqlerror.New(sqlerror.OutcomeUnknown, "the table is altered, but lower AUTO_INCREMENT values may remain in use: %v", err)

@@ -18,7 +18,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/backfill"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -175,7 +174,7 @@ func (b *batchedChange) newWorker() *batchWorker {
 	parent := b.parent
 	session := &Session{
 		engine: parent.engine, options: parent.options, account: parent.account, login: parent.login, database: parent.database,
-		loginCollation: parent.loginCollation, tables: sessionTables{names: parent.tables.names},
+		loginCollation: parent.loginCollation, tables: parent.tables.borrowNames(),
 		sessionState: sessionState{
 			settings: parent.settings, systemVariables: parent.systemVariables, userVariables: parent.userVariables,
 			skippedVariables: parent.skippedVariables, hasReadSkippedVariable: parent.hasReadSkippedVariable,
@@ -183,7 +182,7 @@ func (b *batchedChange) newWorker() *batchWorker {
 		},
 	}
 	session.options.Memory = parent.options.Memory.NewSibling()
-	session.memory = scalar.MemoryBudget{StatementBytes: parent.memory.StatementBytes, Account: session.options.Memory}
+	session.memory = parent.engine.newMemoryBudget(session.options.Memory)
 	return &batchWorker{change: b, execution: &execution{
 		Session: session, ctx: parent.ctx, startTime: parent.startTime, parsed: parent.parsed, snapshot: parent.snapshot,
 		parameters: parent.parameters, parameterTypes: parent.parameterTypes,

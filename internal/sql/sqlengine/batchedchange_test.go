@@ -41,6 +41,7 @@ func testBatchedChanges(t *testing.T, _ *fixture, c *client) {
 		"DELETE FROM %s WHERE seller IN (SELECT id FROM sellers WHERE bonus = 20) AND id > 300",
 		"DELETE o FROM %s o LEFT JOIN sellers s ON s.id = o.seller WHERE s.id IS NULL AND o.id > 400",
 		"DELETE FROM %s WHERE seller = 1 AND seller = 2",
+		"DELETE FROM %s WHERE RAND(id) < 0.1",
 		"DELETE FROM %s WHERE total < 25",
 	} {
 		c.expect("BATCH LIMIT 17 "+fmt.Sprintf(statement, "batched"), c.mustRun(fmt.Sprintf(statement, "atomic")))
@@ -54,6 +55,8 @@ func testBatchedChanges(t *testing.T, _ *fixture, c *client) {
 		"DELETE b, s FROM batched b JOIN sellers s ON s.id = b.seller",
 		"DELETE a FROM batched a JOIN batched b ON a.id = b.id + 1",
 		"UPDATE batched SET total = LAST_INSERT_ID(total)",
+		"UPDATE batched SET total = RAND(1) * 100",
+		"DELETE FROM batched WHERE id IN (SELECT id FROM sellers WHERE RAND(@low) < 0.5)",
 	} {
 		c.expect("BATCH "+statement, "error 1235")
 	}
@@ -96,6 +99,32 @@ func testBatchedChangeBesideWrites(t *testing.T, f *fixture, c *client) {
 	c.expect("BATCH LIMIT 2 UPDATE orders SET visit_count = visit_count + 1 WHERE seller BETWEEN 0 AND 5 AND total >= 0", "affected 600")
 	group.Wait()
 	c.expect("SELECT visit_count, COUNT(*) FROM orders GROUP BY visit_count", "1 | 600")
+}
+
+func testBatchedChangeUsesTemporaryTables(_ *testing.T, _ *fixture, c *client) {
+	createBatchTable(c, "orders")
+	c.mustRun("CREATE TABLE obsolete (id INT PRIMARY KEY)")
+	c.mustRun("INSERT INTO obsolete VALUES (1), (2)")
+	c.mustRun("CREATE TEMPORARY TABLE obsolete (id INT PRIMARY KEY)")
+	c.mustRun("INSERT INTO obsolete VALUES (3)")
+	c.expect("BATCH DELETE FROM orders WHERE id IN (SELECT id FROM obsolete)", "affected 1")
+	c.expect("SELECT id FROM orders WHERE id BETWEEN 1 AND 3 ORDER BY id", "1\n2")
+	c.expect("BATCH DELETE FROM obsolete", "affected 1")
+	c.mustRun("DROP TEMPORARY TABLE obsolete")
+	c.expect("SELECT COUNT(*) FROM obsolete", "2")
+}
+
+func testBatchedChangeSpills(t *testing.T, _ *fixture, c *client) {
+	c.mustRun("CREATE TABLE target (id INT PRIMARY KEY, total INT)")
+	c.mustRun("INSERT INTO target VALUES (1, 0)")
+	c.mustRun("CREATE TABLE source (id INT PRIMARY KEY)")
+	c.mustRun("INSERT INTO source " + formatSequence(900) + "SELECT i FROM n")
+	c.expect("BATCH UPDATE target SET total = (SELECT COUNT(DISTINCT LPAD(id, 8000, '0')) FROM source)", "affected 1")
+	_, err := c.run("BATCH UPDATE target SET total = (SELECT COUNT(DISTINCT SHA2(a.id * 1000 + b.id, 512)) FROM source a, source b)")
+	if err == nil || !strings.Contains(err.Error(), "--spill-limit") {
+		t.Errorf("100 MB of distinct values returned %v, expected the error of --spill-limit", err)
+	}
+	c.expect("SELECT total FROM target", "900")
 }
 
 func testBatchedChangeIsKilled(t *testing.T, f *fixture, c *client) {

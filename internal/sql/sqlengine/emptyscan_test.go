@@ -1,11 +1,6 @@
 package sqlengine
 
-import (
-	"testing"
-
-	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
-)
+import "testing"
 
 // Only error 1062 exempts an earlier scan that found no row from the validation at COMMIT.
 func TestEmptyScanBeforeInsert(t *testing.T) {
@@ -48,18 +43,24 @@ func TestEmptyScanBeforeInsert(t *testing.T) {
 	c.mustRun("INSERT IGNORE INTO t VALUES (1, 2, 0, 0, 0) ON DUPLICATE KEY UPDATE id = 4")
 	c.expect("COMMIT", "error 1213")
 
-	checkCommit := func() error {
-		c.expect("UPDATE t SET u = 9"+row, "affected 1")
-		_, err := c.run("COMMIT")
-		if sqlerror.HasCode(err, sqlerror.Retryable) {
-			return knownissue.NewViolation("COMMIT after error 1062 returned %v", err)
-		}
-		return err
-	}
 	outdateScan()
 	c.expect(duplicate, "error 1062")
 	other.mustRun("UPDATE t SET n = n + 1" + row)
-	knownissue.Expect(t, "changed_duplicate_fails_commit", checkCommit)
+	c.expect("UPDATE t SET u = 9"+row, "affected 1")
+	c.expect("COMMIT", "affected 0")
+
+	// The duplicate may also change while the transaction does not read it, or leave the scan. Other rows stay checked.
+	for _, change := range [][2]string{
+		{"UPDATE t SET n = 7" + row, "affected 0"},
+		{"UPDATE t SET n = 0" + row, "affected 0"},
+		{"INSERT INTO t VALUES (1, 2, 0, 0, 5), (2, 6, 6, 6, 6) ON DUPLICATE KEY UPDATE n = 7", "error 1213"},
+	} {
+		outdateScan()
+		c.expect(duplicate, "error 1062")
+		c.expect("INSERT INTO t VALUES (3, 3, 3, 3, 0)", "affected 1")
+		other.mustRun(change[0])
+		c.expect("COMMIT", change[1])
+	}
 
 	outdateScan()
 	c.mustRun("SELECT * FROM t" + row + " FOR UPDATE")
@@ -77,5 +78,32 @@ func TestEmptyScanBeforeInsert(t *testing.T) {
 	outdateScan()
 	c.mustRun("INSERT INTO t VALUES (1, 4, 4, 4, 0)")
 	c.expect("UPDATE t SET id = 2 WHERE seller = 1 AND id = 4", "error 1062")
-	knownissue.Expect(t, "primary_key_update_1062_exempts_no_scan", checkCommit)
+	c.expect("UPDATE t SET u = 9"+row, "affected 1")
+	c.expect("COMMIT", "affected 0")
+
+	for _, assignment := range []string{"u = 0", "g = 0", "id = 7, u = 0"} {
+		outdateScan()
+		c.mustRun("INSERT INTO t VALUES (1, 4, 4, 4, 0)")
+		c.expect("UPDATE t SET "+assignment+" WHERE seller = 1 AND id = 4", "error 1062")
+		c.expect("UPDATE t SET u = 9"+row, "affected 1")
+		c.expect("COMMIT", "affected 0")
+	}
+
+	// The scan would find the updated row, which is not the duplicate.
+	outdateScan()
+	other.mustRun("INSERT INTO t VALUES (1, 4, 4, 4, 0)")
+	c.expect("UPDATE t SET id = 4"+row, "error 1062")
+	c.expect("COMMIT", "error 1213")
+
+	// Row 4 collides with the statement's own write of row 2, not with the stored row.
+	outdateScan()
+	c.mustRun("INSERT INTO t VALUES (1, 4, 4, 4, 0)")
+	c.expect("UPDATE t SET u = 8 WHERE seller = 1 AND id IN (2, 4)", "error 1062")
+	c.expect("COMMIT", "error 1213")
+
+	// IGNORE hides this error 1062, whose duplicate is row 2.
+	outdateScan()
+	c.mustRun("INSERT INTO t VALUES (1, 4, 4, 4, 0)")
+	c.mustRun("INSERT IGNORE INTO t VALUES (1, 4, 4, 4, 0) ON DUPLICATE KEY UPDATE id = 2")
+	c.expect("COMMIT", "error 1213")
 }

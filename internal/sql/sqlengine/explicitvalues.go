@@ -194,8 +194,8 @@ func (e *Engine) checkVersionAfterRevocation(table *protocol.Table) error {
 	return &query.RevokedError{Schema: current}
 }
 
-// setMinAutoIncrement keeps every router from generating a value below minimum.
-func (e *Engine) setMinAutoIncrement(ctx context.Context, table *protocol.Table, minimum uint64) error {
+// SetMinAutoIncrement keeps every router from generating a value below minimum.
+func (e *Engine) SetMinAutoIncrement(ctx context.Context, table *protocol.Table, minimum uint64) error {
 	if table.HasOrderedValues {
 		_, err := e.advanceCounter(ctx, table, minimum, 0)
 		return err

@@ -84,7 +84,7 @@ func (x *execution) resolvePermittedTable(name ast.TableName, privilege Privileg
 	if schema == nil {
 		return nil, x.newMissingTableError(name, privilege)
 	} else if schema.Table.LoadId != 0 && privilege != accounts.PrivilegeDrop {
-		return nil, sqlerror.New(sqlerror.UnknownTable, "Table '%s' is still being loaded; finish its restore, or drop it", schema.Table.FormatName())
+		return nil, sqlerror.New(sqlerror.UnknownTable, "Table '%s' is still being loaded; finish its restore or import, or drop it", schema.Table.FormatName())
 	} else if err := x.checkSnapshotIncludes(schema.Table.GroupId); err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package sqlengine
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -226,11 +225,7 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 		return nil, err
 	}
 	if node.Like.IsEmpty() {
-		request, err := ddl.NewTable(node, database, x.evaluateForColumn)
-		if err != nil {
-			return nil, err
-		}
-		return request, cmp.Or(x.checkDefinitionVersion(request.Table), x.checkConstraints(request.Table))
+		return x.translateTable(node, database)
 	}
 	if node.GroupName != "" || len(node.PartitionColumns) > 0 || node.LastHashBits != 0 {
 		return nil, syntax.NewUnsupportedError("partition clauses in CREATE TABLE ... LIKE")

@@ -123,6 +123,10 @@ type sessionState struct {
 	diagnostics         diagnostics
 }
 
+func (e *Engine) newMemoryBudget(account *memorybudget.Account) scalar.MemoryBudget {
+	return scalar.MemoryBudget{StatementBytes: e.statementMemoryBytes, SpillQuota: e.spillQuota, Account: account}
+}
+
 // NewSession starts a session. The caller must close it.
 func (e *Engine) NewSession(options SessionOptions) (*Session, error) {
 	collation, err := lookupLoginCollation(options.CollationID)
@@ -130,7 +134,7 @@ func (e *Engine) NewSession(options SessionOptions) (*Session, error) {
 		return nil, err
 	}
 	s := &Session{engine: e, options: options, loginCollation: collation}
-	s.memory = scalar.MemoryBudget{StatementBytes: e.statementMemoryBytes, SpillQuota: e.spillQuota, Account: options.Memory}
+	s.memory = e.newMemoryBudget(options.Memory)
 	s.namedLocks = namedlock.Set{
 		Controller: e.controller, ConnectionID: options.ConnectionID, CloseConnection: options.CloseConnection,
 	}

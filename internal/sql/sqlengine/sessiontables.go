@@ -31,6 +31,11 @@ type sessionTables struct {
 
 func (t *sessionTables) isEmpty() bool { return t.lockName == "" }
 
+// borrowNames returns tables that resolve every name as t does. They hold no lock, and must not be changed.
+func (t *sessionTables) borrowNames() sessionTables {
+	return sessionTables{names: t.names, lockName: t.lockName}
+}
+
 // isOwn reports whether tableName is the name in the catalog of one of the session's tables.
 func (t *sessionTables) isOwn(tableName string) bool {
 	return !t.isEmpty() && catalog.FindSessionLockName(tableName) == t.lockName

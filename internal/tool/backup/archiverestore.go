@@ -16,6 +16,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/hotsplit/hotsplit/internal/base/parallel"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/spill"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -65,7 +66,7 @@ func VerifyArchive(ctx context.Context, config Config, request ArchiveRequest) (
 	defer rows.changes.Close()
 	units, summarize, err := rows.listCountedUnits()
 	if err == nil {
-		err = runInParallel(ctx, units, s.Parallelism, func(ctx context.Context, unit rowUnit) error {
+		err = parallel.ForEach(ctx, units, s.Parallelism, func(ctx context.Context, unit rowUnit) error {
 			return unit.read(ctx, func(uint32, []byte) error { return nil })
 		})
 	}

@@ -11,6 +11,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/hotsplit/hotsplit/internal/base/parallel"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/spill"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -103,7 +104,7 @@ func (r *pointRows) verifyFiles(ctx context.Context, s *session) error {
 	}
 	var mu sync.Mutex
 	return s.runPhase(ctx, "checking", "partitions", len(spanIndexes), func(counter *progressCounter) error {
-		return runInParallel(ctx, spanIndexes, s.Parallelism, func(ctx context.Context, spanIndex int) error {
+		return parallel.ForEach(ctx, spanIndexes, s.Parallelism, func(ctx context.Context, spanIndex int) error {
 			index, err := r.point.ReadSpanIndex(ctx, r.point.Plan, spanIndex)
 			if err != nil {
 				return describeMissingFile(err)

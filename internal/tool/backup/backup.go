@@ -16,8 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/hotsplit/hotsplit/internal/base/parallel"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -130,7 +129,7 @@ func Create(ctx context.Context, config Config) (Summary, error) {
 func (s *session) readAutoIncrements(ctx context.Context, pinned *snapshot) error {
 	pinned.nextAutoIncrements = map[uint32]uint64{}
 	var mu sync.Mutex
-	return runInParallel(ctx, pinned.catalog.Tables, maxParallelCounterReads, func(ctx context.Context, table *protocol.Table) error {
+	return parallel.ForEach(ctx, pinned.catalog.Tables, maxParallelCounterReads, func(ctx context.Context, table *protocol.Table) error {
 		if !slices.ContainsFunc(table.Columns, (*protocol.Column).GetAutoIncrement) {
 			return nil
 		}
@@ -159,21 +158,6 @@ func (s *session) loadSnapshot(ctx context.Context) (*catalog.Snapshot, error) {
 		return nil, err
 	}
 	return catalog.NewSnapshot(definition, nil)
-}
-
-// runInParallel calls task for each element, and cancels the others after an error.
-func runInParallel[T any](ctx context.Context, elements []T, parallelism int, task func(context.Context, T) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelism)
-	for _, element := range elements {
-		group.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			return task(ctx, element)
-		})
-	}
-	return group.Wait()
 }
 
 // repeatUntilStopped calls task at each interval until stop is called.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/parallel"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -42,7 +43,7 @@ func (s *session) copyRows(ctx context.Context, pinned *snapshot, manifest *prot
 	}
 	copies := planCopies(pinned, source)
 	err = s.runPhase(ctx, "copying", "files", len(copies), func(counter *progressCounter) error {
-		return runInParallel(ctx, copies, s.Parallelism, func(ctx context.Context, c *pieceCopy) error { return s.copyPiece(ctx, c, counter) })
+		return parallel.ForEach(ctx, copies, s.Parallelism, func(ctx context.Context, c *pieceCopy) error { return s.copyPiece(ctx, c, counter) })
 	})
 	manifest.RowCounts = map[uint32]uint64{}
 	for _, c := range copies {
@@ -106,7 +107,7 @@ func (c *pieceCopy) writePage(w *fileWriter, response *protocol.ExportResponse, 
 	if bytes.Compare(response.ResumeKey, c.request.Start) <= 0 {
 		return fmt.Errorf("partition %d returned resume key %x for a page at %x", c.request.PartitionId, response.ResumeKey, c.request.Start)
 	}
-	c.request.Start = response.ResumeKey
+	c.request.Start = bytes.Clone(response.ResumeKey) // It aliases the page, and c lasts until the backup ends.
 	for packed := response.Rows; len(packed) > 0; {
 		row, rest, err := protocol.ReadPackedRow(packed)
 		if err != nil {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/osutil"
+	"github.com/hotsplit/hotsplit/internal/base/parallel"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -196,7 +197,7 @@ func Verify(ctx context.Context, directory string) (*protocol.BackupManifest, er
 	if manifest.Catalog == nil {
 		return nil, fmt.Errorf("the manifest in %s has no catalog", directory)
 	}
-	return manifest, runInParallel(ctx, manifest.Files, runtime.GOMAXPROCS(0), func(_ context.Context, file *protocol.BackupFile) error {
+	return manifest, parallel.ForEach(ctx, manifest.Files, runtime.GOMAXPROCS(0), func(_ context.Context, file *protocol.BackupFile) error {
 		if !filepath.IsLocal(file.Name) {
 			return fmt.Errorf("the manifest names the file %q outside %s", file.Name, directory)
 		}

@@ -17,13 +17,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 )
 
-// minPresplitCount is the least number of partitions worth creating up front.
-// Smaller groups start with the cluster's default and split as they fill.
-const minPresplitCount = 16
-
-// maxPresplitCountPerStore keeps a table within the initial replicas that the controller allows on a store.
-const maxPresplitCountPerStore = 1024
-
 // Restore loads the backup in config.Directory into a cluster that has no
 // tables, or only those of an interrupted restore of that backup, and then replaces the users and grants.
 func Restore(ctx context.Context, config Config) (Summary, error) {
@@ -247,10 +240,7 @@ func (s *session) createTables(ctx context.Context, job *restoreJob, source, exi
 		if existing.GetTable(table.Database, table.Name) != nil {
 			continue
 		}
-		halfFullCount := 2 * job.groupBytes[table.GroupId] / max(1, status.Settings.GetMaxPartitionBytes())
-		if halfFullCount >= max(minPresplitCount, 4*uint64(len(status.Stores))) {
-			request.PartitionCount = uint32(min(halfFullCount, maxPresplitCountPerStore*uint64(len(status.Stores)), 1<<16))
-		}
+		request.PartitionCount = ingest.ChoosePartitionCount(job.groupBytes[table.GroupId], status)
 		change := &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateTable{CreateTable: request}}
 		if err := s.changeSchema(ctx, "table "+table.FormatName(), change); err != nil {
 			return fmt.Errorf("create table %s: %w", table.FormatName(), err)

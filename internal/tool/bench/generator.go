@@ -79,7 +79,7 @@ func newGenerator(workload *Workload, shard Shard) *generator {
 		g.preloadCounts[seller] = uint32(math.Round(g.sellerCDF[seller]*ordersPerWeight) - math.Round(g.sellerCDF[seller-1]*ordersPerWeight))
 	}
 	for index := range workload.countHotSellers() {
-		g.preloadCounts[FirstHotSeller+index] += uint32(workload.HotPreloadCount / shard.Count)
+		g.preloadCounts[int(workload.getFirstHotSeller())+index] += uint32(workload.HotPreloadCount / shard.Count)
 	}
 	for index := range g.contended {
 		key := history.Key{Seller: FirstHotSeller, Sequence: uint32(index / 2)}

@@ -99,7 +99,7 @@ func (o *clusterObserver) readSpread() *Spread {
 		return nil
 	}
 	o.client.SetDeadline(time.Now().Add(observerTimeout))
-	spread, err := o.observer.GetSpread(FirstHotSeller)
+	spread, err := o.observer.GetSpread(int64(o.run.config.Workload.getFirstHotSeller()))
 	if err != nil {
 		return nil
 	}

@@ -146,7 +146,7 @@ func (r *Result) printCPU(output io.Writer, requestCount int64) {
 
 func (r *Result) printPartitioning(output io.Writer) {
 	if r.SpreadBefore != nil && r.SpreadAfter != nil {
-		fmt.Fprintf(output, "seller %-5d partitions %d -> %d, stores %d -> %d\n", FirstHotSeller,
+		fmt.Fprintf(output, "seller %-5d partitions %d -> %d, stores %d -> %d\n", r.Workload.getFirstHotSeller(),
 			r.SpreadBefore.PartitionCount, r.SpreadAfter.PartitionCount, r.SpreadBefore.StoreCount, r.SpreadAfter.StoreCount)
 	}
 	var parts []string

@@ -50,7 +50,7 @@ type Reporter interface {
 type ReportConfig struct {
 	// ScanSessionCount sessions repeat full scans, and DumpSessionCount read both tables in a snapshot.
 	ScanSessionCount, DumpSessionCount int
-	// Interval, if set, is the time between the starts of two-query reports on FirstHotSeller.
+	// Interval, if set, is the time between the starts of two-query reports on the first hot seller.
 	Interval time.Duration
 	// IsReadOnly starts those with READ ONLY instead of WITH CONSISTENT SNAPSHOT.
 	IsReadOnly bool
@@ -183,7 +183,7 @@ func (s *reportSession) checkFullScan(start time.Duration, scanKind int) error {
 }
 
 func (s *reportSession) checkTotals(start time.Duration) error {
-	fromOrders, fromItems, err := s.reporter.ReadTotals(FirstHotSeller)
+	fromOrders, fromItems, err := s.reporter.ReadTotals(int64(s.run.config.Workload.getFirstHotSeller()))
 	if err == nil && fromOrders != fromItems {
 		s.findings.Addf(history.IncompleteOrder, "a seller report at %s has the orders %+v, but the items of %+v", start, fromOrders, fromItems)
 	}

@@ -113,6 +113,23 @@ func TestHotShareFollowsThePhases(t *testing.T) {
 	}
 }
 
+func TestHotSellerOffsetMovesTheSaleAndItsPreload(t *testing.T) {
+	workload := newTestConfig().Workload
+	workload.SellerCount, workload.HotSellerOffset, workload.HotPreloadCount = 100, 5, 5000
+	g := newGenerator(&workload, Shard{Count: 1})
+	if count := g.preloadCounts[FirstHotSeller+5]; count < 5000 || g.preloadCounts[FirstHotSeller] >= 5000 {
+		t.Errorf("seller 93 has %d preloaded orders and seller 88 has %d, expected 5000 only for the first", count, g.preloadCounts[FirstHotSeller])
+	}
+	for next, ok := g.generateRequest(); ok; next, ok = g.generateRequest() {
+		if next.isHot != (next.key.Seller == FirstHotSeller+5) {
+			t.Fatalf("a request of seller %d has isHot %v", next.key.Seller, next.isHot)
+		}
+	}
+	if workload.HotSellerOffset = 20; workload.Validate() == nil {
+		t.Error("Validate accepted hot seller 108 among 100 sellers")
+	}
+}
+
 // stallingDriver blocks all point reads during one interval.
 type stallingDriver struct {
 	*memoryDriver

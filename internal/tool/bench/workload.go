@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// FirstHotSeller is the id of the seller that holds the sale. Further hot sellers
-// have the following ids.
+// FirstHotSeller is the id of the seller that holds the sale, unless Workload.HotSellerOffset
+// is set. Further hot sellers have the following ids.
 const FirstHotSeller = 88
 
 // Limits on a workload.
@@ -151,9 +151,11 @@ type Workload struct {
 	HotPreloadCount int `json:"hot_preload"`
 
 	// The hot sellers together reach these shares of the writes and of the reads.
-	HotSellerCount int     `json:"hot_sellers"`
-	HotWriteShare  float64 `json:"hot_share"`
-	HotReadShare   float64 `json:"hot_read_share"`
+	HotSellerCount int `json:"hot_sellers"`
+	// HotSellerOffset lets a later run on the same data hold its sale on a seller that is not split yet.
+	HotSellerOffset uint16  `json:"hot_seller_offset,omitempty"`
+	HotWriteShare   float64 `json:"hot_share"`
+	HotReadShare    float64 `json:"hot_read_share"`
 
 	// The phases, in order. The gates do not apply to the warm-up.
 	Warmup time.Duration `json:"warmup_ns"`
@@ -219,6 +221,8 @@ func (w *Workload) GetDuration() time.Duration {
 	return w.Warmup + w.Before + w.Ramp + w.Hold
 }
 
+func (w *Workload) getFirstHotSeller() uint32 { return FirstHotSeller + uint32(w.HotSellerOffset) }
+
 // countHotSellers returns the number of sellers that are hot at any time.
 func (w *Workload) countHotSellers() int {
 	if w.ChangeEvery == 0 {
@@ -231,9 +235,9 @@ func (w *Workload) countHotSellers() int {
 func (w *Workload) getSale(elapsed time.Duration) (intensity float64, firstSeller uint32) {
 	saleTime := elapsed - w.Warmup - w.Before
 	if saleTime < 0 {
-		return 0, FirstHotSeller
+		return 0, w.getFirstHotSeller()
 	}
-	firstSeller = FirstHotSeller
+	firstSeller = w.getFirstHotSeller()
 	if w.ChangeEvery > 0 {
 		firstSeller += uint32(w.HotSellerCount) * uint32(saleTime/w.ChangeEvery)
 	}
@@ -263,8 +267,8 @@ func (w *Workload) Validate() error {
 		return errors.New("invalid --mix: all weights are zero")
 	case w.HotSellerCount < 1 || w.HotSellerCount > maxSellerCount:
 		return fmt.Errorf("invalid --hot-sellers %d: expected 1 to %d; --hot-share 0 disables the sale", w.HotSellerCount, maxSellerCount)
-	case w.SellerCount < FirstHotSeller+w.countHotSellers() || w.SellerCount > maxSellerCount:
-		return fmt.Errorf("invalid --sellers %d: expected %d to %d", w.SellerCount, FirstHotSeller+w.countHotSellers(), maxSellerCount)
+	case w.SellerCount < int(w.getFirstHotSeller())+w.countHotSellers() || w.SellerCount > maxSellerCount:
+		return fmt.Errorf("invalid --sellers %d: expected %d to %d", w.SellerCount, int(w.getFirstHotSeller())+w.countHotSellers(), maxSellerCount)
 	case !(w.ZipfExponent >= 0 && w.ZipfExponent <= 10):
 		return fmt.Errorf("invalid --zipf %v: expected 0 (uniform) to 10", w.ZipfExponent)
 	case !isFraction(w.HotWriteShare) || !isFraction(w.HotReadShare):

@@ -3,9 +3,12 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 )
+
+const archivePollInterval = time.Second
 
 // startCollector starts a collector if the cluster has an archive. If the options name
 // the archive, it waits until the feed has started, so that the feed has every later statement.
@@ -29,6 +32,19 @@ func (c *Cluster) startCollector(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// AddCollectorOnDemand waits until the cluster has an archive, and starts a collector unless it has one.
+// It returns nil if ctx ends first. It must not run concurrently with other methods of the cluster.
+func (c *Cluster) AddCollectorOnDemand(ctx context.Context) error {
+	for len(c.Collectors) == 0 && wait.Sleep(ctx, archivePollInterval) == nil {
+		// An error means that no controller leads, so the next poll asks again.
+		if feed, err := c.Control.GetFeedStatus(ctx); err == nil && feed != nil {
+			_, err = c.AddCollector()
+			return err
+		}
+	}
+	return nil
 }
 
 // AddCollector starts one more collector. It must not run concurrently with other methods of the cluster.

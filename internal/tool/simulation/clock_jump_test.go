@@ -11,6 +11,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 var datedRow = rowID{table: "shifts", seller: hotSeller}
@@ -26,13 +27,17 @@ func startClusterWithHistory() *cluster {
 
 // writeDatedRow returns a wall time after the write.
 func (c *cluster) writeDatedRow(value int64) time.Time {
+	c.replaceDatedRow(value)
+	time.Sleep(300 * time.Millisecond) // A fast minority may have advanced the timestamp by 250 ms.
+	return time.Now()
+}
+
+func (c *cluster) replaceDatedRow(value int64) {
 	r := c.routers[1].current.router
 	waitUntil("write the row", recoveryTimeout, func() error {
 		_, err := r.client.Mutate(context.Background(), r.newMutation(kvclient.Replace, datedRow, value))
 		return err
 	})
-	time.Sleep(300 * time.Millisecond) // A fast minority may have advanced the timestamp by 250 ms.
-	return time.Now()
 }
 
 // readDatedRow returns the value at wallTime, or the refusal for a clock jump.
@@ -124,4 +129,51 @@ func TestPastQueryInsideClockJumpIsRefused(t *testing.T) {
 			})
 		})
 	}
+}
+
+// startClusterWithCorrectedClocks returns once each store's clock has stepped back by offset, to the correct time.
+func startClusterWithCorrectedClocks(offset, stepInterval time.Duration) *cluster {
+	c := startClusterWithHistory()
+	stepClocks(c.stores, offset)
+	time.Sleep(time.Second)
+	c.replaceDatedRow(0)
+	for index := range c.stores {
+		time.Sleep(stepInterval)
+		stepClocks(c.stores[index:index+1], -offset)
+	}
+	return c
+}
+
+func TestPastQueryIsExactAfterSmallClockStep(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, 950 * time.Millisecond} {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			runSeeds(t, 2, func() {
+				c := startClusterWithCorrectedClocks(offset, chooseOne(0, 700*time.Millisecond))
+				time.Sleep(offset + time.Second) // A recorded jump ends up to 750 ms after the repeated times.
+				for value := int64(1); value < 10; value++ {
+					c.replaceDatedRow(value)
+					c.requireDatedRow(time.Now(), value)
+				}
+			})
+		})
+	}
+}
+
+func TestPastQueryInsideSmallClockStepIsExactOrRefused(t *testing.T) {
+	const symptom = "the read lacks an acknowledged write"
+	t.Parallel()
+	output, err := runSeed(t, *firstSeed, func() {
+		c := startClusterWithCorrectedClocks(500*time.Millisecond, 0)
+		c.replaceDatedRow(1)
+		if value, refusal := c.readDatedRow(time.Now()); refusal == nil && value != 1 {
+			failf(symptom)
+		}
+	})
+	knownissue.Expect(t, "as_of_repeated_time_misses_writes", func() error {
+		if strings.Contains(output, symptom) {
+			return knownissue.NewViolation(symptom)
+		}
+		return err
+	})
 }

@@ -38,6 +38,7 @@ type clusterOptions struct {
 	storeConfig                                         store.Config // Only the tuning fields are read.
 	syncDelay                                           time.Duration
 	reportsLatencies                                    bool    // Routers report the stores' response times.
+	segmentBytes                                        int     // Of the change feed. Zero draws a size.
 	usedCoreCount                                       float64 // What a store reports unless it is saturated. The planner takes zero for unknown.
 }
 
@@ -50,6 +51,7 @@ func newDefaultOptions() clusterOptions {
 		storeConfig: store.Config{
 			MemoryBytes: 3 << 20, LogSegmentBytes: 32 << 10, LogFlushBytes: 32 << 10,
 			LogRetentionBytes: 1 << 10, CatchUpRetentionBytes: 256 << 10, SnapshotChunkBytes: 2 << 10,
+			MinLogWriteInterval: 3 * time.Millisecond,
 		},
 	}
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 
@@ -17,7 +16,8 @@ type counter struct {
 	id                rowID
 	acknowledgedCount int64
 	// isPending is set during an increment, and stays set if its outcome is unknown.
-	isPending bool
+	isPending  bool
+	connection sqlConnection
 }
 
 func (w *counterWorkload) runStep(r *router) bool {
@@ -51,7 +51,7 @@ func (w *counterWorkload) listNewestCounters(r *router) bool {
 
 func (c *counter) increment(r *router) outcome {
 	c.isPending = true
-	result, err := r.client.Mutate(context.Background(), r.newMutation(kvclient.Upsert, c.id, 1))
+	result, err := c.connection.mutate(r, r.newMutation(kvclient.Upsert, c.id, 1))
 	switch outcome := r.classify(err); outcome {
 	case acknowledged:
 		// MySQL counts 1 for an inserted row and 2 for an updated one.

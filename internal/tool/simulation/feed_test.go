@@ -38,6 +38,9 @@ type memoryBucket struct {
 	times       map[string]time.Time
 	failureRate float64
 	maxDelay    time.Duration
+	// Creations are served in order, and end no earlier than queueEndTime. getServiceTime may be nil.
+	getServiceTime func(name string) time.Duration
+	queueEndTime   time.Time
 }
 
 func (b *memoryBucket) delayOrFail() error {
@@ -49,6 +52,10 @@ func (b *memoryBucket) delayOrFail() error {
 
 func (b *memoryBucket) Create(_ context.Context, name string, content *io.SectionReader) error {
 	data, _ := io.ReadAll(content) // The content is in memory.
+	if b.getServiceTime != nil {
+		b.queueEndTime = time.Now().Add(max(0, time.Until(b.queueEndTime)) + b.getServiceTime(name))
+		time.Sleep(time.Until(b.queueEndTime))
+	}
 	if err := b.delayOrFail(); err != nil {
 		return err
 	} else if b.objects[name] != nil {
@@ -107,7 +114,7 @@ type feedRun struct {
 func (c *cluster) startFeed(collectorCount int) *feedRun {
 	f := &feedRun{cluster: c, bucket: &memoryBucket{objects: map[string][]byte{}, times: map[string]time.Time{}, maxDelay: 5 * time.Millisecond}}
 	c.archiveBucket = f.bucket
-	segmentBytes := chooseOne(4<<10, collector.DefaultSegmentBytes)
+	segmentBytes := cmp.Or(c.options.segmentBytes, chooseOne(4<<10, collector.DefaultSegmentBytes))
 	f.collectors = c.createNodes("collector", collectorCount, func(i *instance) error {
 		pool := transport.NewPool(i.host)
 		control := controlclient.New(pool, c.listControllerAddresses())

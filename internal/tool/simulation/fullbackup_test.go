@@ -7,11 +7,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/control/collector"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/control/fullbackup"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -22,6 +24,10 @@ import (
 
 // runBackup is the command "hotsplit backup", which is killed after timeout.
 func (f *feedRun) runBackup(timeout time.Duration) error {
+	return f.runBackupWithParallelism(timeout, chooseOne(1, 4))
+}
+
+func (f *feedRun) runBackupWithParallelism(timeout time.Duration, parallelism int) error {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	status, err := f.control.GetFeedStatus(ctx)
@@ -31,7 +37,7 @@ func (f *feedRun) runBackup(timeout time.Duration) error {
 	stores := kvclient.New(kvclient.Config{Pool: f.pool, Directory: controlclient.NewDirectory(f.control)})
 	defer stores.Close()
 	feed := archive.Feed{Bucket: f.bucket, ClusterID: f.pool.GetClusterID(), Epoch: status.GetRecord().GetEpoch()}
-	_, err = (&fullbackup.Runner{Controller: f.control, Stores: stores, Feed: feed, Parallelism: chooseOne(1, 4)}).Run(ctx)
+	_, err = (&fullbackup.Runner{Controller: f.control, Stores: stores, Feed: feed, Parallelism: parallelism}).Run(ctx)
 	return err
 }
 
@@ -152,6 +158,41 @@ func TestRetentionKeepsEveryTimestampRestorable(t *testing.T) {
 		f.waitForFeed("delete the first backup", func(status *protocol.FeedStatus) bool {
 			return status.Backups.GetFirstUnixNanoseconds() > first.Backups.FirstUnixNanoseconds
 		})
+		c.verifyAndReport()
+	})
+}
+
+// The archive serves one file at a time, and all stores together could keep 3 s of work in its queue.
+func TestBackupYieldsToTheFeed(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		const fileDuration, maxLag = 100 * time.Millisecond, 2 * time.Second
+		options := newDefaultOptions()
+		options.storeCount, options.partitionCount, options.segmentBytes = 9, 128, collector.DefaultSegmentBytes
+		c := startCluster(options)
+		c.workloads.start(100 * time.Millisecond)
+		f := c.startFeed(1)
+		f.waitForFeed("complete the first backup", func(status *protocol.FeedStatus) bool { return status.Backups.GetFirstUnixNanoseconds() != 0 })
+		var busyTime, longestLag time.Duration
+		f.bucket.getServiceTime = func(name string) time.Duration {
+			if !strings.Contains(name, "backups/") {
+				return 0
+			}
+			busyTime += fileDuration
+			return fileDuration
+		}
+		stopSampling := runInBackground(func() {
+			longestLag = max(longestLag, time.Duration(f.waitForStart().LagNanoseconds))
+			time.Sleep(50 * time.Millisecond)
+		})
+		startTime := time.Now()
+		requireSuccess("write a backup", f.runBackupWithParallelism(recoveryTimeout, fullbackup.DefaultParallelism))
+		elapsed := time.Since(startTime)
+		stopSampling()
+		c.counts["lag-ms"], c.counts["backup-ms"], c.counts["busy-ms"] = int(longestLag.Milliseconds()), int(elapsed.Milliseconds()), int(busyTime.Milliseconds())
+		if f.bucket.getServiceTime = nil; longestLag > maxLag || elapsed > busyTime*5/4 {
+			failf("the feed lagged by %v, and the backup took %v; expected at most %v and %v", longestLag, elapsed, maxLag, busyTime*5/4)
+		}
 		c.verifyAndReport()
 	})
 }

@@ -47,19 +47,80 @@ func (c *cluster) startLoad() *loadRun {
 		create := &protocol.CreateTable{Table: table, GroupName: group, PartitionCount: 2}
 		requireSuccess("create a table", c.control.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateTable{CreateTable: create}}))
 	}
-	definition, err := c.control.GetCatalog(ctx)
-	requireSuccess("read the catalog", err)
-	// A loader that does not know the other tables has its files linked beside their writes and backfills.
-	if rand.IntN(2) == 0 {
-		definition.Tables = slices.DeleteFunc(definition.Tables, func(table *protocol.Table) bool { return table.LoadId == 0 })
-	}
-	l.snapshot, err = catalog.NewSnapshot(definition, nil)
-	requireSuccess("compile the catalog", err)
-	l.tables = []*rowcodec.Schema{l.snapshot.GetTable(databaseName, "loaded"+groupName), l.snapshot.GetTable(databaseName, "loaded")}
+	l.readTables()
 	for index := range loadSourceCount {
 		l.sources = append(l.sources, l.drawSource(index))
 	}
 	return l
+}
+
+func (l *loadRun) readTables() {
+	var definition *protocol.Catalog
+	waitUntil("read the catalog", faultPeriod+recoveryTimeout, func() (err error) {
+		ctx, cancel := newCallContext()
+		defer cancel()
+		definition, err = l.control.GetCatalog(ctx)
+		return err
+	})
+	// A loader that does not know the other tables has its files linked beside their writes and backfills.
+	if rand.IntN(2) == 0 {
+		definition.Tables = slices.DeleteFunc(definition.Tables, func(table *protocol.Table) bool { return table.LoadId == 0 })
+	}
+	snapshot, err := catalog.NewSnapshot(definition, nil)
+	requireSuccess("compile the catalog", err)
+	l.snapshot, l.tables = snapshot, []*rowcodec.Schema{snapshot.GetTable(databaseName, "loaded"+groupName), snapshot.GetTable(databaseName, "loaded")}
+}
+
+// correctStaleLoad does what a resumed import does. An earlier loader, which is still running, has rows that
+// no longer exist, and that have the unique values of the final ones.
+func (l *loadRun) correctStaleLoad(tasks *sync.WaitGroup, fileBytes int) {
+	var staleIDs []rowID
+	for index := range int64(2 * rowsPerSource) {
+		staleIDs = append(staleIDs, rowID{chooseOne(l.tables...).Table.Name, drawSeller(), int64(len(l.rows)) + index, 0})
+	}
+	visitStaleRows := func(snapshot *catalog.Snapshot, visit func(*rowcodec.Schema, []byte) error) (err error) {
+		for index := 0; index < len(staleIDs) && err == nil; index++ {
+			schema := snapshot.GetTable(databaseName, staleIDs[index].table)
+			row, encodeErr := schema.AppendRow(nil, staleIDs[index].buildRow(int64(index)))
+			err = errors.Join(encodeErr, visit(schema, row))
+		}
+		return err
+	}
+	staleLoader, staleSnapshot := ingest.NewLoader(ingest.Config{Client: l.client.Reader, Catalog: l.snapshot, Parallelism: 1, FileBytes: fileBytes}), l.snapshot
+	source := ingest.Source{Name: "stale", Read: func(_ context.Context, add func(*rowcodec.Schema, []byte) error) error {
+		return visitStaleRows(staleSnapshot, add)
+	}}
+	tasks.Go(func() {
+		for start := time.Now(); time.Since(start) < faultPeriod; time.Sleep(rand.N(time.Second)) {
+			ctx, cancel := context.WithTimeout(context.Background(), rand.N(time.Second))
+			_, _ = staleLoader.Load(ctx, []ingest.Source{source}) // Any part of it may be saved.
+			cancel()
+		}
+	})
+	time.Sleep(rand.N(faultPeriod / 4))
+	l.publishTables(true, faultPeriod+recoveryTimeout)
+	l.readTables()
+	waitUntil("correct the load", faultPeriod+recoveryTimeout, func() error {
+		corrections := l.newLoader().NewCorrections()
+		defer corrections.Close()
+		requireSuccess("add the changes", visitStaleRows(l.snapshot, func(schema *rowcodec.Schema, row []byte) error { return corrections.AddChange(schema, row, nil) }))
+		// Files that may be linked then share log entries with the deletions.
+		for _, source := range l.sources[:loadSourceCount/4] {
+			requireSuccess("add the rows", source.Read(context.Background(), func(schema *rowcodec.Schema, row []byte) error { return corrections.AddChange(schema, nil, row) }))
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), chooseOne(rand.N(time.Second), recoveryTimeout))
+		defer cancel()
+		return corrections.Apply(ctx)
+	})
+}
+
+func (l *loadRun) publishTables(continuesLoad bool, timeout time.Duration) {
+	publish := &protocol.PublishTables{TableIds: []uint32{l.tables[0].Table.Id, l.tables[1].Table.Id}, ContinuesLoad: continuesLoad}
+	waitUntil("publish the tables", timeout, func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
+		defer cancel()
+		return l.control.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_PublishTables{PublishTables: publish}})
+	})
 }
 
 func (l *loadRun) drawSource(sourceIndex int) ingest.Source {
@@ -106,13 +167,18 @@ func (l *loadRun) runWorker(sources []ingest.Source, counts ingest.Counts) {
 	}
 }
 
-// loadUnderFaults runs two workers beside injectFaults, and publishes the tables.
-func (l *loadRun) loadUnderFaults(injectFaults func()) {
+// loadUnderFaults runs two workers beside injectFaults, and publishes the tables. Unless staleFileBytes is 0, they follow correctStaleLoad.
+func (l *loadRun) loadUnderFaults(staleFileBytes int, injectFaults func()) {
 	var tasks sync.WaitGroup
 	counts := ingest.Counts{}
-	for sources := range slices.Chunk(l.sources, loadSourceCount/2) {
-		tasks.Go(func() { l.runWorker(sources, counts) })
-	}
+	tasks.Go(func() {
+		if staleFileBytes > 0 {
+			l.correctStaleLoad(&tasks, staleFileBytes)
+		}
+		for sources := range slices.Chunk(l.sources, loadSourceCount/2) {
+			tasks.Go(func() { l.runWorker(sources, counts) })
+		}
+	})
 	tasks.Go(func() {
 		groupIDs := []uint32{l.tables[1].Table.GroupId, l.tables[1].GlobalIndexes[0].Global.Entries.Table.GroupId}
 		repeatFor(faultPeriod, map[time.Duration]func(){500 * time.Millisecond: func() { l.reshapeGroup(chooseOne(groupIDs...)) }})
@@ -122,10 +188,7 @@ func (l *loadRun) loadUnderFaults(injectFaults func()) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*recoveryTimeout)
 	defer cancel()
 	requireSuccess("verify the load", l.newLoader().Verify(ctx, l.tables, counts, l.sources))
-	publish := &protocol.PublishTables{TableIds: []uint32{l.tables[0].Table.Id, l.tables[1].Table.Id}}
-	waitUntil("publish the tables", recoveryTimeout, func() error {
-		return l.control.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_PublishTables{PublishTables: publish}})
-	})
+	l.publishTables(false, recoveryTimeout)
 	if _, err := l.newLoader().Load(ctx, l.sources[:1]); err == nil {
 		failf("a load succeeded after the publication of its tables")
 	}
@@ -153,7 +216,7 @@ func TestBulkLoadUnderRandomFaults(t *testing.T) {
 		c := startCluster(drawOptions())
 		l, j := c.startLoad(), &injector{cluster: c, isBusy: map[string]bool{}, dataLosses: map[string]*node{}}
 		c.workloads.start(100 * time.Millisecond)
-		l.loadUnderFaults(func() {
+		l.loadUnderFaults(chooseOne(0, 4<<10, 32<<10), func() {
 			j.injectFaults(drawFaults(), faultPeriod)
 			j.forgetLostDisksIfBlocked()
 		})
@@ -168,7 +231,8 @@ func TestChangeFeedDuringBulkLoad(t *testing.T) {
 	runSeeds(t, 1, func() {
 		c := startCluster(drawOptions())
 		l := c.startLoad()
-		l.loadUnderFaults(func() { runFeedUnderFaults(c, map[time.Duration]func(){}) })
+		const unlinkedFileBytes = 1 << 30 // The monitor knows no old value from a linked file.
+		l.loadUnderFaults(chooseOne(0, unlinkedFileBytes), func() { runFeedUnderFaults(c, map[time.Duration]func(){}) })
 		verifyFeed := c.verifyMore
 		c.verifyMore = func() {
 			l.verifyRows()

@@ -86,3 +86,24 @@ func TestSpreadSellerIsCutWhenItsLinksSaturate(t *testing.T) {
 		c.verifyAndReport()
 	})
 }
+
+// The seller has a quarter of a store's mean load. Its partition reports that at once, and the light ones within 2 s.
+func TestSmallSellerIsNotCutWhenAllLoadStarts(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		options := newDefaultOptions()
+		options.storeCount, options.partitionCount, options.settings.AutoSplitDisabled, options.usedCoreCount = 12, 600, false, 0.2
+		options.storeConfig.GetCPUUtilization = func() float64 { return 0.2 }
+		c := startCluster(options)
+		c.sendSaleRequests(time.Second/2, 0) // Loads the routes.
+		time.Sleep(10*time.Second + rand.N(time.Second))
+		var clients sync.WaitGroup
+		for range 4 {
+			clients.Go(func() { c.sendSaleRequests(time.Second, 0.035) })
+		}
+		clients.Wait()
+		if count := len(c.listPartitions()); count != int(options.partitionCount) {
+			failf("the table group has %d partitions, expected %d", count, options.partitionCount)
+		}
+	})
+}

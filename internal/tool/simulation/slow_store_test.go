@@ -138,6 +138,27 @@ func TestUnreachableStoreHandsOverToVotersInTheirHoldTime(t *testing.T) {
 	})
 }
 
+func TestStoreThatRoutersCannotReachServesBesideVotersInTheirHoldTime(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		options := newDefaultOptions()
+		options.storeCount, options.partitionCount = 3, 6
+		c, partitionIDs := startLoadedCluster(options)
+		for _, slow := range c.stores[:2] {
+			restore := slowFaults["disk"](c, []*node{slow})
+			waitFor("hand over the leaderships", func() bool { return slow.countLeaderships(partitionIDs) == 0 })
+			restore()
+		}
+		restore := slowFaults["routers"](c, c.stores[2:])
+		time.Sleep(handOverLimit)
+		stopProbes := c.probeWrites(20*time.Millisecond, drawProbeID)
+		time.Sleep(handOverLimit)
+		stopProbes()
+		restore()
+		c.verifyAndReport()
+	})
+}
+
 // Relapses lengthen the hold times until they overlap, although only one store is slow at a time.
 func TestSlowStoreHandsOverToRecoveredVoters(t *testing.T) {
 	t.Parallel()

@@ -104,6 +104,9 @@ func TestHoldEndsIfTheMoveIsStuck(t *testing.T) {
 		stopMoves := runInBackground(func() { _ = s.tryAdminister(s.parentID, s.newUrgentMove(4, 5, 6)) })
 		waitUntilHolding()
 		resume()
+		if start := time.Now(); !<-s.startDirectRead(1) || time.Since(start) > 100*time.Millisecond {
+			failf("a read during the hold of the writes failed, or took %v; expected an answer within 100ms", time.Since(start))
+		}
 		time.Sleep(2500 * time.Millisecond)
 		s.counts["longest-write-ms"] = int(stop().Milliseconds())
 		stopMoves()

@@ -212,6 +212,7 @@ func (t *table) hasFewBuckets(fixedColumnCount int) bool {
 // buildPath charges its ranges in addition to heldBytes, which the caller holds for other paths.
 func (t *table) buildPath(index *rowcodec.Index, alternatives []alternative, heldBytes int) (*accessPath, error) {
 	path := &accessPath{index: index, isLookup: index == t.schema.Primary, hasFewBuckets: true}
+	var row []rowcodec.Value // Only its key columns are set.
 	for _, current := range alternatives {
 		bounds := t.findIndexBounds(index, current)
 		equalValues, partitionValues, span := bounds.equalValues, bounds.partitionValues, bounds.span
@@ -221,15 +222,17 @@ func (t *table) buildPath(index *rowcodec.Index, alternatives []alternative, hel
 		}
 		added := keyRange{Range: t.schema.NewRange(index, equalValues, span.lower, span.upper)}
 		if index.Global == nil {
-			added.Prefix = t.schema.AppendHashPrefix(nil, partitionValues)
+			added.Prefix = t.schema.AppendHashPrefix(added.Prefix[:0], partitionValues)
 			path.hasFewBuckets = path.hasFewBuckets && t.hasFewBuckets(len(partitionValues))
 		}
 		if path.isLookup = path.isLookup && len(equalValues) == len(index.KeyColumns); path.isLookup {
-			row := make([]rowcodec.Value, len(t.fields))
+			if row == nil {
+				row = make([]rowcodec.Value, len(t.fields))
+			}
 			for position, columnIndex := range index.KeyColumns {
 				row[columnIndex] = equalValues[position]
 			}
-			added.rowKey = t.schema.AppendKey(nil, row)
+			added.rowKey = t.schema.AppendKey(make([]byte, 0, len(added.Prefix)+len(added.Lower)), row)
 		}
 		heldBytes += added.getByteCount()
 		if err := t.reservePathBytes(heldBytes); err != nil {

@@ -76,6 +76,8 @@ func (t *table) planBatchLookup(conditions []*scalar.Expression) *accessPath {
 func (s *Statement) PlanBatchSearch(node ast.Write) (*BatchSearch, error) {
 	if _, err := s.CompileWrite(node); err != nil {
 		return nil, err
+	} else if s.HasRandomSequence {
+		return nil, syntax.NewUnsupportedError("BATCH with a constant seed of RAND, whose sequence would restart in each batch")
 	}
 	only := s.compiledChange.targets[0]
 	conditions := slices.DeleteFunc(slices.Clone(only.localConditions), func(condition *scalar.Expression) bool {

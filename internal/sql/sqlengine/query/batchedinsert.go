@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -131,6 +132,9 @@ func (e PartialWriteError) Unwrap() error { return e.error }
 // NewPartialWriteError appends progress to the error of a statement that has committed some batches.
 // Neither the router nor a client takes the result for a reason to repeat the statement.
 func NewPartialWriteError(err error, progress string) error {
+	if errors.Is(err, context.Canceled) && sqlerror.From(err).Code == sqlerror.Unknown {
+		err = sqlerror.ErrInterrupted
+	}
 	code := sqlerror.From(err).Code
 	if errors.Is(err, kvclient.ErrStaleSchema) {
 		code = sqlerror.TableDefinitionChanged

@@ -63,6 +63,10 @@ func (t *table) intersectAlternatives(conditions []*scalar.Expression, keepsEqua
 		if err := t.reserveAlternatives(len(result) * len(factor) * (1 + constraintCount/constraintsPerCharge)); err != nil {
 			return nil, err
 		}
+		if len(result) == 1 && len(result[0]) == 0 {
+			result = factor
+			continue
+		}
 		product := make([]alternative, 0, len(result)*len(factor))
 		for _, left := range result {
 			for _, right := range factor {
@@ -169,7 +173,7 @@ var mirroredOperators = map[expression.Operator]expression.Operator{
 }
 
 func uniteAlternatives(operands []*scalar.Expression, analyze func(*scalar.Expression) ([]alternative, error)) ([]alternative, error) {
-	var union []alternative
+	union := make([]alternative, 0, min(len(operands), maxAlternativeCount))
 	for _, operand := range operands {
 		alternatives, err := analyze(operand)
 		if err != nil {
@@ -185,9 +189,11 @@ func uniteAlternatives(operands []*scalar.Expression, analyze func(*scalar.Expre
 
 // isKeyColumn reports whether operand is a column of one of the table's indexes.
 func (t *table) isKeyColumn(operand *scalar.Expression) bool {
-	return operand.IsStoredColumnOf(t.source) && slices.ContainsFunc(t.listIndexes(), func(index *rowcodec.Index) bool {
-		return slices.Contains(index.Columns, operand.ColumnIndex)
-	})
+	if !operand.IsStoredColumnOf(t.source) {
+		return false
+	}
+	hasColumn := func(index *rowcodec.Index) bool { return slices.Contains(index.Columns, operand.ColumnIndex) }
+	return hasColumn(t.schema.Primary) || slices.ContainsFunc(t.listIndexes(), hasColumn)
 }
 
 // listIndexes returns the indexes that a plan considers. One that ALTER TABLE is replacing counts,
@@ -291,7 +297,7 @@ func (a alternative) listFixedValues(schema *rowcodec.Schema, columnIndexes []in
 		if !fixed.isPoint {
 			break
 		}
-		values = append(values, fixed.lower.Value)
+		values = append(slices.Grow(values, len(columnIndexes)-len(values)), fixed.lower.Value)
 	}
 	return values
 }

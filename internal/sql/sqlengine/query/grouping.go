@@ -25,6 +25,8 @@ type grouping struct {
 	// their values from its first row.
 	retained []*scalar.Expression
 	atStores storeAggregation
+	// maySortEarly says that the rows of a group are stored together, and that they are narrow; see groupTable.prefersSorting.
+	maySortEarly bool
 	// rollup is nil without WITH ROLLUP.
 	rollup *rollup
 	// isMaterialized is set while the window stage reads results. MySQL passes it those of
@@ -141,6 +143,22 @@ func (g *grouping) pushHints(only *table) {
 		(isMaximum || !only.schema.Columns[operand.ColumnIndex].Nullable) {
 		only.order, only.limit = []sortKey{{Expression: operand, isDescending: isMaximum}}, 1
 	}
+}
+
+// planEarlySort sets maySortEarly if the keys are a prefix of the primary key that has all partition columns.
+func (g *grouping) planEarlySort(only *table) {
+	if only.schema == nil || g.rollup != nil || len(g.keys) > len(only.schema.Primary.Columns) {
+		return
+	}
+	isKey := func(columnIndex int) bool {
+		return slices.ContainsFunc(g.keys, func(key *scalar.Expression) bool {
+			return key.IsStoredColumnOf(only.source) && key.ColumnIndex == columnIndex
+		})
+	}
+	requiredColumns := slices.Concat(only.schema.Primary.Columns[:len(g.keys)], only.schema.PartitionColumns)
+	g.maySortEarly = !slices.ContainsFunc(requiredColumns, func(columnIndex int) bool { return !isKey(columnIndex) }) &&
+		!slices.ContainsFunc(g.aggregates, (*scalar.Aggregate).HasStringOperand) &&
+		!slices.ContainsFunc(g.retained, func(column *scalar.Expression) bool { return column.Kind.IsString() && !isKey(column.ColumnIndex) })
 }
 
 // countAtStores answers a query whose only use of one table is COUNT(*).

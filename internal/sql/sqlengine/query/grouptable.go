@@ -9,10 +9,15 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
-// accumulatorBytes estimates the memory of one aggregate of one group.
-const accumulatorBytes = 128
+const (
+	// accumulatorBytes estimates the memory of one aggregate of one group.
+	accumulatorBytes = 128
+	// If the first sampledGroupCount groups have fewer than minHashedGroupRows rows on average, sorting is faster than hashing.
+	sampledGroupCount  = 1 << 14
+	minHashedGroupRows = 4
+)
 
-// groupTable holds the groups of one run of a grouping. Once it must spill, it adds no group,
+// groupTable holds the groups of one run of a grouping. Once it must spill or prefers sorting, it adds no group,
 // and sorts the rows of the further ones instead. Each group gets its rows in their order.
 type groupTable struct {
 	*grouping
@@ -22,6 +27,9 @@ type groupTable struct {
 	groupsByKey map[string]*group
 	keyTypes    []scalar.Type
 	order       []sortKey
+	// rowCount counts the calls of addRow. isInterleaved says that a row has belonged to another group than the latest.
+	rowCount      int
+	isInterleaved bool
 	// A row of spilled has group.values, its keyCount, for ROLLUP whether each key is beyond that, and then either
 	// the rowCount and the partial aggregates of a protocol.RowGroup, or NULL and the operands of each aggregate.
 	spilled *sorter
@@ -53,6 +61,7 @@ func (t *groupTable) addRow() error {
 	if err := scalar.EvaluateAll(t.keys, t.values); err != nil {
 		return err
 	}
+	t.rowCount++
 	current, err := t.findGroup(len(t.keys), true)
 	for ; current != nil && err == nil; current = current.parent {
 		err = t.atStores.accumulateRow(current.accumulators)
@@ -66,11 +75,12 @@ func (t *groupTable) findGroup(keyCount int, maySpill bool) (found *group, err e
 	if t.key, err = t.scope.AppendRowHashKey(t.key[:0], t.keyTypes[:keyCount], t.values); err != nil {
 		return nil, err
 	} else if found = t.groupsByKey[string(t.key)]; found != nil {
+		t.isInterleaved = t.isInterleaved || found != t.groups[len(t.groups)-1]
 		return found, nil
 	}
 	saveColumns(t.retained, t.values[len(t.keys):])
 	hasParent := t.rollup != nil && keyCount > 0
-	if t.spilled != nil || maySpill && len(t.groups) > 0 && t.reservation.ShouldSpill() {
+	if t.spilled != nil || maySpill && len(t.groups) > 0 && (t.prefersSorting() || t.reservation.ShouldSpill()) {
 		if err = t.spillRow(keyCount); err != nil || !hasParent {
 			return nil, err
 		}
@@ -84,6 +94,11 @@ func (t *groupTable) findGroup(keyCount int, maySpill bool) (found *group, err e
 		found.parent, err = t.findGroup(keyCount-1, false)
 	}
 	return found, err
+}
+
+// prefersSorting requires consecutive rows in each group, because only then do the first groups show the size of the others.
+func (t *groupTable) prefersSorting() bool {
+	return t.maySortEarly && !t.isInterleaved && len(t.groups) == sampledGroupCount && t.rowCount < minHashedGroupRows*sampledGroupCount
 }
 
 func (t *groupTable) resetAccumulators(target *group, reservation *scalar.Reservation) {

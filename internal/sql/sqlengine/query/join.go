@@ -69,6 +69,7 @@ func (s *scope) planBlock() {
 	if only, isScan := joins.(*plan.Scan); isScan && builder.matches != joins {
 		s.grouping.pushHints(only.Table.(*table))
 		s.grouping.pushAggregation(only.Table.(*table))
+		s.grouping.planEarlySort(only.Table.(*table))
 	} else if builder.matches == joins && !s.hasWindows() {
 		s.output.pushHints(joins, len(s.from.tables) == 1, len(s.having) == 0)
 	}

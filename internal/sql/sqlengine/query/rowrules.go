@@ -149,6 +149,15 @@ func (s *Statement) refuseGeneratedValue(schema *rowcodec.Schema, columnIndex in
 	}
 }
 
+// CompileGenerations returns a function that sets the generated columns of a row, and checks no constraint.
+func (s *Statement) CompileGenerations(schema *rowcodec.Schema) (func(row []rowcodec.Value) error, error) {
+	rules := s.compileRules(schema)
+	if rules != nil {
+		rules.checks = nil
+	}
+	return func(row []rowcodec.Value) error { return rules.apply(row, 1) }, s.Err()
+}
+
 // CheckRules returns the error, if any, that prevents the compilation of the rules of schema.
 func (s *Statement) CheckRules(schema *rowcodec.Schema) error {
 	s.compileRules(schema)

@@ -254,6 +254,9 @@ func (u *upsert) updateDuplicate(builder *rowBuilder, row []rowcodec.Value, rowN
 	if err != nil || len(mutations) == 0 {
 		return kvclient.Result{FoundRows: 1}, existing, err
 	}
+	if u.ignoresDuplicates {
+		u.Transaction.IgnoreDuplicates()
+	}
 	start := u.Transaction.GetSavepoint()
 	if err = u.applyChanges(mutations); u.ignoresDuplicates && sqlerror.HasCode(err, sqlerror.DuplicateKey) {
 		u.Transaction.RollbackTo(start)

@@ -351,6 +351,11 @@ func (a *Aggregate) EvaluateOperands() ([]Value, error) {
 	return a.values, EvaluateAll(a.operands, a.values)
 }
 
+// HasStringOperand reports whether a result of EvaluateOperands can have any size.
+func (a *Aggregate) HasStringOperand() bool {
+	return slices.ContainsFunc(a.operands, func(operand *Expression) bool { return operand.Kind.IsString() })
+}
+
 // CountOperands returns the length of the result of EvaluateOperands.
 func (a *Aggregate) CountOperands() int { return len(a.operands) }
 

@@ -60,6 +60,8 @@ type Environment struct {
 	IsLoad bool
 	// VolatileNodeCount counts the volatile expressions compiled so far.
 	VolatileNodeCount int
+	// HasRandomSequence says that RAND was compiled with a constant seed, so each execution repeats the same values.
+	HasRandomSequence bool
 	// nonLiteralCount counts the columns, placeholders, variables and clock or session values compiled so far.
 	nonLiteralCount int
 	// AnyValueDepth counts the calls of ANY_VALUE around the expression being compiled.

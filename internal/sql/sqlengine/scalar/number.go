@@ -146,6 +146,7 @@ func newRandom(c Compiler, arguments []*Expression) *Expression {
 	var first, second uint64
 	isSeeded := false
 	c.AddReset(func() { isSeeded = false })
+	c.HasRandomSequence = c.HasRandomSequence || len(arguments) > 0 && arguments[0].IsConstant()
 	return newFunction(doubleType, append(arguments, newVolatileOperand()), func(values []Value) (Value, error) {
 		if len(arguments) == 0 {
 			return rowcodec.NewDouble(rand.Float64()), nil

@@ -15,6 +15,8 @@ const (
 	maxOperatorDivisor = 4
 	minOperatorDivisor = 64
 	mergeDivisor       = 8
+	// A sort writes runs of this size in the background. Two of them, with their unused capacity, stay below its maximum.
+	runDivisor = 24
 )
 
 // indexBlockBytes is about what SpillSorter.VisitKey reads for a key with few rows.
@@ -52,7 +54,7 @@ func (e *Environment) closeSpillFile(file io.Closer) {
 	delete(e.spillFiles, file)
 }
 
-// SpillSorter is a stable sort of rows by keys of bytes, in memory until Reservation.ShouldSpill.
+// SpillSorter is a stable sort of rows by keys of bytes, in memory until it has a full run or must spill.
 // The slices that it passes to callbacks are reused, but the texts of their values stay valid.
 type SpillSorter struct {
 	reservation *Reservation
@@ -63,7 +65,7 @@ type SpillSorter struct {
 // NewSpillSorter returns an empty sorter. compare is as in spill.Options. operation appears in errors.
 func (e *Environment) NewSpillSorter(operation string, compare func(left, right []byte) int) *SpillSorter {
 	options := e.getSpillOptions()
-	options.Compare = compare
+	options.Compare, options.MergesInBackground = compare, true
 	sorter := spill.NewSorter(options, e.Memory.StatementBytes/mergeDivisor)
 	e.trackSpillFile(sorter)
 	return &SpillSorter{reservation: e.NewReservation(operation), sorter: sorter}
@@ -73,11 +75,15 @@ func (e *Environment) NewSpillSorter(operation string, compare func(left, right 
 func (s *SpillSorter) Add(key []byte, row []Value) error {
 	s.encoded = rowcodec.AppendTransientRow(s.encoded[:0], row)
 	s.sorter.Append(key, s.encoded)
-	if err := s.reservation.SetBytes(s.sorter.GetMemoryBytes()); err != nil || !s.reservation.ShouldSpill() {
+	if err := s.reservation.SetBytes(s.sorter.GetMemoryBytes()); err != nil {
 		return err
+	} else if s.reservation.ShouldSpill() {
+		defer s.reservation.Release()
+		return s.sorter.Flush()
+	} else if environment := s.reservation.environment; s.sorter.GetBufferedBytes() > environment.Memory.StatementBytes/runDivisor {
+		return s.sorter.StartFlush(environment.Context)
 	}
-	defer s.reservation.Release()
-	return s.sorter.Flush()
+	return nil
 }
 
 // Visit calls visit for each row in key order. Only Close may follow.

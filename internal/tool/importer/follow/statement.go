@@ -1,0 +1,274 @@
+package follow
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/sql/lexer"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+type statementKind int
+
+const (
+	// ignoredStatement changes neither a table nor a row of the source's database.
+	ignoredStatement statementKind = iota
+	dataStatement
+	programStatement
+	schemaStatement
+)
+
+// schemaChange is a statement of the binlog. As an error, it says that a reader has stopped before it.
+type schemaChange struct {
+	tableFilter
+	id                    *transactionID
+	text, defaultDatabase string
+	session               statementContext
+}
+
+func (c *schemaChange) Error() string { return "the source has run " + c.summarize() }
+
+func (c *schemaChange) summarize() string {
+	return fmt.Sprintf("%.300q", strings.Join(strings.Fields(c.text), " "))
+}
+
+// listTokens returns the state of the lexer at each token.
+func listTokens(text string) (tokens []lexer.Lexer) {
+	token := lexer.Lexer{Text: text}
+	for token.ScanToken(); token.Kind != lexer.End && token.Kind != lexer.Unterminated; token.ScanToken() {
+		tokens = append(tokens, token)
+	}
+	return tokens
+}
+
+func isAnyKeyword(token *lexer.Lexer, keywords ...string) bool {
+	return slices.ContainsFunc(keywords, token.Is)
+}
+
+func (c *schemaChange) isDatabaseName(token *lexer.Lexer) bool {
+	text := token.GetToken()
+	switch token.Kind {
+	case lexer.Word, lexer.QuotedName:
+		return c.isSourceDatabase(lexer.DecodeName(text))
+	case lexer.String: // A name under ANSI_QUOTES.
+		return c.isSourceDatabase(strings.Trim(text, `"`))
+	}
+	return false
+}
+
+func (c *schemaChange) classify() statementKind {
+	text := c.trimText()
+	if c.source.IsMariaDB {
+		text = mariaDBComment.ReplaceAllString(text, "/*!")
+	}
+	tokens := listTokens(text)
+	if len(tokens) > 1 && tokens[0].Is("SET") && tokens[1].Is("STATEMENT") {
+		tokens = tokens[slices.IndexFunc(tokens, func(token lexer.Lexer) bool { return token.Is("FOR") })+1:]
+	}
+	if len(tokens) == 0 || isAnyKeyword(&tokens[0], "GRANT", "REVOKE", "FLUSH", "ANALYZE", "OPTIMIZE", "SET", "INSTALL", "UNINSTALL") {
+		return ignoredStatement
+	}
+	if !isAnyKeyword(&tokens[0], "CREATE", "ALTER", "DROP", "RENAME", "TRUNCATE", "REPAIR") {
+		return dataStatement // Through a trigger or a function, it can write any database.
+	}
+	namesDatabase := slices.ContainsFunc(tokens, func(token lexer.Lexer) bool { return c.isDatabaseName(&token) })
+	if !namesDatabase && !c.isSourceDatabase(c.defaultDatabase) {
+		return ignoredStatement
+	}
+	for index := 1; index < len(tokens) && !tokens[0].Is("TRUNCATE"); index++ {
+		token := &tokens[index]
+		if isAnyKeyword(token, "TABLE", "TABLES", "INDEX", "VIEW", "SEQUENCE") {
+			break
+		}
+		switch {
+		case isAnyKeyword(token, "USER", "ROLE", "TEMPORARY", "TABLESPACE", "SERVER", "INSTANCE"):
+			return ignoredStatement
+		case isAnyKeyword(token, "TRIGGER", "PROCEDURE", "FUNCTION", "EVENT", "PACKAGE"):
+			return programStatement
+		case isAnyKeyword(token, "DATABASE", "SCHEMA"):
+			if tokens[0].Is("CREATE") && !tokens[1].Is("OR") || tokens[0].Is("DROP") && !namesDatabase {
+				return ignoredStatement
+			}
+			return schemaStatement
+		}
+	}
+	if statement, err := syntax.Parse(text, syntax.Options{}); err == nil {
+		if names := listChangedTables(statement.Node); names != nil && !slices.ContainsFunc(names, c.isSourceTable) {
+			return ignoredStatement
+		}
+	} else if name, ok := findOnlyChangedTable(tokens); ok && !c.isSourceTable(name) {
+		return ignoredStatement
+	}
+	return schemaStatement
+}
+
+// findOnlyChangedTable returns the table of a CREATE TABLE or ALTER TABLE whose other clauses the cluster cannot parse.
+func findOnlyChangedTable(tokens []lexer.Lexer) (name ast.TableName, ok bool) {
+	if len(tokens) < 3 || !isAnyKeyword(&tokens[0], "CREATE", "ALTER") || !tokens[1].Is("TABLE") {
+		return name, false
+	}
+	tokens = tokens[2:]
+	for len(tokens) > 1 && isAnyKeyword(&tokens[0], "IF", "NOT", "EXISTS") {
+		tokens = tokens[1:]
+	}
+	for index, token := range tokens {
+		if isAnyKeyword(&token, "RENAME", "TABLE") || token.Kind == lexer.String && index < 3 && token.GetToken()[0] == '"' {
+			return name, false
+		}
+	}
+	name.Name = lexer.DecodeName(tokens[0].GetToken())
+	if len(tokens) > 2 && tokens[1].Is(".") {
+		name = ast.TableName{Database: name.Name, Name: lexer.DecodeName(tokens[2].GetToken())}
+	}
+	return name, true
+}
+
+// hasCollateClause reports whether the column or the table options that tokens continue name a collation.
+func hasCollateClause(tokens []lexer.Lexer) bool {
+	depth := 0
+	for _, token := range tokens {
+		if token.Is("(") {
+			depth++
+		} else if token.Is(")") {
+			depth--
+		}
+		if depth < 0 || depth == 0 && isAnyKeyword(&token, ",", "COLLATE") {
+			return token.Is("COLLATE")
+		}
+	}
+	return false
+}
+
+// trimText removes the clause that MySQL adds to the definition of CREATE TABLE ... SELECT.
+func (c *schemaChange) trimText() string { return strings.TrimSuffix(c.text, " START TRANSACTION") }
+
+func (c *schemaChange) isSourceTable(name ast.TableName) bool {
+	return c.isImportedTable(cmp.Or(name.Database, c.defaultDatabase), name.Name)
+}
+
+// listChangedTables returns nil unless node changes tables or views.
+func listChangedTables(node any) []ast.TableName {
+	switch node := node.(type) {
+	case *syntax.CreateTable:
+		return []ast.TableName{node.Table}
+	case *syntax.AlterTable:
+		names := []ast.TableName{node.Table}
+		for _, clause := range node.Clauses {
+			if rename, ok := clause.(*syntax.RenameTable); ok {
+				names = append(names, rename.To)
+			}
+		}
+		return names
+	case *syntax.DropTables:
+		return node.Tables
+	case *syntax.RenameTable:
+		return []ast.TableName{node.From, node.To}
+	case *syntax.TruncateTable:
+		return []ast.TableName{node.Table}
+	case *syntax.CreateView:
+		return []ast.TableName{node.Name}
+	case *syntax.DropViews:
+		return node.Views
+	}
+	return nil
+}
+
+// sourceSchema is what the source has now, which can be later than a statement.
+type sourceSchema struct {
+	// databaseCollation is empty if it is uncertain.
+	databaseCollation, clientCharacterSet, systemTimeZone string
+	// engines has the storage engine of each table, and "" for a view.
+	engines map[string]string
+}
+
+// translate returns a statement with the same effect in targetDatabase, or the reason why there is none.
+func (c *schemaChange) translate(targetDatabase string, current sourceSchema) (string, error) {
+	text := c.trimText()
+	if err := c.checkText(current.clientCharacterSet); err != nil {
+		return "", err
+	}
+	statement, err := syntax.Parse(text, syntax.Options{})
+	if err != nil {
+		return "", err
+	}
+	names := listChangedTables(statement.Node)
+	if names == nil {
+		return "", errors.New("it changes no table or view")
+	}
+	suffix := ""
+	if node, ok := statement.Node.(*syntax.CreateTable); ok {
+		switch {
+		case node.Insert != nil:
+			return "", errors.New("the binlog lacks its rows; set binlog_format = ROW for all sessions")
+		case !node.Like.IsEmpty():
+			names = append(names, node.Like)
+		case node.Options.CharacterSet == "" && node.Options.Collation == "":
+			if current.databaseCollation == "" {
+				return "", errors.New("the database has another default collation than in the cluster")
+			}
+			suffix = "\nCOLLATE = " + current.databaseCollation
+		}
+	}
+	if err := cmp.Or(c.checkColumns(statement.Node, current), c.checkTables(names, current)); err != nil {
+		return "", err
+	}
+	if slices.ContainsFunc(names, func(name ast.TableName) bool { return !c.isSourceTable(name) }) {
+		return "", errors.New("it also names a table that is not imported")
+	}
+	return c.replaceNames(text, targetDatabase, statement.Node) + suffix, nil
+}
+
+// checkTables refuses names that only the source tells apart, and foreign keys that its storage engine ignores.
+func (c *schemaChange) checkTables(names []ast.TableName, current sourceSchema) error {
+	tokens := listTokens(c.text)
+	hasKeyword := func(keyword string) bool {
+		return slices.ContainsFunc(tokens, func(token lexer.Lexer) bool { return token.Is(keyword) })
+	}
+	for table, engine := range current.engines {
+		for _, name := range names {
+			if !strings.EqualFold(table, name.Name) {
+				continue
+			} else if !c.areNamesEqual(table, name.Name) {
+				return fmt.Errorf("the source also has %s, and the cluster's names ignore case", table)
+			} else if engine != "InnoDB" && hasKeyword("REFERENCES") {
+				return fmt.Errorf("the source's engine %s ignores foreign keys", engine)
+			}
+		}
+	}
+	if hasKeyword("REFERENCES") && hasKeyword("ENGINE") && !strings.Contains(strings.ToLower(c.text), "innodb") {
+		return errors.New("the source's engine ignores foreign keys")
+	}
+	return nil
+}
+
+// replaceNames substitutes the target's database, and spells out what utf8mb4 means in MySQL, and JSON in MariaDB.
+func (c *schemaChange) replaceNames(text, targetDatabase string, node any) string {
+	isJSONColumn := func(name *lexer.Lexer) bool {
+		return slices.ContainsFunc(listColumns(node), func(column definedColumn) bool {
+			return strings.EqualFold(column.Type.Name, "JSON") && (name.GetToken() == column.Name || name.GetToken() == ast.QuoteName(column.Name))
+		})
+	}
+	var result strings.Builder
+	tokens := append(listTokens(text), lexer.Lexer{Text: text, Start: len(text), End: len(text)})
+	result.WriteString(text[:tokens[0].Start])
+	for index := range len(tokens) - 1 {
+		token, next := &tokens[index], &tokens[index+1]
+		if c.isDatabaseName(token) && next.Is(".") {
+			result.WriteString(ast.QuoteName(targetDatabase))
+		} else if c.source.IsMariaDB && index > 0 && token.Is("JSON") && !next.Is("JSON") && isJSONColumn(&tokens[index-1]) {
+			fmt.Fprintf(&result, "LONGTEXT COLLATE utf8mb4_bin CHECK (json_valid(%s))", tokens[index-1].GetToken())
+		} else {
+			result.WriteString(token.GetToken())
+		}
+		isCharacterSet := index > 0 && isAnyKeyword(&tokens[index-1], "CHARSET", "SET", "=") && strings.EqualFold(strings.Trim(token.GetToken(), "`'\""), "utf8mb4")
+		if isCharacterSet && !c.source.IsMariaDB && !hasCollateClause(tokens[index+1:]) {
+			result.WriteString(" COLLATE utf8mb4_0900_ai_ci")
+		}
+		result.WriteString(text[token.End:next.Start])
+	}
+	return result.String()
+}
