@@ -36,18 +36,21 @@ const (
 	// Stores join the tables of a table group (ScanRequest.join).
 	// Partitions can have log-only voters (Replica.log_voter_mode).
 	// Demoted learners are marked (Replica.was_voter), and can be retired (Reconfigure.retired_learner_id).
-	// Routers mark the requests of a transaction that others wait for (WriteRequest.is_urgent), and those of infrequent writers (is_deferrable).
+	// Routers mark the requests of a transaction that others wait for (WriteRequest.is_urgent).
 	// It stores account limits and the values of SET GLOBAL.
 	// Bulk loads ingest table files (IngestStep, Table.load_id).
 	// Partitions can record changes for the feed (RecordingStep, MethodReadStoreChanges), and stores upload full backups (MethodUpload).
 	// Routers enforce foreign keys and CHECK constraints, compute generated columns and expand views.
 	// It accepts BIT, FLOAT(M,D), DOUBLE(M,D), prefix indexes, an added primary key or AUTO_INCREMENT, and session tables.
 	V4 Version = 4
+	// V5 marks the writes of infrequent writers (WriteRequest.is_deferrable).
+	// An import can resume its load (IngestStep.deletes_keys, PublishTables.continues_load, DropTables.requires_load).
+	V5 Version = 5
 
 	// Oldest is the lowest version beside whose nodes this binary runs.
 	Oldest = V3
 	// Latest is the newest version that this binary supports. A new cluster starts at it.
-	Latest = V4
+	Latest = V5
 )
 
 // UpgradeSteps tells how to leave a version below Oldest.

@@ -83,7 +83,7 @@ func (p *PendingCall) StartWrite(request *protocol.WriteRequest, mayBlockOthers 
 	p.slot = p.client.acquireWriteSlot(request.Key)
 	p.client.assignRequestID(request, p.slot, p.entry)
 	request.IsDeferrable = !mayBlockOthers && !p.lastWriteTime.IsZero() && time.Since(p.lastWriteTime) >= minDeferrableWriteGap &&
-		p.client.GetClusterVersion() >= clusterversion.V4
+		p.client.GetClusterVersion() >= clusterversion.V5
 	p.sendAttempt(protocol.MethodWrite, request)
 	p.lastWriteTime = p.startTime
 }

@@ -7,13 +7,13 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/kv/ingest"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine"
@@ -48,7 +48,9 @@ func openTarget(ctx context.Context, pool *transport.Pool, controller *controlcl
 	t.kv.Config.RefreshCatalog = t.watcher.Refresh
 	if definition := t.watcher.Get().Catalog; len(definition.Privileges) == 0 { // The engine would create root without a password.
 		err = errors.New("the cluster has no accounts yet; start a router first")
-	} else if err = ingest.CheckClusterVersion(definition); err == nil {
+	} else if version := clusterversion.Decode(definition.ClusterVersion); version < clusterversion.V5 {
+		err = fmt.Errorf("an import needs cluster version %d and the cluster has version %d; finish its upgrade first", clusterversion.V5, version)
+	} else {
 		t.engine, err = sqlengine.New(ctx, sqlengine.Config{KV: t.kv, Controller: controller, Watcher: t.watcher})
 	}
 	if err != nil {
