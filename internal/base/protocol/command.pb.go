@@ -1192,7 +1192,7 @@ type WriteRequest struct {
 	// It has no effect on evaluation, and requires cluster version 4.
 	IsUrgent bool `protobuf:"varint,25,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	// The client writes so seldom that a few milliseconds hardly lower its rate, so replicas may collect further requests
-	// for their log writes even while their CPUs are idle. It has no effect on evaluation, and requires cluster version 4.
+	// for their log writes even while their CPUs are idle. It has no effect on evaluation, and requires cluster version 5.
 	IsDeferrable bool `protobuf:"varint,27,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
 	// UnixNano at which a lock first blocked the commit, or zero. It identifies and orders the commit's key reservation at the
 	// leader, which a resolution with this field ends. It has no effect on evaluation, and requires cluster version 3.

@@ -1610,7 +1610,7 @@ func (x *ChangeViews) GetCreated() *View {
 type DropTables struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tables []*RenameTable         `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
-	// Refuses a table without a load_id. Requires cluster version 4.
+	// Refuses a table without a load_id. Requires cluster version 5.
 	RequiresLoad  bool `protobuf:"varint,2,opt,name=requires_load,json=requiresLoad,proto3" json:"requires_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -35,7 +35,7 @@ type IngestStep struct {
 	// A replica may add the file to its database as it is. Otherwise it writes each key, which costs
 	// more, but never makes the store's other writes wait for a flush.
 	AllowsLinking bool `protobuf:"varint,5,opt,name=allows_linking,json=allowsLinking,proto3" json:"allows_linking,omitempty"`
-	// The keys of the file are deleted instead. Excludes allows_linking.
+	// The keys of the file are deleted instead. Excludes allows_linking. Requires cluster version 5.
 	DeletesKeys   bool `protobuf:"varint,6,opt,name=deletes_keys,json=deletesKeys,proto3" json:"deletes_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -178,7 +178,7 @@ func (x *IngestedIndex) GetIndexId() uint32 {
 type PublishTables struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	TableIds []uint32               `protobuf:"varint,1,rep,packed,name=table_ids,json=tableIds,proto3" json:"table_ids,omitempty"`
-	// The tables only get new versions, so that partitions refuse the delayed steps of earlier loaders.
+	// The tables only get new versions, so that partitions refuse the delayed steps of earlier loaders. Requires cluster version 5.
 	ContinuesLoad bool `protobuf:"varint,2,opt,name=continues_load,json=continuesLoad,proto3" json:"continues_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
