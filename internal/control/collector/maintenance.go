@@ -101,7 +101,7 @@ func (c *Collector) writeBackupIfDue(ctx context.Context, feed *leasedFeed) erro
 	if err != nil {
 		return err
 	}
-	if last.Completion != nil && (last.StartSequence >= feed.status.Record.Position.Sequence ||
+	if last.Completion != nil && (last.Start.Sequence >= feed.status.Record.Position.Sequence ||
 		time.Since(last.StartTime) < min(feed.getRetention()/2, maxBackupInterval)) {
 		return nil
 	}

@@ -129,7 +129,7 @@ func (r *Runner) openBackup(ctx context.Context) (*backupWork, error) {
 		if err != nil {
 			return nil, err
 		}
-		isResumed = state.Completion == nil && state.Damage == nil
+		isResumed = state.Start != nil && state.Completion == nil && state.Damage == nil
 	}
 	if !isResumed {
 		w.backup.Number++

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -55,6 +56,30 @@ func (f Feed) loadMessage(ctx context.Context, name string, content message, isE
 		}
 		return nil
 	})
+}
+
+// loadMessageIfPresent is loadMessage for an object that may be absent. A listing must confirm the absence.
+func (f Feed) loadMessageIfPresent(ctx context.Context, name string, content message, isExpected func() bool) (isPresent bool, _ error) {
+	const maxAttempts = 3
+	for range maxAttempts { // The object may be created or deleted between two requests.
+		if err := f.loadMessage(ctx, name, content, isExpected); !errors.Is(err, fs.ErrNotExist) {
+			return err == nil, err
+		} else if isListed, err := f.isListed(ctx, name); err != nil || !isListed {
+			return false, err
+		}
+	}
+	return false, fmt.Errorf("archive file %s is listed, but a request for it finds nothing", name)
+}
+
+func (f Feed) isListed(ctx context.Context, name string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for entry, err := range f.Bucket.List(ctx, path.Dir(name)) {
+		if err != nil || entry.Name == path.Base(name) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // listNumbers returns the entries of directory whose names are numbers in base, in ascending order.
@@ -155,11 +180,11 @@ func (b Backup) Complete(ctx context.Context, completion *protocol.BackupComplet
 // BackupState describes a backup without its spans.
 type BackupState struct {
 	Backup
-	// StartSequence is that of BackupPlan.Start. A restore needs the segments above it.
-	StartSequence uint64
-	StartTime     time.Time
-	Completion    *protocol.BackupCompletion // Nil while the backup is incomplete.
-	// Damage is set, and Completion is nil, if the plan is missing or a file of the two is damaged.
+	// Start is that of the plan, or nil without a readable one. A restore needs the segments after it.
+	Start      *protocol.FeedPosition
+	StartTime  time.Time
+	Completion *protocol.BackupCompletion // Nil while the backup is incomplete.
+	// Damage is set, and Completion is nil, if a file of the two is damaged, or only the plan is missing.
 	Damage error
 }
 
@@ -179,22 +204,33 @@ func (f Feed) ReadBackupStates(ctx context.Context) (states []BackupState, _ err
 	return states, nil
 }
 
-// ReadState reads the plan and the completion.
+// ReadState reads the completion and the plan. A backup that is being started or deleted has neither, and is not damaged.
 func (b Backup) ReadState(ctx context.Context) (BackupState, error) {
 	state := BackupState{Backup: b}
-	plan, err := b.ReadPlan(ctx)
+	plan, completion := &protocol.BackupPlan{}, &protocol.BackupCompletion{}
+	// Invariant: the plan is created before the completion, and deleted after it.
+	hasCompletion, err := b.loadMessageIfPresent(ctx, b.getName("completion"), completion, func() bool { return completion.End.GetPosition() != nil })
+	hasPlan := false
 	if err == nil {
-		state.StartSequence, state.StartTime = plan.Start.Sequence, time.Unix(0, plan.UnixNanoseconds)
-		completion := &protocol.BackupCompletion{}
-		err = b.loadMessage(ctx, b.getName("completion"), completion, func() bool { return completion.PlanId == plan.Id && completion.End.GetPosition() != nil })
-		if err == nil {
-			state.Completion = completion
-		} else if errors.Is(err, fs.ErrNotExist) {
-			err = nil
-		}
+		hasPlan, err = b.loadMessageIfPresent(ctx, b.getName("plan"), plan, func() bool { return plan.Start != nil })
 	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
-		state.Damage, err = err, nil
+	if err == nil && hasCompletion && !hasPlan {
+		hasCompletion, err = b.isListed(ctx, b.getName("completion"))
 	}
-	return state, err
+	switch {
+	case errors.Is(err, ErrDamaged):
+		state.Damage = err
+	case err != nil:
+		return state, err
+	case hasCompletion && !hasPlan:
+		state.Damage = &fs.PathError{Op: "open", Path: b.getName("plan"), Err: fs.ErrNotExist}
+	case hasCompletion && completion.PlanId != plan.Id:
+		state.Damage = fmt.Errorf("read archive file %s: %w", b.getName("completion"), ErrDamaged)
+	case hasCompletion:
+		state.Completion = completion
+	}
+	if hasPlan {
+		state.Start, state.StartTime = plan.Start, time.Unix(0, plan.UnixNanoseconds)
+	}
+	return state, nil
 }

@@ -54,8 +54,8 @@ func (f Feed) deleteExpiredOfEpoch(ctx context.Context, limit time.Time, keptSeq
 			if err := state.deleteFiles(ctx); err != nil {
 				return false, err
 			}
-		} else if !state.StartTime.IsZero() {
-			keptSequence = min(keptSequence, state.StartSequence+1)
+		} else if state.Start != nil {
+			keptSequence = min(keptSequence, state.Start.Sequence+1)
 		}
 	}
 	if hasBase {

@@ -234,3 +234,18 @@ func TestTableOfAnotherClusterNeedsItsID(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, other.feed.ClusterID, feeds[0].ClusterID)
 }
+
+func TestBackupThatIsBeingStartedIsNotDamaged(t *testing.T) {
+	lost := newArchiveModel(t, 1)
+	lost.addSegment(1, 2, 0)
+	lost.addBackup(lost.position)
+	// A directory archive creates the backup's directory before it links the plan.
+	const ownClusterID = 2
+	name := fmt.Sprintf("%s/%016x/%020d/backups/%020d/.partial-1", archive.RootDirectory, ownClusterID, 1, 1)
+	require.NoError(t, archive.Feed{Bucket: lost.bucket, ClusterID: ownClusterID}.CheckWritable(t.Context()))
+	require.NoError(t, lost.bucket.Create(t.Context(), name, io.NewSectionReader(nil, 0, 0)))
+
+	feeds, err := chooseCluster(t.Context(), ArchiveRequest{Bucket: lost.bucket}, ownClusterID)
+	require.NoError(t, err)
+	require.Equal(t, []archive.Feed{lost.feed}, feeds)
+}
