@@ -46,6 +46,7 @@ const (
 
 // The errors of views.
 const (
+	ViewNotExplainable  Code = 1345
 	WrongObjectType     Code = 1347
 	IntoInView          Code = 1350
 	VariableInView      Code = 1351

@@ -3,9 +3,11 @@ package kvclient
 import (
 	"context"
 	"errors"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -13,8 +15,12 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
-// maxAccountsProbes is how many partitions ConfirmAccounts asks, since any one may be unavailable.
-const maxAccountsProbes = 16
+const (
+	// maxAccountsProbes is how many partitions ConfirmAccounts can ask, since any one may be unavailable.
+	maxAccountsProbes = 16
+	// accountsProbeDelay is how long it waits for an answer before it also asks the next one.
+	accountsProbeDelay = 50 * time.Millisecond
+)
 
 // accountsProbe is a position in a table's group.
 type accountsProbe struct {
@@ -33,18 +39,44 @@ func (c *Client) ConfirmAccounts(ctx context.Context, snapshot *catalog.Snapshot
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
-	probes := c.ChooseAccountsProbes(snapshot)
-	results := make(chan error, len(probes))
-	for _, probe := range probes {
-		running.Go(func() { results <- c.readEmptySpan(probeContext, probe.Schema, []byte(probe.key)) })
-	}
+	results, pendingCount := make(chan error, 1+2*maxAccountsProbes), 0
+	timer := time.NewTimer(accountsProbeDelay)
+	defer timer.Stop()
 	err := errors.New("the router knows no partition")
-	for range probes {
-		if err = <-results; err == nil {
-			break
+	for probe := range c.listAccountsProbes(snapshot) {
+		pendingCount++
+		running.Go(func() {
+			err := c.readEmptySpan(probeContext, probe.Schema, []byte(probe.key))
+			if err == nil {
+				c.lastAccountsProbe.Store(&probe)
+			}
+			results <- err
+		})
+		timer.Reset(accountsProbeDelay)
+		select {
+		case <-timer.C:
+		case err = <-results:
+			if pendingCount--; err == nil {
+				return nil
+			}
 		}
 	}
+	for ; pendingCount > 0 && err != nil; pendingCount-- {
+		err = <-results
+	}
 	return err
+}
+
+// listAccountsProbes starts with the probe that has last succeeded, because the choice of others visits every partition.
+func (c *Client) listAccountsProbes(snapshot *catalog.Snapshot) iter.Seq[accountsProbe] {
+	return func(yield func(accountsProbe) bool) {
+		if last := c.lastAccountsProbe.Load(); last != nil {
+			if schema := snapshot.GetTableByID(last.Schema.Table.Id); schema != nil && !yield(accountsProbe{schema, last.key}) {
+				return
+			}
+		}
+		slices.Values(c.ChooseAccountsProbes(snapshot))(yield)
+	}
 }
 
 // ChooseAccountsProbes returns random ones of the cached partitions, and of the first partitions that need a lookup.

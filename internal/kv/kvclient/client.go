@@ -98,6 +98,8 @@ type Client struct {
 	routerTime  hlc.Clock                        // The highest protocol.ReadResponse.RouterTime.
 	slotIDPools [256]slotIDPool
 
+	lastAccountsProbe atomic.Pointer[accountsProbe] // The latest one that has succeeded, or nil.
+
 	// missCalls and refreshCalls are semaphores; see maxLookupCalls.
 	missCalls, refreshCalls chan struct{}
 

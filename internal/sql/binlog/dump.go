@@ -39,6 +39,8 @@ type Consumer struct {
 	HeartbeatPeriod time.Duration
 	// CheckAccess is called before each segment and while the dump waits.
 	CheckAccess func() error
+	// ConfirmAccess is CheckAccess with a proof that no revocation is unknown. It is called between reading a segment and sending it.
+	ConfirmAccess func() error
 }
 
 // dump is one consumer's position.
@@ -185,6 +187,9 @@ func (d *dump) setSkipping(isSkipping bool) error {
 // writeFile sends the rest of the current file, and advances d.position.
 func (d *dump) writeFile(ctx context.Context) error {
 	segment, err := d.waitForSegment(ctx)
+	if err == nil {
+		err = d.ConfirmAccess()
+	}
 	if err != nil {
 		return err
 	} else if segment.Start.GetTransactionCount(d.StreamIndex) != d.position.GetTransactionCount(d.StreamIndex) {

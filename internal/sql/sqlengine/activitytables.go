@@ -67,12 +67,12 @@ func convertEmptyToNull(text string) any {
 }
 
 // collectActivity asks all routers. A warning counts those that do not answer.
-func (x *execution) collectActivity(kind protocol.ActivityKind) (*protocol.Activity, error) {
+func (x *execution) collectActivity(kind protocol.ActivityKind, getGrants func() *accounts.Grants) (*protocol.Activity, error) {
 	if err := x.confirmKnownAccess(); err != nil {
 		return nil, err
 	}
 	request := &protocol.ActivityRequest{Kind: kind, Account: x.getVisibleAccount()}
-	if kind != protocol.ActivityKind_ACTIVITY_PROCESSES && x.getGrants().Check(performanceSchemaName, digestTableName, PrivilegeSelect) == nil {
+	if grants := getGrants(); kind != protocol.ActivityKind_ACTIVITY_PROCESSES && grants != nil && grants.Check(performanceSchemaName, digestTableName, PrivilegeSelect) == nil {
 		request.Account = nil
 	}
 	ctx, cancel := context.WithTimeout(x.ctx, controllerTimeout)
@@ -88,7 +88,7 @@ func (x *execution) collectActivity(kind protocol.ActivityKind) (*protocol.Activ
 }
 
 func (x *execution) readClusterProcessTable() (*scalar.Relation, error) {
-	activity, err := x.collectActivity(protocol.ActivityKind_ACTIVITY_PROCESSES)
+	activity, err := x.collectActivity(protocol.ActivityKind_ACTIVITY_PROCESSES, x.getGrants)
 	if err != nil {
 		return nil, err
 	}
@@ -102,8 +102,8 @@ func (x *execution) readClusterProcessTable() (*scalar.Relation, error) {
 	return scalar.NewTable(clusterProcessColumnNames, rows), nil
 }
 
-func (x *execution) readDigestTable() (*scalar.Relation, error) {
-	activity, err := x.collectActivity(protocol.ActivityKind_ACTIVITY_TOTAL_STATEMENTS)
+func (x *execution) readDigestTable(getGrants func() *accounts.Grants) (*scalar.Relation, error) {
+	activity, err := x.collectActivity(protocol.ActivityKind_ACTIVITY_TOTAL_STATEMENTS, getGrants)
 	if err != nil {
 		return nil, err
 	}

@@ -264,7 +264,7 @@ func (w *batchWorker) changeRows(keys [][]byte) error {
 func (w *batchWorker) runStep(step func() error) error {
 	for deadline := time.Now().Add(batchRetryTimeout); ; {
 		w.discardAttempt()
-		w.snapshot = w.engine.watcher.Get()
+		w.snapshot, w.isAccessChecked = w.engine.watcher.Get(), false
 		err := w.retryWithNewerCatalog(step)
 		isTransient := sqlerror.HasCode(err, sqlerror.Retryable) || sqlerror.HasCode(err, sqlerror.LockWaitTimeout) ||
 			errors.Is(err, kvclient.ErrStaleSchema)

@@ -68,12 +68,15 @@ type execution struct {
 	usesSnapshotCatalog bool
 	// pastTimestamp is the time of AS OF TIMESTAMP.
 	pastTimestamp hlc.Timestamp
-	// hasCommitted says that the statement began by committing the session's writes.
-	hasCommitted bool
+	// isAccessChecked says that accessErr is the result of confirmRevocations.
+	isAccessChecked bool
+	accessErr       error
+	// plannedAccounts caches the accounts of snapshot for checkGrantedDefinition.
+	plannedAccounts accountsVersion
 	// hasUsedTable says that the statement is a transaction, or part of one.
 	hasUsedTable bool
-	// usesView is set by ResolveView, and isDescribingView during describeView.
-	usesView, isDescribingView bool
+	// isDescribingView is set during describeView.
+	isDescribingView bool
 	// lockedNames are the targets of the session's table locks that the statement has resolved.
 	lockedNames []string
 	// statements hold memory reservations until the execution ends.
@@ -155,9 +158,6 @@ func (s *Session) startExecution(ctx context.Context, text string, err *error) (
 		if *err != nil && x.isCatalogUnconfirmed {
 			*err = convertUnconfirmedError(*err)
 		}
-		if *err != nil && x.hasCommitted {
-			*err = convertErrorAfterCommit(*err)
-		}
 		if *err != nil {
 			*err = s.FailStatement(*err)
 		}
@@ -205,6 +205,7 @@ func (x *execution) prepare(text string, binder *resolve.Binder) (columns []Colu
 		return nil, errReadOnly
 	}
 	x.selectCatalog(statement.Node)
+	x.isAccessChecked = true // Only an execution needs the confirmation.
 	err = x.retryWithNewerCatalog(func() error {
 		parameters := make(resolve.Parameters, statement.ParameterCount)
 		compiler, fields, err := x.resolveTypes(statement, parameters)
@@ -316,7 +317,7 @@ func (x *execution) refreshCatalog() {
 	}
 	x.isCatalogUnconfirmed = !isCurrent
 	// A READ ONLY transaction can take a snapshot for the newer catalog.
-	if x.usesSnapshotCatalog = x.usesSnapshotCatalog && x.hasConsistentSnapshot(); x.usesSnapshotCatalog {
+	if x.usesSnapshotCatalog = x.hasFixedCatalog(); x.usesSnapshotCatalog {
 		x.snapshot = x.getCatalog()
 	}
 }
@@ -378,7 +379,7 @@ func (x *execution) newStatement() *query.Statement {
 			ParameterTypes: x.parameterTypes, MaxGroupBytes: int(x.systemVariables["group_concat_max_len"].Uint()),
 		},
 		Tables: x, AutoIncrement: x.engine, Client: x.engine.kv, Transaction: x.transaction,
-		HasSnapshotCatalog:   x.usesSnapshotCatalog && x.hasConsistentSnapshot() && x.isSnapshotCatalogConfirmed,
+		HasSnapshotCatalog:   x.hasFixedCatalog() && x.isSnapshotCatalogConfirmed,
 		RequiresFullGrouping: x.settings.requiresFullGrouping, IgnoresGeneratedValues: x.settings.ignoresGeneratedValues,
 		KeepsZeroID: x.settings.keepsZeroID, MaxRecursionDepth: int(x.getNumericVariable("cte_max_recursion_depth")),
 	}

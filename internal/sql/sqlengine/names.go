@@ -72,6 +72,10 @@ func (x *execution) ResolveTable(name ast.TableName, privilege Privilege) (*rowc
 	if err := x.checkTableAccess(name, privilege); err != nil {
 		return nil, err
 	}
+	database, table := x.qualifyName(name)
+	if err := x.checkGrantedDefinition(x.getGrants(), database, table); err != nil {
+		return nil, err
+	}
 	return x.resolvePermittedTable(name, privilege)
 }
 
@@ -107,14 +111,19 @@ func (s *Session) newUnknownTableError(name ast.TableName) error {
 
 // ResolveSystemTable implements query.Tables.
 func (x *execution) ResolveSystemTable(name ast.TableName) (*scalar.Relation, error) {
-	relation, err := x.readSystemTable(name)
+	return x.resolveSystemTable(name, x.getGrants)
+}
+
+// resolveSystemTable calls getGrants once the accounts are confirmed. If that returns nil, SELECT is not checked.
+func (x *execution) resolveSystemTable(name ast.TableName, getGrants func() *accounts.Grants) (*scalar.Relation, error) {
+	relation, err := x.readSystemTable(name, getGrants)
 	if relation != nil && x.isPastQuery() {
 		return nil, sqlerror.New(sqlerror.NotSupported, "AS OF TIMESTAMP cannot read a system table, which has no history")
 	}
 	return relation, err
 }
 
-func (x *execution) readSystemTable(name ast.TableName) (*scalar.Relation, error) {
+func (x *execution) readSystemTable(name ast.TableName, getGrants func() *accounts.Grants) (*scalar.Relation, error) {
 	database, table := x.qualifyName(name)
 	switch strings.ToLower(database) {
 	case metadata.InformationSchemaName:
@@ -137,14 +146,16 @@ func (x *execution) readSystemTable(name ast.TableName) (*scalar.Relation, error
 		return view.GetTable(table)
 	case performanceSchemaName:
 		if strings.EqualFold(table, digestTableName) && x.snapshot.GetDatabase(database) == nil {
-			return x.readDigestTable()
+			return x.readDigestTable(getGrants)
 		}
 	case accounts.DatabaseName:
 		if err := x.confirmKnownAccess(); err != nil {
 			return nil, err
 		}
-		if err := x.getGrants().Check(database, table, PrivilegeSelect); err != nil {
-			return nil, err
+		if grants := getGrants(); grants != nil {
+			if err := grants.Check(database, table, PrivilegeSelect); err != nil {
+				return nil, err
+			}
 		}
 		columnNames, rows := x.engine.getAccounts().ReadTable(table)
 		if columnNames == nil {
@@ -160,7 +171,7 @@ func (x *execution) newMetadataView() (*metadata.View, error) {
 	if err := x.confirmKnownAccess(); err != nil {
 		return nil, err
 	}
-	if err := x.checkSnapshotCatalog(); err != nil {
+	if err := cmp.Or(x.checkSnapshotCatalog(), x.checkGrantedDefinitions()); err != nil {
 		return nil, err
 	}
 	return &metadata.View{

@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
@@ -49,6 +50,9 @@ func (s *Session) DumpBinlog(ctx context.Context, usesGTIDs bool, payload []byte
 		EventSink: pacedSink{sink, cpushare.FindStatement(ctx)}, ExpectsChecksum: strings.EqualFold(checksum.Text(), "CRC32"),
 		HeartbeatPeriod: time.Duration(s.getReplicationVariable("heartbeat_period").ToDouble()),
 		CheckAccess:     s.CheckReplicationAccess, StreamNumber: s.getStreamNumber(),
+		ConfirmAccess: func() error {
+			return cmp.Or((&execution{Session: s, ctx: ctx}).confirmRevocations(), s.CheckReplicationAccess())
+		},
 	}))
 }
 

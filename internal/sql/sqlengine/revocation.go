@@ -19,6 +19,9 @@ const (
 	interruptTimeout = 500 * time.Millisecond
 )
 
+var errUnconfirmedAccess = sqlerror.New(sqlerror.Retryable,
+	"neither the controller nor a partition confirms that the router's accounts are current; not applied, retry")
+
 // login is immutable. version is that of the accounts which admitted the session.
 type login struct {
 	passwordHash []byte
@@ -93,7 +96,7 @@ func (x *execution) confirmAccess() error {
 		return err
 	}
 	x.snapshot = snapshot
-	return x.confirmLogin(x.engine.getAccounts())
+	return x.finishConfirmation()
 }
 
 // confirmKnownAccess is confirmAccess for a statement that must work without a controller.
@@ -102,11 +105,33 @@ func (x *execution) confirmKnownAccess() error {
 	if x.refreshCatalog(); x.isCatalogUnconfirmed {
 		if err := x.engine.kv.ConfirmAccounts(x.ctx, x.snapshot); err != nil {
 			x.engine.logger.Debug("cannot confirm the accounts", "error", err)
-			return cmp.Or[error](x.ctx.Err(), sqlerror.New(sqlerror.Retryable,
-				"neither the controller nor a partition confirms that the router's accounts are current; not applied, retry"))
+			return cmp.Or[error](x.ctx.Err(), errUnconfirmedAccess)
+		}
+		x.snapshot = x.getCatalog() // A store may have supplied a newer one.
+	}
+	return x.finishConfirmation()
+}
+
+// confirmRevocations succeeds once the router's catalog has every revocation that had returned before the statement began.
+// It is on the path of rows, so it asks the controller only if no partition answers, and it leaves x.snapshot alone.
+func (x *execution) confirmRevocations() error {
+	if x.isAccessChecked {
+		return x.accessErr
+	}
+	if err := x.engine.kv.ConfirmAccounts(x.ctx, x.engine.watcher.Get()); err != nil {
+		if _, isCurrent := x.engine.tryRefresh(x.ctx); !isCurrent {
+			x.engine.logger.Debug("cannot confirm the accounts", "error", err)
+			x.isAccessChecked, x.accessErr = true, cmp.Or[error](x.ctx.Err(), errUnconfirmedAccess)
+			return x.accessErr
 		}
 	}
-	return x.confirmLogin(x.engine.getAccounts())
+	return x.finishConfirmation()
+}
+
+// finishConfirmation follows a proof that the router has missed no revocation.
+func (x *execution) finishConfirmation() error {
+	x.isAccessChecked, x.accessErr = true, x.confirmLogin(x.engine.getAccounts())
+	return x.accessErr
 }
 
 // confirmLogin waits until EnforceAccounts has kept a doubtful login.

@@ -62,7 +62,7 @@ func (x *execution) compileQuery(statement *query.Statement, node ast.Query) (*s
 		return nil, x.confirmCompilationError(statement, err)
 	}
 	return &scalar.Relation{Fields: relation.Fields, Run: func(emit func([]rowcodec.Value) error) error {
-		return statement.ConfirmOutcome(x.ctx, x.runWithConfirmedViews(relation, emit))
+		return statement.ConfirmOutcome(x.ctx, relation.Run(emit))
 	}}, nil
 }
 
@@ -170,9 +170,6 @@ func (x *execution) runWrite(node ast.Write) error {
 		result, err := write()
 		if statement.InsertBatchRowCount == 0 || !isInsertFromQuery(node) { // Batches may be committed.
 			err = statement.ConfirmOutcome(x.ctx, err)
-			if err == nil && statement.ReadsStoredTables() { // Such a write is still buffered.
-				err = x.confirmViews()
-			}
 		}
 		return result, err
 	})

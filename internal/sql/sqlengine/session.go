@@ -83,6 +83,8 @@ type sessionState struct {
 	aborted     *abortedTransaction
 	// hasEndedTransaction is set from a call of Commit to the end of its statement.
 	hasEndedTransaction bool
+	// hasCommitted is set from a successful commit of writes to the end of its statement.
+	hasCommitted bool
 	// hasFailedCommit is set from a failed commit to the start of the next statement.
 	hasFailedCommit bool
 	// skippedAutocommit is set from a change of @@autocommit that an error has prevented to the next SET autocommit.
@@ -232,7 +234,7 @@ func (s *Session) SummarizeFastInsert(kind protocol.MutationKind, table *protoco
 }
 
 func (s *Session) recordOutcome(rowCount, foundRows int64, lastInsertID uint64) {
-	s.hasEndedTransaction = false
+	s.hasEndedTransaction, s.hasCommitted = false, false
 	if s.rowCount = rowCount; rowCount < 0 {
 		s.foundRows = foundRows
 	}
@@ -244,11 +246,14 @@ func (s *Session) recordOutcome(rowCount, foundRows int64, lastInsertID uint64) 
 // FailStatement notes the failure of a statement and returns the error for the
 // client. As in MySQL, error 1213 rolls the whole transaction back.
 func (s *Session) FailStatement(err error) error {
+	if s.hasCommitted {
+		err = convertErrorAfterCommit(err)
+	}
 	sqlError := s.attributeInterruption(s.includePermittedDetail(sqlerror.From(convertError(err))))
 	if sqlError.Code == sqlerror.Retryable {
 		s.abortTransaction()
 	}
-	s.rowCount, s.hasEndedTransaction = -1, false
+	s.rowCount, s.hasEndedTransaction, s.hasCommitted = -1, false, false
 	s.diagnostics.clear()
 	s.diagnostics.add("Error", 1, sqlError)
 	return sqlError

@@ -113,11 +113,11 @@ func (s *Session) Commit(ctx context.Context) error {
 	if transaction == nil {
 		return nil
 	}
-	generatedKeys := s.generatedKeys
+	generatedKeys, hasWrites := s.generatedKeys, s.hasWrites()
 	s.transaction = nil
 	s.discardTransaction()
 	err := transaction.Commit(ctx)
-	s.hasFailedCommit = err != nil
+	s.hasFailedCommit, s.hasCommitted = err != nil, s.hasCommitted || hasWrites && err == nil
 	s.backoff.recordCommit(kvclient.IsConflict(err))
 	if s.engine.DiscardUsedBlocks(ctx, err, generatedKeys) {
 		return errGeneratedIDUsed
@@ -128,12 +128,10 @@ func (s *Session) Commit(ctx context.Context) error {
 	return convertCommitError(err)
 }
 
-// commitImplicitly commits the open transaction before a statement that can still fail.
+// commitImplicitly is Commit for a statement that also discards the effect of SET TRANSACTION.
 func (x *execution) commitImplicitly() error {
-	hasWrites := x.hasWrites()
 	err := x.Commit(x.ctx)
 	x.next = nil
-	x.hasCommitted = x.hasCommitted || hasWrites && err == nil
 	return err
 }
 

@@ -167,7 +167,7 @@ func (x *execution) changeViews(change *protocol.ChangeViews) error {
 	return x.fenceDroppedViews()
 }
 
-// fenceDroppedViews makes the stores refuse the routers that lack the current catalog, by a revocation that changes no account. See confirmViews.
+// fenceDroppedViews makes the stores refuse the routers that lack the current catalog, by a revocation that changes no account. See resolveOutermostView.
 func (x *execution) fenceDroppedViews() (err error) {
 	for range maxSwapAttempts {
 		current, isSwapped := x.engine.getAccounts(), false

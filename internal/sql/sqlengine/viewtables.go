@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -11,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/metadata"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
@@ -26,18 +28,30 @@ type viewTables struct {
 	path []string
 	// hiddenName, unless empty, makes the errors those of an invalid view with that name.
 	hiddenName string
+	// isLocking says that LOCK TABLES locks the view's tables.
+	isLocking bool
 }
 
 // ResolveView implements query.Tables.
 func (x *execution) ResolveView(name ast.TableName) (query.View, error) {
+	return x.resolveOutermostView(name, false)
+}
+
+// resolveOutermostView confirms the router's catalog before anything follows from the view. The statement's own requests
+// cannot do that: it may have none, or they may come after a row, an error or a commit.
+//
+// Invariant: a change of a view returns only after a revocation.
+func (x *execution) resolveOutermostView(name ast.TableName, isLocking bool) (query.View, error) {
 	if x.findView(name) == nil {
 		return query.View{}, nil
+	} else if err := x.confirmRevocations(); err != nil {
+		return query.View{}, err
 	} else if x.isExplain() { // The plan shows the view's tables.
 		if err := x.checkTableAccess(name, accounts.PrivilegeShowView); err != nil {
 			return query.View{}, err
 		}
 	}
-	return (&viewTables{execution: x, defaultDatabase: x.database, grants: x.getGrants()}).ResolveView(name)
+	return (&viewTables{execution: x, defaultDatabase: x.database, grants: x.getGrants(), isLocking: isLocking}).ResolveView(name)
 }
 
 func (x *execution) isExplain() (isExplain bool) {
@@ -62,7 +76,36 @@ func (t *viewTables) checkSelect(name ast.TableName) error {
 	} else if t.grants == nil {
 		return nil
 	}
-	return t.hideError(t.grants.Check(name.Database, name.Name, PrivilegeSelect))
+	if err := t.grants.Check(name.Database, name.Name, PrivilegeSelect); err != nil {
+		return t.hideError(err)
+	}
+	return cmp.Or(t.checkExplain(name), t.checkGrantedDefinition(t.grants, name.Database, name.Name))
+}
+
+// checkExplain requires the session's own privileges on an input of a view, whose name a plan would show.
+func (t *viewTables) checkExplain(name ast.TableName) error {
+	if t.hiddenName == "" || !t.isExplain() {
+		return nil
+	}
+	privilege := PrivilegeSelect
+	if t.findView(name) != nil {
+		privilege |= accounts.PrivilegeShowView
+	}
+	if t.getGrants().Check(name.Database, name.Name, privilege) != nil {
+		return sqlerror.New(sqlerror.ViewNotExplainable, "EXPLAIN/SHOW can not be issued; lacking privileges for underlying table")
+	}
+	return nil
+}
+
+// checkLock requires LOCK TABLES on a table of a locked view, of the definer or of the session.
+func (t *viewTables) checkLock(name ast.TableName) error {
+	canLock := func(grants *accounts.Grants) bool {
+		return grants.Check(name.Database, "", accounts.PrivilegeLockTables) == nil && grants.Check(name.Database, name.Name, PrivilegeSelect) == nil
+	}
+	if t.isLocking && !canLock(t.grants) && !canLock(t.getGrants()) {
+		return query.NewInvalidViewError(t.hiddenName)
+	}
+	return nil
 }
 
 func (t *viewTables) hideError(err error) error {
@@ -84,17 +127,34 @@ func (t *viewTables) ResolveView(name ast.TableName) (query.View, error) {
 	case t.isPastQuery():
 		return query.View{}, syntax.NewUnsupportedError("AS OF TIMESTAMP in a query of a view, whose definition has no history")
 	}
+	if t.grants != nil {
+		if err := t.checkViewCurrent(name, view); err != nil {
+			return query.View{}, err
+		}
+	}
 	if err := t.checkSelect(name); err != nil {
 		return query.View{}, err
 	}
-	inner := &viewTables{t.execution, name.Database, t.grants, append(slices.Clip(t.path), key), cmp.Or(t.hiddenName, name.Database+"."+name.Name)}
+	inner := &viewTables{t.execution, name.Database, t.grants, append(slices.Clip(t.path), key), cmp.Or(t.hiddenName, name.Database+"."+name.Name), t.isLocking}
 	if definer := (accounts.Name{User: view.DefinerUser, Host: view.DefinerHost}); !view.IsInvokerSecurity && t.grants != nil {
 		if inner.grants = t.engine.getAccounts().FindGrants(definer); inner.grants == nil {
 			return query.View{}, newUnknownDefinerError(definer)
 		}
 	}
-	t.usesView = true
 	return query.View{Definition: view, Tables: inner}, nil
+}
+
+// checkViewCurrent returns kvclient.ErrStaleSchema if the router's catalog has replaced view, unless a consistent snapshot has it.
+func (x *execution) checkViewCurrent(name ast.TableName, view *protocol.View) error {
+	switch {
+	case view.EqualVT(x.engine.watcher.Get().GetView(name.Database, name.Name)):
+		return nil
+	case !x.hasFixedCatalog():
+		return fmt.Errorf("view '%s' has changed: %w", name.Name, kvclient.ErrStaleSchema)
+	case !x.isSnapshotCatalogConfirmed: // The change may precede the snapshot.
+		return errUnconfirmedSnapshotCatalog
+	}
+	return nil
 }
 
 func newUnknownDefinerError(definer accounts.Name) *sqlerror.Error {
@@ -109,16 +169,23 @@ func (t *viewTables) ResolveTable(name ast.TableName, _ Privilege) (*rowcodec.Sc
 			return schema, nil
 		}
 		return nil, t.hideError(t.newUnknownTableError(name))
-	} else if err := t.checkSelect(name); err != nil {
+	} else if err := cmp.Or(t.checkSelect(name), t.checkLock(name)); err != nil {
 		return nil, err
 	}
 	schema, err := t.resolvePermittedTable(name, PrivilegeSelect)
 	return schema, t.hideError(err)
 }
 
-// ResolveSystemTable implements query.Tables, with the privileges of the session.
+// ResolveSystemTable implements query.Tables. As in MySQL, information_schema shows what the session may see.
 func (t *viewTables) ResolveSystemTable(name ast.TableName) (*scalar.Relation, error) {
-	return t.execution.ResolveSystemTable(t.qualify(name))
+	name = t.qualify(name)
+	relation, err := t.resolveSystemTable(name, func() *accounts.Grants { return t.grants })
+	if relation != nil && t.grants != nil && !strings.EqualFold(name.Database, metadata.InformationSchemaName) {
+		if err := t.checkExplain(name); err != nil {
+			return nil, err
+		}
+	}
+	return relation, t.hideError(err)
 }
 
 // describeView compiles a view of database for its metadata, without privilege checks.
@@ -131,44 +198,13 @@ func (x *execution) describeView(database string, view *protocol.View) ([]scalar
 	statement := x.newStatement()
 	defer statement.ReleaseMemory()
 	statement.RequiresFullGrouping = false
-	statement.Tables = &viewTables{x, database, nil, []string{formatLockName(database, view.Name)}, database + "." + view.Name}
+	statement.Tables = &viewTables{x, database, nil, []string{formatLockName(database, view.Name)}, database + "." + view.Name, false}
 	return statement.DescribeView(view)
-}
-
-// confirmViews follows a statement's first read, and returns kvclient.ErrStaleSchema if its views may be outdated.
-//
-// Invariant: a change of a view returns only after a revocation, so no store answers a router that lacks the change.
-func (x *execution) confirmViews() error {
-	if x.usesView && x.engine.watcher.Get().Catalog.PrivilegesVersion != x.snapshot.Catalog.PrivilegesVersion {
-		return fmt.Errorf("a view or its definer may have changed: %w", kvclient.ErrStaleSchema)
-	}
-	return nil
-}
-
-// runWithConfirmedViews runs relation, and calls confirmViews before its first row or its empty result.
-func (x *execution) runWithConfirmedViews(relation *scalar.Relation, emit func([]rowcodec.Value) error) error {
-	if !x.usesView {
-		return relation.Run(emit)
-	}
-	hasRow := false
-	err := relation.Run(func(row []rowcodec.Value) error {
-		if !hasRow {
-			if err := x.confirmViews(); err != nil {
-				return err
-			}
-		}
-		hasRow = true
-		return emit(row)
-	})
-	if err == nil && !hasRow {
-		return x.confirmViews()
-	}
-	return err
 }
 
 // resolveLockedTables returns the table with name, or the tables that the view with name reads.
 func (x *execution) resolveLockedTables(name ast.TableName) ([]*rowcodec.Schema, error) {
-	view, err := x.ResolveView(name)
+	view, err := x.resolveOutermostView(name, true)
 	if err != nil {
 		return nil, err
 	} else if view.Definition == nil {

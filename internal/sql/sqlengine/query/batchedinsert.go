@@ -70,6 +70,11 @@ func (w *batchWriter) writeBatch() error {
 	rows, generatedID := w.rows, w.result.GeneratedID
 	if w.ids = (generatedIDs{}); w.commitsBatches {
 		w.GeneratedKeys = nil
+		for _, check := range w.accessChecks { // A revocation may have returned since the previous batch.
+			if err := check(); err != nil {
+				return err
+			}
+		}
 	}
 	keyCount := len(w.GeneratedKeys)
 	var counts kvclient.Result

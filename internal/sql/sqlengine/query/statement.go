@@ -14,6 +14,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -133,6 +134,10 @@ type compilation struct {
 	viewPath     []ast.TableName
 	viewTables   Tables
 	viewUseCount int
+	// viewTreeBytes is the size of the syntax trees of all uses of views.
+	viewTreeBytes int
+	// accessChecks repeat the resolution of each name, with its privilege check.
+	accessChecks []func() error
 	// view is the innermost view that is being compiled, and newView the argument of BindView.
 	view, newView      *protocol.View
 	droppedViewColumns []*scalar.Expression
@@ -187,15 +192,24 @@ func (s *Statement) resolveTable(name ast.TableName, privilege accounts.Privileg
 	if err == nil && !slices.Contains(s.resolvedSchemas, schema) {
 		s.resolvedSchemas = append(s.resolvedSchemas, schema)
 	}
-	s.AddGuard(func() bool {
-		view, _ := s.resolveViewPath(path)
+	s.addAccessCheck(func() error {
+		view, err := s.resolveViewPath(path)
 		if view.Tables == nil {
-			return false
+			return cmp.Or(err, kvclient.ErrStaleSchema)
 		}
 		current, err := view.Tables.ResolveTable(name, privilege)
-		return err == nil && current == schema
+		if err == nil && current != schema {
+			return kvclient.ErrStaleSchema
+		}
+		return err
 	})
 	return schema, err
+}
+
+// addAccessCheck makes each reuse of the plan, and each batch that commits, depend on check.
+func (s *Statement) addAccessCheck(check func() error) {
+	s.accessChecks = append(s.accessChecks, check)
+	s.AddGuard(func() bool { return check() == nil })
 }
 
 // CompileSelect compiles a query, unless s is compiled.

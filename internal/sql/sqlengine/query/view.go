@@ -7,13 +7,18 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-// maxViewUses bounds the expansion of views that use others several times.
-const maxViewUses = 1000
+const (
+	// maxViewUses bounds the expansion of views that use others several times.
+	maxViewUses = 1000
+	// maxReusedViewTreeBytes bounds the syntax trees in an idle plan, whose memory no session has reserved.
+	maxReusedViewTreeBytes = 1 << 20
+)
 
 // View is a resolved view.
 type View struct {
@@ -61,9 +66,12 @@ func (s *scope) compileView(reference *ast.Table) (_ fromClause, isView bool) {
 	}
 	outerPath, outerTables := s.viewPath, s.viewTables
 	path := append(slices.Clip(outerPath), reference.Name)
-	s.AddGuard(func() bool {
-		current, _ := s.resolveViewPath(path)
-		return current.Definition.EqualVT(view.Definition)
+	s.addAccessCheck(func() error {
+		current, err := s.resolveViewPath(path)
+		if err == nil && !current.Definition.EqualVT(view.Definition) {
+			return kvclient.ErrStaleSchema
+		}
+		return err
 	})
 	clause := s.compileDerivedTable(reference.Alias, func() *scalar.Relation {
 		s.viewPath, s.viewTables = path, view.Tables
@@ -75,7 +83,12 @@ func (s *scope) compileView(reference *ast.Table) (_ fromClause, isView bool) {
 }
 
 func (s *Statement) compileViewQuery(definition *protocol.View) *scalar.Relation {
-	parsed, err := syntax.Parse(definition.Sql, syntax.Options{})
+	parsed, err := syntax.Parse(definition.Sql, syntax.Options{Admit: func(tokenCount int) error {
+		if s.viewTreeBytes += syntax.TreeBytesPerToken * tokenCount; s.viewTreeBytes > maxReusedViewTreeBytes {
+			s.IsReusable = false
+		}
+		return cmp.Or(s.CheckCompilation(), s.NewReservation("the statement's size").AddEntry(syntax.TreeBytesPerToken*tokenCount+len(definition.Sql)))
+	}})
 	collation, collationErr := rowcodec.LookupCollation(definition.Collation)
 	if err = cmp.Or(err, collationErr); err != nil {
 		s.Fail(err)
