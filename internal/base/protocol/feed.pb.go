@@ -115,7 +115,7 @@ func (x *FeedPosition) GetClockJumpEnd() uint64 {
 // FeedRecord is the controller's state of the feed. An epoch is one sequence of segments without a gap.
 type FeedRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The version of the catalog that began the epoch.
+	// The version of the catalog that began the epoch or, from cluster version 5 on, a higher number.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Empty while the feed is off.
 	Location string `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
@@ -500,9 +500,11 @@ type SyncFeedRequest struct {
 	// The archive has another catalog of a version that the collector was about to store.
 	HasCatalogConflict bool `protobuf:"varint,12,opt,name=has_catalog_conflict,json=hasCatalogConflict,proto3" json:"has_catalog_conflict,omitempty"`
 	// With position: the marks that the stores have returned with the changes after the record's position.
-	DiskMarks     []*DiskMark `protobuf:"bytes,13,rep,name=disk_marks,json=diskMarks,proto3" json:"disk_marks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskMarks []*DiskMark `protobuf:"bytes,13,rep,name=disk_marks,json=diskMarks,proto3" json:"disk_marks,omitempty"`
+	// The highest epoch of the cluster that the archive had before this call. It is ignored below cluster version 5.
+	HighestArchivedEpoch uint64 `protobuf:"varint,14,opt,name=highest_archived_epoch,json=highestArchivedEpoch,proto3" json:"highest_archived_epoch,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SyncFeedRequest) Reset() {
@@ -633,6 +635,13 @@ func (x *SyncFeedRequest) GetDiskMarks() []*DiskMark {
 	return nil
 }
 
+func (x *SyncFeedRequest) GetHighestArchivedEpoch() uint64 {
+	if x != nil {
+		return x.HighestArchivedEpoch
+	}
+	return 0
+}
+
 type SyncFeedResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status *FeedStatus            `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
@@ -640,7 +649,9 @@ type SyncFeedResponse struct {
 	HasLease bool           `protobuf:"varint,2,opt,name=has_lease,json=hasLease,proto3" json:"has_lease,omitempty"`
 	Change   *CatalogChange `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
 	// For the collector that has the lease: the ids and addresses of the stores that may be running.
-	Stores        []*Replica `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"`
+	Stores []*Replica `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"`
+	// Until the epoch starts: the table groups that can take a new table even if they have none. They must record too.
+	NamedGroupIds []uint32 `protobuf:"varint,5,rep,packed,name=named_group_ids,json=namedGroupIds,proto3" json:"named_group_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -699,6 +710,13 @@ func (x *SyncFeedResponse) GetChange() *CatalogChange {
 func (x *SyncFeedResponse) GetStores() []*Replica {
 	if x != nil {
 		return x.Stores
+	}
+	return nil
+}
+
+func (x *SyncFeedResponse) GetNamedGroupIds() []uint32 {
+	if x != nil {
+		return x.NamedGroupIds
 	}
 	return nil
 }
@@ -978,7 +996,7 @@ const file_feed_proto_rawDesc = "" +
 	"\achanged\x18\x02 \x01(\v2\x11.hotsplit.CatalogR\achanged\x12*\n" +
 	"\x11dropped_table_ids\x18\x03 \x03(\rR\x0fdroppedTableIds\x12*\n" +
 	"\x11dropped_group_ids\x18\x04 \x03(\rR\x0fdroppedGroupIds\x12)\n" +
-	"\x10unix_nanoseconds\x18\x05 \x01(\x06R\x0funixNanoseconds\"\xab\x04\n" +
+	"\x10unix_nanoseconds\x18\x05 \x01(\x06R\x0funixNanoseconds\"\xe1\x04\n" +
 	"\x0fSyncFeedRequest\x12!\n" +
 	"\fcollector_id\x18\x01 \x01(\x06R\vcollectorId\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12\x14\n" +
@@ -995,12 +1013,14 @@ const file_feed_proto_rawDesc = "" +
 	"\x13reserved_segment_id\x18\v \x01(\x06R\x11reservedSegmentId\x120\n" +
 	"\x14has_catalog_conflict\x18\f \x01(\bR\x12hasCatalogConflict\x121\n" +
 	"\n" +
-	"disk_marks\x18\r \x03(\v2\x12.hotsplit.DiskMarkR\tdiskMarks\"\xb9\x01\n" +
+	"disk_marks\x18\r \x03(\v2\x12.hotsplit.DiskMarkR\tdiskMarks\x124\n" +
+	"\x16highest_archived_epoch\x18\x0e \x01(\x04R\x14highestArchivedEpoch\"\xe1\x01\n" +
 	"\x10SyncFeedResponse\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.hotsplit.FeedStatusR\x06status\x12\x1b\n" +
 	"\thas_lease\x18\x02 \x01(\bR\bhasLease\x12/\n" +
 	"\x06change\x18\x03 \x01(\v2\x17.hotsplit.CatalogChangeR\x06change\x12)\n" +
-	"\x06stores\x18\x04 \x03(\v2\x11.hotsplit.ReplicaR\x06stores\"\xbf\x02\n" +
+	"\x06stores\x18\x04 \x03(\v2\x11.hotsplit.ReplicaR\x06stores\x12&\n" +
+	"\x0fnamed_group_ids\x18\x05 \x03(\rR\rnamedGroupIds\"\xbf\x02\n" +
 	"\rSegmentHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +

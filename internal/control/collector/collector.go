@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -60,38 +61,46 @@ type Config struct {
 type Collector struct {
 	config       Config
 	id           uint64
-	lastError    string
+	lastError    atomic.Pointer[string]
 	leased       atomic.Pointer[leasedFeed] // Nil while the Collector stands by.
 	backups      backupMonitor
-	segmentWrite time.Duration // See protocol.BackupStatus.
+	segmentWrite atomic.Int64 // See protocol.BackupStatus.SegmentWriteNanoseconds.
+	lease        leaseRenewer
 	// CommitCount and ByteCount count the published commits and their compressed bytes.
 	CommitCount, ByteCount atomic.Uint64
 }
 
 // New returns a Collector.
-func New(config Config) *Collector { return &Collector{config: config, id: rand.Uint64() | 1} }
+func New(config Config) *Collector {
+	c := &Collector{config: config, id: rand.Uint64() | 1, lease: leaseRenewer{maxStepDuration: initialMaxStepDuration}}
+	c.lastError.Store(new(""))
+	return c
+}
 
 // Run archives, or stands by, until ctx ends. It logs errors, reports them to the controller, and retries.
 func (c *Collector) Run(ctx context.Context) {
 	var maintenance sync.WaitGroup
 	defer maintenance.Wait()
 	maintenance.Go(func() { c.runMaintenance(ctx) })
+	maintenance.Go(func() { c.renewLease(ctx) })
 	for ctx.Err() == nil {
-		if err := c.runSession(ctx); err != nil && !errors.Is(err, errSuperseded) && ctx.Err() == nil && err.Error() != c.lastError {
-			c.lastError = err.Error()
+		if err := c.runSession(ctx); err != nil && !errors.Is(err, errSuperseded) && ctx.Err() == nil && err.Error() != *c.lastError.Load() {
+			c.lastError.Store(new(err.Error()))
 			c.config.Logger.Warn("the change feed is delayed", "error", err)
 		}
 		_ = wait.Sleep(ctx, retryInterval)
 	}
 }
 
+func (c *Collector) getName() string { return strings.ToValidUTF8(c.config.Name, "?") }
+
 func (c *Collector) syncFeed(ctx context.Context, request *protocol.SyncFeedRequest) (*protocol.SyncFeedResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
-	request.CollectorId, request.Collector, request.Error = c.id, strings.ToValidUTF8(c.config.Name, "?"), strings.ToValidUTF8(c.lastError, "?")
+	request.CollectorId, request.Collector, request.Error = c.id, c.getName(), strings.ToValidUTF8(*c.lastError.Load(), "?")
 	if feed := c.leased.Load(); feed != nil {
 		request.Backups = c.backups.getStatus(feed.Epoch)
-		request.Backups.SegmentWriteNanoseconds = int64(c.segmentWrite)
+		request.Backups.SegmentWriteNanoseconds = c.segmentWrite.Load()
 	}
 	response, err := c.config.Controller.SyncFeed(ctx, request)
 	if feed := c.leased.Load(); err == nil && feed != nil && (!response.HasLease || response.Status.GetRecord().GetEpoch() != feed.Epoch) {
@@ -120,12 +129,15 @@ func (c *Collector) runSession(ctx context.Context) error {
 	if err != nil || !response.HasLease {
 		return err
 	}
+	c.lease.beginStep()
+	defer c.lease.endSession()
 	s := &session{Collector: c, streamCount: int(response.Status.Record.StreamCount), maxLength: hlc.Timestamp(time.Second)}
 	s.list = storeList{stores: response.Stores, marks: response.Status.Record.DiskMarks, timeoutTimes: map[uint64]time.Time{}}
 	if err := s.open(ctx, response.Status); err != nil {
 		return err
 	}
 	for err == nil {
+		c.lease.beginStep()
 		err = s.archiveInterval(ctx)
 	}
 	return err
@@ -139,17 +151,21 @@ func (s *session) open(ctx context.Context, status *protocol.FeedStatus) error {
 	}
 	s.feed = archive.Feed{Bucket: bucket, ClusterID: s.config.Stores.Config.Pool.GetClusterID(), Epoch: status.Record.Epoch}
 	s.recordLease(status)
-	if err := s.feed.CheckWritable(ctx); err != nil {
+	// CheckWritable would create the cluster's directory under an empty mount point.
+	if err := s.checkSegment(ctx, status.Record.Position.Sequence); err != nil {
+		return err
+	} else if err := s.feed.CheckWritable(ctx); err != nil {
+		return err
+	}
+	highestEpoch, err := s.feed.FindHighestEpoch(ctx)
+	if err != nil {
+		return err
+	} else if _, err := s.syncFeed(ctx, &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, HighestArchivedEpoch: highestEpoch}); err != nil {
 		return err
 	}
 	if status.Record.StartTimestamp == 0 {
-		if status, err = s.startEpoch(ctx); err != nil {
+		if status, err = s.startEpoch(ctx, highestEpoch); err != nil {
 			return err
-		}
-	}
-	if sequence := status.Record.Position.Sequence; sequence > 0 {
-		if _, err := s.feed.ReadHeader(ctx, sequence); err != nil {
-			return fmt.Errorf("the archive lacks its last segment; restore that, or turn the archive off and on: %w", err)
 		}
 	}
 	if s.position, err = s.feed.FindEnd(ctx, status.Record.Position); err != nil {
@@ -166,22 +182,44 @@ func (s *session) open(ctx context.Context, status *protocol.FeedStatus) error {
 	return err
 }
 
-// startEpoch waits until the partitions of all tables record. Later tables make their partitions do so.
-func (s *session) startEpoch(ctx context.Context) (*protocol.FeedStatus, error) {
+// checkSegment fails unless the archive has the segment that the next one continues. sequence is zero before the first.
+func (s *session) checkSegment(ctx context.Context, sequence uint64) error {
+	if sequence == 0 {
+		return nil
+	}
+	_, err := s.feed.ReadHeader(ctx, sequence)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, archive.ErrNotMounted) || errors.Is(err, archive.ErrDamaged) {
+		return fmt.Errorf("the archive lacks its last segment; restore that, or turn the archive off and on: %w", err)
+	}
+	return err
+}
+
+// startEpoch waits until the partitions record in all table groups that have or can get a table. A later group records from its first write.
+// highestEpoch is the highest that the archive has.
+func (s *session) startEpoch(ctx context.Context, highestEpoch uint64) (*protocol.FeedStatus, error) {
 	catalogCtx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	definition, err := s.config.Controller.GetCatalog(catalogCtx)
 	if err != nil {
 		return nil, err
 	}
+	response, err := s.syncFeed(ctx, &protocol.SyncFeedRequest{Epoch: s.feed.Epoch})
+	if err != nil || response.Status.Record.StartTimestamp != 0 {
+		return response.GetStatus(), err
+	}
 	now := s.getClock()
 	read := &intervalRead{stores: s.config.Stores, after: now, until: now, list: &storeList{}, epoch: s.feed.Epoch, maxBytes: s.config.MaxSegmentBytes}
-	if err := read.readTables(ctx, definition.Tables); err != nil {
+	if err := read.readTables(ctx, definition.Tables, response.NamedGroupIds...); err != nil {
 		return nil, err
 	} else if read.hasOtherEpoch {
 		return nil, errSuperseded
 	}
-	response, err := s.syncFeed(ctx, &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Starts: true})
+	if highestEpoch != 0 && highestEpoch < s.feed.Epoch && clusterversion.Decode(definition.ClusterVersion) >= clusterversion.V5 {
+		if err := (archive.Feed{Bucket: s.feed.Bucket, ClusterID: s.feed.ClusterID, Epoch: highestEpoch}).MarkEnded(ctx); err != nil {
+			return nil, err
+		}
+	}
+	response, err = s.syncFeed(ctx, &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Starts: true, HighestArchivedEpoch: highestEpoch})
 	return response.GetStatus(), err
 }
 
@@ -231,7 +269,7 @@ func (s *session) archiveInterval(ctx context.Context) error {
 	if err := s.publish(ctx, read, response.Change); err != nil {
 		return err
 	}
-	s.lastError = ""
+	s.lastError.Store(new(""))
 	report := s.newReport(read)
 	if read.until == now && response.Change == nil {
 		report.WaitNanoseconds = int64(segmentInterval - time.Since(startTime))
@@ -274,10 +312,15 @@ func (s *session) publish(ctx context.Context, read *intervalRead, change *proto
 	if err != nil {
 		return err
 	}
-	if s.segmentWrite = 0; len(batches) > 0 || change != nil || end.ClockJumpEnd > s.position.ClockJumpEnd {
+	var writeDuration time.Duration
+	defer func() { s.segmentWrite.Store(int64(writeDuration)) }()
+	if len(batches) > 0 || change != nil || end.ClockJumpEnd > s.position.ClockJumpEnd {
 		end.Sequence++
 		commitCount := s.countTransactions(header, builders)
-		if end.SegmentId, err = s.reserveSegment(ctx, read); err == nil && change != nil {
+		if end.SegmentId, err = s.reserveSegment(ctx, read); err == nil {
+			err = s.checkSegment(ctx, s.position.Sequence)
+		}
+		if err == nil && change != nil {
 			err = s.archiveCatalog(ctx, nextCatalog.Catalog)
 		}
 		if err != nil {
@@ -285,7 +328,7 @@ func (s *session) publish(ctx context.Context, read *intervalRead, change *proto
 		}
 		startTime := time.Now()
 		byteCount, err := s.feed.CreateSegment(ctx, header, builders...)
-		if s.segmentWrite = time.Since(startTime); errors.Is(err, fs.ErrExist) {
+		if writeDuration = time.Since(startTime); errors.Is(err, fs.ErrExist) {
 			return errSuperseded
 		} else if err != nil {
 			return err

@@ -38,15 +38,18 @@ type intervalRead struct {
 	mergedGroupIDs map[uint32]bool
 }
 
-// readTables reads the table groups of tables.
+// readTables reads the table groups of tables, and those of otherGroupIDs.
 //
 // A merge can give a prepared commit to a left neighbour that has answered already, and which then records it under
 // its own anchor. The answer for the commit's key names that merge. All commits up to until are recorded once every
 // key has an answer, so a second pass finds them.
-func (r *intervalRead) readTables(ctx context.Context, tables []*protocol.Table) error {
+func (r *intervalRead) readTables(ctx context.Context, tables []*protocol.Table, otherGroupIDs ...uint32) error {
 	groupIDs := map[uint32]bool{}
 	for _, table := range tables {
 		groupIDs[table.GroupId] = true
+	}
+	for _, groupID := range otherGroupIDs {
+		groupIDs[groupID] = true
 	}
 	for pass := 0; pass < 2 && len(groupIDs) > 0; pass++ {
 		r.mergedGroupIDs = map[uint32]bool{}

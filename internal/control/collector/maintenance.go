@@ -60,7 +60,7 @@ func (c *Collector) runMaintenance(ctx context.Context) {
 	})
 	tasks.Go(func() {
 		c.repeatWhileLeased(ctx, func(feed *leasedFeed) time.Duration {
-			if err := feed.DeleteExpired(ctx, time.Now().Add(-feed.getRetention()), feed.status.Record.Position.Sequence); err != nil && ctx.Err() == nil {
+			if err := c.deleteExpired(ctx, feed.Feed); err != nil && ctx.Err() == nil {
 				c.config.Logger.Warn("expired files of the archive were not deleted", "error", err)
 			}
 			return min(feed.getRetention()/10, maxRetentionInterval)
@@ -87,6 +87,24 @@ func (c *Collector) repeatWhileLeased(ctx context.Context, task func(*leasedFeed
 			last, dueTime = feed, start.Add(task(feed))
 		}
 	}
+}
+
+// deleteExpired does nothing unless the controller confirms the lease and the retention.
+//
+// Invariant: the limit follows from a time before that confirmation. So what it deletes had expired by then, however long it pauses.
+func (c *Collector) deleteExpired(ctx context.Context, feed archive.Feed) error {
+	now := time.Now()
+	// Without an id, the call renews no lease for a session that hangs.
+	statusCtx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	status, err := c.config.Controller.GetFeedStatus(statusCtx)
+	if err != nil || status.GetRecord().GetEpoch() != feed.Epoch || status.Collector != c.getName() {
+		return err
+	}
+	if controllerTime := time.Unix(0, int64(status.Record.Position.Timestamp)+status.LagNanoseconds); status.LagNanoseconds != 0 && controllerTime.Before(now) {
+		now = controllerTime // One clock that is ahead must not expire anything.
+	}
+	return feed.DeleteExpired(ctx, now.Add(-time.Duration(status.RetentionNanoseconds)), status.Record.Position.Sequence)
 }
 
 func (c *Collector) readCheckpoint(ctx context.Context, feed *leasedFeed) (*protocol.FeedCheckpoint, error) {

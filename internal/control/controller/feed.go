@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -18,6 +20,8 @@ import (
 const (
 	collectorLeaseDuration = 2 * time.Second
 	feedCheckInterval      = time.Second
+	// storeClockTimeout is how long a store that has stopped answering delays a schema change.
+	storeClockTimeout = time.Second
 	// An epoch ends once the feed has been maxFeedLag behind for that long, while the
 	// change records of a store take 1/recordQuotaDivisor of its disk, or that disk is full.
 	maxFeedLag         = 30 * time.Second
@@ -33,6 +37,8 @@ const (
 type feedState struct {
 	record  *protocol.FeedRecord      // Nil in a cluster that has never had a feed.
 	changes []*protocol.CatalogChange // Those after record.Position, in order.
+	// lagOrigin is the time since which nothing has been archived, while the epoch has not started. It is not persisted.
+	lagOrigin hlc.Timestamp
 
 	// The lease is not persisted.
 	holder    *protocol.SyncFeedRequest
@@ -83,7 +89,14 @@ func (u *update) putFeed(record *protocol.FeedRecord) {
 	}
 	u.feed = record
 	u.putRecord(newKey(feedTag), record)
-	u.afterCommit(func() { feed.record, feed.changes = record, slices.Delete(feed.changes, 0, releasedCount) })
+	u.afterCommit(func() {
+		if feed.getRecordingEpoch() == 0 {
+			feed.lagOrigin = u.state.getTimestamp()
+		} else if feed.isStarted() {
+			feed.lagOrigin = hlc.Timestamp(feed.record.Position.Timestamp)
+		}
+		feed.record, feed.changes = record, slices.Delete(feed.changes, 0, releasedCount)
+	})
 }
 
 func (u *update) putCatalogChange(change *protocol.CatalogChange, timestamp uint64) {
@@ -93,17 +106,21 @@ func (u *update) putCatalogChange(change *protocol.CatalogChange, timestamp uint
 }
 
 // beginEpoch gives up what the current epoch has not archived. An empty location turns the feed off.
-func (u *update) beginEpoch(location string, streamCount uint32) {
+// The new epoch is above the current one and above takenEpoch.
+func (u *update) beginEpoch(location string, streamCount uint32, takenEpoch uint64) {
 	definition := u.editCatalog()
+	epoch := max(definition.Version, u.state.feed.record.GetEpoch()+1, takenEpoch+1)
 	if definition.FeedEpoch = 0; location != "" {
-		definition.FeedEpoch = definition.Version
+		definition.FeedEpoch = epoch
 	}
-	u.putFeed(&protocol.FeedRecord{Epoch: definition.Version, Location: location, StreamCount: streamCount, Position: &protocol.FeedPosition{Timestamp: u.state.advanceClock()}})
+	u.putFeed(&protocol.FeedRecord{Epoch: epoch, Location: location, StreamCount: streamCount, Position: &protocol.FeedPosition{Timestamp: u.state.advanceClock()}})
 }
 
 // restartFeed begins an epoch at the same location, and reports the gap.
-func (u *update) restartFeed(reason string) {
-	u.beginEpoch(u.state.feed.record.Location, u.state.feed.record.StreamCount)
+func (u *update) restartFeed(reason string) { u.restartFeedAbove(0, reason) }
+
+func (u *update) restartFeedAbove(takenEpoch uint64, reason string) {
+	u.beginEpoch(u.state.feed.record.Location, u.state.feed.record.StreamCount, takenEpoch)
 	u.addEvent(&protocol.ClusterEvent{Kind: "feed", Description: "the change feed has a gap, and starts again with a new UUID", Reason: reason})
 }
 
@@ -112,7 +129,7 @@ func (u *update) addFeedWrites() {
 	feed := &u.state.feed
 	location, streamCount := u.cluster.GetSettings().GetArchiveLocation(), GetArchiveStreamCount(u.cluster.GetSettings())
 	if u.cluster != nil && (location != feed.record.GetLocation() || location != "" && streamCount != feed.record.StreamCount) {
-		u.beginEpoch(location, streamCount)
+		u.beginEpoch(location, streamCount, 0)
 	}
 	if u.catalog != nil && u.feed == nil && feed.isStarted() {
 		if change := catalog.GetChange(u.state.catalog.Catalog, u.catalog); change != nil {
@@ -136,11 +153,21 @@ func (f *feedState) isForeignPosition(position *protocol.FeedPosition) bool {
 	}
 }
 
+// isForeignEpoch reports whether the archive has epoch from a history that the cluster lacks.
+//
+// Invariant: an epoch has no object in the archive before the record has its start.
+func (f *feedState) isForeignEpoch(epoch uint64) bool {
+	return epoch > f.record.Epoch || epoch == f.record.Epoch && !f.isStarted()
+}
+
 // applyCollectorRequest takes a request of the current epoch.
 func (u *update) applyCollectorRequest(request *protocol.SyncFeedRequest) {
 	feed, position := &u.state.feed, request.Position
 	record := feed.record.CloneVT()
 	switch {
+	case feed.isForeignEpoch(request.HighestArchivedEpoch) && u.state.getClusterVersion() >= clusterversion.V5:
+		u.restartFeedAbove(request.HighestArchivedEpoch, fmt.Sprintf(
+			"the archive has epoch %d, which the cluster lacks; it has started from old disks, or a copy of it uses the archive", request.HighestArchivedEpoch))
 	case request.HasCatalogConflict || feed.isForeignPosition(position):
 		u.restartFeed(fmt.Sprintf("the archive has changes after segment %d that the cluster lacks; it has started from old disks, or a copy of it uses the archive",
 			record.Position.Sequence))
@@ -197,11 +224,44 @@ func (s *clusterState) syncFeed(ctx context.Context, request *protocol.SyncFeedR
 	if response.Status = s.getFeedStatus(); response.HasLease && response.Status != nil {
 		response.Stores = s.listFeedStores()
 	}
+	if request.CollectorId != 0 && response.Status != nil && !feed.isStarted() {
+		response.NamedGroupIds = s.listNamedGroupIDs()
+	}
 	index := slices.IndexFunc(feed.changes, func(change *protocol.CatalogChange) bool { return change.Changed.Version > request.CatalogVersion })
 	if index >= 0 && feed.changes[index].Timestamp <= request.UntilTimestamp {
 		response.Change = feed.changes[index]
 	}
 	return response, err
+}
+
+// listNamedGroupIDs returns the table groups that outlast their tables and have partitions, none of them lost. The caller holds mu.
+func (s *clusterState) listNamedGroupIDs() (groupIDs []uint32) {
+	for _, group := range s.catalog.Catalog.Groups {
+		if !group.Implicit && group.Layout != nil && s.findLostPartitionOfGroup(group.Id) == nil {
+			groupIDs = append(groupIDs, group.Id)
+		}
+	}
+	return groupIDs
+}
+
+// readStoreClocks raises the clock above every acknowledged commit, so that the feed has a later catalog change after those.
+// A store that does not answer has passed its clock to the other replicas of its commits.
+func (s *clusterState) readStoreClocks(ctx context.Context) {
+	s.mu.Lock()
+	isStarted := s.feed.isStarted()
+	s.mu.Unlock()
+	if !isStarted {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeClockTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, target := range s.listRunningStoreTargets() {
+		calls.Go(func() {
+			_ = s.controller.pool.Call(ctx, target, protocol.MethodRead, &protocol.ReadRequest{}, &protocol.ReadResponse{})
+		})
+	}
+	calls.Wait()
 }
 
 // getFeedStatus returns nil while the feed is off. The caller holds mu.
@@ -212,7 +272,12 @@ func (s *clusterState) getFeedStatus() *protocol.FeedStatus {
 	}
 	status := &protocol.FeedStatus{Record: feed.record, RetentionNanoseconds: int64(GetArchiveRetention(s.cluster.Settings))}
 	if len(s.catalog.Catalog.Tables) > 0 { // Only the stores of tables give the collector the wall time.
-		status.LagNanoseconds = int64(s.getTimestamp()) - int64(feed.record.Position.Timestamp)
+		archivedUntil := hlc.Timestamp(feed.record.Position.Timestamp)
+		if !feed.isStarted() { // The position then rises without a collector.
+			feed.lagOrigin = cmp.Or(feed.lagOrigin, s.getTimestamp())
+			archivedUntil = feed.lagOrigin
+		}
+		status.LagNanoseconds = int64(s.getTimestamp()) - int64(archivedUntil)
 	}
 	if feed.holder != nil && time.Since(feed.renewTime) < maxFeedLag {
 		status.Collector, status.CollectorError, status.Backups = feed.holder.Collector, feed.holder.Error, feed.holder.Backups

@@ -89,6 +89,7 @@ func (r *jobRunner) submitJob(ctx context.Context, requestID uint64, begin func(
 	if requestID == 0 {
 		return nil, sqlerror.New(sqlerror.WrongArguments, "expected a nonzero request_id")
 	}
+	r.state.readStoreClocks(ctx)
 	err := r.state.commitUpdate(ctx, func(u *update) error {
 		if r.state.jobs.byRequestID[requestID] != nil {
 			return nil

@@ -110,6 +110,10 @@ func (u *update) editGroupOf(table *protocol.Table, groupName string) (*protocol
 	if tables := s.catalog.ListGroupTables(group.Id); len(tables) > 0 && tables[0].Table.HoldsIndexEntries {
 		return nil, sqlerror.New(sqlerror.TableGroupMismatch, "Table group '%s' belongs to a global index", groupName)
 	}
+	if partition := s.findLostPartitionOfGroup(group.Id); partition != nil {
+		return nil, sqlerror.New(sqlerror.TableGroupMismatch,
+			"Table group '%s' has the lost partition %d; drop its tables and the group, or choose another group", groupName, partition.PartitionId)
+	}
 	if s.groups[group.Id].Creating {
 		return nil, errBusy
 	}

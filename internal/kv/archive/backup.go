@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -71,46 +69,6 @@ func (f Feed) loadMessageIfPresent(ctx context.Context, name string, content mes
 	return false, fmt.Errorf("archive file %s is listed, but a request for it finds nothing", name)
 }
 
-func (f Feed) isListed(ctx context.Context, name string) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	for entry, err := range f.Bucket.List(ctx, path.Dir(name)) {
-		if err != nil || entry.Name == path.Base(name) {
-			return err == nil, err
-		}
-	}
-	return false, nil
-}
-
-// listNumbers returns the entries of directory whose names are numbers in base, in ascending order.
-func listNumbers(ctx context.Context, bucket Bucket, directory string, base int) (numbers []uint64, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	for entry, err := range bucket.List(ctx, directory) {
-		if err != nil {
-			return nil, err
-		} else if number, err := strconv.ParseUint(entry.Name, base, 64); err == nil {
-			numbers = append(numbers, number)
-		}
-	}
-	return numbers, nil
-}
-
-// ListFeeds returns every epoch of every cluster in bucket, in ascending order.
-func ListFeeds(ctx context.Context, bucket Bucket) (feeds []Feed, _ error) {
-	clusterIDs, err := listNumbers(ctx, bucket, RootDirectory, 16)
-	for _, clusterID := range clusterIDs {
-		var epochs []uint64
-		if epochs, err = listNumbers(ctx, bucket, Feed{ClusterID: clusterID}.getClusterDirectory(), 10); err != nil {
-			break
-		}
-		for _, epoch := range epochs {
-			feeds = append(feeds, Feed{bucket, clusterID, epoch})
-		}
-	}
-	return feeds, err
-}
-
 // ListBackups returns the complete and incomplete backups, oldest first.
 func (f Feed) ListBackups(ctx context.Context) (backups []Backup, _ error) {
 	numbers, err := listNumbers(ctx, f.Bucket, f.getDirectory("backups"), 10)
@@ -158,18 +116,14 @@ func (b Backup) ReadSpanIndex(ctx context.Context, plan *protocol.BackupPlan, sp
 
 // DeleteOrphans deletes the files of a completed span that its index does not name. Failed and concurrent uploads leave them.
 func (b Backup) DeleteOrphans(ctx context.Context, spanIndex int, index *protocol.SpanIndex) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	for entry, err := range b.Bucket.List(ctx, b.getSpanDirectory(spanIndex)) {
+	entries, err := listEntries(ctx, b.Bucket, b.getSpanDirectory(spanIndex))
+	for _, entry := range entries {
 		isNamed := func(file *protocol.RowFile) bool { return file.Name == entry.Name }
 		if err == nil && strings.HasSuffix(entry.Name, rowFileSuffix) && !slices.ContainsFunc(index.Files, isNamed) {
-			err = b.Bucket.Delete(ctx, b.getSpanDirectory(spanIndex)+"/"+entry.Name)
-		}
-		if err != nil {
-			return err
+			err = b.deleteObject(ctx, b.getSpanDirectory(spanIndex)+"/"+entry.Name)
 		}
 	}
-	return nil
+	return err
 }
 
 // Complete stores completion, unless the backup has one.

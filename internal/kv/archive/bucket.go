@@ -1,5 +1,7 @@
 // Package archive keeps a cluster's changes and full backups outside the cluster, in a directory or an S3 bucket:
 //
+//	changes/<cluster id>/probe
+//	changes/<cluster id>/<epoch>/ended
 //	changes/<cluster id>/<epoch>/segments/<sequence divided by segmentsPerDirectory>/<sequence>
 //	changes/<cluster id>/<epoch>/catalogs/<version>
 //	changes/<cluster id>/<epoch>/checkpoints/<hour>/<timestamp>
@@ -29,7 +31,7 @@ type Bucket interface {
 	Create(ctx context.Context, name string, content *io.SectionReader) error
 	// Open returns a durable object from offset on, or fs.ErrNotExist.
 	Open(ctx context.Context, name string, offset int64) (io.ReadCloser, error)
-	// List returns the objects and the directories in directory, in the order of their names.
+	// List returns the objects and the directories in directory, in any order. It ends with an error if it omits some.
 	List(ctx context.Context, directory string) iter.Seq2[Entry, error]
 	// Delete deletes an object or an empty directory. It also succeeds if that is absent.
 	Delete(ctx context.Context, name string) error
@@ -37,8 +39,8 @@ type Bucket interface {
 
 // Entry is an object or a directory.
 type Entry struct {
-	Name         string // Without its directory.
-	CreationTime time.Time
+	Name         string    // Without its directory.
+	CreationTime time.Time // Zero if it is unknown.
 }
 
 // CheckLocation returns an error unless location is an absolute path or an s3:// URL. It does no I/O.

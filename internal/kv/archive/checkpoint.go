@@ -34,9 +34,7 @@ func (f Feed) CreateCheckpoint(ctx context.Context, previous, next *protocol.Fee
 	if advanced.Position.Timestamp = next.Position.Timestamp; !advanced.EqualVT(next) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	return f.Bucket.Delete(ctx, f.getCheckpointName(previous.Position.Timestamp))
+	return f.deleteObject(ctx, f.getCheckpointName(previous.Position.Timestamp))
 }
 
 // FindCheckpoints returns the last checkpoint below timestamp and the first other one. Either may be nil.

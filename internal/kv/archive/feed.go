@@ -103,11 +103,42 @@ func (f Feed) readObject(ctx context.Context, name string, offset int64, decode 
 	if err != nil {
 		return err
 	}
-	defer object.Close()
-	if err := decode(object); err != nil {
+	reader := &resumingReader{ReadCloser: object, offset: offset, open: func(offset int64) (io.ReadCloser, error) { return f.Bucket.Open(ctx, name, offset) }}
+	defer func() { _ = reader.Close() }()
+	if err := decode(reader); err != nil {
 		return fmt.Errorf("read archive file %s: %w", name, err)
 	}
 	return nil
+}
+
+// resumingReader continues an object with a new request after a broken connection. A restore can need 400,000 of them.
+type resumingReader struct {
+	io.ReadCloser
+	open        func(offset int64) (io.ReadCloser, error)
+	offset      int64
+	resumeCount int
+}
+
+func (r *resumingReader) Read(buffer []byte) (int, error) {
+	const maxResumeCount = 3
+	byteCount, err := r.ReadCloser.Read(buffer)
+	if r.offset += int64(byteCount); err == nil || errors.Is(err, io.EOF) || r.resumeCount == maxResumeCount {
+		return byteCount, err
+	}
+	r.resumeCount++
+	rest, openErr := r.open(r.offset)
+	if openErr != nil {
+		return byteCount, err
+	}
+	_ = r.Close()
+	r.ReadCloser = rest
+	return byteCount, nil
+}
+
+func (f Feed) deleteObject(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return f.Bucket.Delete(ctx, name)
 }
 
 func readMessage(object io.Reader) ([]byte, error) {
@@ -131,7 +162,7 @@ func readVerified(object io.Reader, length uint32, checksum uint64) ([]byte, err
 	return data.Bytes(), nil
 }
 
-// CheckWritable fails unless the bucket accepts an object, and refuses to overwrite it.
+// CheckWritable fails unless the bucket accepts an object, and refuses to overwrite it. It precedes the first object of a cluster.
 func (f Feed) CheckWritable(ctx context.Context) error {
 	name := f.getClusterDirectory() + "/probe"
 	for range 2 {

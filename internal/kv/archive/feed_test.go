@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 
 // createSegments gives segment n one commit, and then the catalog version n.
 func createSegments(t *testing.T, feed Feed, count uint64) {
+	require.NoError(t, feed.CheckWritable(t.Context()))
 	for sequence := uint64(1); sequence <= count; sequence++ {
 		header := &protocol.SegmentHeader{
 			Start: &protocol.FeedPosition{Sequence: sequence - 1, CatalogVersion: sequence - 1},
@@ -31,6 +33,13 @@ func createSegments(t *testing.T, feed Feed, count uint64) {
 			require.ErrorIs(t, err, expectedErr)
 		}
 	}
+}
+
+// createBackupAt adds a backup that has long been complete, and starts after the segment sequence of createSegments.
+func createBackupAt(t *testing.T, feed Feed, sequence uint64) {
+	backup, position := Backup{feed, 1}, &protocol.FeedPosition{Sequence: sequence, CatalogVersion: sequence}
+	require.NoError(t, backup.Start(t.Context(), &protocol.BackupPlan{Start: position}))
+	require.NoError(t, backup.Complete(t.Context(), &protocol.BackupCompletion{End: &protocol.FeedCheckpoint{Position: position}}))
 }
 
 func TestEveryChangedOrMissingByteIsDetected(t *testing.T) {
@@ -89,6 +98,7 @@ func TestLargeCommitIsReadInBoundedParts(t *testing.T) {
 		_, _ = random.Read(changes[index].OldRow)
 	}
 	builder.AddCommit(1, nil, changes)
+	require.NoError(t, feed.CheckWritable(t.Context()))
 	_, err := feed.CreateSegment(t.Context(), &protocol.SegmentHeader{Start: &protocol.FeedPosition{}, End: &protocol.FeedPosition{Sequence: 1}}, builder)
 	require.NoError(t, err)
 	segment, err := feed.ReadSegment(t.Context(), 1)
@@ -114,13 +124,16 @@ func TestRetentionKeepsWhatRetainedSegmentsNeed(t *testing.T) {
 	listFiles := func() []string {
 		var paths []string
 		require.NoError(t, fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && !entry.IsDir() {
+			if err == nil && !entry.IsDir() && entry.Name() != "probe" && !strings.Contains(path, "/backups/") {
 				paths = append(paths, path)
 			}
 			return err
 		}))
 		return paths
 	}
+	require.NoError(t, feed.DeleteExpired(ctx, time.Now().Add(time.Hour), 40))
+	require.Len(t, listFiles(), 2*(2+1+40), "without a backup")
+	createBackupAt(t, feed, 40)
 	require.NoError(t, feed.DeleteExpired(ctx, time.Now().Add(-time.Hour), 40))
 	require.Len(t, listFiles(), 2*(2+1+40))
 	for _, keptSequence := range []uint64{1, 7, 40} {
@@ -139,6 +152,8 @@ func TestRetentionKeepsWhatRetainedSegmentsNeed(t *testing.T) {
 func TestRetentionCrossesDirectories(t *testing.T) {
 	root := t.TempDir()
 	feed := Feed{Bucket: directoryBucket{root}, Epoch: 1}
+	require.NoError(t, feed.CheckWritable(t.Context()))
+	createBackupAt(t, feed, segmentsPerDirectory+1)
 	for sequence := uint64(segmentsPerDirectory - 1); sequence <= segmentsPerDirectory+1; sequence++ {
 		header := &protocol.SegmentHeader{Start: &protocol.FeedPosition{}, End: &protocol.FeedPosition{Sequence: sequence}}
 		_, err := feed.CreateSegment(t.Context(), header, &SegmentBuilder{})

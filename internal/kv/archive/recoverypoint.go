@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"math"
 	"slices"
@@ -85,11 +86,17 @@ func FindRecoveryPoint(ctx context.Context, feeds []Feed, target Target) (*Recov
 				nextTimestamp = first
 				continue
 			}
+			isEnded := index < len(feeds)-1
+			if !isEnded {
+				if isEnded, err = feed.isMarkedEnded(ctx); err != nil {
+					return nil, err
+				}
+			}
 			point, err := newRecoveryPoint(ctx, state, target)
-			if err == nil && index < len(feeds)-1 && target.Time.IsZero() && target.Timestamp == 0 { // The caller expects the newest rows.
+			if err == nil && isEnded && target.Time.IsZero() && target.Timestamp == 0 { // The caller expects the newest rows.
 				err = fmt.Errorf("%w: it ends at %s", ErrNotReached, formatTime(point.Timestamp))
 			}
-			if errors.Is(err, ErrNotReached) && index < len(feeds)-1 {
+			if errors.Is(err, ErrNotReached) && isEnded {
 				return nil, describeGap(err, nextTimestamp, damage)
 			}
 			return point, err
@@ -168,29 +175,44 @@ func (p *RecoveryPoint) findLastPosition(ctx context.Context) (*protocol.FeedPos
 	if err != nil || hlc.Timestamp(last.Timestamp) >= p.Timestamp {
 		return last, err
 	}
-	directories, err := listNumbers(ctx, p.Bucket, p.getDirectory("segments"), 10)
-	var sequences []uint64
-	for index := len(directories) - 1; index >= 0 && len(sequences) == 0 && err == nil; index-- {
-		sequences, err = listNumbers(ctx, p.Bucket, p.getSegmentDirectory(directories[index]), 10)
+	startTime := hlc.FromTime(time.Now())
+	listedSequence, err := p.findLastListedSequence(ctx)
+	if err != nil {
+		return nil, err
 	}
-	if err != nil || len(sequences) == 0 || sequences[len(sequences)-1] <= last.Sequence {
-		return last, err
+	// The archive ends only where neither the listing nor a request finds a later segment. startTime ends the pursuit of a running collector.
+	for sequence := max(listedSequence, last.Sequence+1); ; sequence++ {
+		header, err := p.ReadHeader(ctx, sequence)
+		if errors.Is(err, fs.ErrNotExist) && sequence > listedSequence {
+			return last, nil
+		} else if err != nil {
+			return nil, err
+		} else if last = header.End; hlc.Timestamp(last.Timestamp) >= min(p.Timestamp, startTime) {
+			return last, nil
+		}
 	}
-	header, err := p.ReadHeader(ctx, sequences[len(sequences)-1])
-	return header.GetEnd(), err
 }
 
 // findLastSegment sets p.lastSequence, and returns the catalog version of p.Timestamp. last is at or after p.Timestamp.
-// A missing segment can mislead the search only to a later one, and VisitChanges then fails.
 func (p *RecoveryPoint) findLastSegment(ctx context.Context, last *protocol.FeedPosition) (catalogVersion uint64, _ error) {
-	header, err := p.FindSegment(ctx, last.Sequence, func(header *protocol.SegmentHeader) bool { return hlc.Timestamp(header.End.Timestamp) > p.Timestamp })
-	if p.lastSequence = last.Sequence; header == nil {
-		return last.CatalogVersion, err
+	isAfter := func(header *protocol.SegmentHeader) bool { return hlc.Timestamp(header.End.Timestamp) > p.Timestamp }
+	header, err := p.FindSegment(ctx, last.Sequence, isAfter)
+	if err != nil {
+		return 0, err
+	} else if header != nil {
+		last = header.Start
 	}
-	if p.lastSequence = header.End.Sequence; hlc.Timestamp(header.Start.Timestamp) >= p.Timestamp {
-		p.lastSequence--
+	if p.lastSequence = last.Sequence; hlc.Timestamp(last.Timestamp) < p.Timestamp {
+		p.lastSequence++
+	} else if hlc.Timestamp(last.Timestamp) > p.Timestamp && last.Sequence > p.end.Sequence {
+		// A segment that the search did not find has led it to a later one, unless the previous one ends in time.
+		if previous, err := p.ReadHeader(ctx, last.Sequence); err != nil {
+			return 0, err
+		} else if isAfter(previous) {
+			return 0, fmt.Errorf("a request did not find a segment up to %s", p.getSegmentName(last.Sequence))
+		}
 	}
-	return header.Start.CatalogVersion, nil
+	return last.CatalogVersion, nil
 }
 
 // revertLaterChanges returns the catalog version before the changes that follow the last commit, and whose wall time is after
@@ -221,9 +243,11 @@ func (p *RecoveryPoint) CountSegments() int {
 	return int(max(p.lastSequence, p.Plan.Start.Sequence) - p.Plan.Start.Sequence)
 }
 
-// VisitChanges passes the changes from the backup's start to p.Timestamp to visit, each row's in their order, and calls onSegment after
-// each segment. filter only saves work, so visit also gets other rows. visit must not retain its argument.
-func (p *RecoveryPoint) VisitChanges(ctx context.Context, filter KeyFilter, visit func(changefeed.Change) error, onSegment func()) error {
+// VisitChanges passes the changes from the backup's start to p.Timestamp to visit, each row's in their order, and calls beginSegment before
+// those of each segment. filter only saves work, so visit also gets other rows. visit must not retain its argument.
+func (p *RecoveryPoint) VisitChanges(
+	ctx context.Context, filter KeyFilter, visit func(changefeed.Change) error, beginSegment func(catalogVersion uint64),
+) error {
 	position := p.Plan.Start
 	for segment, err := range p.listSegments(ctx, filter) {
 		if err != nil {
@@ -232,6 +256,7 @@ func (p *RecoveryPoint) VisitChanges(ctx context.Context, filter KeyFilter, visi
 		if segment.Start.SegmentId != position.SegmentId {
 			return fmt.Errorf("archive file %s does not continue its predecessor: %w", p.getSegmentName(segment.End.Sequence), ErrDamaged)
 		}
+		beginSegment(segment.Start.CatalogVersion)
 		for part, err := range segment.ListParts(ctx) {
 			if err == nil && part.Timestamp > p.Timestamp {
 				continue // Another stream may follow.
@@ -247,7 +272,6 @@ func (p *RecoveryPoint) VisitChanges(ctx context.Context, filter KeyFilter, visi
 			}
 		}
 		position = segment.End
-		onSegment()
 	}
 	return nil
 }

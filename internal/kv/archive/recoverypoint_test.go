@@ -26,6 +26,7 @@ func toTimestamp(second int64) uint64 { return uint64(second * int64(time.Second
 
 func newEpochWriter(t *testing.T, root string, epoch uint64, second int64) *epochWriter {
 	w := &epochWriter{Feed: Feed{directoryBucket{root}, 1, epoch}, t: t, position: &protocol.FeedPosition{}}
+	require.NoError(t, w.CheckWritable(t.Context()))
 	w.addChange(second, second)
 	return w
 }
@@ -92,7 +93,7 @@ func describeTarget(t *testing.T, root string, target Target) string {
 	err = point.VisitChanges(t.Context(), KeyFilter{}, func(change changefeed.Change) error {
 		text += " " + string(change.Key)
 		return nil
-	}, func() {})
+	}, func(uint64) {})
 	if err != nil {
 		return err.Error()
 	}

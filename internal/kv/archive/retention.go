@@ -18,8 +18,9 @@ const maxConcurrentDeletions = 16
 // It keeps the segments of f from keptSequence on.
 //
 // Invariant: the newest backup that was complete at limit stays, with all later backups and all segments after its start.
+// Only a backup that has been read justifies a deletion, so whatever is unlisted or unreadable makes the archive keep more.
 func (f Feed) DeleteExpired(ctx context.Context, limit time.Time, keptSequence uint64) error {
-	epochs, err := listNumbers(ctx, f.Bucket, f.getClusterDirectory(), 10)
+	epochs, err := f.listEpochs(ctx)
 	if err != nil {
 		return err
 	}
@@ -43,39 +44,44 @@ func (f Feed) deleteExpiredOfEpoch(ctx context.Context, limit time.Time, keptSeq
 	if err != nil {
 		return false, err
 	}
-	baseIndex := 0
+	baseIndex := -1
 	for index, state := range states {
 		if state.Completion != nil && state.Completion.UnixNanoseconds <= limit.UnixNano() {
-			baseIndex, hasBase = index, true
+			baseIndex = index
 		}
 	}
+	if baseIndex < 0 {
+		return false, nil
+	}
+	keptVersion := uint64(math.MaxUint64)
 	for index, state := range states {
 		if index < baseIndex {
 			if err := state.deleteFiles(ctx); err != nil {
 				return false, err
 			}
 		} else if state.Start != nil {
-			keptSequence = min(keptSequence, state.Start.Sequence+1)
+			keptSequence, keptVersion = min(keptSequence, state.Start.Sequence+1), min(keptVersion, state.Start.CatalogVersion)
 		}
 	}
-	if hasBase {
-		err = f.deleteCheckpoints(ctx, states[baseIndex].Completion.End.Position.Timestamp)
-	}
-	return hasBase, errors.Join(err, f.deleteChanges(ctx, limit, keptSequence))
+	return true, errors.Join(f.deleteCheckpoints(ctx, states[baseIndex].Completion.End.Position.Timestamp), f.deleteChanges(ctx, limit, keptSequence, keptVersion))
 }
 
+// deleteEpoch deletes the backups first, so that no restore chooses the epoch.
 func (f Feed) deleteEpoch(ctx context.Context, limit time.Time) error {
 	backups, err := f.ListBackups(ctx)
 	for _, backup := range backups {
 		err = errors.Join(err, backup.deleteFiles(ctx))
 	}
-	return errors.Join(err, f.deleteCheckpoints(ctx, math.MaxUint64), f.deleteChanges(ctx, limit, math.MaxUint64))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.deleteCheckpoints(ctx, math.MaxUint64), f.deleteChanges(ctx, limit, math.MaxUint64, math.MaxUint64), f.deleteObject(ctx, f.getEndMarkerName()))
 }
 
 // deleteFiles deletes the completion first, so that no restore chooses the backup, and the plan next, so that no store adds a file.
 func (b Backup) deleteFiles(ctx context.Context) error {
 	for _, name := range []string{"completion", "plan"} {
-		if err := b.Bucket.Delete(ctx, b.getName(name)); err != nil {
+		if err := b.deleteObject(ctx, b.getName(name)); err != nil {
 			return err
 		}
 	}
@@ -96,15 +102,16 @@ func (b Backup) deleteFiles(ctx context.Context) error {
 
 // deleteDirectory deletes the objects and the empty directories in directory, and then that.
 func (f Feed) deleteDirectory(ctx context.Context, directory string) error {
-	for entry, err := range f.Bucket.List(ctx, directory) {
-		if err == nil {
-			err = f.Bucket.Delete(ctx, directory+"/"+entry.Name)
-		}
-		if err != nil {
+	entries, err := listEntries(ctx, f.Bucket, directory)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if err := f.deleteObject(ctx, directory+"/"+entry.Name); err != nil {
 			return err
 		}
 	}
-	return f.Bucket.Delete(ctx, directory)
+	return f.deleteObject(ctx, directory)
 }
 
 // deleteCheckpoints deletes those below keptTimestamp.
@@ -120,21 +127,18 @@ func (f Feed) deleteCheckpoints(ctx context.Context, keptTimestamp uint64) error
 	return err
 }
 
-// deleteChanges deletes the segments that were created before limit, oldest first, and then the catalogs that only they used.
-func (f Feed) deleteChanges(ctx context.Context, limit time.Time, keptSequence uint64) error {
+// deleteChanges deletes the segments below keptSequence that were created before limit, oldest first,
+// and then the catalogs below keptVersion that only they used.
+func (f Feed) deleteChanges(ctx context.Context, limit time.Time, keptSequence, keptVersion uint64) error {
 	firstSequence, err := f.deleteLeadingSegments(ctx, limit, keptSequence)
-	keptVersion := uint64(0)
-	switch {
-	case err != nil:
+	if err != nil || firstSequence == 0 && keptSequence != math.MaxUint64 {
 		return err
-	case firstSequence != 0:
+	} else if firstSequence != 0 {
 		header, err := f.ReadHeader(ctx, firstSequence)
 		if err != nil {
 			return err
 		}
-		keptVersion = header.Start.CatalogVersion
-	case keptSequence == math.MaxUint64:
-		keptVersion = math.MaxUint64
+		keptVersion = min(keptVersion, header.Start.CatalogVersion)
 	}
 	_, err = f.deleteLeadingObjects(ctx, f.getDirectory("catalogs"), limit, keptVersion)
 	return err
@@ -142,38 +146,29 @@ func (f Feed) deleteChanges(ctx context.Context, limit time.Time, keptSequence u
 
 // deleteLeadingSegments returns the sequence of the first segment that it keeps, or zero.
 func (f Feed) deleteLeadingSegments(ctx context.Context, limit time.Time, keptSequence uint64) (uint64, error) {
-	for entry, err := range f.Bucket.List(ctx, f.getDirectory("segments")) {
-		if err != nil {
-			return 0, err
-		} else if _, err := strconv.ParseUint(entry.Name, 10, 64); err != nil {
-			continue
-		}
-		directory := f.getDirectory("segments") + "/" + entry.Name
-		if sequence, err := f.deleteLeadingObjects(ctx, directory, limit, keptSequence); sequence != 0 || err != nil {
+	directories, err := listNumbers(ctx, f.Bucket, f.getDirectory("segments"), 10)
+	for _, index := range directories {
+		if sequence, err := f.deleteLeadingObjects(ctx, f.getSegmentDirectory(index), limit, keptSequence); sequence != 0 || err != nil {
 			return sequence, err
 		}
-		if keptSequence != 0 { // Otherwise the first segment may be on its way.
-			_ = f.Bucket.Delete(ctx, directory) // It stays while it has a foreign or partial file.
-		}
+		_ = f.deleteObject(ctx, f.getSegmentDirectory(index)) // It stays while it has a foreign or partial file.
 	}
-	return 0, nil
+	return 0, err
 }
 
 // deleteLeadingObjects returns the number of the first object that it keeps, or zero.
 func (f Feed) deleteLeadingObjects(ctx context.Context, directory string, limit time.Time, keptNumber uint64) (uint64, error) {
-	for entry, err := range f.Bucket.List(ctx, directory) {
-		if err != nil {
-			return 0, err
-		}
+	entries, err := listEntries(ctx, f.Bucket, directory)
+	for _, entry := range entries {
 		number, _ := strconv.ParseUint(entry.Name, 10, 64)
 		isPartial, _ := path.Match(temporaryPattern, entry.Name)
-		if isExpired := entry.CreationTime.Before(limit); isExpired && (isPartial || number != 0 && number < keptNumber) {
-			if err := f.Bucket.Delete(ctx, directory+"/"+entry.Name); err != nil {
+		if isExpired := !entry.CreationTime.IsZero() && entry.CreationTime.Before(limit); isExpired && (isPartial || number != 0 && number < keptNumber) {
+			if err := f.deleteObject(ctx, directory+"/"+entry.Name); err != nil {
 				return 0, err
 			}
 		} else if number != 0 {
 			return number, nil
 		}
 	}
-	return 0, nil
+	return 0, err
 }

@@ -79,7 +79,10 @@ func openS3Bucket(location string) (Bucket, error) {
 
 func (b *s3Bucket) convertError(operation, name string, err error) error {
 	if response, isRefusal := errors.AsType[minio.ErrorResponse](err); isRefusal && response.Code == minio.NoSuchKey {
-		err = fs.ErrNotExist
+		// The library also gives that code to every 404 without an S3 error document.
+		if err = fs.ErrNotExist; response.XMLName.Local == "" {
+			err = errors.New("status 404 without an S3 error document, as from a gateway")
+		}
 	} else if isRefusal && response.Code == minio.PreconditionFailed {
 		err = fs.ErrExist
 	} else if isRefusal && response.Code == minio.InvalidRange {
@@ -108,7 +111,11 @@ func (b *s3Bucket) Open(ctx context.Context, name string, offset int64) (io.Read
 
 func (b *s3Bucket) List(ctx context.Context, directory string) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: path.Join(b.prefix, directory) + "/"}) {
+		prefix := path.Join(b.prefix, directory) + "/"
+		for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
+			if object.Key == prefix { // Other programs create such a marker for a directory.
+				continue
+			}
 			if !yield(Entry{path.Base(object.Key), object.LastModified}, b.convertError("list", directory, object.Err)) || object.Err != nil {
 				return
 			}
@@ -120,5 +127,9 @@ func (b *s3Bucket) List(ctx context.Context, directory string) iter.Seq2[Entry, 
 }
 
 func (b *s3Bucket) Delete(ctx context.Context, name string) error {
-	return b.convertError("delete", name, b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name), minio.RemoveObjectOptions{}))
+	err := b.convertError("delete", name, b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name), minio.RemoveObjectOptions{}))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }

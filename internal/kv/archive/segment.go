@@ -187,9 +187,15 @@ func (s Segment) ListParts(ctx context.Context) iter.Seq2[changefeed.Commit, err
 }
 
 // FindEnd returns the position after the segments that follow position, if any.
-func (f Feed) FindEnd(ctx context.Context, position *protocol.FeedPosition) (*protocol.FeedPosition, error) {
-	for {
-		header, err := f.ReadHeader(ctx, position.Sequence+1)
+func (f Feed) FindEnd(ctx context.Context, position *protocol.FeedPosition) (_ *protocol.FeedPosition, err error) {
+	sequence := position.Sequence
+	if sequence == 0 { // The first segments may have expired.
+		if sequence, err = f.findLastListedSequence(ctx); err != nil {
+			return nil, err
+		}
+	}
+	for sequence = max(sequence, position.Sequence+1); ; sequence++ {
+		header, err := f.ReadHeader(ctx, sequence)
 		if errors.Is(err, fs.ErrNotExist) {
 			return position, nil
 		} else if err != nil {

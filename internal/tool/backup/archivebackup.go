@@ -33,6 +33,9 @@ func CreateInArchive(ctx context.Context, config Config) (Summary, error) {
 		Controller: s.Controller, Stores: s.rows.Client, Location: status.Record.Location, Parallelism: s.Parallelism,
 		Feed: archive.Feed{Bucket: bucket, ClusterID: s.Pool.GetClusterID(), Epoch: status.Record.Epoch},
 	}
+	if _, err := runner.Feed.ListBackups(ctx); errors.Is(err, archive.ErrNotMounted) && status.Record.Position.Sequence > 0 {
+		return Summary{}, err
+	}
 	var reportedError string
 	stop := repeatUntilStopped(ctx, progressInterval, func(context.Context) {
 		progress := runner.GetProgress()

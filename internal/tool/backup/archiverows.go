@@ -132,10 +132,7 @@ func (r *pointRows) verifyFiles(ctx context.Context, s *session) error {
 
 // sortChanges reads the changes once. It also raises the AUTO_INCREMENT counters above their rows.
 func (r *pointRows) sortChanges(ctx context.Context, s *session) error {
-	layouts, counterColumns := r.selection.listLayouts(), map[*rowcodec.Schema]int{}
-	for _, schema := range r.selection.tables {
-		counterColumns[schema] = slices.IndexFunc(schema.Columns, func(column *rowcodec.Column) bool { return column.Definition.AutoIncrement })
-	}
+	layouts, counters := r.selection.listLayouts(), newCounterRaiser(r.point, r.selection)
 	var value []byte
 	return s.runPhase(ctx, "reading changes", "files", r.point.CountSegments(), func(counter *progressCounter) error {
 		return r.point.VisitChanges(ctx, r.selection.filter, func(change changefeed.Change) error {
@@ -146,7 +143,7 @@ func (r *pointRows) sortChanges(ctx context.Context, s *session) error {
 			schema := r.selection.findTable(layouts[groupID], change.Key)
 			if schema == nil {
 				return nil
-			} else if err := r.raiseCounter(schema, counterColumns[schema], change.NewRow); err != nil || !r.selection.spans[groupID].ContainsKey(change.Key) {
+			} else if err := counters.raiseCounter(ctx, schema, change.NewRow); err != nil || !r.selection.spans[groupID].ContainsKey(change.Key) {
 				return err
 			}
 			if value = append(value[:0], deletedMark); change.NewRow != nil {
@@ -158,21 +155,11 @@ func (r *pointRows) sortChanges(ctx context.Context, s *session) error {
 			r.changeBytes += uint64(len(change.Key) + len(value))
 			counter.rowCount.Add(1)
 			return r.changes.Add(change.Key, value)
-		}, func() { counter.doneFiles.Add(1) })
+		}, func(catalogVersion uint64) {
+			counters.catalogVersion = catalogVersion
+			counter.doneFiles.Add(1)
+		})
 	})
-}
-
-func (r *pointRows) raiseCounter(schema *rowcodec.Schema, columnIndex int, row []byte) error {
-	if columnIndex < 0 || row == nil {
-		return nil
-	}
-	value, err := schema.DecodeColumn(row, columnIndex)
-	if isPositive := value.Kind() == rowcodec.KindUint || value.Kind() == rowcodec.KindInt && value.Int() > 0; isPositive {
-		if counters, id := r.point.NextAutoIncrements, schema.Table.Id; value.Uint() >= counters[id] {
-			counters[id] = max(value.Uint()+1, value.Uint())
-		}
-	}
-	return err
 }
 
 // listUnits divides the selected keys at the backup's spans, and where many rows have changed.

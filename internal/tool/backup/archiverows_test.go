@@ -72,6 +72,7 @@ func newArchiveModel(t *testing.T, seed uint64) *archiveModel {
 	m.feed = archive.Feed{Bucket: m.bucket, ClusterID: 1, Epoch: 1}
 	m.catalog, err = catalog.NewSnapshot(definition, nil)
 	require.NoError(t, err)
+	require.NoError(t, m.feed.CheckWritable(t.Context()))
 	require.NoError(t, m.feed.CreateCatalog(t.Context(), definition))
 	return m
 }
@@ -217,6 +218,7 @@ func TestPartialRestoreReadsOnlyItsPart(t *testing.T) {
 func TestTableOfAnotherClusterNeedsItsID(t *testing.T) {
 	other, own := newArchiveModel(t, 1), newArchiveModel(t, 2)
 	own.bucket, own.feed = other.bucket, archive.Feed{Bucket: other.bucket, ClusterID: 2, Epoch: 1}
+	require.NoError(t, own.feed.CheckWritable(t.Context()))
 	require.NoError(t, own.feed.CreateCatalog(t.Context(), own.catalog.Catalog))
 	for range 2 {
 		own.addSegment(1, 2, 0)

@@ -75,13 +75,17 @@ func (s *selection) narrowToTable(schema *rowcodec.Schema, valueText *string) er
 // newPartialCatalog returns what a restore of one table adds to existing.
 //
 // A copy under another name has a table group of its own, and no foreign keys, so that it never delays or refuses a write
-// of the application. A table under its own name returns to its table group, if that exists.
+// of the application. A table under its own name returns to its table group or, if that is gone, joins another of its members.
 func newPartialCatalog(source *catalog.Snapshot, table *protocol.Table, into string, existing *catalog.Snapshot, isSameCluster bool) *protocol.Catalog {
 	table = table.CloneVT()
 	database, group := source.GetDatabase(table.Database), source.GetGroupByID(table.GroupId).CloneVT()
 	current := existing.GetGroup(group.Name)
 	group.Implicit = into != "" || current == nil || group.Implicit && (!isSameCluster || current.Id != group.Id)
-	if into != "" {
+	if into == "" && group.Implicit {
+		if other := findRestoredGroup(source, group.Id, existing); other != nil && catalog.ValidateGroupMember(other, table) == nil {
+			group.Name, group.Implicit = other.Name, false
+		}
+	} else if into != "" {
 		databaseName, name, isQualified := strings.Cut(into, ".")
 		if !isQualified {
 			databaseName, name = table.Database, into
@@ -95,4 +99,14 @@ func newPartialCatalog(source *catalog.Snapshot, table *protocol.Table, into str
 	table.Database = cmp.Or(known.GetName(), table.Database)
 	partial.Databases = []*protocol.Database{{Name: table.Database, Collation: database.GetCollation()}}
 	return partial
+}
+
+// findRestoredGroup returns the group of existing that has a table with the name of a member of the group groupID in source, or nil.
+func findRestoredGroup(source *catalog.Snapshot, groupID uint32, existing *catalog.Snapshot) *protocol.TableGroup {
+	for _, member := range source.ListGroupTables(groupID) {
+		if restored := existing.GetTable(member.Table.Database, member.Table.Name); restored != nil {
+			return existing.GetGroupByID(restored.Table.GroupId)
+		}
+	}
+	return nil
 }

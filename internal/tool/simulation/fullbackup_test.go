@@ -82,7 +82,7 @@ func (f *feedRun) verifyRestore(timestamp hlc.Timestamp) error {
 		err = point.VisitChanges(ctx, archive.KeyFilter{}, func(change changefeed.Change) error {
 			rows[string(change.Key)] = bytes.Clone(change.NewRow)
 			return nil
-		}, func() {})
+		}, func(uint64) {})
 	}
 	if err != nil {
 		return err
