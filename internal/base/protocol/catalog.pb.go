@@ -1546,9 +1546,11 @@ type Catalog struct {
 	// By table id: the hlc.Timestamp since which the table has had its version, and all its writes have had timestamps.
 	VersionTimestamps map[uint32]uint64 `protobuf:"bytes,50,rep,name=version_timestamps,json=versionTimestamps,proto3" json:"version_timestamps,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// FeedRecord.epoch, or zero while the change feed is off.
-	FeedEpoch     uint64 `protobuf:"varint,120,opt,name=feed_epoch,json=feedEpoch,proto3" json:"feed_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FeedEpoch uint64 `protobuf:"varint,120,opt,name=feed_epoch,json=feedEpoch,proto3" json:"feed_epoch,omitempty"`
+	// The version of the last change that did not concern only temporary tables. Zero below cluster version 5.
+	PermanentVersion uint64 `protobuf:"varint,16,opt,name=permanent_version,json=permanentVersion,proto3" json:"permanent_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Catalog) Reset() {
@@ -1654,6 +1656,13 @@ func (x *Catalog) GetVersionTimestamps() map[uint32]uint64 {
 func (x *Catalog) GetFeedEpoch() uint64 {
 	if x != nil {
 		return x.FeedEpoch
+	}
+	return 0
+}
+
+func (x *Catalog) GetPermanentVersion() uint64 {
+	if x != nil {
+		return x.PermanentVersion
 	}
 	return 0
 }
@@ -1862,7 +1871,7 @@ const file_catalog_proto_rawDesc = "" +
 	" \x03(\v2\x14.hotsplit.View.InputR\x06inputs\x1a>\n" +
 	"\x05Input\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fcolumn_names\x18\x02 \x03(\tR\vcolumnNames\"\xce\x04\n" +
+	"\fcolumn_names\x18\x02 \x03(\tR\vcolumnNames\"\xfb\x04\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x120\n" +
@@ -1877,7 +1886,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x11skipped_version_2\x18\a \x01(\bR\x0fskippedVersion2\x12W\n" +
 	"\x12version_timestamps\x182 \x03(\v2(.hotsplit.Catalog.VersionTimestampsEntryR\x11versionTimestamps\x12\x1d\n" +
 	"\n" +
-	"feed_epoch\x18x \x01(\x04R\tfeedEpoch\x1aD\n" +
+	"feed_epoch\x18x \x01(\x04R\tfeedEpoch\x12+\n" +
+	"\x11permanent_version\x18\x10 \x01(\x04R\x10permanentVersion\x1aD\n" +
 	"\x16VersionTimestampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b3\x104*\x80\x03\n" +

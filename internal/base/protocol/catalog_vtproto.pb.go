@@ -442,6 +442,7 @@ func (m *Catalog) CloneVT() *Catalog {
 	r.PrivilegesVersion = m.PrivilegesVersion
 	r.SkippedVersion_2 = m.SkippedVersion_2
 	r.FeedEpoch = m.FeedEpoch
+	r.PermanentVersion = m.PermanentVersion
 	if rhs := m.Databases; rhs != nil {
 		tmpContainer := make([]*Database, len(rhs))
 		for k, v := range rhs {
@@ -1264,6 +1265,9 @@ func (this *Catalog) EqualVT(that *Catalog) bool {
 		return false
 	}
 	if this.ClusterVersion != that.ClusterVersion {
+		return false
+	}
+	if this.PermanentVersion != that.PermanentVersion {
 		return false
 	}
 	if len(this.TableIdsWithOldBlocks) != len(that.TableIdsWithOldBlocks) {
@@ -2729,6 +2733,13 @@ func (m *Catalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.PermanentVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PermanentVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
 		i--
@@ -3373,6 +3384,9 @@ func (m *Catalog) SizeVT() (n int) {
 	}
 	if m.ClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
+	if m.PermanentVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PermanentVersion))
 	}
 	if len(m.TableIdsWithOldBlocks) > 0 {
 		l = 0
@@ -7281,6 +7295,25 @@ func (m *Catalog) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PermanentVersion", wireType)
+			}
+			m.PermanentVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PermanentVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11499,6 +11532,25 @@ func (m *Catalog) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PermanentVersion", wireType)
+			}
+			m.PermanentVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PermanentVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -248,7 +248,11 @@ type GroupRecord struct {
 	// The initial replicas are being created; nothing else may change them.
 	Creating bool `protobuf:"varint,3,opt,name=creating,proto3" json:"creating,omitempty"`
 	// The width that CREATE TABLEGROUP asked for, until the group has a layout.
-	LastHashBits  uint32 `protobuf:"varint,4,opt,name=last_hash_bits,json=lastHashBits,proto3" json:"last_hash_bits,omitempty"`
+	LastHashBits uint32 `protobuf:"varint,4,opt,name=last_hash_bits,json=lastHashBits,proto3" json:"last_hash_bits,omitempty"`
+	// No snapshot below this hlc.Timestamp has the group's partitions. Requires cluster version 5.
+	CreationTimestamp uint64 `protobuf:"fixed64,10,opt,name=creation_timestamp,json=creationTimestamp,proto3" json:"creation_timestamp,omitempty"`
+	// The group is dropped, and was that of a temporary table. Requires cluster version 5.
+	WasTemporary  bool `protobuf:"varint,11,opt,name=was_temporary,json=wasTemporary,proto3" json:"was_temporary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +313,20 @@ func (x *GroupRecord) GetLastHashBits() uint32 {
 		return x.LastHashBits
 	}
 	return 0
+}
+
+func (x *GroupRecord) GetCreationTimestamp() uint64 {
+	if x != nil {
+		return x.CreationTimestamp
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetWasTemporary() bool {
+	if x != nil {
+		return x.WasTemporary
+	}
+	return false
 }
 
 // AutoIncrementRecord bounds the blocks that routers can still use by
@@ -1028,12 +1046,15 @@ const file_controllerstate_proto_rawDesc = "" +
 	"superseded\x18\a \x01(\bR\n" +
 	"superseded\x12\x1c\n" +
 	"\tforgotten\x18\b \x01(\bR\tforgotten\x12/\n" +
-	"\x13partially_forgotten\x18\t \x01(\bR\x12partiallyForgotten\"\xa2\x01\n" +
+	"\x13partially_forgotten\x18\t \x01(\bR\x12partiallyForgotten\"\xf6\x01\n" +
 	"\vGroupRecord\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x126\n" +
 	"\x17initial_partition_count\x18\x02 \x01(\rR\x15initialPartitionCount\x12\x1a\n" +
 	"\bcreating\x18\x03 \x01(\bR\bcreating\x12$\n" +
-	"\x0elast_hash_bits\x18\x04 \x01(\rR\flastHashBits\"\xbf\x01\n" +
+	"\x0elast_hash_bits\x18\x04 \x01(\rR\flastHashBits\x12-\n" +
+	"\x12creation_timestamp\x18\n" +
+	" \x01(\x06R\x11creationTimestamp\x12#\n" +
+	"\rwas_temporary\x18\v \x01(\bR\fwasTemporary\"\xbf\x01\n" +
 	"\x13AutoIncrementRecord\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12\x1d\n" +
 	"\n" +

@@ -262,6 +262,22 @@ func (m *GroupRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WasTemporary {
+		i--
+		if m.WasTemporary {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.CreationTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CreationTimestamp))
+		i--
+		dAtA[i] = 0x51
+	}
 	if m.LastHashBits != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastHashBits))
 		i--
@@ -1124,6 +1140,12 @@ func (m *GroupRecord) SizeVT() (n int) {
 	}
 	if m.LastHashBits != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastHashBits))
+	}
+	if m.CreationTimestamp != 0 {
+		n += 9
+	}
+	if m.WasTemporary {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2117,6 +2139,36 @@ func (m *GroupRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationTimestamp", wireType)
+			}
+			m.CreationTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CreationTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasTemporary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasTemporary = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -89,8 +89,10 @@ func (x *RetainHistoryRequest) GetOnlyReports() bool {
 
 type RetainHistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// With only_reports: the lowest timestamp of the store's leases, or zero without any.
+	// With only_reports: the lowest timestamp of the readers' leases, or zero without any.
 	OldestTimestamp uint64 `protobuf:"fixed64,1,opt,name=oldest_timestamp,json=oldestTimestamp,proto3" json:"oldest_timestamp,omitempty"`
+	// Their highest timestamp. Zero if it is unknown.
+	NewestTimestamp uint64 `protobuf:"fixed64,2,opt,name=newest_timestamp,json=newestTimestamp,proto3" json:"newest_timestamp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -128,6 +130,13 @@ func (*RetainHistoryResponse) Descriptor() ([]byte, []int) {
 func (x *RetainHistoryResponse) GetOldestTimestamp() uint64 {
 	if x != nil {
 		return x.OldestTimestamp
+	}
+	return 0
+}
+
+func (x *RetainHistoryResponse) GetNewestTimestamp() uint64 {
+	if x != nil {
+		return x.NewestTimestamp
 	}
 	return 0
 }
@@ -265,9 +274,10 @@ const file_history_proto_rawDesc = "" +
 	"\x14RetainHistoryRequest\x12)\n" +
 	"\x10oldest_timestamp\x18\x01 \x01(\x06R\x0foldestTimestamp\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.hotsplit.KeySpanR\x05spans\x12!\n" +
-	"\fonly_reports\x18\x03 \x01(\bR\vonlyReports\"B\n" +
+	"\fonly_reports\x18\x03 \x01(\bR\vonlyReports\"m\n" +
 	"\x15RetainHistoryResponse\x12)\n" +
-	"\x10oldest_timestamp\x18\x01 \x01(\x06R\x0foldestTimestamp\"\xae\x01\n" +
+	"\x10oldest_timestamp\x18\x01 \x01(\x06R\x0foldestTimestamp\x12)\n" +
+	"\x10newest_timestamp\x18\x02 \x01(\x06R\x0fnewestTimestamp\"\xae\x01\n" +
 	"\fHistoryState\x12-\n" +
 	"\bhorizons\x18\x01 \x03(\v2\x11.hotsplit.HorizonR\bhorizons\x12\x1e\n" +
 	"\n" +

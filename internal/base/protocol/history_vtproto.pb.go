@@ -51,6 +51,7 @@ func (m *RetainHistoryResponse) CloneVT() *RetainHistoryResponse {
 	}
 	r := new(RetainHistoryResponse)
 	r.OldestTimestamp = m.OldestTimestamp
+	r.NewestTimestamp = m.NewestTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -156,6 +157,9 @@ func (this *RetainHistoryResponse) EqualVT(that *RetainHistoryResponse) bool {
 		return false
 	}
 	if this.OldestTimestamp != that.OldestTimestamp {
+		return false
+	}
+	if this.NewestTimestamp != that.NewestTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -323,6 +327,12 @@ func (m *RetainHistoryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewestTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NewestTimestamp))
+		i--
+		dAtA[i] = 0x11
+	}
 	if m.OldestTimestamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OldestTimestamp))
@@ -473,6 +483,9 @@ func (m *RetainHistoryResponse) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.OldestTimestamp != 0 {
+		n += 9
+	}
+	if m.NewestTimestamp != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -674,6 +687,16 @@ func (m *RetainHistoryResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OldestTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestTimestamp", wireType)
+			}
+			m.NewestTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NewestTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -1079,6 +1102,16 @@ func (m *RetainHistoryResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OldestTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestTimestamp", wireType)
+			}
+			m.NewestTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NewestTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

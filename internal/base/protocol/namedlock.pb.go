@@ -76,8 +76,10 @@ type NamedLock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Random for each acquisition, so that a delayed request cannot affect a later one.
-	Token         uint64 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
-	ConnectionId  uint32 `protobuf:"varint,3,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
+	Token        uint64 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	ConnectionId uint32 `protobuf:"varint,3,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
+	// The lock keeps a session's tables, and does not count as one of GET_LOCK. Requires cluster version 5.
+	OwnsTables    bool `protobuf:"varint,10,opt,name=owns_tables,json=ownsTables,proto3" json:"owns_tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +133,13 @@ func (x *NamedLock) GetConnectionId() uint32 {
 		return x.ConnectionId
 	}
 	return 0
+}
+
+func (x *NamedLock) GetOwnsTables() bool {
+	if x != nil {
+		return x.OwnsTables
+	}
+	return false
 }
 
 // NamedLockRequest is answered with the NamedLock that holds the name afterwards, or an empty one.
@@ -199,11 +208,14 @@ var File_namedlock_proto protoreflect.FileDescriptor
 
 const file_namedlock_proto_rawDesc = "" +
 	"\n" +
-	"\x0fnamedlock.proto\x12\bhotsplit\"Z\n" +
+	"\x0fnamedlock.proto\x12\bhotsplit\"{\n" +
 	"\tNamedLock\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12#\n" +
-	"\rconnection_id\x18\x03 \x01(\rR\fconnectionId\"\xd9\x01\n" +
+	"\rconnection_id\x18\x03 \x01(\rR\fconnectionId\x12\x1f\n" +
+	"\vowns_tables\x18\n" +
+	" \x01(\bR\n" +
+	"ownsTables\"\xd9\x01\n" +
 	"\x10NamedLockRequest\x129\n" +
 	"\x06action\x18\x01 \x01(\x0e2!.hotsplit.NamedLockRequest.ActionR\x06action\x12'\n" +
 	"\x04lock\x18\x02 \x01(\v2\x13.hotsplit.NamedLockR\x04lock\x122\n" +

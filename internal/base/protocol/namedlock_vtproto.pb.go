@@ -49,6 +49,16 @@ func (m *NamedLock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OwnsTables {
+		i--
+		if m.OwnsTables {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.ConnectionId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConnectionId))
 		i--
@@ -145,6 +155,9 @@ func (m *NamedLock) SizeVT() (n int) {
 	}
 	if m.ConnectionId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConnectionId))
+	}
+	if m.OwnsTables {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -263,6 +276,26 @@ func (m *NamedLock) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnsTables", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OwnsTables = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

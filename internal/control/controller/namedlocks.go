@@ -54,12 +54,12 @@ func (t *namedLockTable) expireLocks() {
 	}
 }
 
-// deleteExpiredLocks leaves the record of keptName alone, and returns the number of held locks.
+// deleteExpiredLocks leaves the record of keptName alone, and returns the number of held locks of GET_LOCK.
 func (t *namedLockTable) deleteExpiredLocks(u *update, keptName string) (heldCount int) {
 	for name := range t.leases {
-		if t.getHolder(name).Token != 0 {
+		if holder := t.getHolder(name); holder.Token != 0 && !holder.OwnsTables {
 			heldCount++
-		} else if name != keptName {
+		} else if holder.Token == 0 && name != keptName {
 			t.deleteLock(u, name)
 		}
 	}
@@ -124,7 +124,7 @@ func (t *namedLockTable) addWait(lock *protocol.NamedLock, heldLocks []*protocol
 }
 
 func (t *namedLockTable) putLock(u *update, lock *protocol.NamedLock) error {
-	if t.deleteExpiredLocks(u, lock.Name) >= maxNamedLockCount {
+	if t.deleteExpiredLocks(u, lock.Name) >= maxNamedLockCount && !lock.OwnsTables {
 		return sqlerror.New(sqlerror.CapacityExceeded, "a cluster can have %d locks of GET_LOCK", maxNamedLockCount)
 	}
 	u.putRecord(newKey(namedLockTag, []byte(lock.Name)...), lock)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -13,7 +15,10 @@ import (
 // changeSchema validates a DDL operation and starts its job.
 func (r *jobRunner) changeSchema(ctx context.Context, request *protocol.ChangeSchemaRequest) (*protocol.JobResponse, error) {
 	return r.submitJob(ctx, request.RequestId, func(u *update, record *protocol.JobRecord) error {
-		return u.beginChange(record, request)
+		if err := u.beginChange(record, request); err != nil {
+			return err
+		}
+		return u.checkTemporaryBudgets(record)
 	})
 }
 
@@ -147,6 +152,11 @@ func (u *update) removeGroup(record *protocol.JobRecord, groupID uint32) {
 	definition := u.editCatalog()
 	definition.Groups = slices.DeleteFunc(definition.Groups, func(group *protocol.TableGroup) bool { return group.Id == groupID })
 	record.DroppedGroupIds = append(record.DroppedGroupIds, groupID)
+	if u.state.catalog.IsTemporaryGroup(groupID) {
+		group := proto.CloneOf(u.state.groups[groupID])
+		group.WasTemporary = true
+		u.putGroup(group)
+	}
 }
 
 // deleteGroupRecords lets the stores delete a group: they are told so when they

@@ -104,7 +104,12 @@ func (u *update) addSingletonWrites() (*catalog.Snapshot, error) {
 		return nil, nil
 	}
 	u.stampTableVersions()
-	if size := u.catalog.SizeVT(); size > maxCatalogBytes {
+	var previous *protocol.Catalog
+	if u.state.catalog != nil {
+		previous = u.state.catalog.Catalog
+	}
+	catalog.SetPermanentVersion(previous, u.catalog)
+	if size := catalog.GetPermanentPart(u.catalog).SizeVT(); size > maxCatalogBytes {
 		return nil, sqlerror.New(sqlerror.CapacityExceeded, "the catalog would have %d bytes, above the limit of %d; not applied", size, maxCatalogBytes)
 	}
 	u.putRecord(newKey(catalogTag), u.catalog)

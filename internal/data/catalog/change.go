@@ -23,15 +23,21 @@ func GetChange(previous, next *protocol.Catalog) *protocol.CatalogChange {
 	return change
 }
 
-// copyWholeFields returns the fields that every change repeats, such as the databases and the accounts. It shares their messages.
-// A new field of Catalog is among them unless it is listed here.
-func copyWholeFields(source *protocol.Catalog) *protocol.Catalog {
+// copyFields returns a shallow copy of source, which may be nil.
+func copyFields(source *protocol.Catalog) *protocol.Catalog {
 	result := &protocol.Catalog{}
 	source.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		result.ProtoReflect().Set(field, value)
 		return true
 	})
-	result.Version, result.Groups, result.Tables = 0, nil, nil
+	return result
+}
+
+// copyWholeFields returns the fields that every change repeats, such as the databases and the accounts. It shares their messages.
+// A new field of Catalog is among them unless it is listed here.
+func copyWholeFields(source *protocol.Catalog) *protocol.Catalog {
+	result := copyFields(source)
+	result.Version, result.PermanentVersion, result.Groups, result.Tables = 0, 0, nil, nil
 	result.TableIdsWithOldBlocks, result.VersionTimestamps, result.FeedEpoch = nil, nil, 0
 	return result
 }

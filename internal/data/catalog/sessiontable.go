@@ -16,7 +16,17 @@ const (
 	StagingPrefix = "#new-"
 )
 
-var sessionTablePattern = regexp.MustCompile(`(?i)^#(?:tmp|new)-(session-[0-9a-f]{32})-\d+$`)
+const sessionTableSyntax = `#(?:tmp|new)-(session-[0-9a-f]{32})-\d+`
+
+var (
+	sessionTablePattern         = regexp.MustCompile(`(?i)^` + sessionTableSyntax + `$`)
+	embeddedSessionTablePattern = regexp.MustCompile(sessionTableSyntax)
+)
+
+// ReplaceSessionTableNames replaces each name of a session table in text by the result of replace.
+func ReplaceSessionTableNames(text string, replace func(tableName string) string) string {
+	return embeddedSessionTablePattern.ReplaceAllStringFunc(text, replace)
+}
 
 // NewSessionLockName returns the name of a lock for the session tables of one session.
 func NewSessionLockName() string {

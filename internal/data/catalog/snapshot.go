@@ -18,7 +18,10 @@ type tableName struct{ database, table string }
 // Snapshot is one version of the catalog. Lookups return nil for what does not exist.
 type Snapshot struct {
 	Catalog *protocol.Catalog
+	// Permanent is the result of GetPermanentPart.
+	Permanent *protocol.Catalog
 
+	isTemporaryGroup map[uint32]bool
 	databases        map[string]*protocol.Database
 	groupsByName     map[string]*protocol.TableGroup
 	groupsByID       map[uint32]*protocol.TableGroup
@@ -46,6 +49,8 @@ func NewSnapshot(catalog *protocol.Catalog, previous *Snapshot) (*Snapshot, erro
 		tablesByDatabase: map[string][]*rowcodec.Schema{},
 		views:            map[tableName]*protocol.View{},
 	}
+	snapshot.isTemporaryGroup = findTemporaryGroups(catalog)
+	snapshot.Permanent = removeGroups(catalog, snapshot.isTemporaryGroup)
 	for _, database := range catalog.GetDatabases() {
 		snapshot.databases[strings.ToLower(database.Name)] = database
 		for _, view := range database.Views {
@@ -74,7 +79,9 @@ func NewSnapshot(catalog *protocol.Catalog, previous *Snapshot) (*Snapshot, erro
 		for _, index := range schema.GlobalIndexes {
 			snapshot.tablesByGroup[index.Global.Entries.Table.GroupId] = []*rowcodec.Schema{index.Global.Entries}
 		}
-		snapshot.tablesByDatabase[name.database] = append(snapshot.tablesByDatabase[name.database], schema)
+		if !snapshot.isTemporaryGroup[table.GroupId] {
+			snapshot.tablesByDatabase[name.database] = append(snapshot.tablesByDatabase[name.database], schema)
+		}
 	}
 	if !keepsLinks {
 		if err := snapshot.linkForeignKeys(); err != nil {
@@ -129,7 +136,7 @@ func (s *Snapshot) GetView(database, name string) *protocol.View {
 // GetTableByID returns the schema of the table with id.
 func (s *Snapshot) GetTableByID(id uint32) *rowcodec.Schema { return s.tablesByID[id] }
 
-// ListTables returns the tables of database, in catalog order.
+// ListTables returns the permanent tables of database, in catalog order.
 func (s *Snapshot) ListTables(database string) []*rowcodec.Schema {
 	return s.tablesByDatabase[strings.ToLower(database)]
 }

@@ -127,7 +127,7 @@ func (c *Reader) countCachedPartitions(spans spanSet, limit int) (partitionCount
 	return partitionCount, hasGap
 }
 
-// listBarrierGroups returns the table groups of spans, and then the others. Any group can have the primary of a transaction.
+// listBarrierGroups returns the table groups of spans, and then the others. Any permanent group can have the primary of a transaction.
 func (c *Reader) listBarrierGroups(spans spanSet) (groupIDs []uint32) {
 	for _, span := range spans {
 		for id := hashvector.GetGroupID([]byte(span.Start)); kvclient.NewGroupSpan(id).Start < span.End; id++ {
@@ -146,7 +146,7 @@ func (c *Reader) listBarrierGroups(spans spanSet) (groupIDs []uint32) {
 
 func (c *Reader) listKnownGroups() []*protocol.TableGroup {
 	if known := c.Catalog.Load(); known != nil {
-		return known.Catalog.Groups
+		return known.Permanent.GetGroups()
 	}
 	return nil
 }

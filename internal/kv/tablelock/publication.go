@@ -74,7 +74,7 @@ func listBrokenChecks(ctx context.Context, client *kvclient.Client, owner string
 }
 
 func verifyCheck(ctx context.Context, client *kvclient.Client, groupID uint32, check *protocol.TableLockCheck, known *catalog.Snapshot) error {
-	if count := int(check.CatalogTableCount); count > 0 && count != len(known.Catalog.GetTables()) {
+	if count := int(check.CatalogTableCount); count > 0 && count != len(known.Permanent.GetTables()) {
 		return kvclient.ErrTableLockBroken
 	}
 	for index, tableID := range check.TableIds {

@@ -27,6 +27,7 @@ const reservationDelay = 500 * time.Millisecond
 // Without other partitions, that entry is all there is.
 func (c *Client) commit(op kvclient.Operation, buffers *commitBuffers) (kvclient.Result, error) {
 	defer c.releaseCommitBuffers(buffers)
+	buffers.work.choosePermanentPrimary(c.Catalog.Load())
 	tableLocks, err := c.newTableLockPolicy(&op, &buffers.work)
 	if err != nil {
 		buffers.locks.releaseAll()

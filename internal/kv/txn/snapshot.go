@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
@@ -16,9 +17,9 @@ func (t *Transaction) CanReadSnapshot() bool {
 	return t != nil && t.client.HasTimestamps() && !t.hasLeftSnapshot && t.locks == nil && t.readOnlyReads == nil
 }
 
-// TakeSnapshot makes all queries of a new transaction read the present state of the tables of known.
-func (t *Transaction) TakeSnapshot(ctx context.Context, known *catalog.Snapshot) error {
-	taken, err := t.client.TakeGroupSnapshot(ctx, known.Catalog.Groups)
+// TakeSnapshot makes all queries of a new transaction read the present state of the permanent tables of known, and of temporaryGroups.
+func (t *Transaction) TakeSnapshot(ctx context.Context, known *catalog.Snapshot, temporaryGroups ...*protocol.TableGroup) error {
+	taken, err := t.client.TakeGroupSnapshot(ctx, slices.Concat(known.Permanent.Groups, temporaryGroups))
 	if err == nil {
 		t.snapshot.Fix(taken, known)
 	}

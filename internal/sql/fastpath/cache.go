@@ -82,7 +82,7 @@ func (c *Cache) getPlan(
 	c.mu.RLock()
 	cached := c.plans[string(key)]
 	c.mu.RUnlock()
-	if cached != nil && cached.catalogVersion == snapshot.GetVersion() {
+	if cached != nil && cached.catalogVersion == snapshot.GetPermanentVersion() {
 		return cached
 	}
 	ownedKey := string(key)

@@ -40,7 +40,7 @@ type planSource struct {
 
 // buildPlan parses source and compiles its template, and charges memory meanwhile.
 func buildPlan(source *planSource, snapshot *catalog.Snapshot, memory *memorybudget.Account) *plan {
-	p, text := &plan{catalogVersion: snapshot.GetVersion()}, strings.Clone(source.Text)
+	p, text := &plan{catalogVersion: snapshot.GetPermanentVersion()}, strings.Clone(source.Text)
 	admit := func(tokenCount int) error {
 		// The caller has reserved memory for each comma of a long statement.
 		const freeTokenCount, tokensPerValue = 4096, 4

@@ -103,7 +103,7 @@ func (s *Session) Prepare(text string) Statement {
 func (s *Statement) getPlan() *plan {
 	cache := s.session.cache
 	snapshot := cache.watcher.Get()
-	if s.plan != nil && s.plan.catalogVersion == snapshot.GetVersion() {
+	if s.plan != nil && s.plan.catalogVersion == snapshot.GetPermanentVersion() {
 		return s.plan
 	}
 	key := append(appendKeyPrefix(nil, &s.source), s.source.Text...)

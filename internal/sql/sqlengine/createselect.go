@@ -2,14 +2,19 @@ package sqlengine
 
 import (
 	"errors"
+	"reflect"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
+
+var errQueryColumnsChanged = sqlerror.New(sqlerror.TableDefinitionChanged, "the columns of the query kept changing; the table is not created, retry")
 
 // createTableFromQuery runs CREATE TABLE ... SELECT. The table gets its name only when it has all its rows.
 func (x *execution) createTableFromQuery(node *syntax.CreateTable) error {
@@ -37,7 +42,9 @@ func (x *execution) addQueryColumns(node *syntax.CreateTable) (definition *synta
 	if node.Insert == nil {
 		return node, nil, nil
 	}
-	relation, err := x.newStatement().CompileSelect(node.Insert.Query)
+	statement := x.newStatement()
+	statement.Session = widestDecimalSession{statement.Session}
+	relation, err := statement.CompileSelect(node.Insert.Query)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -45,6 +52,38 @@ func (x *execution) addQueryColumns(node *syntax.CreateTable) (definition *synta
 	for _, field := range relation.Fields {
 		insert.Columns = append(insert.Columns, field.Name)
 	}
-	definition, err = ddl.AddQueryColumns(node, relation.Fields, x.settings.location)
+	definition, err = ddl.AddQueryColumns(node, relation, x.settings.location)
 	return definition, insert, err
+}
+
+// fillSessionTable inserts the result of node's query into stored, unless its columns are no longer those of definition.
+func (x *execution) fillSessionTable(node, definition *syntax.CreateTable, stored ast.TableName) error {
+	if !node.IsTemporary { // The statement commits by itself, and before the rename.
+		defer func(isAutocommit bool) { x.settings.isAutocommit = isAutocommit }(x.settings.isAutocommit)
+		x.settings.isAutocommit = true
+	}
+	return x.retryWithNewerCatalog(func() error {
+		current, insert, err := x.addQueryColumns(node)
+		if err != nil {
+			return err
+		} else if !reflect.DeepEqual(current.Columns, definition.Columns) {
+			return errQueryColumnsChanged
+		}
+		insert.Table = stored
+		return x.runWrite(insert)
+	})
+}
+
+// widestDecimalSession gives a DECIMAL user variable the type that it has in MySQL, whatever the scale of its value.
+type widestDecimalSession struct{ scalar.Session }
+
+func (s widestDecimalSession) GetUserVariable(name string) scalar.Variable {
+	variable := s.Session.GetUserVariable(name)
+	if variable.Value.Kind() == rowcodec.KindDecimal {
+		// A value with more integer digits than that type keeps its own.
+		if widened, err := (scalar.Type{Kind: rowcodec.KindDecimal, Scale: rowcodec.MaxDecimalScale}).Cast(variable.Value); err == nil {
+			variable.Value = widened
+		}
+	}
+	return variable
 }

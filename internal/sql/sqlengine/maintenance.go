@@ -60,7 +60,7 @@ func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
 		if err != nil {
 			return err
 		}
-		rows = append(rows, []any{schema.Table.Database + "." + schema.Table.Name, "analyze", "status", "OK"})
+		rows = append(rows, []any{schema.Table.Database + "." + x.tables.restoreNames(schema.Table.Name), "analyze", "status", "OK"})
 	}
 	switch statement.Kind {
 	case syntax.LockTables:

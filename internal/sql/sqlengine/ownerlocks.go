@@ -20,7 +20,7 @@ func (s *Session) getLockOwner() string { return s.options.User + "\x00" + s.opt
 func (x *execution) verifyOwnerLocks(hasController bool) error {
 	var groupIDs []uint32
 	x.excludedGroups = map[uint32]error{}
-	for _, group := range x.initialCatalog.Catalog.GetGroups() {
+	for _, group := range x.initialCatalog.Permanent.GetGroups() {
 		if hasController || x.engine.kv.Routes.Find(hashvector.AppendGroupPrefix(nil, group.Id)) != nil {
 			groupIDs = append(groupIDs, group.Id)
 		} else {

@@ -300,8 +300,8 @@ func (x *execution) truncateTable(name ast.TableName) error {
 const renamePrivileges = accounts.PrivilegeAlter | accounts.PrivilegeDrop
 
 func (x *execution) checkRenamePrivileges(from, to ast.TableName) error {
-	if _, name := x.qualifyName(to); x.isSessionTable(from) || catalog.FindSessionLockName(name) != "" {
-		return syntax.NewUnsupportedError("renaming a temporary table, or giving its name to another table")
+	if err := x.checkRenamedNames(from, to); err != nil {
+		return err
 	}
 	if _, err := x.ResolveTable(from, renamePrivileges); err != nil {
 		return err
@@ -309,8 +309,19 @@ func (x *execution) checkRenamePrivileges(from, to ast.TableName) error {
 	return x.checkTableAccess(to, accounts.PrivilegeCreate|PrivilegeInsert)
 }
 
+// checkRenamedNames precedes the privilege checks of a rename, which a session table would pass.
+func (x *execution) checkRenamedNames(from, to ast.TableName) error {
+	if _, name := x.qualifyName(to); x.isSessionTable(from) || catalog.FindSessionLockName(name) != "" {
+		return syntax.NewUnsupportedError("renaming a temporary table, or giving its name to another table")
+	}
+	return nil
+}
+
 func (x *execution) renameTable(from, to ast.TableName) error {
 	if x.findView(from) != nil {
+		if err := x.checkRenamedNames(from, to); err != nil {
+			return err
+		}
 		return x.renameView(from, to)
 	}
 	if err := x.checkRenamePrivileges(from, to); err != nil {

@@ -3,13 +3,18 @@ package sqlengine
 import (
 	"cmp"
 	"context"
+	"errors"
+	"strings"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/namedlock"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -23,8 +28,11 @@ type sessionTables struct {
 	names map[string]ast.TableName
 	// unnamed holds the tables to drop once the transaction that may have used them has ended.
 	unnamed []ast.TableName
+	// sqlNames maps a table's name in the catalog to its name in SQL, until the table is dropped.
+	sqlNames map[string]string
 	// lock holds lockName while the session has any such table. It is apart from the locks of GET_LOCK.
-	lock         namedlock.Set
+	// Its release can outlast these tables.
+	lock         *namedlock.Set
 	lockName     string
 	createdCount int
 }
@@ -33,12 +41,44 @@ func (t *sessionTables) isEmpty() bool { return t.lockName == "" }
 
 // borrowNames returns tables that resolve every name as t does. They hold no lock, and must not be changed.
 func (t *sessionTables) borrowNames() sessionTables {
-	return sessionTables{names: t.names, lockName: t.lockName}
+	return sessionTables{names: t.names, sqlNames: t.sqlNames, lockName: t.lockName}
 }
 
 // isOwn reports whether tableName is the name in the catalog of one of the session's tables.
 func (t *sessionTables) isOwn(tableName string) bool {
 	return !t.isEmpty() && catalog.FindSessionLockName(tableName) == t.lockName
+}
+
+// restoreNames replaces the catalog's names of the session's tables in text by their names in SQL.
+func (t *sessionTables) restoreNames(text string) string {
+	if t.isEmpty() || !strings.Contains(text, t.lockName) {
+		return text
+	}
+	return catalog.ReplaceSessionTableNames(text, func(name string) string { return cmp.Or(t.sqlNames[name], name) })
+}
+
+// restoreRowNames applies restoreNames to the first column of the result of SHOW COLUMNS or SHOW INDEX.
+func (t *sessionTables) restoreRowNames(shown *scalar.Relation) *scalar.Relation {
+	shown = shown.ResolveRows()
+	return &scalar.Relation{Fields: shown.Fields, Run: func(emit func([]rowcodec.Value) error) error {
+		return shown.Run(func(row []rowcodec.Value) error {
+			row[0] = rowcodec.NewString(t.restoreNames(row[0].String()))
+			return emit(row)
+		})
+	}}
+}
+
+// listGroups returns the table groups that the named temporary tables have in known.
+func (t *sessionTables) listGroups(known *catalog.Snapshot) (groups []*protocol.TableGroup) {
+	for _, name := range t.names {
+		if schema := known.GetTable(name.Database, name.Name); schema != nil {
+			groups = append(groups, known.GetGroupByID(schema.Table.GroupId))
+			for _, index := range schema.GlobalIndexes {
+				groups = append(groups, known.GetGroupByID(index.Global.Entries.Table.GroupId))
+			}
+		}
+	}
+	return groups
 }
 
 func (s *Session) isSessionTable(name ast.TableName) bool {
@@ -100,11 +140,21 @@ func (x *execution) createTemporaryTable(node *syntax.CreateTable) error {
 }
 
 // createSessionTable creates and fills the table of node, and returns its name in the catalog.
+// It starts again if a table of the query is altered meanwhile.
 func (x *execution) createSessionTable(node *syntax.CreateTable, prefix string) (stored ast.TableName, err error) {
+	for range maxPlanAttempts {
+		if stored, err = x.tryCreateSessionTable(node, prefix); !errors.Is(err, errQueryColumnsChanged) {
+			break
+		}
+	}
+	return stored, err
+}
+
+func (x *execution) tryCreateSessionTable(node *syntax.CreateTable, prefix string) (stored ast.TableName, err error) {
 	if err := cmp.Or(x.requireVersion4("temporary tables and CREATE TABLE ... SELECT"), catalog.ValidateName(node.Table.Name, sqlerror.WrongTableName)); err != nil {
 		return stored, err
 	}
-	definition, insert, err := x.addQueryColumns(node)
+	definition, _, err := x.addQueryColumns(node)
 	if err != nil {
 		return stored, err
 	}
@@ -118,12 +168,12 @@ func (x *execution) createSessionTable(node *syntax.CreateTable, prefix string) 
 	}
 	x.tables.createdCount++
 	stored = ast.TableName{Database: request.Table.Database, Name: catalog.FormatSessionTableName(prefix, x.tables.lockName, x.tables.createdCount)}
+	x.tables.sqlNames[stored.Name] = node.Table.Name
 	if catalog.RenameTable(request.Table, stored.Database, stored.Name); node.IsTemporary {
 		request.GroupName, request.PartitionCount = "", max(request.PartitionCount, 1)
 	}
-	if err = x.sendCreateTable(definition, request); err == nil && insert != nil {
-		insert.Table = stored
-		err = x.retryWithNewerCatalog(func() error { return x.runWrite(insert) })
+	if err = x.sendCreateTable(definition, request); err == nil && node.Insert != nil {
+		err = x.fillSessionTable(node, definition, stored)
 	}
 	if err != nil {
 		x.tables.unnamed = append(x.tables.unnamed, stored)
@@ -135,14 +185,13 @@ func (x *execution) lockSessionTables() error {
 	if !x.tables.isEmpty() {
 		return nil
 	}
-	x.tables = sessionTables{
-		names: map[string]ast.TableName{},
-		lock:  namedlock.Set{Controller: x.engine.controller, ConnectionID: x.options.ConnectionID, CloseConnection: x.options.CloseConnection},
-	}
-	lockName := catalog.NewSessionLockName()
-	_, err := x.tables.lock.Acquire(x.ctx, lockName, 0) // Nobody else has a random name.
+	lock, lockName := &namedlock.Set{
+		Controller: x.engine.controller, ConnectionID: x.options.ConnectionID, CloseConnection: x.options.CloseConnection,
+		OwnsTables: x.engine.kv.GetClusterVersion() >= clusterversion.V5,
+	}, catalog.NewSessionLockName()
+	_, err := lock.Acquire(x.ctx, lockName, 0) // Nobody else has a random name.
 	if err == nil {
-		x.tables.lockName = lockName
+		x.tables = sessionTables{names: map[string]ast.TableName{}, sqlNames: map[string]string{}, lock: lock, lockName: lockName}
 	}
 	return err
 }
@@ -178,6 +227,7 @@ func (s *Session) dropUnnamedTables() {
 	ctx, cancel := context.WithTimeout(context.Background(), controllerTimeout)
 	defer cancel()
 	for _, name := range s.tables.unnamed {
+		delete(s.tables.sqlNames, name.Name)
 		if schema := s.engine.watcher.Get().GetTable(name.Database, name.Name); schema != nil {
 			_ = s.engine.watcher.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{
 				Operation: &protocol.ChangeSchemaRequest_DropTableId{DropTableId: schema.Table.Id}, ExpectedName: newExpectedName(schema.Table),
@@ -191,6 +241,8 @@ func (s *Session) dropUnnamedTables() {
 
 // abandonSessionTables leaves the session's tables for the controller to drop.
 func (s *Session) abandonSessionTables(ctx context.Context) {
-	s.tables.lock.ReleaseAll(ctx)
+	if s.tables.lock != nil {
+		s.tables.lock.ReleaseAll(ctx)
+	}
 	s.tables = sessionTables{}
 }

@@ -24,7 +24,7 @@ var (
 // snapshotID names a consistent snapshot to other sessions. The zero value is none.
 type snapshotID struct {
 	timestamp      hlc.Timestamp
-	catalogVersion uint64 // Was current both before and after timestamp.
+	catalogVersion uint64 // The permanent version that was current both before and after timestamp.
 }
 
 // String ends with a checksum, because a mistyped timestamp could select other rows.
@@ -51,7 +51,7 @@ func (x *execution) exportSnapshot() (native any, err error) {
 		return nil, errUnconfirmedSnapshotCatalog
 	}
 	x.transaction.ExportSnapshot(x.ctx)
-	return snapshotID{x.transaction.GetSnapshotTimestamp(), x.transaction.GetSnapshotCatalog().GetVersion()}.String(), nil
+	return snapshotID{x.transaction.GetSnapshotTimestamp(), x.transaction.GetSnapshotCatalog().GetPermanentVersion()}.String(), nil
 }
 
 // importSnapshot replaces takeConsistentSnapshot while @@hotsplit_import_snapshot is set.
@@ -60,14 +60,19 @@ func (x *execution) importSnapshot(id snapshotID) error {
 		return errImportUnsupported
 	}
 	known := x.engine.watcher.Get()
-	if known.GetVersion() < id.catalogVersion {
+	if known.GetPermanentVersion() < id.catalogVersion {
 		known, _ = x.engine.tryRefresh(x.ctx)
 	}
-	if known.GetVersion() < id.catalogVersion {
+	if known.GetPermanentVersion() < id.catalogVersion {
 		return errUnconfirmedSnapshotCatalog
-	} else if known.GetVersion() > id.catalogVersion {
+	} else if known.GetPermanentVersion() > id.catalogVersion {
 		return errImportedCatalog
 	}
-	x.initialCatalog, x.isSnapshotCatalogConfirmed, x.excludedGroups = known, true, nil
+	x.initialCatalog, x.isSnapshotCatalogConfirmed, x.excludedGroups = known, true, map[uint32]error{}
+	for _, name := range x.tables.names {
+		if schema := known.GetTable(name.Database, name.Name); schema != nil && hlc.Timestamp(known.Catalog.VersionTimestamps[schema.Table.Id]) > id.timestamp {
+			x.excludedGroups[schema.Table.GroupId] = errImportedCatalog
+		}
+	}
 	return x.transaction.ImportSnapshot(x.ctx, id.timestamp, known)
 }

@@ -91,7 +91,7 @@ func (x *execution) buildShowResult(node *syntax.Show, database string) (*scalar
 			return scalar.NewTable([]string{"Table", "Create Table"}, [][]any{{table.Name, text}}), nil
 		}
 		if x.tables.isOwn(schema.Table.Name) {
-			return view.Show(kind, node.IsFull, database, schema.Table.Name), nil
+			return x.tables.restoreRowNames(view.Show(kind, node.IsFull, database, schema.Table.Name)), nil
 		} else if err := view.Grants.CheckShowColumns(database, node.Table.Name); err != nil {
 			return nil, err
 		}

@@ -18,9 +18,9 @@ var errUnconfirmedSnapshotCatalog = sqlerror.New(sqlerror.Retryable,
 func (x *execution) takeConsistentSnapshot() error {
 	for attemptCount := 1; ; attemptCount++ {
 		x.initialCatalog = x.engine.watcher.Get()
-		err := x.transaction.TakeSnapshot(x.ctx, x.initialCatalog)
+		err := x.transaction.TakeSnapshot(x.ctx, x.initialCatalog, x.tables.listGroups(x.initialCatalog)...)
 		later, isCurrent := x.engine.tryRefresh(x.ctx)
-		isUnchanged := later.GetVersion() == x.initialCatalog.GetVersion()
+		isUnchanged := later.GetPermanentVersion() == x.initialCatalog.GetPermanentVersion()
 		if x.isSnapshotCatalogConfirmed = isCurrent && isUnchanged; isUnchanged || attemptCount == maxSnapshotAttempts {
 			if err != nil {
 				return err
@@ -66,7 +66,7 @@ func (x *execution) checkSnapshotCatalog() error {
 	if !x.hasConsistentSnapshot() || x.isSnapshotCatalogConfirmed {
 		return nil
 	}
-	if x.isCatalogUnconfirmed || x.engine.watcher.Get().GetVersion() != x.transaction.GetSnapshotCatalog().GetVersion() {
+	if x.isCatalogUnconfirmed || x.engine.watcher.Get().GetPermanentVersion() != x.transaction.GetSnapshotCatalog().GetPermanentVersion() {
 		return errUnconfirmedSnapshotCatalog
 	}
 	x.isSnapshotCatalogConfirmed = true

@@ -87,7 +87,7 @@ func (x *execution) acquireTableLock(statement *syntax.Maintenance) error {
 			}
 		}
 		if isGlobal {
-			for _, table := range x.snapshot.Catalog.GetTables() {
+			for _, table := range x.snapshot.Permanent.GetTables() {
 				lock.addTarget(table, false)
 			}
 		}
@@ -147,7 +147,7 @@ func (s *Session) abandonTableLocks() {
 
 // checkLockedAccess admits a statement's use of a table name, and notes it for verifyLocksAfterQuery.
 func (x *execution) checkLockedAccess(table ast.TableName, privilege Privilege) error {
-	if x.globalLock == nil && x.isSessionTable(table) {
+	if (x.globalLock == nil || privilege&writePrivileges == 0) && x.isSessionTable(table) {
 		return nil
 	}
 	for _, lock := range x.listHeldLocks() {
@@ -274,7 +274,7 @@ func (l *heldLock) verifyTables(ctx context.Context, names []string) error {
 // It ignores changed rows, because mydumper crashes if SHOW INDEX or EXPLAIN fails.
 func (l *heldLock) resolveTables(names []string) (tables []*protocol.Table, err error) {
 	snapshot := l.engine.watcher.Get()
-	if l.isGlobal && len(snapshot.Catalog.GetTables()) != len(l.targets) {
+	if l.isGlobal && len(snapshot.Permanent.GetTables()) != len(l.targets) {
 		return nil, l.markBroken()
 	}
 	for _, name := range names {

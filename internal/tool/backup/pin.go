@@ -13,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 )
 
@@ -102,12 +103,13 @@ func (s *session) tryPin(ctx context.Context, pinned *snapshot) (err error) {
 	if pinned.catalog, err = s.getCatalog(ctx); err != nil {
 		return err
 	}
+	pinned.catalog = catalog.GetPermanentPart(pinned.catalog)
 	if err := s.pauseAndPin(ctx, pinned); err != nil {
 		compareTimes := func(left, right *pinnedStore) int { return cmp.Compare(left.responseTime, right.responseTime) }
 		s.isOmitted[slices.MaxFunc(pinned.stores, compareTimes).id] = true
 		return err
 	}
-	if current, err := s.getCatalog(ctx); err != nil || current.Version != pinned.catalog.Version {
+	if current, err := s.getCatalog(ctx); err != nil || catalog.GetPermanentVersion(current) != catalog.GetPermanentVersion(pinned.catalog) {
 		return cmp.Or(err, errors.New("the catalog changed during the pause"))
 	}
 	responses, errs := s.sendStep(ctx, pinned, protocol.PinRequest_DESCRIBE, describeTimeout)

@@ -65,7 +65,7 @@ func (s *session) checkTarget(ctx context.Context, job *restoreJob) (*catalog.Sn
 		return nil, err
 	}
 	isForeign := func(table *protocol.Table) bool { return table.LoadId != job.loadID }
-	if tables := existing.Catalog.Tables; job.isPartial {
+	if tables := existing.Permanent.Tables; job.isPartial {
 		table := job.catalog.Tables[0]
 		if other := existing.GetTable(table.Database, table.Name); other != nil && isForeign(other.Table) && other.Table.LoadId != 0 {
 			return nil, newUnfinishedRestoreError(other.Table)
@@ -111,7 +111,7 @@ func (s *session) runRestore(ctx context.Context, job *restoreJob) error {
 }
 
 func (s *session) restoreTables(ctx context.Context, job *restoreJob, source, existing *catalog.Snapshot) error {
-	if job.isPartial || len(existing.Catalog.Tables) == 0 {
+	if job.isPartial || len(existing.Permanent.Tables) == 0 {
 		if err := s.createNamespaces(ctx, job, existing); err != nil {
 			return err
 		}

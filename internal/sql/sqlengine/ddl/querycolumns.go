@@ -15,9 +15,10 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-// AddQueryColumns returns a copy of statement with a column for each of fields, the result of its query.
+// AddQueryColumns returns a copy of statement with a column for each field of result, that of its query.
 // As in MySQL, those follow the columns that only statement declares. A declared column replaces the field of its name.
-func AddQueryColumns(statement *syntax.CreateTable, fields []scalar.Field, location *time.Location) (*syntax.CreateTable, error) {
+func AddQueryColumns(statement *syntax.CreateTable, result *scalar.Relation, location *time.Location) (*syntax.CreateTable, error) {
+	fields := result.Fields
 	if err := cmp.Or(catalog.ValidateColumnCount(len(fields)), catalog.ValidateColumnCount(len(statement.Columns))); err != nil {
 		return nil, err
 	}
@@ -29,18 +30,18 @@ func AddQueryColumns(statement *syntax.CreateTable, fields []scalar.Field, locat
 			selected, declared = append(selected, declared[index]), slices.Delete(declared, index, index+1)
 			continue
 		}
-		column, err := defineQueryColumn(field, location)
+		column, err := defineQueryColumn(field, result.HasImplicitGroup, location)
 		if err != nil {
 			return nil, err
 		}
 		selected = append(selected, column)
 	}
-	result := *statement
-	result.Columns = append(declared, selected...)
-	return &result, nil
+	extended := *statement
+	extended.Columns = append(declared, selected...)
+	return &extended, nil
 }
 
-func defineQueryColumn(field scalar.Field, location *time.Location) (*syntax.ColumnDefinition, error) {
+func defineQueryColumn(field scalar.Field, isNullable bool, location *time.Location) (*syntax.ColumnDefinition, error) {
 	if err := catalog.ValidateName(field.Name, sqlerror.WrongColumnName); err != nil {
 		return nil, sqlerror.New(sqlerror.WrongColumnName, "Incorrect column name '%.100s'; give the select item an alias", field.Name)
 	}
@@ -48,8 +49,14 @@ func defineQueryColumn(field scalar.Field, location *time.Location) (*syntax.Col
 	if field.Schema != nil && (field.Source != nil || field.IsBit()) {
 		column := *field.Schema.Columns[field.SchemaColumnIndex]
 		original := column.Definition
-		column.Nullable = column.Nullable || field.IsNullable || field.Source == nil || field.Source.IsOptional
+		isDerived := field.IsNullable || field.Source == nil // It comes from a view, a derived table, a union or ROLLUP.
+		column.Nullable = column.Nullable || isNullable || isDerived || field.Source.IsOptional
 		column.Definition = &protocol.Column{Type: original.Type, DefaultSql: original.DefaultSql, OnUpdateSql: original.OnUpdateSql, Comment: original.Comment}
+		if isDerived { // As in MySQL, it keeps no automatic time.
+			if column.Definition.OnUpdateSql = ""; strings.HasPrefix(original.DefaultSql, currentTimestamp) {
+				column.Definition.DefaultSql = ""
+			}
+		}
 		if original.AutoIncrement {
 			column.Definition.DefaultSql = "0"
 		}

@@ -29,12 +29,14 @@ const (
 	maxPollInterval = 200 * time.Millisecond
 )
 
-// Set is the locks of one session. It is not safe for concurrent use.
+// Set is the locks of one session. It is not safe for concurrent use. Its exported fields must not change: a release reads them in the background.
 type Set struct {
 	Controller   *controlclient.Client
 	ConnectionID uint32
 	// CloseConnection is called, from another goroutine, when a lease is lost.
 	CloseConnection func()
+	// OwnsTables is that of protocol.NamedLock.
+	OwnsTables bool
 
 	held map[string]*heldLock
 }
@@ -64,7 +66,7 @@ func (s *Set) Acquire(ctx context.Context, name string, timeout time.Duration) (
 	} else if len(s.held) == maxLocksPerSession {
 		return false, sqlerror.New(sqlerror.CapacityExceeded, "a session can have %d locks of GET_LOCK", len(s.held))
 	}
-	lock := &protocol.NamedLock{Name: name, Token: rand.Uint64() | 1, ConnectionId: s.ConnectionID}
+	lock := &protocol.NamedLock{Name: name, Token: rand.Uint64() | 1, ConnectionId: s.ConnectionID, OwnsTables: s.OwnsTables}
 	deadline, acyclicTime := time.Now().Add(timeout), time.Now()
 	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
 		sendTime := time.Now()

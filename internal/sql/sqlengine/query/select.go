@@ -111,6 +111,7 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	relation := &scalar.Relation{
 		Fields: s.selectList, Projections: result.projections, OuterSources: s.outerSources, Run: result.run,
 		IsMergeable:      !usesTemporaryTable && !s.grouping.isNeeded() && node.Limit == nil && len(s.from.tables) > 0,
+		HasImplicitGroup: s.grouping.isNeeded() && !s.grouping.hasGroupBy,
 		IsSelectListOnly: len(s.from.tables) == 0 && node.Where == nil && node.Having == nil && node.Limit == nil,
 		HasAtMostOneRow:  len(s.from.tables) == 0 || result.limit == 1 && result.offset == 0 || s.grouping.isNeeded() && !s.grouping.hasGroupBy,
 	}

@@ -95,7 +95,7 @@ func CompileTemplate(
 // ResolveTable records privilege, which each user of the template must check.
 func (b *templateBuilder) ResolveTable(name ast.TableName, privilege accounts.Privilege) (*rowcodec.Schema, error) {
 	schema := b.snapshot.GetTable(cmp.Or(name.Database, b.database), name.Name)
-	if schema == nil || schema.Table.LoadId != 0 || b.Schema != nil && b.Schema != schema {
+	if schema == nil || schema.Table.LoadId != 0 || catalog.IsTemporaryName(name.Name) || b.Schema != nil && b.Schema != schema {
 		return nil, scalar.ErrNoTemplate
 	}
 	if privilege&^accounts.PrivilegeSelect != 0 && slices.ContainsFunc(schema.ForeignKeys, func(key *rowcodec.ForeignKey) bool { return key.Parent == nil }) {

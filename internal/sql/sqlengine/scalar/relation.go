@@ -41,6 +41,8 @@ type Relation struct {
 	WrapsMergeable bool
 	// HasAtMostOneRow is set for a query without tables, with LIMIT 1 and no offset, or with aggregates and no GROUP BY.
 	HasAtMostOneRow bool
+	// HasImplicitGroup is set for aggregates without GROUP BY. If the input is empty, the other columns are NULL.
+	HasImplicitGroup bool
 	// IsSelectListOnly is set for a query without other clauses, whose one row is Fields.
 	IsSelectListOnly bool
 	// OuterSources are the tables of enclosing queries that the rows depend on.
