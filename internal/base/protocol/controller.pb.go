@@ -1548,9 +1548,11 @@ func (*ChangeSchemaRequest_PublishTables) isChangeSchemaRequest_Operation() {}
 type ChangeViews struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only database and name are read.
-	Dropped       []*RenameTable `protobuf:"bytes,1,rep,name=dropped,proto3" json:"dropped,omitempty"`
-	Database      string         `protobuf:"bytes,2,opt,name=database,proto3" json:"database,omitempty"`
-	Created       *View          `protobuf:"bytes,3,opt,name=created,proto3" json:"created,omitempty"`
+	Dropped  []*RenameTable `protobuf:"bytes,1,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	Database string         `protobuf:"bytes,2,opt,name=database,proto3" json:"database,omitempty"`
+	Created  *View          `protobuf:"bytes,3,opt,name=created,proto3" json:"created,omitempty"`
+	// If set, the change is refused with error 1412 unless each dropped view has this definition. Requires cluster version 5.
+	Expected      *View `protobuf:"bytes,4,opt,name=expected,proto3" json:"expected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1602,6 +1604,13 @@ func (x *ChangeViews) GetDatabase() string {
 func (x *ChangeViews) GetCreated() *View {
 	if x != nil {
 		return x.Created
+	}
+	return nil
+}
+
+func (x *ChangeViews) GetExpected() *View {
+	if x != nil {
+		return x.Expected
 	}
 	return nil
 }
@@ -4465,11 +4474,12 @@ const file_controller_proto_rawDesc = "" +
 	"\x0epublish_tables\x18\x96\x01 \x01(\v2\x17.hotsplit.PublishTablesH\x00R\rpublishTables\x12:\n" +
 	"\rexpected_name\x18\x1e \x01(\v2\x15.hotsplit.RenameTableR\fexpectedName\x127\n" +
 	"\x18skips_foreign_key_checks\x18= \x01(\bR\x15skipsForeignKeyChecksB\v\n" +
-	"\toperation\"\x84\x01\n" +
+	"\toperation\"\xb0\x01\n" +
 	"\vChangeViews\x12/\n" +
 	"\adropped\x18\x01 \x03(\v2\x15.hotsplit.RenameTableR\adropped\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12(\n" +
-	"\acreated\x18\x03 \x01(\v2\x0e.hotsplit.ViewR\acreated\"`\n" +
+	"\acreated\x18\x03 \x01(\v2\x0e.hotsplit.ViewR\acreated\x12*\n" +
+	"\bexpected\x18\x04 \x01(\v2\x0e.hotsplit.ViewR\bexpected\"`\n" +
 	"\n" +
 	"DropTables\x12-\n" +
 	"\x06tables\x18\x01 \x03(\v2\x15.hotsplit.RenameTableR\x06tables\x12#\n" +
@@ -4825,42 +4835,43 @@ var file_controller_proto_depIdxs = []int32{
 	22, // 21: hotsplit.ChangeSchemaRequest.expected_name:type_name -> hotsplit.RenameTable
 	22, // 22: hotsplit.ChangeViews.dropped:type_name -> hotsplit.RenameTable
 	62, // 23: hotsplit.ChangeViews.created:type_name -> hotsplit.View
-	22, // 24: hotsplit.DropTables.tables:type_name -> hotsplit.RenameTable
-	60, // 25: hotsplit.CreateTable.table:type_name -> hotsplit.Table
-	60, // 26: hotsplit.AlterTable.table:type_name -> hotsplit.Table
-	63, // 27: hotsplit.AddColumn.column:type_name -> hotsplit.Column
-	64, // 28: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
-	28, // 29: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
-	29, // 30: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
-	30, // 31: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
-	1,  // 32: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
-	40, // 33: hotsplit.StopCheck.blocking_partitions:type_name -> hotsplit.UnavailablePartition
-	0,  // 34: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
-	65, // 35: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
-	66, // 36: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
-	4,  // 37: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
-	35, // 38: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
-	34, // 39: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
-	36, // 40: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
-	40, // 41: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
-	39, // 42: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
-	32, // 43: hotsplit.ClusterStatus.zones:type_name -> hotsplit.ZoneStatus
-	33, // 44: hotsplit.ClusterStatus.stop_check:type_name -> hotsplit.StopCheck
-	67, // 45: hotsplit.ClusterStatus.feed:type_name -> hotsplit.FeedStatus
-	55, // 46: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
-	68, // 47: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
-	42, // 48: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
-	45, // 49: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
-	47, // 50: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
-	69, // 51: hotsplit.ProbeControllerRequest.surveyed_stores:type_name -> hotsplit.NodeAddress
-	70, // 52: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
-	55, // 53: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
-	70, // 54: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	62, // 24: hotsplit.ChangeViews.expected:type_name -> hotsplit.View
+	22, // 25: hotsplit.DropTables.tables:type_name -> hotsplit.RenameTable
+	60, // 26: hotsplit.CreateTable.table:type_name -> hotsplit.Table
+	60, // 27: hotsplit.AlterTable.table:type_name -> hotsplit.Table
+	63, // 28: hotsplit.AddColumn.column:type_name -> hotsplit.Column
+	64, // 29: hotsplit.CreateIndex.index:type_name -> hotsplit.Index
+	28, // 30: hotsplit.ChangePartitionsRequest.split_hot_value:type_name -> hotsplit.SplitHotValue
+	29, // 31: hotsplit.ChangePartitionsRequest.merge_partitions:type_name -> hotsplit.MergePartitions
+	30, // 32: hotsplit.ChangePartitionsRequest.move_partitions:type_name -> hotsplit.MovePartitions
+	1,  // 33: hotsplit.ChangeStoreRequest.action:type_name -> hotsplit.StoreAction
+	40, // 34: hotsplit.StopCheck.blocking_partitions:type_name -> hotsplit.UnavailablePartition
+	0,  // 35: hotsplit.StoreStatus.state:type_name -> hotsplit.StoreState
+	65, // 36: hotsplit.StoreStatus.statistics:type_name -> hotsplit.StoreStatistics
+	66, // 37: hotsplit.OperatorStatus.progress:type_name -> hotsplit.CopyProgress
+	4,  // 38: hotsplit.ClusterStatus.settings:type_name -> hotsplit.ClusterSettings
+	35, // 39: hotsplit.ClusterStatus.controllers:type_name -> hotsplit.ControllerStatus
+	34, // 40: hotsplit.ClusterStatus.stores:type_name -> hotsplit.StoreStatus
+	36, // 41: hotsplit.ClusterStatus.operators:type_name -> hotsplit.OperatorStatus
+	40, // 42: hotsplit.ClusterStatus.unavailable_partitions:type_name -> hotsplit.UnavailablePartition
+	39, // 43: hotsplit.ClusterStatus.down_nodes:type_name -> hotsplit.NodeLiveness
+	32, // 44: hotsplit.ClusterStatus.zones:type_name -> hotsplit.ZoneStatus
+	33, // 45: hotsplit.ClusterStatus.stop_check:type_name -> hotsplit.StopCheck
+	67, // 46: hotsplit.ClusterStatus.feed:type_name -> hotsplit.FeedStatus
+	55, // 47: hotsplit.PartitionStatus.route:type_name -> hotsplit.Route
+	68, // 48: hotsplit.PartitionStatus.load:type_name -> hotsplit.PartitionLoad
+	42, // 49: hotsplit.ListPartitionsResponse.partitions:type_name -> hotsplit.PartitionStatus
+	45, // 50: hotsplit.ListHotValuesResponse.values:type_name -> hotsplit.HotValue
+	47, // 51: hotsplit.ListEventsResponse.events:type_name -> hotsplit.ClusterEvent
+	69, // 52: hotsplit.ProbeControllerRequest.surveyed_stores:type_name -> hotsplit.NodeAddress
+	70, // 53: hotsplit.ProbeControllerResponse.identity:type_name -> hotsplit.StoreIdentity
+	55, // 54: hotsplit.ProbeControllerResponse.route:type_name -> hotsplit.Route
+	70, // 55: hotsplit.JoinControllerRequest.identity:type_name -> hotsplit.StoreIdentity
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_controller_proto_init() }

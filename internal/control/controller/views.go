@@ -15,6 +15,8 @@ func (u *update) changeViews(record *protocol.JobRecord, change *protocol.Change
 		view := s.catalog.GetView(name.Database, name.Name)
 		if view == nil {
 			return sqlerror.New(sqlerror.UnknownTable, "Table '%s.%s' doesn't exist", name.Database, name.Name)
+		} else if change.Expected != nil && !change.Expected.EqualVT(view) {
+			return sqlerror.New(sqlerror.TableDefinitionChanged, "view '%s.%s' was changed concurrently; not applied, retry", name.Database, name.Name)
 		}
 		database := u.editDatabase(name.Database)
 		database.Views = slices.DeleteFunc(database.Views, func(other *protocol.View) bool { return other.Name == view.Name })

@@ -20,6 +20,8 @@ var (
 		"an earlier error rolled this transaction back; nothing was committed, retry the whole transaction")
 	errAbortedWrite = sqlerror.New(sqlerror.Retryable,
 		"an earlier error rolled this transaction back; not applied, send ROLLBACK or BEGIN and retry the whole transaction")
+	errAbortedSnapshot = sqlerror.New(sqlerror.Retryable,
+		"an earlier error ended this consistent snapshot; send ROLLBACK or BEGIN and retry the whole transaction")
 	errAbortedConnection = sqlerror.New(sqlerror.Retryable,
 		"an earlier error rolled the transaction back, and no ROLLBACK or BEGIN followed; not applied, reconnect and retry")
 	errSkippedAutocommit = sqlerror.New(sqlerror.Retryable,
@@ -54,9 +56,13 @@ func (s *Session) abortTransaction() {
 }
 
 func (s *Session) markAborted() {
-	if s.discardTransaction(); s.aborted == nil {
+	if s.aborted == nil {
 		s.aborted = &abortedTransaction{abortTime: time.Now()}
 	}
+	if s.snapshotReads != nil { // Its client never commits, and would take the newest rows for those of the snapshot.
+		s.aborted.readErr = errAbortedSnapshot
+	}
+	s.discardTransaction()
 }
 
 // abortNextTransaction follows an error that kept a transaction from starting, whose other statements may be queued.

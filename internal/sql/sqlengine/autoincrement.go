@@ -214,10 +214,6 @@ func (x *execution) peekAutoIncrement(table *protocol.Table) (uint64, error) {
 		return min(next, maxValue), err
 	}
 	next, err := x.engine.controller.AllocateAutoIncrement(ctx, table.Id, 0, 0)
-	if err != nil && x.isCatalogUnconfirmed && x.ctx.Err() == nil {
-		x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.Retryable, "the controller is unavailable; the definition omits the AUTO_INCREMENT counter"))
-		return 0, nil
-	}
 	return min(next, maxValue), err
 }
 

@@ -119,7 +119,12 @@ func (s *Session) ExecutePrepared(
 	if _, showsWarnings := statement.Node.(*syntax.ShowWarnings); !showsWarnings {
 		s.diagnostics.clear()
 	}
-	if err := x.runPrepared(&prepared, statement); err != nil {
+	if s.recognizeDumpTool(prepared.Text); s.dump.tool != noDumpTool {
+		err = x.runDumpStatement(&prepared, statement)
+	} else {
+		err = x.runPrepared(&prepared, statement)
+	}
+	if err != nil {
 		return Result{}, err
 	}
 	rowCount := int64(x.result.AffectedRows)

@@ -64,6 +64,9 @@ func (s *Session) applyGlobalVariables() {
 
 // setGlobalVariables saves all assignments or none. As in MySQL, it does not commit.
 func (x *execution) setGlobalVariables(assignments []syntax.VariableAssignment) error {
+	if len(assignments) == 1 && assignments[0].Name == "innodb_stats_auto_recalc" {
+		return nil // A dump of all databases sets it, and there are no such statistics.
+	}
 	for _, assignment := range assignments {
 		if !isGlobalAssignment(assignment) {
 			return syntax.NewUnsupportedError("global and other variables in one SET")

@@ -28,6 +28,8 @@ func (s *Session) resolveDatabase(snapshot *catalog.Snapshot, name string) (*pro
 		return nil, errNoDatabase
 	case database == nil && strings.EqualFold(name, performanceSchemaName):
 		return &protocol.Database{Name: performanceSchemaName}, nil
+	case s.dump.tool == toolMysqldump8 && strings.EqualFold(name, accounts.DatabaseName): // It lists no table.
+		return &protocol.Database{Name: accounts.DatabaseName}, nil
 	case !strings.EqualFold(name, metadata.InformationSchemaName) && !grants.CanSee(name, ""):
 		return nil, grants.NewDatabaseError(name)
 	case isSystemDatabase(name):
@@ -177,6 +179,7 @@ func (x *execution) newMetadataView() (*metadata.View, error) {
 	return &metadata.View{
 		Snapshot: x.snapshot, Accounts: x.engine.getAccounts().Accounts, Grants: x.getGrants(), Location: x.settings.location,
 		ListProcesses: x.listProcesses, ListTransactions: x.engine.listTransactions, EstimateSizes: x.estimateSizes,
-		DescribeView: x.describeViewColumns, OmitsDefaultGenerated: x.parsed != nil && metadata.IsGeneratedColumnProbe(x.parsed.Text),
+		ListsAccountsDatabase: x.dump.tool == toolMysqldump8,
+		DescribeView:          x.describeViewColumns, OmitsDefaultGenerated: x.parsed != nil && metadata.IsGeneratedColumnProbe(x.parsed.Text),
 	}, nil
 }

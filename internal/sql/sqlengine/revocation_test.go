@@ -161,8 +161,7 @@ func TestShowCreateTableReportsUnavailableCounter(t *testing.T) {
 	root.mustRun("ALTER TABLE items AUTO_ID_CACHE = 1024")
 	root.mustRun("SELECT * FROM items") // It loads the routes, without which no partition could confirm the accounts.
 	f.processes.Controllers[0].Kill()
-	root.mustRun("SHOW CREATE TABLE items")
-	require.Contains(t, root.mustRun("SHOW WARNINGS"), "omits the AUTO_INCREMENT counter")
+	root.expect("SHOW CREATE TABLE items", "error 1213") // A dump without the counter would repeat ids.
 
 	// The controller fails after it has confirmed the catalog.
 	ctx, cancel := context.WithTimeout(t.Context(), 2*optionalRefreshTimeout)

@@ -104,6 +104,7 @@ type sessionState struct {
 	// lockedTables is set under LOCK TABLES, and globalLock under FLUSH TABLES WITH READ LOCK.
 	lockedTables, globalLock *heldLock
 	deferredLock             *syntax.Maintenance // See settleDeferredLock.
+	dump                     dumpState
 	// tableLock replaces lockedTables before cluster version 4.
 	tableLock *tableLock
 	// shownSchemas holds the results of SHOW CREATE TABLE under snapshotReads or tableLock, by qualified name.
@@ -206,7 +207,9 @@ func (s *Session) setDatabase(name string) {
 }
 
 // AllowsPlanCache reports whether the session may run a Plan. The cache resolves names without the session's tables.
-func (s *Session) AllowsPlanCache() bool { return s.settings.allowsPlanCache && s.tables.isEmpty() }
+func (s *Session) AllowsPlanCache() bool {
+	return s.settings.allowsPlanCache && s.tables.isEmpty() && s.dump.err == nil
+}
 
 // AllowsTemplates reports whether a query.Template means what it does in a new session.
 func (s *Session) AllowsTemplates() bool {
@@ -250,7 +253,7 @@ func (s *Session) FailStatement(err error) error {
 		err = convertErrorAfterCommit(err)
 	}
 	sqlError := s.attributeInterruption(s.includePermittedDetail(sqlerror.From(convertError(err))))
-	if sqlError.Code == sqlerror.Retryable {
+	if s.recordDumpError(sqlError); sqlError.Code == sqlerror.Retryable {
 		s.abortTransaction()
 	}
 	s.rowCount, s.hasEndedTransaction, s.hasCommitted = -1, false, false

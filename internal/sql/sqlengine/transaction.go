@@ -161,6 +161,9 @@ func (x *execution) begin(statement *syntax.Begin) error {
 		} else if x.transaction.CanReadSnapshot() {
 			err = x.takeConsistentSnapshot()
 		}
+		if err == nil {
+			err = x.checkDumpGuard()
+		}
 		if err != nil {
 			x.abortTransaction()
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -46,12 +47,20 @@ func (x *execution) createView(node *syntax.CreateView) error {
 	if change.Created, err = x.defineView(node, database.Name, previous); err != nil {
 		return err
 	}
-	err = x.changeViews(change)
-	isRaced := sqlerror.HasCode(err, sqlerror.TableExists) || sqlerror.HasCode(err, sqlerror.UnknownTable)
-	if node.MayExist && isRaced && (previous == nil) != (x.findView(node.Name) == nil) {
-		return x.createView(node)
+	if node.MustExist {
+		change.Expected = previous
 	}
-	return err
+	plannedVersion := x.snapshot.GetVersion()
+	if err := x.changeViews(change); !node.MayExist || !x.isOvertaken(err, plannedVersion) {
+		return err
+	}
+	return x.createView(node)
+}
+
+// isOvertaken reports whether err may refuse a change of views because the catalog is newer than plannedVersion.
+func (x *execution) isOvertaken(err error, plannedVersion uint64) bool {
+	return x.snapshot.GetVersion() != plannedVersion && (sqlerror.HasCode(err, sqlerror.TableExists) ||
+		sqlerror.HasCode(err, sqlerror.UnknownTable) || sqlerror.HasCode(err, sqlerror.TableDefinitionChanged))
 }
 
 // defineView checks the query of node with the session's privileges. ALTER VIEW keeps the options of previous that it omits.
@@ -140,7 +149,7 @@ func (x *execution) dropViews(node *syntax.DropViews) error {
 		return nil
 	}
 	plannedVersion := x.snapshot.GetVersion()
-	if err := x.changeViews(change); !sqlerror.HasCode(err, sqlerror.UnknownTable) || x.snapshot.GetVersion() == plannedVersion {
+	if err := x.changeViews(change); !x.isOvertaken(err, plannedVersion) {
 		return err
 	}
 	return x.dropViews(node)
@@ -154,12 +163,21 @@ func (x *execution) renameView(from, to ast.TableName) error {
 	if newDatabase, _ := x.qualifyName(to); !strings.EqualFold(database, newDatabase) {
 		return sqlerror.New(sqlerror.ViewChangesDatabase, "Changing schema from '%s' to '%s' is not allowed.", database, newDatabase)
 	}
-	renamed := x.findView(from).CloneVT()
-	renamed.Name = to.Name
-	return x.changeViews(&protocol.ChangeViews{Dropped: []*protocol.RenameTable{{Database: database, Name: name}}, Database: database, Created: renamed})
+	previous, plannedVersion := x.findView(from), x.snapshot.GetVersion()
+	change := &protocol.ChangeViews{
+		Dropped: []*protocol.RenameTable{{Database: database, Name: name}}, Database: database, Created: previous.CloneVT(), Expected: previous,
+	}
+	change.Created.Name = to.Name
+	if err := x.changeViews(change); sqlerror.HasCode(err, sqlerror.TableExists) || !x.isOvertaken(err, plannedVersion) {
+		return err
+	}
+	return x.renameTable(from, to)
 }
 
 func (x *execution) changeViews(change *protocol.ChangeViews) error {
+	if x.engine.kv.GetClusterVersion() < clusterversion.V5 {
+		change.Expected = nil
+	}
 	err := x.changeSchema(&protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_ChangeViews{ChangeViews: change}}, false, 0)
 	if err != nil || change.Dropped == nil {
 		return err

@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
@@ -142,4 +144,43 @@ func TestViewNeedsNoController(t *testing.T) {
 	root.mustRunAll("CREATE VIEW settings AS SELECT 19 AS rate", "SELECT * FROM notes")
 	f.processes.Controllers[0].Kill()
 	root.expect("SELECT * FROM settings", "19")
+}
+
+func TestViewChangeFromOutdatedDefinitionLosesNothing(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	first, second := f.connectToNewDatabase(t, "shop"), f.connect(t, 1, "root")
+	for statement, expected := range map[string]string{
+		"RENAME TABLE report TO renamed": "renamed | select 2 | INVOKER", "ALTER VIEW report AS select 3": "report | select 3 | INVOKER",
+	} {
+		first.mustRunAll("DROP VIEW IF EXISTS report, renamed", "CREATE VIEW report AS select 1")
+		replace := sync.OnceValue(func() error {
+			_, err := second.run("CREATE OR REPLACE SQL SECURITY INVOKER VIEW shop.report AS select 2")
+			return err
+		})
+		_, err := first.Execute(controlclient.WithSchemaPrecondition(t.Context(), replace), statement, nil, &textSink{})
+		require.NoError(t, err)
+		first.expect("SELECT table_name, view_definition, security_type FROM information_schema.views", expected)
+	}
+}
+
+func TestAbortedSnapshotReadsNoNewerRows(t *testing.T) {
+	t.Parallel()
+	_, root := createClerk(t)
+	root.mustRun("START TRANSACTION WITH CONSISTENT SNAPSHOT")
+	require.Error(t, root.FailStatement(errUnconfirmedAccess))
+	root.expect("SELECT * FROM notes", "error 1213")
+	root.mustRunAll("ROLLBACK", "SELECT * FROM notes")
+}
+
+func TestFailedDumpListsPlaceholder(t *testing.T) {
+	t.Parallel()
+	f, root := createClerk(t)
+	root.options.ProgramName = dumpProgramName
+	for _, process := range slices.Concat(f.processes.Controllers, f.processes.Stores) {
+		process.Kill()
+	}
+	root.expect("SHOW DATABASES", failedDumpName)
+	root.expect("SHOW TABLES", failedDumpName)
+	root.expect("SELECT 1", "error 1213")
 }

@@ -45,6 +45,8 @@ type View struct {
 	DescribeView  ViewDescriber
 	// OmitsDefaultGenerated removes DEFAULT_GENERATED from EXTRA. See IsGeneratedColumnProbe.
 	OmitsDefaultGenerated bool
+	// ListsAccountsDatabase adds the database mysql, without which the mysqldump of MySQL 8 skips all others.
+	ListsAccountsDatabase bool
 
 	estimatesByGroup  map[uint32]map[uint32]scan.SizeEstimate
 	hasFailedEstimate bool
@@ -194,11 +196,19 @@ func (v *View) listRows(tableName string, selected selection) (rows []Row, isSup
 }
 
 func (v *View) listDatabases() []Row {
-	databases := append([]*protocol.Database{{Name: InformationSchemaName}}, v.Snapshot.Catalog.Databases...)
+	databases := []*protocol.Database{{Name: InformationSchemaName}}
+	if v.ListsAccountsDatabase {
+		databases = append(databases, &protocol.Database{Name: accounts.DatabaseName})
+	}
+	for _, database := range v.Snapshot.Catalog.Databases {
+		if v.Grants.CanSee(database.Name, "") {
+			databases = append(databases, database)
+		}
+	}
 	slices.SortFunc(databases, func(left, right *protocol.Database) int { return cmp.Compare(left.Name, right.Name) })
 	var rows []Row
 	for _, database := range databases {
-		if collation, err := rowcodec.LookupCollation(database.Collation); err == nil && (database.Name == InformationSchemaName || v.Grants.CanSee(database.Name, "")) {
+		if collation, err := rowcodec.LookupCollation(database.Collation); err == nil {
 			rows = append(rows, Row{
 				"CATALOG_NAME": "def", "SCHEMA_NAME": database.Name, "DEFAULT_ENCRYPTION": "NO", "OPTIONS": "",
 				"DEFAULT_CHARACTER_SET_NAME": collation.CharacterSet, "DEFAULT_COLLATION_NAME": collation.Name,
