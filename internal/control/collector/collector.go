@@ -209,7 +209,7 @@ func (s *session) startEpoch(ctx context.Context, highestEpoch uint64) (*protoco
 	}
 	now := s.getClock()
 	read := &intervalRead{stores: s.config.Stores, after: now, until: now, list: &storeList{}, epoch: s.feed.Epoch, maxBytes: s.config.MaxSegmentBytes}
-	if err := read.readTables(ctx, definition.Tables, response.NamedGroupIds...); err != nil {
+	if err := read.readTables(ctx, catalog.GetPermanentPart(definition).Tables, response.NamedGroupIds...); err != nil {
 		return nil, err
 	} else if read.hasOtherEpoch {
 		return nil, errSuperseded

@@ -132,7 +132,7 @@ func (u *update) addFeedWrites() {
 		u.beginEpoch(location, streamCount, 0)
 	}
 	if u.catalog != nil && u.feed == nil && feed.isStarted() {
-		if change := catalog.GetChange(u.state.catalog.Catalog, u.catalog); change != nil {
+		if change := catalog.GetChange(u.state.catalog.Permanent, catalog.GetPermanentPart(u.catalog)); change != nil {
 			u.putCatalogChange(change, u.state.advanceClock())
 		}
 	}
@@ -175,7 +175,7 @@ func (u *update) applyCollectorRequest(request *protocol.SyncFeedRequest) {
 		record.StartTimestamp = u.state.advanceClock()
 		record.Position.Timestamp = record.StartTimestamp
 		u.putFeed(record)
-		u.putCatalogChange(catalog.GetChange(nil, u.state.catalog.Catalog), record.StartTimestamp)
+		u.putCatalogChange(catalog.GetChange(nil, u.state.catalog.Permanent), record.StartTimestamp)
 	case position != nil && feed.isStarted() && position.Sequence >= record.Position.Sequence:
 		if position.Sequence > record.Position.Sequence {
 			record.Position, record.ReservedSegmentIds = position.CloneVT(), nil
@@ -271,7 +271,7 @@ func (s *clusterState) getFeedStatus() *protocol.FeedStatus {
 		return nil
 	}
 	status := &protocol.FeedStatus{Record: feed.record, RetentionNanoseconds: int64(GetArchiveRetention(s.cluster.Settings))}
-	if len(s.catalog.Catalog.Tables) > 0 { // Only the stores of tables give the collector the wall time.
+	if len(s.catalog.Permanent.Tables) > 0 { // Only the stores of tables give the collector the wall time.
 		archivedUntil := hlc.Timestamp(feed.record.Position.Timestamp)
 		if !feed.isStarted() { // The position then rises without a collector.
 			feed.lagOrigin = cmp.Or(feed.lagOrigin, s.getTimestamp())
@@ -332,18 +332,15 @@ func (s *clusterState) checkRecordQuotas() (hasRecords bool, overQuota *storeSta
 	return hasRecords, overQuota
 }
 
-// waitForFeed returns once the feed needs none of the commits so far.
-func (s *clusterState) waitForFeed() error {
-	for timestamp := s.store.GetClock().Get(); ; {
-		s.mu.Lock()
-		isNeeded := s.feed.needsChanges(timestamp)
-		s.mu.Unlock()
-		if !isNeeded {
-			return nil
-		} else if err := wait.Sleep(s.ctx, retryInterval); err != nil {
-			return err
+// findUnarchivedGroups returns the dropped table groups that a collector may still read: it has yet to archive their drop.
+func (f *feedState) findUnarchivedGroups() map[uint32]bool {
+	isUnarchived := map[uint32]bool{}
+	for _, change := range f.changes {
+		for _, groupID := range change.DroppedGroupIds {
+			isUnarchived[groupID] = true
 		}
 	}
+	return isUnarchived
 }
 
 // GetArchiveRetention returns the setting, or its default if settings has none.

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -41,6 +42,8 @@ type job struct {
 	delayTime time.Time
 	// reclaimDeadline ends waitForReclaim. It is set before done is closed.
 	reclaimDeadline time.Time
+	// dropTimestamp follows the drop of the record's retained groups. Only deleteRetainedGroups uses it.
+	dropTimestamp hlc.Timestamp
 }
 
 // describe returns the job's line in the status. The caller holds mu.
@@ -73,6 +76,30 @@ func isRunning(record *protocol.JobRecord) bool {
 	return !record.Done || len(record.Purges) > 0 || len(record.RetainedGroupIds) > 0
 }
 
+// needsSlot reports whether record counts towards maxRunningJobCount. Drops, which the catalog's size bounds,
+// and changes of accounts, which are done at once, never wait for other jobs.
+func needsSlot(record *protocol.JobRecord) bool {
+	if record.Done {
+		return len(record.Purges) > 0
+	}
+	isDrop := record.TableId == 0 && len(record.DroppedGroupIds) > 0
+	switch record.PendingChange.GetOperation().(type) {
+	case *protocol.ChangeSchemaRequest_DropDatabase, *protocol.ChangeSchemaRequest_DropTableId, *protocol.ChangeSchemaRequest_DropTables:
+		isDrop = true
+	}
+	return !isDrop
+}
+
+func (t *jobTable) isFull() bool {
+	slotCount := 0
+	for _, running := range t.running {
+		if needsSlot(running.record) {
+			slotCount++
+		}
+	}
+	return slotCount >= maxRunningJobCount
+}
+
 func isManual(record *protocol.JobRecord) bool {
 	return len(record.SplitKeys) > 0 || record.MergeSpan != nil || len(record.MovedPartitions) > 0
 }
@@ -94,12 +121,11 @@ func (r *jobRunner) submitJob(ctx context.Context, requestID uint64, begin func(
 		if r.state.jobs.byRequestID[requestID] != nil {
 			return nil
 		}
-		if len(r.state.jobs.running) >= maxRunningJobCount {
-			return errBusy
-		}
 		record := &protocol.JobRecord{RequestId: requestID, JobId: u.allocateTaskID(), StartUnixNanoseconds: r.state.getUnixNanoseconds()}
 		if err := begin(u, record); err != nil {
 			return err
+		} else if needsSlot(record) && r.state.jobs.isFull() {
+			return errBusy
 		}
 		if record.Done {
 			u.addJobEvent(record)
@@ -211,23 +237,18 @@ func (r *jobRunner) launchJob(current *job) {
 			}
 		}
 		schemaChange.runPurges()
-		schemaChange.deleteRetainedGroups()
 	})
 }
 
 func (r *jobRunner) finishJob(current *job, jobErr error) error {
-	hasReaders := r.state.mayHaveReaders(r.state.getJobRecord(current).DroppedGroupIds, math.MaxUint64)
+	reports := r.state.fetchLeaseReports(r.state.getJobRecord(current).DroppedGroupIds, readerPollTimeout)
 	return r.state.updateJob(current, func(u *update, record *protocol.JobRecord) {
 		if refusal := sqlerror.From(jobErr); refusal != nil {
 			record.ErrorCode, record.ErrorMessage = uint32(refusal.Code), refusal.Message
 		}
 		u.addJobEvent(record)
-		for _, groupID := range record.DroppedGroupIds {
-			if hasReaders || u.state.feed.isStarted() {
-				record.RetainedGroupIds = append(record.RetainedGroupIds, groupID)
-			} else {
-				u.deleteGroupRecords(groupID)
-			}
+		if len(record.DroppedGroupIds) > 0 {
+			record.RetainedGroupIds = u.deleteUnreadGroups(record.DroppedGroupIds, math.MaxUint64, reports, u.state.feed.findUnarchivedGroups())
 		}
 		current.reclaimDeadline = u.state.getReclaimDeadline(record)
 		record.Done, record.ResumeKey, record.RenamedTables, record.PreviousName = true, nil, nil, nil

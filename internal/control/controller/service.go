@@ -88,6 +88,7 @@ func (s *service) startServing() {
 	s.state.startGoroutine(s.upgrader.runUpgrade)
 	s.state.startGoroutine(s.jobs.superviseAutoIncrementModes)
 	s.state.startGoroutine(s.dropAbandonedTables)
+	s.state.startGoroutine(s.state.deleteRetainedGroups)
 	s.state.startGoroutine(s.state.runInDoubtResolver)
 	s.state.startGoroutine(s.state.superviseFeed)
 	s.state.startGoroutine(s.state.stampUpgradedTables)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/control/placement"
@@ -109,6 +110,8 @@ func (u *update) editGroupOf(table *protocol.Table, groupName string) (*protocol
 	}
 	if tables := s.catalog.ListGroupTables(group.Id); len(tables) > 0 && tables[0].Table.HoldsIndexEntries {
 		return nil, sqlerror.New(sqlerror.TableGroupMismatch, "Table group '%s' belongs to a global index", groupName)
+	} else if len(tables) > 0 && catalog.IsTemporaryName(tables[0].Table.Name) {
+		return nil, sqlerror.New(sqlerror.TableGroupMismatch, "Table group '%s' belongs to a temporary table", groupName)
 	}
 	if partition := s.findLostPartitionOfGroup(group.Id); partition != nil {
 		return nil, sqlerror.New(sqlerror.TableGroupMismatch,
@@ -162,6 +165,9 @@ func (u *update) placeGroup(group *protocol.TableGroup, partitionCount int) erro
 	groupRecord := &protocol.GroupRecord{
 		GroupId: group.Id, Creating: true,
 		InitialPartitionCount: uint32(cmp.Or(partitionCount, placement.GetDefaultPartitionCount(upCount))),
+	}
+	if s.getClusterVersion() >= clusterversion.V5 {
+		groupRecord.CreationTimestamp = uint64(s.store.GetClock().Get())
 	}
 	settings := s.getPlacementGroup(groupRecord)
 	// Placing 60,000 partitions takes seconds, and heartbeats need mu. The update
@@ -271,6 +277,9 @@ func (u *update) truncateTable(record *protocol.JobRecord, tableID uint32) error
 	table, err := u.state.findIdleTable(tableID)
 	if err != nil {
 		return err
+	}
+	if table.LoadId != 0 {
+		return catalog.NewLoadingTableError(table)
 	}
 	u.removeTable(record, table, true)
 	u.replacesGroups = true

@@ -129,12 +129,12 @@ func (x *execution) readFeedVariable(name string) (native any, found bool, err e
 // findBinlogPosition returns the position of the transaction's consistent snapshot, or else one after the present.
 func (x *execution) findBinlogPosition() (binlog.Position, error) {
 	timestamp, isExact := x.engine.kv.Config.Pool.GetClock().Get(), false
-	if len(x.engine.watcher.Get().Catalog.Tables) > 0 { // Only the stores of tables give the collector the wall time.
+	if len(x.engine.watcher.Get().Permanent.Tables) > 0 { // Only the stores of tables give the collector the wall time.
 		timestamp = max(timestamp, min(hlc.FromTime(time.Now()), timestamp+hlc.Timestamp(maxClockLead)))
 	}
 	if !x.hasConsistentSnapshot() {
 		return x.engine.feed.FindPosition(x.ctx, x.getStreamNumber(), timestamp, false)
-	} else if len(x.transaction.GetSnapshotCatalog().Catalog.Tables) > 0 { // Otherwise the snapshot may have no timestamp.
+	} else if len(x.transaction.GetSnapshotCatalog().Permanent.Tables) > 0 { // Otherwise the snapshot may have no timestamp.
 		timestamp, isExact = x.transaction.GetSnapshotTimestamp(), true
 	}
 	position, err := x.engine.feed.FindPosition(x.ctx, x.getStreamNumber(), timestamp, isExact)

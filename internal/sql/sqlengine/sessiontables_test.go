@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 )
 
@@ -24,6 +25,8 @@ func TestSessionTables(t *testing.T) {
 		{"CopyCommitsWithoutAutocommit", testCopyCommitsWithoutAutocommit},
 		{"CopyColumnTypes", testCopyColumnTypes},
 		{"CopyFollowsMovedColumn", testCopyFollowsMovedColumn},
+		{"CopyTypesParameters", testCopyTypesParameters},
+		{"OtherSession", testOtherSessionCannotReachTemporaryTable},
 		{"DropDatabase", testTemporaryTableOutlivesDatabase},
 		{"RenameView", testViewCannotTakeTemporaryName},
 		{"Budget", testTemporaryTablesHaveOwnBudget},
@@ -87,6 +90,25 @@ func testCopyFollowsMovedColumn(t *testing.T, f *fixture, c *client) {
 	copier.mustRun("USE " + c.database)
 	copier.mustRun("CREATE TABLE copied SELECT * FROM orders")
 	copier.expect("SELECT price, quantity FROM copied", "500 | 2")
+}
+
+func testCopyTypesParameters(_ *testing.T, _ *fixture, c *client) {
+	c.mustRun("CREATE TABLE orders (total DECIMAL(8,2)) SELECT 120 AS total")
+	c.mustRun("PREPARE copying FROM 'CREATE TABLE copied (total DECIMAL(8,2)) SELECT GREATEST(total, ?) AS total FROM orders'")
+	c.mustRun("SET @least = '9'")
+	c.mustRun("EXECUTE copying USING @least")
+	c.expect("SELECT total FROM copied", "120.00")
+}
+
+func testOtherSessionCannotReachTemporaryTable(t *testing.T, f *fixture, c *client) {
+	c.mustRun("CREATE TEMPORARY TABLE salaries SELECT 1 AS amount")
+	database, name := c.qualifyName(ast.TableName{Name: "salaries"})
+	known := f.engines[0].watcher.Get()
+	other := f.connectBeside(t, c)
+	other.expect("CREATE VIEW exposed AS SELECT * FROM `"+name+"`", "error 1146")
+	groupName := known.GetGroupByID(known.GetTable(database, name).Table.GroupId).Name
+	_, err := other.run("CREATE TABLE joined (amount BIGINT) TABLEGROUP = " + groupName)
+	require.ErrorContains(t, err, "belongs to a temporary table")
 }
 
 func testTemporaryTableOutlivesDatabase(t *testing.T, f *fixture, c *client) {

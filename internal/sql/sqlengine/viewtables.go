@@ -8,6 +8,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
@@ -73,6 +74,8 @@ func (t *viewTables) qualify(name ast.TableName) ast.TableName {
 func (t *viewTables) checkSelect(name ast.TableName) error {
 	if t.isSessionTable(name) { // It would replace what the definer has selected.
 		return syntax.NewUnsupportedError("a view of '%s', which is the name of a temporary table", name.Name)
+	} else if catalog.IsTemporaryName(name.Name) {
+		return t.hideError(t.newUnknownTableError(name))
 	} else if t.grants == nil {
 		return nil
 	}
@@ -165,7 +168,7 @@ func newUnknownDefinerError(definer accounts.Name) *sqlerror.Error {
 func (t *viewTables) ResolveTable(name ast.TableName, _ Privilege) (*rowcodec.Schema, error) {
 	name = t.qualify(name)
 	if t.grants == nil {
-		if schema := t.snapshot.GetTable(name.Database, name.Name); schema != nil {
+		if schema := t.snapshot.GetTable(name.Database, name.Name); schema != nil && !catalog.IsTemporaryName(name.Name) {
 			return schema, nil
 		}
 		return nil, t.hideError(t.newUnknownTableError(name))

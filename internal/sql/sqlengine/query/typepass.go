@@ -21,6 +21,11 @@ func (s *Statement) ResolveTypes(node any, parameters resolve.Parameters) (field
 		return nil, err
 	case *syntax.BatchedChange:
 		return s.ResolveTypes(node.Write, parameters)
+	case *syntax.CreateTable:
+		if node.Insert != nil {
+			_, err = s.CompileSelect(node.Insert.Query)
+		}
+		return nil, err
 	case *syntax.Explain:
 		_, err = s.ResolveTypes(node.Node, parameters)
 		return nil, err
