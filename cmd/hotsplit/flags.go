@@ -132,18 +132,3 @@ func (c *positiveCount) Set(text string) error {
 
 func (c *positiveCount) String() string { return strconv.Itoa(int(*c)) }
 func (c *positiveCount) Type() string   { return "int" }
-
-// negatedBool is a boolean flag value that stores the opposite of the flag.
-type negatedBool bool
-
-func (b *negatedBool) Set(text string) error {
-	value, err := strconv.ParseBool(text)
-	if err != nil {
-		return errors.New("expected true or false")
-	}
-	*b = negatedBool(!value)
-	return nil
-}
-
-func (b *negatedBool) String() string { return strconv.FormatBool(!bool(*b)) }
-func (b *negatedBool) Type() string   { return "bool" }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -41,7 +42,7 @@ type settingsFlags struct {
 	replicationFactor uint32
 	maxPartitionBytes int64
 	spreadValueBytes  *uint64
-	disableAutoSplit  bool
+	disableAutoSplit  *bool
 	storeDeadTimeout  time.Duration
 	zoneDeadTimeout   time.Duration
 	historyRetention  time.Duration
@@ -62,11 +63,18 @@ func (f *settingsFlags) addSettingsFlags(command *cobra.Command) {
 	flags.DurationVar(&f.historyRetention, "history-retention", 0, "keep the past readable with AS OF TIMESTAMP for this long; above 0, every write also saves the old row")
 }
 
-func addSplitFlags(command *cobra.Command, maxPartitionBytes *int64, disableAutoSplit *bool) {
+// addSplitFlags leaves *disableAutoSplit nil unless its flag is given.
+func addSplitFlags(command *cobra.Command, maxPartitionBytes *int64, disableAutoSplit **bool) {
 	flags := command.Flags()
 	flags.Var((*byteSize)(maxPartitionBytes), "max-partition-size", "split partitions above this size (default 1GiB)")
-	flags.Var((*negatedBool)(disableAutoSplit), "auto-split", "split hot partitions automatically")
-	flags.Lookup("auto-split").NoOptDefVal = "true"
+	flags.BoolFunc("auto-split", "split hot partitions automatically (default true)", func(text string) error {
+		isEnabled, err := strconv.ParseBool(text)
+		if err != nil {
+			return errors.New("expected true or false")
+		}
+		*disableAutoSplit = new(!isEnabled)
+		return nil
+	})
 }
 
 // addSpreadFlag leaves *spreadValueBytes nil unless the flag is given.
@@ -108,8 +116,8 @@ func (f *settingsFlags) applyTo(command *cobra.Command, settings *protocol.Clust
 	if f.spreadValueBytes != nil {
 		settings.SpreadValueBytes = f.spreadValueBytes
 	}
-	if flags.Changed("auto-split") {
-		settings.AutoSplitDisabled = f.disableAutoSplit
+	if f.disableAutoSplit != nil {
+		settings.AutoSplitDisabled = *f.disableAutoSplit
 	}
 	if flags.Changed("store-dead-timeout") {
 		settings.StoreDeadTimeoutNanoseconds = int64(f.storeDeadTimeout)

@@ -39,7 +39,7 @@ type fixture struct {
 func BenchmarkLastHashWidth(b *testing.B) {
 	for _, bitCount := range []int{4, 6, 8, 10, 64} {
 		b.Run(fmt.Sprint("bits=", bitCount), func(b *testing.B) {
-			f := &fixture{Cluster: clustertest.Start(b, cluster.Options{DisableAutoSplit: true, StoreMemoryBytes: 1 << 30})}
+			f := &fixture{Cluster: clustertest.Start(b, cluster.Options{DisableAutoSplit: new(true), StoreMemoryBytes: 1 << 30})}
 			f.database = f.OpenDatabase(0, "shop")
 			f.database.SetMaxIdleConns(clientCount)
 			f.Execute(f.database, fmt.Sprintf(`CREATE TABLE orders (seller_id BIGINT, order_id BIGINT, status INT, note VARCHAR(100),

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
@@ -147,4 +149,25 @@ func TestDemo(t *testing.T) {
 	if entries, err := os.ReadDir(temporaryDirectory); err != nil || len(entries) > 0 {
 		t.Errorf("the demo left %v behind, error %v", entries, err)
 	}
+}
+
+func TestRestartChangesOnlyTheGivenSettings(t *testing.T) {
+	directory := t.TempDir()
+	runSettings := func(arguments ...string) string {
+		output, err := clustertest.RunCommand(t, append([]string{"settings", "--json", "--dir", directory}, arguments...)...)
+		require.NoError(t, err, output)
+		return output
+	}
+	_, _, stop := startLauncher(t, directory, "--controllers=1", "--replication-factor=1")
+	original := runSettings()
+	changed := runSettings("--replication-factor=3", "--auto-split=false", "--max-partition-size=2GiB", "--spread-size=0")
+	stop()
+
+	_, _, stop = startLauncher(t, directory)
+	require.Equal(t, changed, runSettings())
+	stop()
+
+	_, _, stop = startLauncher(t, directory, "--replication-factor=1", "--auto-split", "--max-partition-size=1GiB", "--spread-size=16MiB")
+	defer stop()
+	require.Equal(t, original, runSettings())
 }

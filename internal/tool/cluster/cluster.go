@@ -33,14 +33,16 @@ type Cluster struct {
 	// Control reaches the controllers until the cluster stops.
 	Control *controlclient.Client
 
-	options     Options
-	isRestart   bool    // Whether an earlier start created the directory.
-	storeCPUs   [][]int // CPUs of each store; nil without pinning.
-	sharedCPUs  []int   // CPUs of the other nodes; nil without pinning.
-	cleanups    []func()
-	stopOnce    sync.Once
-	manifestMu  sync.Mutex // Serializes writes of cluster.json.
-	isPublished bool       // Whether cluster.json is maintained. Guarded by manifestMu.
+	options   Options
+	isRestart bool // Whether an earlier start created the directory.
+	// setsReplicationFactor is false if options.ReplicationFactor is a saved or default value, which `settings` may have replaced.
+	setsReplicationFactor bool
+	storeCPUs             [][]int // CPUs of each store; nil without pinning.
+	sharedCPUs            []int   // CPUs of the other nodes; nil without pinning.
+	cleanups              []func()
+	stopOnce              sync.Once
+	manifestMu            sync.Mutex // Serializes writes of cluster.json.
+	isPublished           bool       // Whether cluster.json is maintained. Guarded by manifestMu.
 }
 
 // Start starts all nodes, waits until every router serves SQL and writes

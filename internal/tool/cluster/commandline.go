@@ -25,7 +25,7 @@ func (c *Cluster) defineNodes() error {
 		if o.SpreadValueBytes != nil {
 			arguments = append(arguments, "--spread-size", strconv.FormatUint(*o.SpreadValueBytes, 10))
 		}
-		if o.DisableAutoSplit {
+		if o.DisableAutoSplit != nil && *o.DisableAutoSplit {
 			arguments = append(arguments, "--auto-split=false")
 		}
 		c.setCommand(node, c.sharedCPUs, arguments)

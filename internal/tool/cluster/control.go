@@ -60,7 +60,12 @@ func (c *Cluster) updateSettings(ctx context.Context) error {
 		return err
 	}
 	settings := proto.CloneOf(status.Settings)
-	settings.ReplicationFactor, settings.AutoSplitDisabled = uint32(c.options.ReplicationFactor), c.options.DisableAutoSplit
+	if c.setsReplicationFactor {
+		settings.ReplicationFactor = uint32(c.options.ReplicationFactor)
+	}
+	if c.options.DisableAutoSplit != nil {
+		settings.AutoSplitDisabled = *c.options.DisableAutoSplit
+	}
 	if c.options.MaxPartitionBytes > 0 {
 		settings.MaxPartitionBytes = uint64(c.options.MaxPartitionBytes)
 	}

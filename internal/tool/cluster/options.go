@@ -28,7 +28,7 @@ type Options struct {
 	ControllerCount   int // Default 3.
 	StoreCount        int // Default 3.
 	RouterCount       int // Default 1.
-	ReplicationFactor int // Default 3.
+	ReplicationFactor int // Default 3. Zero keeps the setting of an existing cluster.
 	ZoneCount         int // Default 1.
 
 	// Host is the loopback address of all nodes. Default 127.0.0.1.
@@ -41,7 +41,8 @@ type Options struct {
 	CPUsPerStore      int
 	StoreMemoryBytes  int64
 	MaxPartitionBytes int64
-	DisableAutoSplit  bool
+	// DisableAutoSplit is nil for the cluster's current or default setting.
+	DisableAutoSplit *bool
 	// SpreadValueBytes is nil for the cluster's current or default setting.
 	SpreadValueBytes *uint64
 	// LogVoterMode is nil for the cluster's current setting.
@@ -79,6 +80,7 @@ func (c *Cluster) resolveOptions() error {
 	}
 	c.isRestart = saved != layout{}
 	o := &c.options
+	c.setsReplicationFactor = o.ReplicationFactor != 0
 	o.ControllerCount = cmp.Or(o.ControllerCount, saved.ControllerCount, 3)
 	o.StoreCount = cmp.Or(o.StoreCount, saved.StoreCount, 3)
 	o.RouterCount = cmp.Or(o.RouterCount, saved.RouterCount, 1)
