@@ -19,7 +19,7 @@ import (
 )
 
 func TestUpgradeOfKilledCluster(t *testing.T) {
-	for _, version := range []clusterversion.Version{clusterversion.V1, clusterversion.V2, clusterversion.V3} {
+	for _, version := range []clusterversion.Version{clusterversion.V1, clusterversion.V2, clusterversion.V3, clusterversion.V4} {
 		t.Run(releaseCommits[version], func(t *testing.T) {
 			t.Parallel()
 			c := clustertest.Start(t, cluster.Options{Executable: buildRelease(t, version), ControllerCount: 1})
@@ -45,9 +45,11 @@ func TestUpgradeOfKilledCluster(t *testing.T) {
 			}
 			require.Equal(t, queryText(t, db, "SELECT id % 4, COUNT(*) FROM orders GROUP BY 1 ORDER BY 1"),
 				queryText(t, db, "SELECT id, n FROM totals ORDER BY id"))
-			_, err := db.Exec("ALTER TABLE promoted DROP INDEX IF EXISTS by_a")
-			require.ErrorContains(t, err, "Error 1235")
-			verifyKeyNameIsUnknown(t, c, "orders")
+			if version < clusterversion.V4 {
+				_, err := db.Exec("ALTER TABLE promoted DROP INDEX IF EXISTS by_a")
+				require.ErrorContains(t, err, "Error 1235")
+				verifyKeyNameIsUnknown(t, c, "orders")
+			}
 			c.Execute(db, "INSERT INTO promoted VALUES (1)", "ALTER TABLE totals ADD note INT", "UPDATE totals SET n = n + 1")
 			runCommand(t, c, "check")
 		})

@@ -29,7 +29,9 @@ import (
 const stageDuration = 2 * time.Second
 
 // releaseCommits has the last commit of each earlier cluster version.
-var releaseCommits = map[clusterversion.Version]string{clusterversion.V1: "f897b38", clusterversion.V2: "55885d9", clusterversion.V3: "eff73624"}
+var releaseCommits = map[clusterversion.Version]string{
+	clusterversion.V1: "f897b38", clusterversion.V2: "55885d9", clusterversion.V3: "eff73624", clusterversion.V4: "088bac11",
+}
 
 // buildRelease returns $HOTSPLIT_V<version>_BINARY, or builds that release from git.
 func buildRelease(t *testing.T, version clusterversion.Version) string {
@@ -141,16 +143,25 @@ func verifyRevocations(t *testing.T, c *clustertest.Cluster) {
 }
 
 func startCollector(t *testing.T, c *clustertest.Cluster) {
-	node, err := c.AddCollector() // The old binary has no such command, and exits.
+	c.SetExecutable(clustertest.BuildBinary(t)) // The old binary has no such command.
+	node, err := c.AddCollector()
 	require.NoError(t, err)
-	node.Kill()
-	node.Command[0] = clustertest.BuildBinary(t)
-	c.Restart(node)
+	require.NoError(t, node.WaitUntilReady(t.Context()))
 }
 
 // verifyArchive restores the tables of the chaos load, whose rows and transactions are partly older than the timestamps.
 func verifyArchive(t *testing.T, c *clustertest.Cluster, archive string) {
 	db := c.OpenDatabase(0, mysqlclient.DefaultDatabase)
+	waitForFullBackup(t, c)
+	c.Execute(db, "SHOW BINARY LOG STATUS")
+	for table := range strings.FieldsSeq(queryText(t, db, "SHOW TABLES")) {
+		runCommand(t, c, "restore", archive, "--table", mysqlclient.DefaultDatabase+"."+table, "--into", "shop.restored_"+table)
+		require.Equal(t, slices.Sorted(strings.Lines(queryText(t, db, "SELECT * FROM "+table))),
+			slices.Sorted(strings.Lines(queryText(t, db, "SELECT * FROM shop.restored_"+table))), table)
+	}
+}
+
+func waitForFullBackup(t *testing.T, c *clustertest.Cluster) {
 	clustertest.WaitUntil(t, time.Minute, func() error {
 		status, err := c.Control.GetFeedStatus(t.Context())
 		if err == nil && status.Backups.GetLastUnixNanoseconds() == 0 {
@@ -158,12 +169,6 @@ func verifyArchive(t *testing.T, c *clustertest.Cluster, archive string) {
 		}
 		return err
 	})
-	c.Execute(db, "SHOW BINARY LOG STATUS")
-	for table := range strings.FieldsSeq(queryText(t, db, "SHOW TABLES")) {
-		runCommand(t, c, "restore", archive, "--table", mysqlclient.DefaultDatabase+"."+table, "--into", "shop.restored_"+table)
-		require.Equal(t, slices.Sorted(strings.Lines(queryText(t, db, "SELECT * FROM "+table))),
-			slices.Sorted(strings.Lines(queryText(t, db, "SELECT * FROM shop.restored_"+table))), table)
-	}
 }
 
 func waitForVersion(t *testing.T, c *clustertest.Cluster, expected clusterversion.Version, blockerCount int) {

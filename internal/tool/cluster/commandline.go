@@ -113,3 +113,6 @@ func (c *Cluster) setCommand(node *Node, cpus []int, arguments []string) {
 	}
 	node.Command = append(append(command, arguments...), c.options.ExtraArguments[node.Role]...)
 }
+
+// SetExecutable replaces Options.Executable for the nodes that are added later.
+func (c *Cluster) SetExecutable(path string) { c.options.Executable = path }

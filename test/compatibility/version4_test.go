@@ -1,0 +1,105 @@
+package compatibility
+
+import (
+	"database/sql"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+)
+
+func TestRollingUpgradeFromVersion4UnderLoad(t *testing.T) {
+	oldBinary, archive := buildRelease(t, clusterversion.V4), filepath.Join(t.TempDir(), "archive")
+	c := clustertest.Start(t, cluster.Options{Executable: oldBinary, StoreCount: 5, RouterCount: 2, Archive: &archive})
+	db := c.OpenDatabase(0, "shop")
+	c.Execute(db, "CREATE TABLE t (id BIGINT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 8",
+		"CREATE USER reader IDENTIFIED BY 'example'", "GRANT SELECT ON shop.* TO reader")
+	snapshots, stopLoad, stopInserts := startSnapshotLoad(t, c), startLoad(t, c), startInserts(t, db)
+
+	upgradeNodes(t, c, c.Controllers...)
+	runFeatures(t, c, 0, "new_controllers")
+	upgradeNodes(t, c, slices.Concat(c.Stores[1:], c.Routers[1:])...)
+	waitForVersion(t, c, clusterversion.V4, 2) // A store, and the router and collector.
+	for index := range c.Routers {             // The old store halts at an entry that it does not know.
+		runFeatures(t, c, index, fmt.Sprint("old_store_", index))
+	}
+	verifyRevocations(t, c)
+	refusal, _ := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "import", "--dir", c.Directory, "--from", "mysql://root@"+c.Routers[0].Address+"/shop", "--into", "imported").CombinedOutput()
+	require.Contains(t, string(refusal), "an import needs cluster version 5")
+	upgradeNodes(t, c, c.Stores[0], c.Collectors[0])
+	waitForVersion(t, c, clusterversion.V4, 1)
+	rowCount := stopInserts() // A router's clients must reconnect.
+	require.NoError(t, c.Routers[0].Stop())
+	c.Routers[0].Command[0] = clustertest.BuildBinary(t)
+	c.Restart(c.Routers[0])
+	snapshots.runAround(false, func() { waitForVersion(t, c, clusterversion.Latest, 0) })
+	runFeatures(t, c, 0, "upgraded")
+	snapshots.waitForCommits()
+	snapshots.stop()
+	stopLoad()
+
+	require.Equal(t, fmt.Sprintln(rowCount), queryText(t, db, "SELECT COUNT(*) FROM t"))
+	verifyArchive(t, c, archive) // The old release wrote its full backup and first segments.
+	runCommand(t, c, "check")
+	verifyOldBinaryIsRefused(t, c, oldBinary)
+}
+
+// runFeatures uses each kind of object and of write through one router, in a new database.
+func runFeatures(t *testing.T, c *clustertest.Cluster, routerIndex int, database string) {
+	db := c.OpenDatabase(routerIndex, database)
+	db.SetMaxOpenConns(1) // A temporary table belongs to its connection.
+	createFeatureTables(c, db)
+	for id := 4; id < 24; id++ {
+		time.Sleep(30 * time.Millisecond) // An infrequent writer.
+		c.Execute(db, fmt.Sprintf("INSERT INTO sellers (id, name) VALUES (%d, 'n%[1]d')", id))
+	}
+	c.Execute(db, "CREATE TEMPORARY TABLE closed SELECT id FROM sellers WHERE id > 3",
+		"DELETE FROM sellers WHERE id IN (SELECT id FROM closed)", "DROP TEMPORARY TABLE closed",
+		"CREATE TABLE copied SELECT * FROM offers", "TRUNCATE copied", "DROP TABLE copied")
+	require.Equal(t, expectedFeatureRows, queryText(t, db, featureQuery))
+}
+
+const (
+	featureQuery        = "SELECT * FROM totals ORDER BY name"
+	expectedFeatureRows = "a\t30\nc\t70\n"
+)
+
+func createFeatureTables(c *clustertest.Cluster, db *sql.DB) {
+	c.Execute(db, "CREATE TABLE sellers (id INT PRIMARY KEY, name VARCHAR(9), UNIQUE KEY (name)) PARTITION BY KEY (id) PARTITIONS 5",
+		"CREATE TABLE offers (id BIGINT AUTO_INCREMENT PRIMARY KEY, seller_id INT, price INT) PARTITION BY KEY (id) PARTITIONS 5",
+		"INSERT INTO sellers VALUES (1, 'a'), (2, 'b'), (3, 'c')", "INSERT INTO offers (seller_id, price) VALUES (1, 1), (1, 2), (2, 5), (3, 7)",
+		"ALTER TABLE offers ADD FOREIGN KEY (seller_id) REFERENCES sellers (id) ON DELETE CASCADE, ADD CHECK (price > 0)",
+		"ALTER TABLE offers ADD cents INT AS (price * 10) STORED", "DELETE FROM sellers WHERE id = 2",
+		"CREATE VIEW sums AS SELECT name, SUM(cents) AS cents FROM sellers s JOIN offers o ON o.seller_id = s.id GROUP BY name",
+		"RENAME TABLE sums TO totals")
+}
+
+func TestBackupAndArchiveOfVersion4RestoreWhole(t *testing.T) {
+	oldBinary, archive, backup := buildRelease(t, clusterversion.V4), filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "backup")
+	source := clustertest.Start(t, cluster.Options{Executable: oldBinary, ControllerCount: 1, Archive: &archive})
+	waitForFullBackup(t, source)
+	db := source.OpenDatabase(0, "shop")
+	createFeatureTables(source, db)
+	source.Execute(db, "SHOW BINARY LOG STATUS")
+	output, err := exec.CommandContext(t.Context(), oldBinary, "backup", "--dir", source.Directory, backup).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	cluster.KillNodes(source.ListNodes()...)
+
+	for _, location := range []string{backup, archive} {
+		target := clustertest.Start(t, cluster.Options{ControllerCount: 1})
+		runCommand(t, target, "restore", location)
+		db := target.OpenDatabase(0, "shop")
+		require.Equal(t, expectedFeatureRows, queryText(t, db, featureQuery), location)
+		_, err := db.Exec("INSERT INTO offers (seller_id, price) VALUES (2, 1)")
+		require.ErrorContains(t, err, "Error 1452")
+		runCommand(t, target, "check")
+	}
+}
