@@ -46,6 +46,7 @@ type Applier struct {
 	changeSets []ChangeSet // Of the last request.
 	changes    []Change    // Backs changeSets.
 
+	earlyBatch  *storage.Batch // Nil between requests; see loadOldValue.
 	undoWriter  storage.UndoWriter
 	records     recordWriter
 	metadata    metadataWriter
@@ -61,17 +62,18 @@ type Applier struct {
 type evaluation struct {
 	writtenScopes map[writeScope]bool
 
-	state        *State
-	partition    *protocol.Descriptor
-	timestamp    int64
-	applier      *Applier
-	firstWrite   int // The index of the request's first write in writeSet.
-	writtenBytes int
-	linkedBytes  int64 // Of an IngestStep that has no writes.
-	memory       *memoryGrant
-	budget       *protocol.WriteCost // Nil in a request of cluster version 2.
-	cost         protocol.WriteCost  // Counted only against a budget.
-	probedBytes  uint64              // Of the index entries that the current mutation has read.
+	state         *State
+	partition     *protocol.Descriptor
+	timestamp     int64
+	applier       *Applier
+	firstWrite    int // The index of the request's first write in writeSet.
+	writtenBytes  int
+	oldValueBytes int
+	linkedBytes   int64 // Of an IngestStep that has no writes.
+	memory        *memoryGrant
+	budget        *protocol.WriteCost // Nil in a request of cluster version 2.
+	cost          protocol.WriteCost  // Counted only against a budget.
+	probedBytes   uint64              // Of the index entries that the current mutation has read.
 
 	sharedKeys [][]byte // The readKeys that a successful prepare does not write.
 
@@ -171,7 +173,7 @@ func (a *Applier) Apply(state *State, partition *protocol.Descriptor, timestamp 
 	if err == nil && state.recording.GetIsRecording() && request.GetBackfill() == nil && request.GetPurge() == nil {
 		err = a.recordChanges(state)
 	}
-	if err != nil {
+	if err = errors.Join(err, a.commitEarlyBatch()); err != nil {
 		a.memory.release()
 		return nil, 0, err
 	}

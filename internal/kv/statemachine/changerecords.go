@@ -17,7 +17,7 @@ import (
 // While a partition records changes, each run also writes the old and new rows of its commits as one
 // change record. Replicas divide the commits into records differently. See journal/change-feed.md.
 //
-// Invariant: a record is in the batch of its rows, and a store deletes it only once the controller has
+// Invariant: a record is in the batch of its rows or an earlier one, and a store deletes it only once the controller has
 // released its timestamp. So whichever replica leads has every change that the feed has not archived.
 
 const (
@@ -116,27 +116,31 @@ func (a *Applier) listNetChanges(set *ChangeSet, firstWrite int) []Change {
 				a.records.changes = append(a.records.changes[:0], changes...)
 				changes, isCopied = a.records.changes, true
 			}
-			changes[index].OldValue, changes[previous].Key = changes[previous].OldValue, nil
+			changes[index].OldValue, changes[index].LacksOldValue = changes[previous].OldValue, changes[previous].LacksOldValue
+			changes[previous].Key = nil
 		}
 	}
 	return changes
 }
 
-func (a *Applier) recordChangeSet(state *State, set *ChangeSet, changes []Change) error {
-	w, batch, id := &a.records, a.metadata.batch, set.TransactionID
+func (a *Applier) recordChangeSet(state *State, set *ChangeSet, changes []Change) (err error) {
+	w, isEarly, id := &a.records, a.current.oldValueBytes > maxRetainedOldBytes, set.TransactionID
 	var partitionID [8]byte
 	if len(id) == 0 {
 		id = binary.BigEndian.AppendUint64(partitionID[:0], set.PartitionID)
 	}
 	if storage.GetRecordPeriodEnd(set.Timestamp) != storage.GetRecordPeriodEnd(w.timestamp) {
-		if err := w.flush(batch); err != nil {
+		if err := w.flush(a.selectBatch(isEarly)); err != nil {
 			return err
 		}
 	}
 	changesOffset := 0
 	for _, change := range changes {
-		if !state.isRecordedKey(a.current.partition.Layout, change.Key) ||
-			(change.OldValue == nil) == (change.NewValue == nil) && bytes.Equal(change.OldValue, change.NewValue) {
+		if !state.isRecordedKey(a.current.partition.Layout, change.Key) {
+			continue
+		} else if change.OldValue, err = a.loadOldValue(&change); err != nil {
+			return err
+		} else if (change.OldValue == nil) == (change.NewValue == nil) && bytes.Equal(change.OldValue, change.NewValue) {
 			continue
 		}
 		if changesOffset == 0 {
@@ -146,7 +150,7 @@ func (a *Applier) recordChangeSet(state *State, set *ChangeSet, changes []Change
 		}
 		w.commits = changefeed.AppendChange(w.commits, changefeed.Change{Key: change.Key, OldRow: change.OldValue, NewRow: change.NewValue})
 		if changefeed.EndCommit(w.commits, changesOffset); len(w.commits) >= fullRecordBytes {
-			if err := w.flush(batch); err != nil {
+			if err := w.flush(a.selectBatch(isEarly)); err != nil {
 				return err
 			}
 			changesOffset = 0

@@ -26,8 +26,8 @@ type ChangeSet struct {
 // Change is one write of a key. A nil value means that the key is absent.
 type Change struct {
 	Key, OldValue, NewValue []byte
-	// LacksOldValue is set for a resolved write of an existing key, unless the partition records
-	// history or changes. A fragment does not hold the old value, and reading it could wait for the disk.
+	// LacksOldValue is set if the key exists, and its old value is not in memory: past maxRetainedOldBytes, and for a
+	// resolved write unless the partition records history or changes, because a read could wait for the disk.
 	LacksOldValue bool
 }
 
@@ -46,10 +46,14 @@ func (a *Applier) GetChangeSets() []ChangeSet { return a.changeSets }
 
 // addWrite replaces oldValue, which must stay valid until the next request, for the current commit.
 func (a *Applier) addWrite(key, oldValue, value []byte) {
-	a.writeSet.Add(key, value, writeOrigin{
+	origin := writeOrigin{
 		sizeDelta: getStoredSize(key, value) - getStoredSize(key, oldValue), oldValue: oldValue,
 		timestamp: a.Timestamp, transactionID: a.current.transactionID, partitionID: a.current.commitPartitionID,
-	})
+	}
+	if !a.mayRetainOldValue(key, len(oldValue)) {
+		origin.oldValue, origin.lacksOldValue = nil, true
+	}
+	a.writeSet.Add(key, value, origin)
 }
 
 // addResolvedWrite is addWrite for a write of a committed fragment.
@@ -61,13 +65,12 @@ func (a *Applier) addResolvedWrite(prepared *protocol.PreparedWrite) (err error)
 		value = []byte{}
 	}
 	origin := writeOrigin{sizeDelta: prepared.SizeDelta, timestamp: a.Timestamp, transactionID: a.current.transactionID}
-	switch state := a.current.state; {
-	case prepared.SizeDelta == getStoredSize(prepared.Key, value): // The key was absent.
-	case state.history == nil && !state.recording.GetIsRecording():
+	switch state, oldSize := a.current.state, getStoredSize(prepared.Key, value)-prepared.SizeDelta; {
+	case oldSize == 0: // The key was absent.
+	case state.history == nil && !state.recording.GetIsRecording() || !a.mayRetainOldValue(prepared.Key, int(oldSize)):
 		origin.lacksOldValue = true
 	default:
 		origin.oldValue, err = a.writeSet.get(state, prepared.Key)
-		a.memory.addBytes(len(origin.oldValue))
 	}
 	a.writeSet.Add(prepared.Key, value, origin)
 	return err
@@ -121,7 +124,7 @@ func (a *Applier) publishChangeSets(state *State, leaderTime int64) error {
 			a.uncommittedWrites = state.rows.recordWrite(a.uncommittedWrites, changed.Key, changed.NewValue)
 		}
 	}
-	return a.recordHistory(state, a.changeSets)
+	return a.recordHistory(state)
 }
 
 // assertOldValues compares the old values of the current request's writes with the stored ones.

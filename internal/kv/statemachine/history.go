@@ -63,11 +63,12 @@ func listGenerations(history *protocol.HistoryState) (generations []storage.Gene
 	return generations
 }
 
-// recordHistory consumes the ChangeSets of one request. It visits the writes in reverse, so that of
-// several with the same key and timestamp, the record of the first remains.
-func (a *Applier) recordHistory(state *State, sets []ChangeSet) error {
-	for _, set := range slices.Backward(sets) {
-		history := state.history
+// recordHistory consumes the ChangeSets of one request. Of several writes with the same key and timestamp, it records the first.
+func (a *Applier) recordHistory(state *State) error {
+	writes, nextWrite := a.writeSet.Writes, a.current.firstWrite
+	for _, set := range a.changeSets {
+		history, setWrites := state.history, writes[nextWrite:]
+		nextWrite += len(set.Changes)
 		if state.newestTimestamp = max(state.newestTimestamp, set.Timestamp); history == nil || set.Timestamp == 0 {
 			continue
 		}
@@ -75,8 +76,15 @@ func (a *Applier) recordHistory(state *State, sets []ChangeSet) error {
 			history.HasCurrentRecords = true
 			a.putHistory(state, history)
 		}
-		for _, changed := range slices.Backward(set.Changes) {
-			err := a.undoWriter.AddRecord(a.metadata.batch, storage.Generation(history.Generation), changed.Key, set.Timestamp, changed.OldValue)
+		for index := range set.Changes {
+			if previous := setWrites[index].Previous; previous >= a.current.firstWrite && writes[previous].Annotation.timestamp == set.Timestamp {
+				continue
+			}
+			changed := &set.Changes[index]
+			oldValue, err := a.loadOldValue(changed)
+			if err == nil {
+				err = a.undoWriter.AddRecord(a.selectBatch(changed.LacksOldValue), storage.Generation(history.Generation), changed.Key, set.Timestamp, oldValue)
+			}
 			if err != nil {
 				return err
 			}
@@ -114,6 +122,7 @@ func (a *Applier) evaluateHistoryStep(step *protocol.HistoryStep) (err error) {
 
 func (a *Applier) deleteGeneration(generation storage.Generation) error {
 	span := storage.GetUndoSpan(generation, storage.Span{Start: a.current.partition.Start, End: a.current.partition.End})
+	a.runBytes += fullRunBytes // The deletion must not follow the early batch of a later request.
 	return a.metadata.batch.DeleteRange(span.Start, span.End, nil)
 }
 

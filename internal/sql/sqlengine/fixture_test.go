@@ -42,7 +42,7 @@ func startFixture(t *testing.T) *fixture { return startFixtureAt(t, clusterversi
 
 // startFixtureAt returns a fixture whose engines read and write as at cluster version maxVersion.
 func startFixtureAt(t *testing.T, maxVersion clusterversion.Version) *fixture {
-	processes := clustertest.Start(t, cluster.Options{StoreCount: 3, RouterCount: 1, ControllerCount: 1, DisableAutoSplit: true})
+	processes := clustertest.Start(t, cluster.Options{StoreCount: 3, RouterCount: 1, ControllerCount: 1, DisableAutoSplit: new(true)})
 	f := &fixture{processes: processes, maxVersion: maxVersion, memory: memorybudget.New(1 << 30)}
 	for index := range f.engines {
 		f.engines[index] = f.startEngine(t)
