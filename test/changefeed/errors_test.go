@@ -117,6 +117,36 @@ func TestGapIsAnError(t *testing.T) {
 	f.requireFatalError(last, 0, "load a new dump")
 }
 
+// A client of a network file system can see a new file late.
+func TestSegmentThatIsVisibleLateIsNoGap(t *testing.T) {
+	t.Parallel()
+	f := startSmallFixture(t)
+	positions := f.insertInSegments(2)
+	path := f.getSegmentPath(positions[1])
+	require.NoError(t, os.Rename(path, path+".hidden"))
+	for _, usesGTIDs := range []bool{false, true} {
+		_, err := f.readUntilError("root", positions[1], usesGTIDs, nil)
+		require.ErrorContains(t, err, "is not visible on this router")
+		require.False(t, isFatalDumpError(err), "%v", err)
+	}
+	_, err := f.readUntilError("root", positions[0], false, func() {
+		require.NoError(t, os.Rename(path+".hidden", path))
+		f.runSettings("--archive", "")
+	})
+	require.ErrorContains(t, err, "has ended")
+}
+
+func TestBackupNamesAnArchiveThatIsNotMounted(t *testing.T) {
+	t.Parallel()
+	f := startSmallFixture(t)
+	f.insertInSegments(1)
+	require.NoError(t, os.Rename(f.archive, f.archive+".hidden"))
+	output, err := clustertest.RunCommand(t, "backup", "--dir", f.Directory)
+	require.Error(t, err, output)
+	require.Contains(t, output, "must be mounted on this machine")
+	require.NotContains(t, output, "retrying")
+}
+
 func TestFeedWaitsForUnwritableArchive(t *testing.T) {
 	t.Parallel()
 	f := startSmallFixture(t)

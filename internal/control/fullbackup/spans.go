@@ -18,8 +18,9 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 )
 
-// uploadTimeout covers the wait for a store's other uploads, the reads and the archive's request.
-const uploadTimeout = 45 * time.Second
+// An upload's timeout covers the wait for a store's other uploads, the reads and the archive's request.
+// It doubles after each expiry, so that a store that hangs is soon replaced, and a slow archive is outlasted.
+const minUploadTimeout, maxUploadTimeout = 45 * time.Second, 3 * time.Minute
 
 // uploadSpans gives each leading store its own workers. The random order lets several processes share the spans.
 func (w *backupWork) uploadSpans(ctx context.Context) error {
@@ -126,11 +127,15 @@ func (w *backupWork) uploadSpan(ctx context.Context, spanIndex int) (*protocol.S
 		request.TableIds = append(request.TableIds, schema.Table.Id)
 	}
 	index := &protocol.SpanIndex{PlanId: w.plan.Id, Span: span}
-	for bytes.Compare(request.Span.Start, span.End) < 0 {
+	for timeout := minUploadTimeout; bytes.Compare(request.Span.Start, span.End) < 0; {
 		err := w.retry(ctx, func() error {
 			var response *protocol.UploadResponse
 			err := w.window.runUpload(func() (err error) {
-				response, err = w.uploadFile(ctx, request)
+				uploadCtx, cancel := context.WithTimeout(ctx, timeout)
+				defer cancel()
+				if response, err = w.uploadFile(uploadCtx, request); uploadCtx.Err() != nil {
+					timeout = min(2*timeout, maxUploadTimeout)
+				}
 				return err
 			})
 			if err != nil {
@@ -151,8 +156,6 @@ func (w *backupWork) uploadSpan(ctx context.Context, spanIndex int) (*protocol.S
 }
 
 func (w *backupWork) uploadFile(ctx context.Context, request *protocol.UploadRequest) (*protocol.UploadResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
-	defer cancel()
 	// This read of an empty interval finds the leader, and is no load of the partition.
 	probe := &protocol.ReadRequest{
 		Key: request.Span.Start, ReadTimestamp: w.plan.Start.Timestamp,

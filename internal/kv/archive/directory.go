@@ -113,8 +113,13 @@ func (b directoryBucket) Open(_ context.Context, name string, offset int64) (io.
 }
 
 func (b directoryBucket) List(_ context.Context, directory string) iter.Seq2[Entry, error] {
+	entries, err := os.ReadDir(filepath.Join(b.root, directory))
+	return b.convertEntries(directory, entries, err)
+}
+
+// convertEntries takes the result of os.ReadDir.
+func (b directoryBucket) convertEntries(directory string, entries []fs.DirEntry, err error) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		entries, err := os.ReadDir(filepath.Join(b.root, directory))
 		if errors.Is(err, fs.ErrNotExist) {
 			entries, err = nil, b.checkMounted(directory)
 		}

@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +15,41 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 )
+
+func openTestBucket(t *testing.T, server *httptest.Server) Bucket {
+	t.Cleanup(server.Close)
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	bucket, err := openS3Bucket("s3://archive?region=test&endpoint=" + server.URL)
+	require.NoError(t, err)
+	return bucket
+}
+
+func TestOnlyAnS3ErrorDocumentProvesAbsence(t *testing.T) {
+	for body, isAbsent := range map[string]bool{
+		"<Error><Code>NoSuchKey</Code></Error>": true, "<Error><Code>NoSuchBucket</Code></Error>": false,
+		"404 page not found": false, "<html><body>Not Found</body></html>": false, "": false,
+	} {
+		bucket := openTestBucket(t, httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			response.WriteHeader(http.StatusNotFound)
+			_, _ = io.WriteString(response, body)
+		})))
+		_, err := bucket.Open(t.Context(), "object", 0)
+		require.Error(t, err, body)
+		require.Equal(t, isAbsent, errors.Is(err, fs.ErrNotExist), body)
+		require.Equal(t, isAbsent, bucket.Delete(t.Context(), "object") == nil, body)
+	}
+}
+
+func TestS3ListingIsSortedAndOmitsTheDirectoryMarker(t *testing.T) {
+	bucket := openTestBucket(t, httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(response, `<ListBucketResult><Contents><Key>7/3</Key></Contents><Contents><Key>7/</Key></Contents>
+			<Contents><Key>7/1</Key></Contents><CommonPrefixes><Prefix>7/2/</Prefix></CommonPrefixes></ListBucketResult>`)
+	})))
+	numbers, err := listNumbers(t.Context(), bucket, "7", 10)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{1, 2, 3}, numbers)
+}
 
 // A backup of 300 stores once used all ephemeral ports of the collector, which stopped the feed.
 func TestS3BucketReusesConnectionsOfConcurrentRequests(t *testing.T) {
@@ -31,11 +68,7 @@ func TestS3BucketReusesConnectionsOfConcurrentRequests(t *testing.T) {
 		}
 	}
 	server.Start()
-	defer server.Close()
-	t.Setenv("AWS_ACCESS_KEY_ID", "test")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
-	bucket, err := openS3Bucket("s3://archive?region=test&endpoint=" + server.URL)
-	require.NoError(t, err)
+	bucket := openTestBucket(t, server)
 
 	for round := range arrivals {
 		arrivals[round].Add(requestCount)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/archive"
@@ -116,8 +117,10 @@ func (d *dump) seekGTIDs(ctx context.Context, end *protocol.FeedPosition) error 
 	})
 	if err != nil {
 		return convertArchiveError(err)
-	} else if header == nil || header.Start.GetTransactionCount(d.StreamIndex) >= d.nextNumber {
-		return errPurged
+	} else if header == nil {
+		return d.view.confirmDeletion(ctx, end.Sequence, errPurged)
+	} else if header.Start.GetTransactionCount(d.StreamIndex) >= d.nextNumber {
+		return d.view.confirmDeletion(ctx, header.Start.Sequence, errPurged)
 	}
 	d.position = header.Start
 	return nil
@@ -135,7 +138,7 @@ func (d *dump) seekFile(ctx context.Context, end *protocol.FeedPosition) (err er
 		return newFatalError("the change feed has no file '%.200s'; its current file is %s. After a gap, load a new dump", d.request.fileName, d.formatFileName(end.Sequence+1))
 	case sequence <= end.Sequence:
 		header, err = d.view.ReadHeader(ctx, sequence)
-		err = convertArchiveError(err)
+		err = d.view.convertSegmentError(ctx, sequence, err)
 	}
 	if header != nil {
 		d.position = header.Start
@@ -218,14 +221,22 @@ func (d *dump) writeFile(ctx context.Context) error {
 func (d *dump) waitForSegment(ctx context.Context) (archive.Segment, error) {
 	// absenceErr, once set, says that the segment will not appear later.
 	var absenceErr error
+	var invisibleTime time.Time // Since when the segment is known to be published, and is not found.
 	for statusTime, heartbeatTime := time.Now(), time.Now(); ; {
 		if err := cmp.Or(ctx.Err(), d.CheckAccess()); err != nil {
 			return archive.Segment{}, err
 		}
 		segment, err := d.view.ReadStream(ctx, d.sequence, d.StreamIndex)
 		switch {
-		case !errors.Is(err, fs.ErrNotExist) || d.sequence <= d.view.record.Position.Sequence:
+		case !errors.Is(err, fs.ErrNotExist):
 			return segment, convertArchiveError(err)
+		case d.sequence <= d.view.record.Position.Sequence:
+			if invisibleTime.IsZero() || time.Since(invisibleTime) > positionTimeout {
+				if err = d.view.convertSegmentError(ctx, d.sequence, err); !invisibleTime.IsZero() || !sqlerror.HasCode(err, sqlerror.Retryable) {
+					return segment, err
+				}
+				invisibleTime = time.Now()
+			}
 		case d.startOffset != 0:
 			return segment, d.newOffsetError()
 		case absenceErr != nil:

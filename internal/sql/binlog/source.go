@@ -1,8 +1,10 @@
 package binlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"sync"
 	"time"
@@ -18,7 +20,7 @@ import (
 const (
 	pollInterval  = 40 * time.Millisecond
 	statusTimeout = 10 * time.Second
-	// positionTimeout is how long FindPosition waits for the collector.
+	// positionTimeout is how long FindPosition waits for the collector, and a dump for a published segment to become visible.
 	positionTimeout = 10 * time.Second
 )
 
@@ -68,6 +70,23 @@ type epochView struct {
 
 func (v epochView) getIdentity(streamIndex int) Identity {
 	return Identity{v.ClusterID, v.Epoch, streamIndex}
+}
+
+// confirmDeletion returns fatalErr if the segment sequence, which a request did not find, is gone for good, and otherwise a retryable error.
+func (v epochView) confirmDeletion(ctx context.Context, sequence uint64, fatalErr error) error {
+	isDeleted, err := v.IsSegmentDeleted(ctx, sequence)
+	if isDeleted {
+		return fatalErr
+	}
+	return convertArchiveError(cmp.Or(err, fmt.Errorf("segment %d is not visible on this router", sequence)))
+}
+
+// convertSegmentError is convertArchiveError for the error of reading the segment sequence.
+func (v epochView) convertSegmentError(ctx context.Context, sequence uint64, err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return v.confirmDeletion(ctx, sequence, convertArchiveError(err))
+	}
+	return convertArchiveError(err)
 }
 
 // findStream returns the first stream for streamNumber zero.
@@ -129,10 +148,15 @@ func (s *Source) openBucket(location string) (_ archive.Bucket, err error) {
 // findFirstSegment returns the oldest retained segment.
 func (v epochView) findFirstSegment(ctx context.Context) (*protocol.SegmentHeader, error) {
 	header, err := v.FindSegment(ctx, v.record.Position.Sequence, func(*protocol.SegmentHeader) bool { return true })
-	if err == nil && header == nil {
-		return nil, newFatalError("the archive %s has no segment of the change feed; every router must be able to read it", v.record.Location)
+	switch {
+	case err != nil:
+		return nil, convertArchiveError(err)
+	case header == nil:
+		return nil, convertArchiveError(fmt.Errorf("%s has no segment of the change feed, and every router must be able to read it", v.record.Location))
+	case header.Start.Sequence > 0:
+		return header, v.confirmDeletion(ctx, header.Start.Sequence, nil)
 	}
-	return header, convertArchiveError(err)
+	return header, nil
 }
 
 // GetPurgedGTIDs returns @@gtid_purged.
@@ -225,7 +249,7 @@ func (v epochView) findSegmentAfter(ctx context.Context, timestamp hlc.Timestamp
 	if err == nil && (header == nil || hlc.Timestamp(header.Start.Timestamp) > timestamp) {
 		_, err = v.ReadHeader(ctx, previousSequence)
 	}
-	return header, convertArchiveError(err)
+	return header, v.convertSegmentError(ctx, previousSequence, err)
 }
 
 // writeSegment writes the transactions of segment. Before each it calls beginTransaction with the number of its GTID and its timestamp.

@@ -5,11 +5,50 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/archive"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 )
 
-// counterRaiser raises the AUTO_INCREMENT counters of a recovery point above its changed rows.
+// addMissingCounters raises the counters that no checkpoint has above the backup's rows of all shares.
+// The archive has then ended within a second of the ALTER TABLE that added AUTO_INCREMENT.
+func (r *pointRows) addMissingCounters(ctx context.Context) error {
+	counters := newCounterRaiser(r.point, r.selection)
+	counters.catalogVersion = r.point.Plan.Start.CatalogVersion
+	uncounted := &selection{tables: map[uint32]*rowcodec.Schema{}}
+	for id := range counters.columnIndexes {
+		if _, hasCounter := r.point.NextAutoIncrements[id]; !hasCounter {
+			uncounted.tables[id] = r.selection.tables[id]
+		}
+	}
+	layouts := uncounted.listLayouts()
+	for spanIndex, span := range r.point.Plan.Spans {
+		layout := layouts[hashvector.GetGroupID(span.Start)]
+		if layout == nil {
+			continue
+		}
+		cursor := &backupCursor{
+			pointRows: &pointRows{point: r.point, selection: uncounted},
+			span:      kvclient.KeySpan{Start: string(span.Start), End: string(span.End)}, spanIndex: spanIndex, hasSpan: true,
+		}
+		if err := cursor.open(ctx); err != nil {
+			return err
+		}
+		err := cursor.visitUntil(ctx, span.End, func(key, row []byte) error {
+			if schema := uncounted.findTable(layout, key); schema != nil {
+				return counters.raiseCounter(ctx, schema, row)
+			}
+			return nil // visitRow reports it.
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// counterRaiser raises the AUTO_INCREMENT counters of a recovery point above its rows.
 type counterRaiser struct {
 	point *archive.RecoveryPoint
 	// columnIndexes has the AUTO_INCREMENT column of each selected table that has one, by table id.

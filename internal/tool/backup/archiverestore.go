@@ -159,6 +159,9 @@ func (s *session) openRows(ctx context.Context, request ArchiveRequest, ownClust
 		} else if err != nil {
 			return nil, err
 		}
+		if err := rows.addMissingCounters(ctx); err != nil {
+			return nil, describeMissingFile(err)
+		}
 		rows.changes = spill.NewSorter(spill.Options{}, cmp.Or(request.SortBytes, defaultSortBytes))
 		if err := rows.sortChanges(ctx, s); err != nil {
 			return nil, errors.Join(describeMissingFile(err), rows.changes.Close())

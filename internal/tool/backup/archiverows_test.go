@@ -50,12 +50,17 @@ type archiveModel struct {
 	catalog  *catalog.Snapshot
 	position *protocol.FeedPosition
 	// states has the rows by key at each timestamp.
-	states []map[string][]byte
+	states      []map[string][]byte
+	backupCount uint64
 }
 
 func newArchiveModel(t *testing.T, seed uint64) *archiveModel {
 	bucket, err := archive.OpenBucket(t.TempDir())
 	require.NoError(t, err)
+	return newArchiveModelIn(t, seed, bucket)
+}
+
+func newArchiveModelIn(t *testing.T, seed uint64, bucket archive.Bucket) *archiveModel {
 	layout := hashvector.NewLayout(2)
 	definition := &protocol.Catalog{Version: 1, Databases: []*protocol.Database{{Name: "d"}}, Groups: []*protocol.TableGroup{{Id: 1, Name: "g1", Layout: layout}, {Id: 2, Name: "g2", Layout: layout}}}
 	for id := uint32(1); id <= 3; id++ {
@@ -70,11 +75,26 @@ func newArchiveModel(t *testing.T, seed uint64) *archiveModel {
 	}
 	m := &archiveModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), bucket: &countingBucket{Bucket: bucket}, position: &protocol.FeedPosition{CatalogVersion: 1}, states: []map[string][]byte{{}}}
 	m.feed = archive.Feed{Bucket: m.bucket, ClusterID: 1, Epoch: 1}
-	m.catalog, err = catalog.NewSnapshot(definition, nil)
-	require.NoError(t, err)
 	require.NoError(t, m.feed.CheckWritable(t.Context()))
-	require.NoError(t, m.feed.CreateCatalog(t.Context(), definition))
+	m.setCatalog(definition)
 	return m
+}
+
+func (m *archiveModel) setCatalog(definition *protocol.Catalog) {
+	var err error
+	m.catalog, err = catalog.NewSnapshot(definition, nil)
+	require.NoError(m.t, err)
+	require.NoError(m.t, m.feed.CreateCatalog(m.t.Context(), definition))
+}
+
+// addCatalogChange adds a segment with the next catalog, in which edit has changed d.t1.
+func (m *archiveModel) addCatalogChange(edit func(*protocol.Table)) {
+	definition := m.catalog.Catalog.CloneVT()
+	definition.Version++
+	edit(definition.Tables[0])
+	m.setCatalog(definition)
+	m.states = append(m.states, m.states[len(m.states)-1])
+	m.publishSegment(&archive.SegmentBuilder{})
 }
 
 // addSegment adds two commits. Each has changeCount changes of the first tableCount tables, for the sellers from minSeller on.
@@ -97,7 +117,11 @@ func (m *archiveModel) addSegment(changeCount int, tableCount uint32, minSeller 
 		builder.AddCommit(hlc.Timestamp(len(m.states)), nil, changes)
 		m.states = append(m.states, rows)
 	}
-	end := &protocol.FeedPosition{Sequence: m.position.Sequence + 1, Timestamp: uint64(len(m.states) - 1), CatalogVersion: 1, SegmentId: m.random.Uint64()}
+	m.publishSegment(builder)
+}
+
+func (m *archiveModel) publishSegment(builder *archive.SegmentBuilder) {
+	end := &protocol.FeedPosition{Sequence: m.position.Sequence + 1, Timestamp: uint64(len(m.states) - 1), CatalogVersion: m.catalog.GetVersion(), SegmentId: m.random.Uint64()}
 	_, err := m.feed.CreateSegment(m.t.Context(), &protocol.SegmentHeader{Start: m.position, End: end}, builder)
 	require.NoError(m.t, err)
 	m.position = end
@@ -111,7 +135,8 @@ func (m *archiveModel) addBackup(start *protocol.FeedPosition) {
 		span := getShareSpan(1, index, count)
 		return &protocol.KeySpan{Start: []byte(span.Start), End: []byte(span.End)}
 	}
-	ctx, backup, plan := m.t.Context(), archive.Backup{Feed: m.feed, Number: 1}, &protocol.BackupPlan{Id: 1, Start: start}
+	m.backupCount++
+	ctx, backup, plan := m.t.Context(), archive.Backup{Feed: m.feed, Number: m.backupCount}, &protocol.BackupPlan{Id: 1, Start: start}
 	for spanIndex := range spanCount {
 		index := &protocol.SpanIndex{PlanId: 1, Span: getSpan(spanIndex, spanCount)}
 		for fileIndex := range filesPerSpan {
@@ -136,7 +161,7 @@ func (m *archiveModel) addBackup(start *protocol.FeedPosition) {
 		plan.Spans = append(plan.Spans, index.Span)
 	}
 	require.NoError(m.t, backup.Start(ctx, plan))
-	require.NoError(m.t, backup.Complete(ctx, &protocol.BackupCompletion{PlanId: 1, End: &protocol.FeedCheckpoint{Position: m.position}}))
+	require.NoError(m.t, backup.Complete(ctx, &protocol.BackupCompletion{PlanId: 1, UnixNanoseconds: int64(m.position.Timestamp), End: &protocol.FeedCheckpoint{Position: m.position}}))
 }
 
 // readRows returns the rows of all shares by key, and the bytes that they read from the archive.

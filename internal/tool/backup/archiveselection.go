@@ -3,7 +3,9 @@ package backup
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -59,10 +61,7 @@ func (s *selection) narrowToTable(schema *rowcodec.Schema, valueText *string) er
 	if column.Definition.IsRowId {
 		return fmt.Errorf("--value needs a partition column, but %s is partitioned by a hidden row id", schema.Table.FormatName())
 	}
-	value, err := column.ConvertInput(rowcodec.NewString(*valueText), time.UTC, 1)
-	if _, match := column.ConvertKey(rowcodec.NewString(*valueText)); err == nil && column.ValueKind.IsExact() && match == rowcodec.MatchNone {
-		err = fmt.Errorf("it would be rounded to %s", value)
-	}
+	value, err := parseValue(column, *valueText)
 	if err != nil {
 		return fmt.Errorf("invalid value %q for %s, the first partition column of %s: %w", *valueText, column.Name, schema.Table.FormatName(), err)
 	}
@@ -70,6 +69,23 @@ func (s *selection) narrowToTable(schema *rowcodec.Schema, valueText *string) er
 	s.value, s.filter = value, archive.KeyFilter{TableID: schema.Table.Id, Prefix: prefix}
 	s.spans[schema.Table.GroupId], _ = s.clipSpan(&protocol.KeySpan{Start: prefix, End: hashvector.GetPrefixEnd(prefix)})
 	return nil
+}
+
+// parseValue reads text as an INSERT would, but takes a BIT value as a number, and rounds no exact number.
+func parseValue(column *rowcodec.Column, text string) (rowcodec.Value, error) {
+	input := rowcodec.NewString(text)
+	if column.IsBit() {
+		number, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return rowcodec.Value{}, errors.New("expected a decimal number")
+		}
+		input = rowcodec.NewUint(number)
+	}
+	value, err := column.ConvertInput(input, time.UTC, 1)
+	if _, match := column.ConvertKey(input); err == nil && column.ValueKind.IsExact() && match == rowcodec.MatchNone {
+		err = fmt.Errorf("it would be rounded to %s", value)
+	}
+	return value, err
 }
 
 // newPartialCatalog returns what a restore of one table adds to existing.

@@ -41,6 +41,8 @@ type memoryBucket struct {
 	// Creations are served in order, and end no earlier than queueEndTime. getServiceTime may be nil.
 	getServiceTime func(name string) time.Duration
 	queueEndTime   time.Time
+	// getDelay, which may be nil, delays a creation without delaying others.
+	getDelay func(name string) time.Duration
 }
 
 func (b *memoryBucket) delayOrFail() error {
@@ -52,6 +54,9 @@ func (b *memoryBucket) delayOrFail() error {
 
 func (b *memoryBucket) Create(_ context.Context, name string, content *io.SectionReader) error {
 	data, _ := io.ReadAll(content) // The content is in memory.
+	if b.getDelay != nil {
+		time.Sleep(b.getDelay(name))
+	}
 	if b.getServiceTime != nil {
 		b.queueEndTime = time.Now().Add(max(0, time.Until(b.queueEndTime)) + b.getServiceTime(name))
 		time.Sleep(time.Until(b.queueEndTime))

@@ -1,0 +1,193 @@
+package simulation
+
+import (
+	"context"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kv/archive"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
+)
+
+func (f *feedRun) getFeed(epoch uint64) archive.Feed {
+	return archive.Feed{Bucket: f.bucket, ClusterID: f.pool.GetClusterID(), Epoch: epoch}
+}
+
+func (f *feedRun) requireSchemaChange(request *protocol.ChangeSchemaRequest) {
+	requireSuccess("change the schema", f.control.ChangeSchema(context.Background(), request))
+}
+
+func (f *feedRun) setRetention(retention time.Duration) {
+	f.changeArchiveSettings(func(settings *protocol.ClusterSettings) { settings.ArchiveRetentionNanoseconds = int64(retention) })
+}
+
+func TestCollectorKeepsItsLeaseBesideASlowArchive(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		f := startCluster(newDefaultOptions()).startFeed(2)
+		f.waitForStart()
+		f.bucket.getServiceTime = func(name string) time.Duration {
+			if strings.Contains(name, "/segments/") || strings.HasSuffix(name, "/probe") {
+				return 5 * time.Second
+			}
+			return 0
+		}
+		f.workloads.start(2 * time.Second)
+		for range 3 {
+			sequence := f.waitForStart().Record.Position.Sequence
+			f.waitForFeed("publish a segment", func(status *protocol.FeedStatus) bool { return status.Record.Position.Sequence > sequence })
+		}
+	})
+}
+
+func TestCutOffCollectorDeletesNothing(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		f := startCluster(newDefaultOptions()).startFeed(1)
+		f.setRetention(5 * time.Second)
+		f.workloads.start(time.Second)
+		time.Sleep(8 * time.Second)
+		f.cut(f.collectors, f.controllers)
+		f.setRetention(time.Hour)
+		time.Sleep(time.Second) // For a deletion that the controller has confirmed.
+		names := slices.Collect(maps.Keys(f.bucket.objects))
+		time.Sleep(10 * time.Second)
+		for _, name := range names {
+			if f.bucket.objects[name] == nil {
+				failf("the collector has deleted %s", name)
+			}
+		}
+	})
+}
+
+func TestCollectorPublishesNothingAfterAMissingSegment(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		f := startCluster(newDefaultOptions()).startFeed(1)
+		sequence := f.waitForPresent().Record.Position.Sequence
+		objects := f.bucket.objects
+		f.bucket.objects = map[string][]byte{}
+		f.workloads.start(time.Second)
+		f.waitForFeed("report the missing segment", func(status *protocol.FeedStatus) bool {
+			return status.Record.Position.Sequence == sequence && strings.Contains(status.CollectorError, "lacks its last segment")
+		})
+		f.bucket.objects = objects
+		f.workloads.stop()
+		f.verifyFeed()
+	})
+}
+
+func TestEpochRisesAboveThoseOfADiscardedHistory(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		f := startCluster(newDefaultOptions()).startFeed(1)
+		// The cluster meets a higher epoch after its own has started, and then one with the number of its next.
+		for _, offset := range []uint64{100, 2} {
+			discarded := f.getFeed(f.waitForStart().Record.Epoch + offset)
+			f.collectors[0].kill()
+			if offset == 2 {
+				f.setArchive("")
+				f.setArchive("/archive")
+			}
+			requireSuccess("store a catalog", discarded.CreateCatalog(context.Background(), &protocol.Catalog{Version: 1}))
+			f.collectors[0].start()
+			f.waitForFeed("start a higher epoch", func(status *protocol.FeedStatus) bool {
+				return status.Record.Epoch > discarded.Epoch && status.Record.Position.Sequence > 0
+			})
+		}
+		if count := len(slices.DeleteFunc(slices.Collect(maps.Keys(f.bucket.objects)), func(name string) bool { return !strings.HasSuffix(name, "/ended") })); count != 2 {
+			failf("%d epochs are marked as ended, expected 2", count)
+		}
+		f.workloads.start(time.Second)
+		f.workloads.requireProgress()
+		f.workloads.stop()
+		f.verifyFeed()
+	})
+}
+
+func TestFeedLagRisesBeforeTheEpochStarts(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		f := startCluster(newDefaultOptions()).startFeed(0)
+		f.workloads.start(time.Second)
+		time.Sleep(15 * time.Second)
+		status := f.waitForFeed("read the status", func(*protocol.FeedStatus) bool { return true })
+		if lag := time.Duration(status.LagNanoseconds); lag < 15*time.Second || lag > time.Minute {
+			failf("the lag is %v after 15 s without a collector", lag)
+		}
+	})
+}
+
+func TestSchemaChangeFollowsEarlierCommitsInTheFeed(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		f := startCluster(newDefaultOptions()).startFeed(1)
+		f.workloads.start(10 * time.Millisecond)
+		for _, name := range []string{"first", "second", "third"} {
+			status := f.waitForPresent()
+			time.Sleep(130 * time.Millisecond)
+			var lastCommit hlc.Timestamp
+			for _, versions := range f.commits.versions {
+				lastCommit = max(lastCommit, slices.Max(slices.Collect(maps.Keys(versions))))
+			}
+			f.requireSchemaChange(&protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateDatabase{CreateDatabase: &protocol.Database{Name: name}}})
+			header, err := f.getFeed(status.Record.Epoch).FindSegment(context.Background(), f.waitForPresent().Record.Position.Sequence, func(header *protocol.SegmentHeader) bool {
+				return header.End.CatalogVersion > status.Record.Position.CatalogVersion
+			})
+			if requireSuccess("find the change", err); hlc.Timestamp(header.End.Timestamp) <= lastCommit {
+				failf("the change has the timestamp %v, and an earlier commit %v", hlc.Timestamp(header.End.Timestamp), lastCommit)
+			}
+		}
+	})
+}
+
+// A partition that does not record yet would take the purge's writes for commits that the feed lacks.
+func TestEpochStartsOnlyOnceEmptyTableGroupsRecord(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		f := &feedRun{cluster: startFenceCluster()}
+		f.requireSchemaChange(&protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateTableGroup{CreateTableGroup: &protocol.TableGroup{Name: "emptied"}}})
+		creation := newStagingCreation("emptied")
+		creation.GetCreateTable().Table.Name = "dropped"
+		f.requireSchemaChange(creation)
+		known, err := f.loadCatalog()
+		requireSuccess("load the catalog", err)
+		table := known.GetTable(scratchDatabaseName, "dropped").Table
+		f.requireSchemaChange(&protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_DropTableId{DropTableId: table.Id}})
+		isRead := false
+		f.intercept = func(frame simnet.Frame) bool {
+			if frame.Method == protocol.MethodRead && frame.Kind == transport.KindRequest && strings.HasPrefix(frame.From, "collector") {
+				isRead = isRead || hashvector.GetGroupID(decodePayload[protocol.ReadRequest](frame).Key) == table.GroupId
+			}
+			return false
+		}
+		if f.startFeed(1).waitForStart(); !isRead {
+			failf("the epoch has started without the partitions of group %d", table.GroupId)
+		}
+	})
+}
+
+func TestBackupOutlastsSlowUploads(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		f := startCluster(newDefaultOptions()).startFeed(1)
+		f.waitForFeed("complete the first backup", func(status *protocol.FeedStatus) bool { return status.Backups.GetFirstUnixNanoseconds() != 0 })
+		var slowDirectory string
+		f.bucket.getDelay = func(name string) time.Duration {
+			if strings.HasSuffix(name, ".rows") && (slowDirectory == "" || slowDirectory == path.Dir(name)) {
+				slowDirectory = path.Dir(name)
+				return 50 * time.Second
+			}
+			return 0
+		}
+		requireSuccess("write a backup", f.runBackup(5*time.Minute))
+	})
+}
