@@ -346,9 +346,9 @@ func (x *execution) retryWithNewerCatalog(attempt func() error) error {
 		if fenceDeadline.IsZero() {
 			fenceDeadline = time.Now().Add(fenceWaitTimeout)
 		}
-		plannedVersion := x.snapshot.GetVersion()
+		planned := x.snapshot
 		x.refreshCatalog()
-		isNewer := x.engine.watcher.Get().GetVersion() > plannedVersion
+		isNewer := x.tables.isVisiblyNewer(x.engine.watcher.Get(), planned)
 		isRefused := errors.Is(err, kvclient.ErrStaleSchema)
 		if sink, ok := x.sink.(discardingSink); ok && x.result.HasRows && isRefused && sink.Discard() {
 			x.result.HasRows, x.foundRowCount = false, 0

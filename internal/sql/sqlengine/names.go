@@ -42,7 +42,6 @@ func (s *Session) resolveDatabase(snapshot *catalog.Snapshot, name string) (*pro
 
 // qualifyName returns the database and the table that name refers to.
 func (s *Session) qualifyName(name ast.TableName) (database, table string) {
-
 	if !s.tables.isEmpty() {
 		name = cmp.Or(s.tables.names[s.formatSessionTableKey(name)], name)
 	}
@@ -90,7 +89,7 @@ func (x *execution) resolvePermittedTable(name ast.TableName, privilege Privileg
 	if schema == nil {
 		return nil, x.newMissingTableError(name, privilege)
 	} else if schema.Table.LoadId != 0 && privilege != accounts.PrivilegeDrop {
-		return nil, sqlerror.New(sqlerror.UnknownTable, "Table '%s' is still being loaded; finish its restore or import, or drop it", schema.Table.FormatName())
+		return nil, catalog.NewLoadingTableError(schema.Table)
 	} else if err := x.checkSnapshotIncludes(schema.Table.GroupId); err != nil {
 		return nil, err
 	}

@@ -253,6 +253,10 @@ func (s *Session) FailStatement(err error) error {
 		err = convertErrorAfterCommit(err)
 	}
 	sqlError := s.attributeInterruption(s.includePermittedDetail(sqlerror.From(convertError(err))))
+	if message := s.tables.restoreNames(sqlError.Message); message != sqlError.Message {
+		sqlError = new(*sqlError)
+		sqlError.Message = message
+	}
 	if s.recordDumpError(sqlError); sqlError.Code == sqlerror.Retryable {
 		s.abortTransaction()
 	}

@@ -81,6 +81,16 @@ func (t *sessionTables) listGroups(known *catalog.Snapshot) (groups []*protocol.
 	return groups
 }
 
+// isVisiblyNewer reports whether current differs from an earlier catalog in more than the temporary tables of other sessions.
+func (t *sessionTables) isVisiblyNewer(current, earlier *catalog.Snapshot) bool {
+	for _, name := range t.names {
+		if current.GetTable(name.Database, name.Name) != earlier.GetTable(name.Database, name.Name) {
+			return true
+		}
+	}
+	return current.GetPermanentVersion() > earlier.GetPermanentVersion()
+}
+
 func (s *Session) isSessionTable(name ast.TableName) bool {
 	_, table := s.qualifyName(name)
 	return s.tables.isOwn(table)

@@ -173,6 +173,8 @@ func testTemporaryTableShowsItsName(t *testing.T, _ *fixture, c *client) {
 	c.mustRun("CREATE TEMPORARY TABLE Scratch (id INT PRIMARY KEY)")
 	require.Regexp(t, `^Scratch \| 0 \| PRIMARY`, c.mustRun("SHOW INDEX FROM Scratch"))
 	require.Regexp(t, `^ShownNames.Scratch \|`, c.mustRun("ANALYZE TABLE Scratch"))
+	_, err := c.run("INSERT INTO Scratch VALUES (1), (1)")
+	require.ErrorContains(t, err, "'Scratch.PRIMARY'")
 }
 
 // testInterruptedResetReleasesTables ends the wait for the release of the session's lock before the release begins.
