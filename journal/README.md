@@ -121,6 +121,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [The CPU time of a request](request-cost.md)
 - [Foreign keys, CHECK constraints, generated columns and views](constraints.md)
 - [Continuous backup](continuous-backup.md)
+- [What the archive takes for evidence](archive-evidence.md)
 - [Several streams of the change feed](feed-streams.md)
 - [What grows with the fleet](fleet-limits.md)
 - [Power loss, a zone and 51 stores on separate machines](fleet-runs.md)

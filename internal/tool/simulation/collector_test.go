@@ -34,16 +34,13 @@ func TestCollectorKeepsItsLeaseBesideASlowArchive(t *testing.T) {
 	runSeeds(t, 1, func() {
 		f := startCluster(newDefaultOptions()).startFeed(2)
 		f.waitForStart()
-		f.bucket.getServiceTime = func(name string) time.Duration {
-			if strings.Contains(name, "/segments/") || strings.HasSuffix(name, "/probe") {
-				return 5 * time.Second
-			}
-			return 0
-		}
 		f.workloads.start(2 * time.Second)
-		for range 3 {
-			sequence := f.waitForStart().Record.Position.Sequence
-			f.waitForFeed("publish a segment", func(status *protocol.FeedStatus) bool { return status.Record.Position.Sequence > sequence })
+		for _, delay := range []time.Duration{3 * time.Second, 7 * time.Second} {
+			f.bucket.getDelay = func(string) time.Duration { return delay }
+			for range 5 {
+				sequence := f.waitForStart().Record.Position.Sequence
+				f.waitForFeed("publish a segment", func(status *protocol.FeedStatus) bool { return status.Record.Position.Sequence > sequence })
+			}
 		}
 	})
 }
