@@ -159,7 +159,9 @@ func TestDumpOfAllDatabasesCanBeLoaded(t *testing.T) {
 	host, port := f.getHostAndPort(0)
 	for _, user := range []string{"root", "reader"} {
 		dump := runClient(t, "mysqldump", nil, "--host", host, "--port", port, "--user", user, "--single-transaction", "--set-gtid-purged=OFF", "--all-databases")
-		require.Contains(t, string(dump), "INSERT INTO `items` VALUES (1)")
+		f.Execute(f.db, "DROP TABLE items")
+		runClient(t, "mysql", dump, "--host", host, "--port", port)
+		require.Equal(t, []string{"1"}, listRows(t, f.db, "SELECT * FROM items"))
 	}
 }
 

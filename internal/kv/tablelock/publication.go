@@ -33,44 +33,81 @@ func (l *Lock) publish(ctx context.Context, tables []*protocol.Table, options Op
 // kvclient.ErrTableLockBroken instead.
 func VerifyPublished(ctx context.Context, client *kvclient.Client, owner string, known *catalog.Snapshot, groupIDs []uint32) (brokenGroupIDs []uint32, err error) {
 	var mu sync.Mutex
+	publishedGroups := map[uint64][]uint32{} // By the id of each global lock.
 	err = kvclient.RunOnWorkers(len(groupIDs), maxParallelRequests, func(index int) error {
-		brokenChecks, err := listBrokenChecks(ctx, client, owner, known, groupIDs[index])
-		if slices.ContainsFunc(brokenChecks, func(check *protocol.TableLockCheck) bool { return check.CatalogTableCount > 0 }) {
+		checks, err := listChecks(ctx, client, owner, groupIDs[index])
+		if err != nil {
+			return err
+		}
+		brokenChecks, err := listBrokenChecks(ctx, client, owner, groupIDs[index], checks, func(check *protocol.TableLockCheck) error {
+			return verifyCheck(ctx, client, groupIDs[index], check, known)
+		})
+		if slices.ContainsFunc(brokenChecks, isGlobalCheck) {
 			return kvclient.ErrTableLockBroken
-		} else if len(brokenChecks) > 0 {
-			mu.Lock()
-			defer mu.Unlock()
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if len(brokenChecks) > 0 {
 			brokenGroupIDs = append(brokenGroupIDs, groupIDs[index])
+		}
+		for _, check := range checks {
+			if isGlobalCheck(check) {
+				publishedGroups[check.LockId] = append(publishedGroups[check.LockId], groupIDs[index])
+			}
 		}
 		return err
 	})
+	for lockID, published := range publishedGroups {
+		if err == nil {
+			slices.Sort(published)
+			err = (&Lock{client: client, id: lockID, groupIDs: published}).verifyOtherGroups(ctx, owner, known, groupIDs)
+		}
+	}
 	return brokenGroupIDs, err
 }
 
-func listBrokenChecks(ctx context.Context, client *kvclient.Client, owner string, known *catalog.Snapshot, groupID uint32) ([]*protocol.TableLockCheck, error) {
-	listChecks := func() ([]*protocol.TableLockCheck, error) {
-		response, err := sendCheck(ctx, client, hashvector.AppendGroupPrefix(nil, groupID), &protocol.TableLockCheck{Owner: owner})
-		if errors.Is(err, kvclient.ErrStaleSchema) { // The table group is dropped, and its locks with it.
-			return nil, nil
-		}
-		return response.TableLockChecks, err
+func isGlobalCheck(check *protocol.TableLockCheck) bool { return check.CatalogTableCount > 0 }
+
+// verifyOtherGroups finds the tables that have replaced those of a dropped group. l is a global lock, with the groups that publish it.
+// It is in the other groups too, unless they are newer.
+func (l *Lock) verifyOtherGroups(ctx context.Context, owner string, known *catalog.Snapshot, groupIDs []uint32) error {
+	tables := slices.DeleteFunc(slices.Clone(known.Permanent.GetTables()), func(table *protocol.Table) bool {
+		return l.GetLockID(table.GroupId) != 0 || !slices.Contains(groupIDs, table.GroupId)
+	})
+	brokenChecks, err := listBrokenChecks(ctx, l.client, owner, l.groupIDs[0], []*protocol.TableLockCheck{{LockId: l.id}}, func(*protocol.TableLockCheck) error {
+		return l.Verify(ctx, tables)
+	})
+	if len(brokenChecks) > 0 {
+		return kvclient.ErrTableLockBroken
 	}
-	checks, err := listChecks()
-	if err != nil {
-		return nil, err
+	return err
+}
+
+func listChecks(ctx context.Context, client *kvclient.Client, owner string, groupID uint32) ([]*protocol.TableLockCheck, error) {
+	response, err := sendCheck(ctx, client, hashvector.AppendGroupPrefix(nil, groupID), &protocol.TableLockCheck{Owner: owner})
+	if errors.Is(err, kvclient.ErrStaleSchema) { // The table group is dropped, and its locks with it.
+		return nil, nil
 	}
-	var brokenChecks []*protocol.TableLockCheck
+	return response.TableLockChecks, err
+}
+
+// listBrokenChecks returns those of checks that fail verify, and that owner then still publishes in the group.
+func listBrokenChecks(
+	ctx context.Context, client *kvclient.Client, owner string, groupID uint32, checks []*protocol.TableLockCheck, verify func(*protocol.TableLockCheck) error,
+) (brokenChecks []*protocol.TableLockCheck, err error) {
 	for _, check := range checks {
-		if err := verifyCheck(ctx, client, groupID, check, known); errors.Is(err, kvclient.ErrTableLockBroken) {
+		if err := verify(check); errors.Is(err, kvclient.ErrTableLockBroken) || errors.Is(err, kvclient.ErrStaleSchema) {
 			brokenChecks = append(brokenChecks, check)
 		} else if err != nil {
 			return nil, err
 		}
 	}
 	if len(brokenChecks) > 0 { // A lock that was released meanwhile does not concern the snapshot.
-		checks, err = listChecks()
+		checks, err = listChecks(ctx, client, owner, groupID)
 	}
-	return slices.DeleteFunc(brokenChecks, func(check *protocol.TableLockCheck) bool { return !slices.ContainsFunc(checks, check.EqualVT) }), err
+	return slices.DeleteFunc(brokenChecks, func(broken *protocol.TableLockCheck) bool {
+		return !slices.ContainsFunc(checks, func(check *protocol.TableLockCheck) bool { return check.LockId == broken.LockId })
+	}), err
 }
 
 func verifyCheck(ctx context.Context, client *kvclient.Client, groupID uint32, check *protocol.TableLockCheck, known *catalog.Snapshot) error {
@@ -82,9 +119,5 @@ func verifyCheck(ctx context.Context, client *kvclient.Client, groupID uint32, c
 			return kvclient.ErrTableLockBroken
 		}
 	}
-	err := runChecks(ctx, client, map[uint32]*protocol.TableLockCheck{groupID: check})
-	if errors.Is(err, kvclient.ErrStaleSchema) {
-		return kvclient.ErrTableLockBroken
-	}
-	return err
+	return runChecks(ctx, client, map[uint32]*protocol.TableLockCheck{groupID: check})
 }

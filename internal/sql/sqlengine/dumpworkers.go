@@ -26,10 +26,8 @@ func (s *Session) formatGuardLockName() string {
 // formatCatalogLockName depends on the views of known and on the identities of its tables.
 func (s *Session) formatCatalogLockName(known *catalog.Snapshot) string {
 	digest := sha256.New()
-	for _, table := range known.Catalog.Tables {
-		if !catalog.IsTemporaryName(table.Name) {
-			_, _ = fmt.Fprintln(digest, table.Id, table.FormatName()) // A Hash returns no error.
-		}
+	for _, table := range known.Permanent.GetTables() {
+		_, _ = fmt.Fprintln(digest, table.Id, table.FormatName()) // A Hash returns no error.
 	}
 	for _, database := range known.Catalog.Databases {
 		for _, view := range database.Views {

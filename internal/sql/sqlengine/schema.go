@@ -91,6 +91,9 @@ func (x *execution) checkDatabaseChange(name string, privilege Privilege) error 
 }
 
 func (x *execution) createDatabase(node *syntax.CreateDatabase) error {
+	if node.IfNotExists && strings.EqualFold(node.Name, accounts.DatabaseName) { // As in a dump of all databases.
+		return x.tolerateError(sqlerror.New(sqlerror.DatabaseExists, "Can't create database '%s'; database exists", node.Name), true)
+	}
 	if err := x.checkDatabaseChange(node.Name, accounts.PrivilegeCreate); err != nil {
 		return err
 	}

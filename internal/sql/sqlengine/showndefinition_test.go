@@ -93,7 +93,10 @@ func TestDumpRefusesColumnsOfMissingTable(t *testing.T) {
 			other.mustRun(change)
 			c.expect(columnQuery+"'t'", "error 1213")
 
-			// A missing table does not fail the dump of a later table.
+			if c.InTransaction() { // The error has ended the snapshot.
+				c.expect("SHOW CREATE TABLE unchanged", "error 1213")
+				c.mustRun(start)
+			}
 			c.mustRun("SHOW CREATE TABLE unchanged")
 			c.expect(columnQuery+"'unchanged'", "id")
 			c.mustRun("ROLLBACK")

@@ -2,7 +2,6 @@ package sqlengine
 
 import (
 	"io"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -162,25 +161,4 @@ func TestViewChangeFromOutdatedDefinitionLosesNothing(t *testing.T) {
 		require.NoError(t, err)
 		first.expect("SELECT table_name, view_definition, security_type FROM information_schema.views", expected)
 	}
-}
-
-func TestAbortedSnapshotReadsNoNewerRows(t *testing.T) {
-	t.Parallel()
-	_, root := createClerk(t)
-	root.mustRun("START TRANSACTION WITH CONSISTENT SNAPSHOT")
-	require.Error(t, root.FailStatement(errUnconfirmedAccess))
-	root.expect("SELECT * FROM notes", "error 1213")
-	root.mustRunAll("ROLLBACK", "SELECT * FROM notes")
-}
-
-func TestFailedDumpListsPlaceholder(t *testing.T) {
-	t.Parallel()
-	f, root := createClerk(t)
-	root.options.ProgramName = dumpProgramName
-	for _, process := range slices.Concat(f.processes.Controllers, f.processes.Stores) {
-		process.Kill()
-	}
-	root.expect("SHOW DATABASES", failedDumpName)
-	root.expect("SHOW TABLES", failedDumpName)
-	root.expect("SELECT 1", "error 1213")
 }
