@@ -356,7 +356,10 @@ type Column struct {
 	// Set only in a table that holds index entries: its keys have this KeyPrefix.length of the column.
 	KeyPrefixLength uint32 `protobuf:"varint,140,opt,name=key_prefix_length,json=keyPrefixLength,proto3" json:"key_prefix_length,omitempty"`
 	// Requires cluster version 4.
-	Generation    *Generation `protobuf:"bytes,60,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation *Generation `protobuf:"bytes,60,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Set while ALTER TABLE changes the type and adds a rule that reads the column. The pending rules
+	// are evaluated with this type. Requires cluster version 5.
+	PendingType   *ColumnType `protobuf:"bytes,61,opt,name=pending_type,json=pendingType,proto3" json:"pending_type,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +516,13 @@ func (x *Column) GetKeyPrefixLength() uint32 {
 func (x *Column) GetGeneration() *Generation {
 	if x != nil {
 		return x.Generation
+	}
+	return nil
+}
+
+func (x *Column) GetPendingType() *ColumnType {
+	if x != nil {
+		return x.PendingType
 	}
 	return nil
 }
@@ -1734,7 +1744,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05scale\x18\x04 \x01(\rR\x05scale\x12\x1c\n" +
 	"\tcollation\x18\x05 \x01(\tR\tcollation\x12\x1f\n" +
 	"\venum_values\x18\x06 \x03(\tR\n" +
-	"enumValues\"\x96\x05\n" +
+	"enumValues\"\xcf\x05\n" +
 	"\x06Column\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -1758,7 +1768,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x11key_prefix_length\x18\x8c\x01 \x01(\rR\x0fkeyPrefixLength\x124\n" +
 	"\n" +
 	"generation\x18< \x01(\v2\x14.hotsplit.GenerationR\n" +
-	"generation\"\\\n" +
+	"generation\x127\n" +
+	"\fpending_type\x18= \x01(\v2\x14.hotsplit.ColumnTypeR\vpendingType\"\\\n" +
 	"\n" +
 	"Generation\x12\x10\n" +
 	"\x03sql\x18\x01 \x01(\tR\x03sql\x12\x1d\n" +
@@ -1957,29 +1968,30 @@ var file_catalog_proto_depIdxs = []int32{
 	3,  // 1: hotsplit.Column.type:type_name -> hotsplit.ColumnType
 	6,  // 2: hotsplit.Column.checks:type_name -> hotsplit.ColumnCheck
 	5,  // 3: hotsplit.Column.generation:type_name -> hotsplit.Generation
-	1,  // 4: hotsplit.ColumnCheck.kind:type_name -> hotsplit.ColumnCheck.Kind
-	2,  // 5: hotsplit.ForeignKey.on_delete:type_name -> hotsplit.ForeignKey.Action
-	2,  // 6: hotsplit.ForeignKey.on_update:type_name -> hotsplit.ForeignKey.Action
-	10, // 7: hotsplit.Index.global:type_name -> hotsplit.GlobalIndex
-	9,  // 8: hotsplit.Index.prefixes:type_name -> hotsplit.KeyPrefix
-	18, // 9: hotsplit.Table.layout:type_name -> hotsplit.KeyLayout
-	4,  // 10: hotsplit.Table.columns:type_name -> hotsplit.Column
-	8,  // 11: hotsplit.Table.indexes:type_name -> hotsplit.Index
-	7,  // 12: hotsplit.Table.foreign_keys:type_name -> hotsplit.ForeignKey
-	6,  // 13: hotsplit.Table.checks:type_name -> hotsplit.ColumnCheck
-	18, // 14: hotsplit.TableGroup.layout:type_name -> hotsplit.KeyLayout
-	3,  // 15: hotsplit.TableGroup.partition_column_types:type_name -> hotsplit.ColumnType
-	14, // 16: hotsplit.Database.views:type_name -> hotsplit.View
-	16, // 17: hotsplit.View.inputs:type_name -> hotsplit.View.Input
-	13, // 18: hotsplit.Catalog.databases:type_name -> hotsplit.Database
-	12, // 19: hotsplit.Catalog.groups:type_name -> hotsplit.TableGroup
-	11, // 20: hotsplit.Catalog.tables:type_name -> hotsplit.Table
-	17, // 21: hotsplit.Catalog.version_timestamps:type_name -> hotsplit.Catalog.VersionTimestampsEntry
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	3,  // 4: hotsplit.Column.pending_type:type_name -> hotsplit.ColumnType
+	1,  // 5: hotsplit.ColumnCheck.kind:type_name -> hotsplit.ColumnCheck.Kind
+	2,  // 6: hotsplit.ForeignKey.on_delete:type_name -> hotsplit.ForeignKey.Action
+	2,  // 7: hotsplit.ForeignKey.on_update:type_name -> hotsplit.ForeignKey.Action
+	10, // 8: hotsplit.Index.global:type_name -> hotsplit.GlobalIndex
+	9,  // 9: hotsplit.Index.prefixes:type_name -> hotsplit.KeyPrefix
+	18, // 10: hotsplit.Table.layout:type_name -> hotsplit.KeyLayout
+	4,  // 11: hotsplit.Table.columns:type_name -> hotsplit.Column
+	8,  // 12: hotsplit.Table.indexes:type_name -> hotsplit.Index
+	7,  // 13: hotsplit.Table.foreign_keys:type_name -> hotsplit.ForeignKey
+	6,  // 14: hotsplit.Table.checks:type_name -> hotsplit.ColumnCheck
+	18, // 15: hotsplit.TableGroup.layout:type_name -> hotsplit.KeyLayout
+	3,  // 16: hotsplit.TableGroup.partition_column_types:type_name -> hotsplit.ColumnType
+	14, // 17: hotsplit.Database.views:type_name -> hotsplit.View
+	16, // 18: hotsplit.View.inputs:type_name -> hotsplit.View.Input
+	13, // 19: hotsplit.Catalog.databases:type_name -> hotsplit.Database
+	12, // 20: hotsplit.Catalog.groups:type_name -> hotsplit.TableGroup
+	11, // 21: hotsplit.Catalog.tables:type_name -> hotsplit.Table
+	17, // 22: hotsplit.Catalog.version_timestamps:type_name -> hotsplit.Catalog.VersionTimestampsEntry
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }

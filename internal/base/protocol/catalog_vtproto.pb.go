@@ -68,6 +68,7 @@ func (m *Column) CloneVT() *Column {
 	r.HasNoDefault = m.HasNoDefault
 	r.KeyPrefixLength = m.KeyPrefixLength
 	r.Generation = m.Generation.CloneVT()
+	r.PendingType = m.PendingType.CloneVT()
 	if rhs := m.MissingValue; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -601,6 +602,9 @@ func (this *Column) EqualVT(that *Column) bool {
 		return false
 	}
 	if !this.Generation.EqualVT(that.Generation) {
+		return false
+	}
+	if !this.PendingType.EqualVT(that.PendingType) {
 		return false
 	}
 	if this.KeyPrefixLength != that.KeyPrefixLength {
@@ -1414,6 +1418,18 @@ func (m *Column) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.PendingType != nil {
+		size, err := m.PendingType.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.Generation != nil {
 		size, err := m.Generation.MarshalToSizedBufferVT(dAtA[:i])
@@ -2910,6 +2926,10 @@ func (m *Column) SizeVT() (n int) {
 		l = m.Generation.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PendingType != nil {
+		l = m.PendingType.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.KeyPrefixLength != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyPrefixLength))
 	}
@@ -4075,6 +4095,42 @@ func (m *Column) UnmarshalVT(dAtA []byte) error {
 				m.Generation = &Generation{}
 			}
 			if err := m.Generation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingType", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PendingType == nil {
+				m.PendingType = &ColumnType{}
+			}
+			if err := m.PendingType.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8211,6 +8267,42 @@ func (m *Column) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Generation = &Generation{}
 			}
 			if err := m.Generation.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingType", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PendingType == nil {
+				m.PendingType = &ColumnType{}
+			}
+			if err := m.PendingType.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

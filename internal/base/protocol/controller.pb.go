@@ -1806,8 +1806,10 @@ type AlterTable struct {
 	MinAutoIncrement uint64 `protobuf:"varint,2,opt,name=min_auto_increment,json=minAutoIncrement,proto3" json:"min_auto_increment,omitempty"`
 	// The existing rows need not satisfy the new foreign keys.
 	SkipsForeignKeyValidation bool `protobuf:"varint,60,opt,name=skips_foreign_key_validation,json=skipsForeignKeyValidation,proto3" json:"skips_foreign_key_validation,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The zone in which the new rules are evaluated for the existing rows. Empty means UTC. Requires cluster version 5.
+	TimeZone      string `protobuf:"bytes,61,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AlterTable) Reset() {
@@ -1859,6 +1861,13 @@ func (x *AlterTable) GetSkipsForeignKeyValidation() bool {
 		return x.SkipsForeignKeyValidation
 	}
 	return false
+}
+
+func (x *AlterTable) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
+	}
+	return ""
 }
 
 type RenameTable struct {
@@ -4492,12 +4501,13 @@ const file_controller_proto_rawDesc = "" +
 	"\n" +
 	"group_name\x18\x02 \x01(\tR\tgroupName\x12'\n" +
 	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x120\n" +
-	"\x14auto_increment_start\x18\x04 \x01(\x04R\x12autoIncrementStart\"\xa2\x01\n" +
+	"\x14auto_increment_start\x18\x04 \x01(\x04R\x12autoIncrementStart\"\xbf\x01\n" +
 	"\n" +
 	"AlterTable\x12%\n" +
 	"\x05table\x18\x01 \x01(\v2\x0f.hotsplit.TableR\x05table\x12,\n" +
 	"\x12min_auto_increment\x18\x02 \x01(\x04R\x10minAutoIncrement\x12?\n" +
-	"\x1cskips_foreign_key_validation\x18< \x01(\bR\x19skipsForeignKeyValidation\"X\n" +
+	"\x1cskips_foreign_key_validation\x18< \x01(\bR\x19skipsForeignKeyValidation\x12\x1b\n" +
+	"\ttime_zone\x18= \x01(\tR\btimeZone\"X\n" +
 	"\vRenameTable\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\rR\atableId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +

@@ -1,9 +1,9 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -51,6 +51,9 @@ func (u *update) beginAlter(record *protocol.JobRecord, request *protocol.AlterT
 	}
 	u.assignForeignKeyIDs(final)
 	transitional := catalog.NewTransitionalTable(current, final)
+	if err := catalog.CheckAlterVersion(request, transitional, u.state.getClusterVersion()); err != nil {
+		return err
+	}
 	record.GroupId, record.TableId, record.Description = current.GroupId, current.Id, describeAlter(current, final)
 	record.PendingAlter, record.ChecksRows = request, catalog.ListRowChecks(current, final) != nil
 	if !record.ChecksRows && record.UnbuiltIndexIds == nil && !reassignsName(current, final) &&
@@ -137,7 +140,8 @@ func (j *schemaJob) runAlter() error {
 	// RenamedTables is set when nothing can refuse the change any more, and the stores no longer serve the table.
 	if j.state.getJobRecord(j.job).RenamedTables == nil {
 		for _, step := range []func() (*sqlerror.Error, error){
-			j.checkRows, j.validateConstraints, j.buildIndexes, j.retireIndexes, j.markWideningKey, j.fenceOldName,
+			j.checkDefinition, j.checkRows, j.validateConstraints, j.buildIndexes, j.retireIndexes, j.markWideningKey,
+			j.fenceOldName, j.commitUnfencedAlter,
 		} {
 			var err error
 			if refusal, err = step(); err != nil {
@@ -147,25 +151,27 @@ func (j *schemaJob) runAlter() error {
 			}
 		}
 	}
-	err := j.editAlteredTable(func(u *update, record *protocol.JobRecord, table *protocol.Table) error {
-		if refusal == nil {
-			u.commitAlter(record)
+	if record := j.state.getJobRecord(j.job); record.PendingAlter != nil {
+		err := j.runTableStep(record.TableId, j.newTableEdit(func(u *update, record *protocol.JobRecord, table *protocol.Table) error {
+			if refusal == nil {
+				u.commitAlter(record)
+				return nil
+			}
+			record.ErrorCode, record.ErrorMessage = uint32(refusal.Code), refusal.Message
+			record.PendingAlter, record.ResumeKey = nil, nil
+			u.replaceTable(record, catalog.RevertTransition(table))
 			return nil
+		}))
+		if err != nil {
+			return err
 		}
-		record.ErrorCode, record.ErrorMessage = uint32(refusal.Code), refusal.Message
-		record.PendingAlter, record.ResumeKey = nil, nil
-		u.replaceTable(record, catalog.RevertTransition(table))
-		return nil
-	})
-	if err != nil {
-		return err
 	}
 	return j.fenceTables()
 }
 
-// editAlteredTable commits what edit does to a copy of the job's record. It waits while edit returns errBusy.
-func (j *schemaJob) editAlteredTable(edit func(*update, *protocol.JobRecord, *protocol.Table) error) error {
-	return j.runTableStep(j.state.getJobRecord(j.job).TableId, func(ctx context.Context, _ *protocol.Table) error {
+// newTableEdit returns a step that commits what edit does to a copy of the job's record.
+func (j *schemaJob) newTableEdit(edit func(*update, *protocol.JobRecord, *protocol.Table) error) func(context.Context, *protocol.Table) error {
+	return func(ctx context.Context, _ *protocol.Table) error {
 		return j.state.commitUpdate(ctx, func(u *update) error {
 			record := proto.CloneOf(j.job.record)
 			table, err := j.state.findTable(record.TableId)
@@ -175,6 +181,36 @@ func (j *schemaJob) editAlteredTable(edit func(*update, *protocol.JobRecord, *pr
 			u.putJob(record)
 			return err
 		})
+	}
+}
+
+// editAlteredTable runs newTableEdit as a refusable step. It waits while edit returns errBusy.
+func (j *schemaJob) editAlteredTable(edit func(*update, *protocol.JobRecord, *protocol.Table) error) (*sqlerror.Error, error) {
+	return j.runRefusableStep(j.state.getJobRecord(j.job).TableId, func() *sqlerror.Error { return nil }, j.newTableEdit(edit))
+}
+
+// checkDefinition refuses a job that an earlier release has started without one of today's checks.
+func (j *schemaJob) checkDefinition() (*sqlerror.Error, error) {
+	return j.editAlteredTable(func(_ *update, record *protocol.JobRecord, table *protocol.Table) error {
+		final := record.PendingAlter.Table
+		if !catalog.HasPendingType(table) && catalog.HasPendingType(catalog.NewTransitionalTable(catalog.RevertTransition(table), final)) {
+			return sqlerror.New(sqlerror.NotSupported, "ALTER TABLE changes the type of a column that a rule reads; repeat it after the upgrade")
+		}
+		return j.state.validateFinalReferences(final)
+	})
+}
+
+// commitUnfencedAlter installs the final definition, unless fenceOldName has made the change irrevocable.
+func (j *schemaJob) commitUnfencedAlter() (*sqlerror.Error, error) {
+	if j.state.getJobRecord(j.job).RenamedTables != nil {
+		return nil, nil
+	}
+	return j.editAlteredTable(func(u *update, record *protocol.JobRecord, _ *protocol.Table) error {
+		if err := j.state.validateFinalReferences(record.PendingAlter.Table); err != nil {
+			return err
+		}
+		u.commitAlter(record)
+		return nil
 	})
 }
 
@@ -191,7 +227,8 @@ func (j *schemaJob) checkRows() (refusal *sqlerror.Error, err error) {
 		}
 		return nil
 	}
-	loss, err := j.runRefusableStep(record.TableId, checkPartitions, func(ctx context.Context, table *protocol.Table) error {
+	minAutoIncrement := record.PendingAlter.MinAutoIncrement
+	refusal, err = j.runRefusableStep(record.TableId, checkPartitions, func(ctx context.Context, table *protocol.Table) error {
 		schema, err := rowcodec.NewSchema(table)
 		if err != nil {
 			return err
@@ -203,23 +240,26 @@ func (j *schemaJob) checkRows() (refusal *sqlerror.Error, err error) {
 			columnIndex := slices.Index(table.Columns, table.FindColumnByID(check.ColumnID))
 			var isFound bool
 			if check.StartsCounter {
-				isFound, err = j.state.rows.HasRowAtLeast(ctx, schema, columnIndex, record.PendingAlter.MinAutoIncrement)
+				var highest uint64
+				highest, err = j.state.rows.FindMaxInteger(ctx, schema, columnIndex, minAutoIncrement)
+				isFound, minAutoIncrement = highest == math.MaxUint64, max(minAutoIncrement, highest+1)
 			} else {
 				isFound, err = j.state.rows.HasRowWithNullness(ctx, schema, columnIndex, check.RejectsNull)
 			}
 			if err != nil {
 				return err
 			} else if isFound {
-				refusal = check.Err
-				break
+				return check.Err
 			}
 		}
 		return nil
 	})
-	if refusal = cmp.Or(loss, refusal); err != nil || refusal != nil {
+	if err != nil || refusal != nil {
 		return refusal, err
 	}
-	return nil, j.state.updateJob(j.job, func(_ *update, record *protocol.JobRecord) { record.ChecksRows = false })
+	return nil, j.state.updateJob(j.job, func(_ *update, record *protocol.JobRecord) {
+		record.ChecksRows, record.PendingAlter.MinAutoIncrement = false, minAutoIncrement
+	})
 }
 
 func (j *schemaJob) buildIndexes() (refusal *sqlerror.Error, err error) {
@@ -240,7 +280,7 @@ func (j *schemaJob) buildIndexes() (refusal *sqlerror.Error, err error) {
 // retireIndexes ends the reads of the global indexes that the change drops; see retireGlobalIndex.
 func (j *schemaJob) retireIndexes() (*sqlerror.Error, error) {
 	var retired []*protocol.Index
-	err := j.editAlteredTable(func(u *update, record *protocol.JobRecord, table *protocol.Table) error {
+	refusal, err := j.editAlteredTable(func(u *update, record *protocol.JobRecord, table *protocol.Table) error {
 		if retired = listRetiredIndexes(table, record.PendingAlter.Table); retired != nil {
 			for _, index := range listRetiredIndexes(u.editTable(table.Id), record.PendingAlter.Table) {
 				index.Public, index.IsRetiring = false, true
@@ -248,31 +288,31 @@ func (j *schemaJob) retireIndexes() (*sqlerror.Error, error) {
 		}
 		return nil
 	})
-	for position := 0; position < len(retired) && err == nil; position++ {
+	for position := 0; position < len(retired) && refusal == nil && err == nil; position++ {
 		err = j.fenceIndexEntries(retired[position].Id)
 	}
-	return nil, err
+	return refusal, err
 }
 
 // markWideningKey sets IsWideningKey in every partition before a router can store a key of the wider type.
 // A router with an earlier version asks only one partition before it reports that such a key does not exist.
 func (j *schemaJob) markWideningKey() (*sqlerror.Error, error) {
 	var isWidening bool
-	err := j.editAlteredTable(func(u *update, record *protocol.JobRecord, table *protocol.Table) error {
+	refusal, err := j.editAlteredTable(func(u *update, record *protocol.JobRecord, table *protocol.Table) error {
 		if isWidening = catalog.ChangesKeyType(table, record.PendingAlter.Table); isWidening && !table.IsWideningKey {
 			u.editTable(table.Id).IsWideningKey = true
 		}
 		return nil
 	})
-	if err != nil || !isWidening {
-		return nil, err
+	if refusal != nil || err != nil || !isWidening {
+		return refusal, err
 	}
 	return nil, j.pushSchema(j.state.getJobRecord(j.job).TableId)
 }
 
 // fenceOldName fences the table as RENAME TABLE does if the change reassigns a name, and reserves the table's final name.
 func (j *schemaJob) fenceOldName() (refusal *sqlerror.Error, err error) {
-	err = j.editAlteredTable(func(u *update, record *protocol.JobRecord, table *protocol.Table) error {
+	refusal, err = j.editAlteredTable(func(u *update, record *protocol.JobRecord, table *protocol.Table) error {
 		final := record.PendingAlter.Table
 		if !reassignsName(table, final) {
 			return nil
@@ -284,17 +324,17 @@ func (j *schemaJob) fenceOldName() (refusal *sqlerror.Error, err error) {
 			}
 		}
 		if isRenamed(table, final) {
-			refusal = sqlerror.From(j.state.claimTableName(final))
+			if err := j.state.claimTableName(final); err != nil {
+				return err
+			}
 		}
-		if refusal == nil {
-			record.RenamedTables = append([]*protocol.Table{final}, listEntryTables(final)...)
-		}
-		return nil
+		record.RenamedTables = append([]*protocol.Table{final}, listEntryTables(final)...)
+		return j.state.validateFinalReferences(final)
 	})
-	if err != nil {
-		return nil, err
+	if refusal != nil || err != nil {
+		return refusal, err
 	}
-	return refusal, j.fenceTables()
+	return nil, j.fenceTables()
 }
 
 // clearColumnGuards removes the restrictions of writes that an interrupted ALTER TABLE of a cluster

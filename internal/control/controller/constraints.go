@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/data/temporal"
 	"github.com/hotsplit/hotsplit/internal/kv/foreignkey"
 	"github.com/hotsplit/hotsplit/internal/kv/globalindex"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
@@ -58,6 +60,8 @@ func (u *update) applyCheckedChange(record *protocol.JobRecord, request *protoco
 	}
 	if err := catalog.ValidateForeignKeys(previous, tables, request.SkipsForeignKeyChecks); err != nil {
 		return err
+	} else if u.state.conflictsWithRunningChange(tables, request.SkipsForeignKeyChecks) {
+		return errBusy
 	}
 	for _, parent := range parents {
 		record.ParentTableIds = append(record.ParentTableIds, u.editTable(parent.Id).Id)
@@ -86,8 +90,7 @@ func (j *schemaJob) fenceParents() error {
 }
 
 // validateConstraints fills the pending generated columns, and searches for a row that violates a pending constraint.
-// It follows fenceParents, and
-// fences the table first, so that every later write satisfies the constraint.
+// It follows fenceParents, and fences the table first, so that every later write satisfies the constraint.
 func (j *schemaJob) validateConstraints() (*sqlerror.Error, error) {
 	record := j.state.getJobRecord(j.job)
 	getSchema := func() *rowcodec.Schema { return j.state.catalog.GetTableByID(record.TableId) }
@@ -104,26 +107,63 @@ func (j *schemaJob) validateConstraints() (*sqlerror.Error, error) {
 		}
 		return newUncheckableRowsError(schema.Table, partition)
 	}
-	var violation *sqlerror.Error
-	loss, err := j.runRefusableStep(record.TableId, checkPartitions, func(ctx context.Context, table *protocol.Table) (err error) {
+	// A repeated step continues, or frequent versions of the table or a parent would keep it from ending.
+	var isFenced bool
+	var passIndex int
+	var resumeKey []byte
+	return j.runRefusableStep(record.TableId, checkPartitions, func(ctx context.Context, table *protocol.Table) error {
 		j.state.mu.Lock()
 		schema := getSchema()
 		j.state.mu.Unlock()
 		if schema == nil || !catalog.HasPendingConstraint(table) {
 			return nil
-		} else if err := j.state.backfills.FenceTable(ctx, table); err != nil {
-			return err
+		} else if !isFenced {
+			if err := j.state.backfills.FenceTable(ctx, table); err != nil {
+				return err
+			}
+			isFenced = true
 		}
-		steps := []func(context.Context, *rowcodec.Schema) (*sqlerror.Error, error){j.fillGeneratedColumns, j.findCheckViolation}
-		if violation = nil; !record.PendingAlter.SkipsForeignKeyValidation {
-			steps = append(steps, j.findOrphan)
+		location, isKnown := temporal.LoadZone(cmp.Or(record.PendingAlter.TimeZone, "UTC"))
+		if !isKnown {
+			return sqlerror.New(sqlerror.UnknownTimeZone, "Unknown or incorrect time zone: '%.64s'", record.PendingAlter.TimeZone)
 		}
-		for index := 0; index < len(steps) && violation == nil && err == nil; index++ {
-			violation, err = steps[index](ctx, schema)
+		builder := globalindex.NewBuilder(j.state.rows, j.state.backfills)
+		rules := query.PendingRules{Schema: schema, Location: location, Now: time.Unix(0, record.StartUnixNanoseconds)}
+		for passes := j.listRowPasses(rules); passIndex < len(passes); passIndex, resumeKey = passIndex+1, nil {
+			if err := builder.VisitRows(ctx, schema, resumeKey, func(key []byte) { resumeKey = key }, passes[passIndex]); err != nil {
+				return err
+			}
 		}
-		return err
+		return nil
 	})
-	return cmp.Or(loss, violation), err
+}
+
+// listRowPasses returns the functions that must each visit all rows, in this order.
+func (j *schemaJob) listRowPasses(rules query.PendingRules) (passes []func(context.Context, []scan.Row) error) {
+	table := rules.Schema.Table
+	if slices.ContainsFunc(table.Columns, catalog.IsPendingGeneration) {
+		passes = append(passes, func(ctx context.Context, rows []scan.Row) error { return j.fillGeneratedColumns(ctx, rules, rows) })
+	}
+	if slices.ContainsFunc(table.Checks, (*protocol.ColumnCheck).GetIsPending) {
+		passes = append(passes, func(ctx context.Context, rows []scan.Row) error {
+			return j.state.backfills.RunEvaluation(ctx, func(limitBytes int) error { return rules.ValidateChecks(ctx, limitBytes, rows) })
+		})
+	}
+	for _, definition := range table.ForeignKeys {
+		if !definition.IsPending || j.state.getJobRecord(j.job).PendingAlter.SkipsForeignKeyValidation {
+			continue
+		}
+		keys := rules.Schema.ForeignKeys
+		key := keys[slices.IndexFunc(keys, func(key *rowcodec.ForeignKey) bool { return key.Definition.Id == definition.Id })]
+		passes = append(passes, func(ctx context.Context, rows []scan.Row) error {
+			err := foreignkey.CheckParents(ctx, j.state.rows, key, rows)
+			if _, isOrphan := errors.AsType[foreignkey.OrphanError](err); isOrphan {
+				return catalog.NewViolationError(key, sqlerror.MissingParentRow).IncludeDetail()
+			}
+			return err
+		})
+	}
+	return passes
 }
 
 // newUncheckableRowsError returns nil if lostPartition is nil.
@@ -132,53 +172,4 @@ func newUncheckableRowsError(table *protocol.Table, lostPartition *protocol.Desc
 		return nil
 	}
 	return sqlerror.New(sqlerror.Unknown, "Can't check the rows of table '%s' because partition %d is lost", table.Name, lostPartition.PartitionId)
-}
-
-// rowViolation ends a scan with an error that the rows have caused.
-type rowViolation struct{ cause *sqlerror.Error }
-
-func (v rowViolation) Error() string { return v.cause.Message }
-
-// newRowViolation takes err, from the evaluation of a rule, for a violation unless ctx has interrupted that.
-func newRowViolation(ctx context.Context, err error) error {
-	if err == nil || ctx.Err() != nil {
-		return ctx.Err()
-	}
-	return rowViolation{sqlerror.From(err)}
-}
-
-// findViolation visits all rows of schema, until visit returns a rowViolation.
-func (j *schemaJob) findViolation(ctx context.Context, schema *rowcodec.Schema, visit func(context.Context, []scan.Row) error) (*sqlerror.Error, error) {
-	err := globalindex.NewBuilder(j.state.rows, j.state.backfills).VisitRows(ctx, schema, visit)
-	if violation, isFound := errors.AsType[rowViolation](err); isFound {
-		return violation.cause, nil
-	}
-	return nil, err
-}
-
-func (j *schemaJob) findCheckViolation(ctx context.Context, schema *rowcodec.Schema) (*sqlerror.Error, error) {
-	if !slices.ContainsFunc(schema.Table.Checks, (*protocol.ColumnCheck).GetIsPending) {
-		return nil, nil
-	}
-	return j.findViolation(ctx, schema, func(ctx context.Context, rows []scan.Row) error {
-		values := make([][]byte, len(rows))
-		for index, row := range rows {
-			values[index] = row.Value
-		}
-		return newRowViolation(ctx, query.ValidatePendingChecks(ctx, schema, values))
-	})
-}
-
-func (j *schemaJob) findOrphan(ctx context.Context, schema *rowcodec.Schema) (*sqlerror.Error, error) {
-	for _, key := range schema.ForeignKeys {
-		if !key.Definition.IsPending {
-			continue
-		}
-		if orphan, err := foreignkey.FindOrphan(ctx, j.state.rows, j.state.backfills, key); err != nil {
-			return nil, err
-		} else if orphan != nil {
-			return catalog.NewViolationError(key, sqlerror.MissingParentRow).IncludeDetail(), nil
-		}
-	}
-	return nil, nil
 }

@@ -3,71 +3,84 @@ package controller
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 )
 
-// generatedBatchRows bounds the rows that one transaction of fillGeneratedColumns keeps locked.
-const generatedBatchRows = 256
+const (
+	// generatedBatchRows bounds the rows that one transaction of fillGeneratedColumns keeps locked.
+	generatedBatchRows = 256
+	// A transaction ends with the row that takes it past generatedBatchBytes.
+	generatedBatchBytes = 512 << 10
+)
 
-// fillGeneratedColumns stores the pending generated columns of schema in every row. It follows the fence of the
-// earlier versions, so each later write of their inputs stores them too.
-func (j *schemaJob) fillGeneratedColumns(ctx context.Context, schema *rowcodec.Schema) (*sqlerror.Error, error) {
-	if !slices.ContainsFunc(schema.Table.Columns, catalog.IsPendingGeneration) {
-		return nil, nil
-	}
-	return j.findViolation(txn.WithoutForeignKeyChecks(ctx), schema, func(ctx context.Context, rows []scan.Row) error {
-		for batch := range slices.Chunk(rows, generatedBatchRows) {
-			if err := j.fillGeneratedBatch(ctx, schema, batch); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-func (j *schemaJob) fillGeneratedBatch(ctx context.Context, schema *rowcodec.Schema, rows []scan.Row) error {
+// fillGeneratedColumns stores the pending generated columns in rows. It follows the fence of the earlier
+// versions, so each later write of their inputs stores them too. It holds no row's lock while it waits for another.
+func (j *schemaJob) fillGeneratedColumns(ctx context.Context, rules query.PendingRules, rows []scan.Row) error {
+	ctx = txn.WithoutForeignKeyChecks(ctx)
 	keys := make([][]byte, len(rows))
 	for index, row := range rows {
 		keys[index] = row.Key
 	}
-	err := j.state.rows.RunTransaction(ctx, func(t *txn.Transaction) error {
-		current, err := t.NewReader(txn.ReadOptions{Lock: txn.ForUpdate}).GetMany(ctx, schema, keys)
+	var skippedKeys [][]byte
+	for rowCount := generatedBatchRows; len(keys) > 0; {
+		batch := keys[:min(rowCount, len(keys))]
+		visited, err := j.fillGeneratedBatch(ctx, rules, batch, txn.ReadOptions{Lock: txn.ForUpdate, Policy: txn.SkipLocked})
+		if len(batch) > 1 && sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {
+			rowCount = len(batch) / 2
+			continue
+		} else if err != nil {
+			return err
+		}
+		for index, row := range visited {
+			if row == nil {
+				skippedKeys = append(skippedKeys, batch[index])
+			}
+		}
+		keys, rowCount = keys[len(visited):], min(2*len(visited), generatedBatchRows)
+	}
+	for _, key := range skippedKeys {
+		if _, err := j.fillGeneratedBatch(ctx, rules, [][]byte{key}, txn.ReadOptions{Lock: txn.ForUpdate}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fillGeneratedBatch fills the rows of at least one of the first keys, and returns them as it has read them.
+func (j *schemaJob) fillGeneratedBatch(ctx context.Context, rules query.PendingRules, keys [][]byte, options txn.ReadOptions) (visited [][]byte, err error) {
+	err = j.state.rows.RunTransaction(ctx, func(t *txn.Transaction) error {
+		current, err := t.NewReader(options).GetMany(ctx, rules.Schema, keys)
 		if err != nil {
 			return err
 		}
-		completed, err := query.GenerateColumns(ctx, schema, current)
+		var completed [][]byte
+		err = j.state.backfills.RunEvaluation(ctx, func(limitBytes int) (err error) {
+			completed, err = rules.GenerateColumns(ctx, limitBytes, current, generatedBatchBytes)
+			return err
+		})
 		if err != nil {
-			return newRowViolation(ctx, err)
+			return err
 		}
 		var puts []kvclient.Mutation
 		for index, row := range completed {
 			if row != nil {
-				puts = append(puts, kvclient.Mutation{Kind: kvclient.Put, Schema: schema, Key: keys[index], Row: row})
+				puts = append(puts, kvclient.Mutation{Kind: kvclient.Put, Schema: rules.Schema, Key: keys[index], Row: row})
 			}
 		}
+		visited = current[:len(completed)]
 		_, err = t.Mutate(ctx, puts...)
 		return err
 	})
 	if duplicate, isDuplicate := errors.AsType[mutation.UnfinishedIndexError](err); isDuplicate {
-		return rowViolation{duplicate.Cause}
-	} else if half := len(rows) / 2; half > 0 && sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {
-		if err := j.fillGeneratedBatch(ctx, schema, rows[:half]); err != nil {
-			return err
-		}
-		return j.fillGeneratedBatch(ctx, schema, rows[half:])
-	} else if sqlerror.HasCode(err, sqlerror.KeyTooLong) || sqlerror.HasCode(err, sqlerror.RowTooLarge) {
-		return newRowViolation(ctx, err)
+		return nil, duplicate.Cause
 	} else if sqlerror.HasCode(err, sqlerror.OutcomeUnknown) || sqlerror.HasCode(err, sqlerror.LockWaitTimeout) {
-		return sqlerror.New(sqlerror.Retryable, "fill a generated column: %v", err) // The batch is idempotent.
+		return nil, sqlerror.New(sqlerror.Retryable, "fill a generated column: %v", err) // The batch is idempotent.
 	}
-	return err
+	return visited, err
 }

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -26,7 +25,6 @@ const (
 	maxCreationCount     = 1500
 	createTimeout        = 10 * time.Second
 	progressSaveInterval = 5 * time.Second
-	stepRetryInterval    = time.Second
 )
 
 var errObsolete = sqlerror.New(sqlerror.UnknownTable, "The table was dropped while it was being changed")
@@ -241,15 +239,9 @@ func (j *schemaJob) fillIndex(indexID uint32) (violation *sqlerror.Error, err er
 		return nil, err
 	}
 	checkPartitions := func() *sqlerror.Error { return j.checkIndexPartitions(tableID, indexID) }
-	loss, err := j.runRefusableStep(tableID, checkPartitions, func(ctx context.Context, table *protocol.Table) error {
-		err := j.backfillIndex(ctx, table, indexID)
-		if refusal, ok := errors.AsType[*sqlerror.Error](err); ok && refusal.Code != sqlerror.Retryable && refusal.Code != sqlerror.OutcomeUnknown && ctx.Err() == nil {
-			violation = refusal
-			return nil
-		}
-		return err
+	return j.runRefusableStep(tableID, checkPartitions, func(ctx context.Context, table *protocol.Table) error {
+		return j.backfillIndex(ctx, table, indexID)
 	})
-	return cmp.Or(loss, violation), err
 }
 
 // buildIndex fills an index and makes it public. If the rows violate it, the index is removed instead.
@@ -310,71 +302,4 @@ func (j *schemaJob) newProgressSaver() backfill.Progress {
 			_ = j.state.updateJob(j.job, func(_ *update, record *protocol.JobRecord) { record.ResumeKey = slices.Clone(resumeKey) })
 		}
 	}
-}
-
-// runTableStep runs step with the table's current definition for as long as the table exists.
-func (j *schemaJob) runTableStep(tableID uint32, step func(context.Context, *protocol.Table) error) error {
-	return j.runStep(func() bool { return j.state.catalog.GetTableByID(tableID) != nil }, j.bindTable(tableID, step))
-}
-
-// runRefusableStep is runTableStep, but ends with the refusal of check, which runs under mu, once there is one.
-func (j *schemaJob) runRefusableStep(
-	tableID uint32, check func() *sqlerror.Error, step func(context.Context, *protocol.Table) error,
-) (*sqlerror.Error, error) {
-	err := j.runStep(func() bool { return j.state.catalog.GetTableByID(tableID) != nil && check() == nil }, j.bindTable(tableID, step))
-	j.state.mu.Lock()
-	defer j.state.mu.Unlock()
-	if refusal := check(); refusal != nil {
-		return refusal, j.state.ctx.Err()
-	}
-	return nil, err
-}
-
-// bindTable returns a function that calls step with the table's current definition.
-func (j *schemaJob) bindTable(tableID uint32, step func(context.Context, *protocol.Table) error) func(context.Context) error {
-	return func(ctx context.Context) error {
-		j.state.mu.Lock()
-		table, err := j.state.findTable(tableID)
-		j.state.mu.Unlock()
-		if err != nil {
-			return err
-		}
-		return step(ctx, table)
-	}
-}
-
-// runStep repeats step until it succeeds or the term ends. It gives up with
-// errObsolete once isNeeded, which runs under mu, returns false.
-func (j *schemaJob) runStep(isNeeded func() bool, step func(context.Context) error) error {
-	ctx, cancel := context.WithCancelCause(backfill.WithRetryObserver(j.state.ctx, j.recordDelay))
-	var waitGroup sync.WaitGroup
-	defer waitGroup.Wait()
-	defer cancel(nil)
-	waitGroup.Go(func() {
-		for wait.Sleep(ctx, retryInterval) == nil {
-			j.state.mu.Lock()
-			if !isNeeded() {
-				cancel(errObsolete)
-			}
-			j.state.mu.Unlock()
-		}
-	})
-	for {
-		err := step(ctx)
-		if err == nil {
-			return nil
-		}
-		if wait.Sleep(ctx, stepRetryInterval) != nil {
-			return context.Cause(ctx)
-		}
-		j.recordDelay(err)
-		j.state.logger.Warn("repeating a step of a schema job", "error", err)
-	}
-}
-
-// recordDelay keeps, for the status, an error after which the job retries.
-func (j *schemaJob) recordDelay(err error) {
-	j.state.mu.Lock()
-	defer j.state.mu.Unlock()
-	j.job.delay, j.job.delayTime = err, time.Now()
 }

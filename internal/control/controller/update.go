@@ -58,13 +58,7 @@ func (s *clusterState) commitUpdate(ctx context.Context, build func(u *update) e
 		return errNotLeader
 	}
 	u := &update{state: s}
-	s.mu.Lock()
-	err := build(u)
-	s.mu.Unlock()
-	if err != nil {
-		return err
-	}
-	snapshot, err := u.addSingletonWrites()
+	snapshot, err := u.prepare(build)
 	if err != nil || len(u.writes) == 0 {
 		return err
 	}
@@ -88,6 +82,23 @@ func (s *clusterState) commitUpdate(ctx context.Context, build func(u *update) e
 		effect()
 	}
 	return nil
+}
+
+// prepare calls build and addSingletonWrites. A panic in them fails only this update, which has changed nothing yet.
+func (u *update) prepare(build func(u *update) error) (snapshot *catalog.Snapshot, err error) {
+	err = u.state.callRecovering(func() error {
+		u.state.mu.Lock()
+		defer u.state.mu.Unlock()
+		return build(u)
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = u.state.callRecovering(func() (err error) {
+		snapshot, err = u.addSingletonWrites()
+		return err
+	})
+	return snapshot, err
 }
 
 // addSingletonWrites adds the cluster record and the catalog if they changed,

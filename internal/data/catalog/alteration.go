@@ -18,7 +18,7 @@ type RowCheck struct {
 	ColumnID uint32
 	// RejectsNull selects the rows in which the column is NULL. Otherwise those with a value are selected.
 	RejectsNull bool
-	// StartsCounter selects only the values from protocol.AlterTable.MinAutoIncrement on, which the column would generate again.
+	// StartsCounter searches for the highest value instead, above which the counter must start. Err says that none is left.
 	StartsCounter bool
 	Err           *sqlerror.Error
 }
@@ -30,6 +30,10 @@ func ListRowChecks(current, final *protocol.Table) (checks []RowCheck) {
 		if column != nil && changed.Generation != nil && !changed.Generation.EqualVT(column.Generation) {
 			checks = append(checks, RowCheck{ColumnID: current.PrimaryKeyColumnIds[0], Err: sqlerror.New(sqlerror.NotSupported,
 				"hotsplit does not support a new expression for column '%s' of a table with rows; drop the column and add it again", changed.Name)})
+		} else if IsGenerationOutdated(current, final, changed) {
+			checks = append(checks, RowCheck{ColumnID: current.PrimaryKeyColumnIds[0], Err: sqlerror.New(sqlerror.NotSupported,
+				"hotsplit does not support this change of type in a table with rows, because it changes the values of the generated column '%s', "+
+					"which is part of the primary key, a foreign key or a CHECK", changed.Name)})
 		}
 		if column == nil {
 			if changed.Generation == nil && (LacksMissingValue(changed) || violatesCheck(changed)) {
@@ -48,9 +52,9 @@ func ListRowChecks(current, final *protocol.Table) (checks []RowCheck) {
 				"hotsplit does not support adding a CHECK to column '%s', which has values; add a column and copy the values",
 				column.Name)})
 		}
-		if changed.AutoIncrement && !column.AutoIncrement {
-			checks = append(checks, RowCheck{ColumnID: column.Id, StartsCounter: true, Err: sqlerror.New(sqlerror.Retryable,
-				"a larger value was written to column '%s' as it became AUTO_INCREMENT; not applied, retry", column.Name)})
+		if changed.AutoIncrement && !column.AutoIncrement && IsWidening(column.Type, changed.Type) { // Otherwise it has no values.
+			checks = append(checks, RowCheck{ColumnID: column.Id, StartsCounter: true, Err: sqlerror.New(sqlerror.AutoIncrementExhausted,
+				"Column '%s' cannot become AUTO_INCREMENT, because it has the maximum value", column.Name)})
 		}
 		if column.Nullable && !changed.Nullable {
 			checks = append(checks, RowCheck{ColumnID: column.Id, RejectsNull: true, Err: sqlerror.New(sqlerror.InvalidNull, "Invalid use of NULL value: column '%s' has one", column.Name)})
@@ -107,6 +111,7 @@ func NewTransitionalTable(current, final *protocol.Table) *protocol.Table {
 		}
 	}
 	addPendingConstraints(table, final)
+	addPendingTypes(table, final)
 	return table
 }
 
@@ -127,7 +132,7 @@ func RevertTransition(table *protocol.Table) *protocol.Table {
 	table.Checks = slices.DeleteFunc(table.Checks, (*protocol.ColumnCheck).GetIsPending)
 	table.Columns = slices.DeleteFunc(table.Columns, (*protocol.Column).GetIsPending)
 	for _, column := range table.Columns {
-		column.RejectsNewNulls, column.RejectsNewValues = false, false
+		column.RejectsNewNulls, column.RejectsNewValues, column.PendingType = false, false, nil
 	}
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *protocol.Index) bool { return !index.IsDefined() })
 	for _, index := range table.Indexes {

@@ -105,20 +105,23 @@ func UpdateParentNames(previous *Snapshot, tables []*protocol.Table) {
 }
 
 // ValidateForeignKeys checks the references between tables, which follow previous and have passed UpdateParentNames.
-// With skipsChecks, a parent may be missing, dropped or truncated.
+// With skipsChecks, a parent may be missing, dropped or truncated. A pending key has no name yet, and need not match its parent's types.
 func ValidateForeignKeys(previous *Snapshot, tables []*protocol.Table, skipsChecks bool) error {
-	previousKeys, tablesByName, isNameUsed := previous.IndexForeignKeys(), map[tableName]*protocol.Table{}, map[tableName]bool{}
+	previousKeys, tablesByName := previous.IndexForeignKeys(), map[tableName]*protocol.Table{}
+	// isNewName has the names in use. Duplicates that previous has already prevent no other change.
+	isNewName := map[tableName]bool{}
 	for _, table := range tables {
 		tablesByName[newTableName(table.Database, table.Name)] = table
 	}
 	for _, child := range tables {
 		for _, key := range child.ForeignKeys {
-			name := newTableName(child.Database, key.Name)
-			if isNameUsed[name] && !key.IsPending {
-				return sqlerror.New(sqlerror.DuplicateForeignKeyName, "Duplicate foreign key constraint name '%s'", key.Name)
-			}
-			isNameUsed[name] = isNameUsed[name] || !key.IsPending || !hasFinishedKey(child, key.Name)
 			change := referenceChange{key, previousKeys[key.Id], child, tablesByName[getParentName(key)]}
+			if name := newTableName(child.Database, key.Name); !key.IsPending {
+				isOtherNew, isUsed := isNewName[name]
+				if isNewName[name] = change.takesName(name); isUsed && (isOtherNew || isNewName[name]) {
+					return sqlerror.New(sqlerror.DuplicateForeignKeyName, "Duplicate foreign key constraint name '%s'", key.Name)
+				}
+			}
 			if err := change.validate(previous, skipsChecks); err != nil {
 				return err
 			}
@@ -127,17 +130,16 @@ func ValidateForeignKeys(previous *Snapshot, tables []*protocol.Table, skipsChec
 	return nil
 }
 
-func hasFinishedKey(table *protocol.Table, name string) bool {
-	return slices.ContainsFunc(table.ForeignKeys, func(key *protocol.ForeignKey) bool {
-		return !key.IsPending && strings.EqualFold(key.Name, name)
-	})
-}
-
 // referenceChange is a foreign key after a schema change. previous is nil if key is new, and parent if there is none.
 type referenceChange struct {
 	key           *protocol.ForeignKey
 	previous      *rowcodec.ForeignKey
 	child, parent *protocol.Table
+}
+
+// takesName reports whether name, that of the key in its database, was not the key's before the change.
+func (c referenceChange) takesName(name tableName) bool {
+	return c.previous == nil || c.previous.Definition.IsPending || newTableName(c.previous.Child.Table.Database, c.previous.Definition.Name) != name
 }
 
 func (c referenceChange) validate(previous *Snapshot, skipsChecks bool) error {
@@ -200,7 +202,7 @@ func (c referenceChange) validateParentKey(hadParent bool) error {
 	}
 	// A replacement must be complete before the index goes, because children are checked meanwhile.
 	if slices.ContainsFunc(c.parent.Indexes, func(index *protocol.Index) bool {
-		return isParentKey(index) && (c.parent.Id != c.previous.Parent.Table.Id || c.previous.Parent.FindIndex(index.Id) != nil)
+		return isParentKey(index) && (c.parent.Id != c.previous.Parent.Table.Id || c.previous.Parent.Table.FindIndexByID(index.Id).GetPublic())
 	}) {
 		return nil
 	}

@@ -14,10 +14,10 @@ func ListAddedForeignKeys(current, final *protocol.Table) []*protocol.ForeignKey
 	})
 }
 
-// ListAddedChecks returns the conditions that final enforces and current does not.
+// ListAddedChecks returns the conditions that final enforces and current does not, or only with other types.
 func ListAddedChecks(current, final *protocol.Table) []*protocol.ColumnCheck {
 	return slices.DeleteFunc(slices.Clone(final.Checks), func(check *protocol.ColumnCheck) bool {
-		return check.IsNotEnforced || slices.ContainsFunc(current.Checks, func(old *protocol.ColumnCheck) bool {
+		return check.IsNotEnforced || !readsRetypedColumn(current, final, check.ColumnIds) && slices.ContainsFunc(current.Checks, func(old *protocol.ColumnCheck) bool {
 			return !old.IsNotEnforced && old.Sql == check.Sql && slices.Equal(old.ColumnIds, check.ColumnIds)
 		})
 	})
@@ -73,8 +73,32 @@ func addPendingColumn(table *protocol.Table, added *protocol.Column) {
 
 // HasPendingConstraint reports whether ALTER TABLE is validating the rows of table against a foreign key or a CHECK, or filling a generated column.
 func HasPendingConstraint(table *protocol.Table) bool {
-	return slices.ContainsFunc(table.ForeignKeys, (*protocol.ForeignKey).GetIsPending) || slices.ContainsFunc(table.Columns, IsPendingGeneration) ||
-		slices.ContainsFunc(table.Checks, (*protocol.ColumnCheck).GetIsPending)
+	return slices.ContainsFunc(table.ForeignKeys, (*protocol.ForeignKey).GetIsPending) || HasPendingRule(table)
+}
+
+// HasPendingRule reports whether ALTER TABLE is adding a CHECK or a generated column to table.
+func HasPendingRule(table *protocol.Table) bool {
+	return slices.ContainsFunc(table.Columns, IsPendingGeneration) || slices.ContainsFunc(table.Checks, (*protocol.ColumnCheck).GetIsPending)
+}
+
+// HasPendingRuleOn reports whether ALTER TABLE is adding a CHECK or a generated column to table that reads one of columnIDs.
+func HasPendingRuleOn(table *protocol.Table, columnIDs []uint32) bool {
+	return slices.ContainsFunc(listPendingInputs(table), func(id uint32) bool { return slices.Contains(columnIDs, id) })
+}
+
+// listPendingInputs returns the columns that the pending CHECK constraints and generated columns of table read.
+func listPendingInputs(table *protocol.Table) (columnIDs []uint32) {
+	for _, check := range table.Checks {
+		if check.IsPending {
+			columnIDs = append(columnIDs, check.ColumnIds...)
+		}
+	}
+	for _, column := range table.Columns {
+		if IsPendingGeneration(column) {
+			columnIDs = append(columnIDs, column.Generation.ColumnIds...)
+		}
+	}
+	return columnIDs
 }
 
 // NewPendingViolationError replaces the violation of a pending constraint, which may never exist.

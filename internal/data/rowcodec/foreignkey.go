@@ -1,6 +1,7 @@
 package rowcodec
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -17,6 +18,9 @@ type ForeignKey struct {
 	// ChildIndex starts with Columns. It is nil while ALTER TABLE builds it.
 	ChildIndex  *Index
 	ParentIndex *Index
+	// HasDisjointTypes says that no child can have a parent, because two corresponding columns hold different kinds
+	// of values. One of them is NULL in every row while ALTER TABLE changes its type.
+	HasDisjointTypes bool
 }
 
 // LinkForeignKey compiles a foreign key of child, and adds it to both schemas, which must not be in use yet. parent may be nil.
@@ -41,6 +45,10 @@ func LinkForeignKey(definition *protocol.ForeignKey, child, parent *Schema) erro
 		return nil
 	}
 	key.Parent, key.ParentColumns = parent, key.ParentIndex.Columns
+	key.HasDisjointTypes = !slices.EqualFunc(columns, key.ParentColumns, func(columnIndex, parentColumnIndex int) bool {
+		column, parentColumn := child.Columns[columnIndex], parent.Columns[parentColumnIndex]
+		return column.ValueKind == parentColumn.ValueKind && column.Scale == parentColumn.Scale
+	})
 	parent.References = append(parent.References, key)
 	parent.ForeignKeyColumns |= newColumnSet(key.ParentColumns)
 	// ALTER TABLE may not yet have given a column without values its final type.
@@ -85,6 +93,9 @@ func (k *ForeignKey) GetParentKeySchema() *Schema {
 // childRow has its parent. childRow must not satisfy HasNull.
 func (k *ForeignKey) EncodeParentKey(childRow []Value) []byte {
 	holder := k.GetParentKeySchema()
+	if k.HasDisjointTypes {
+		return holder.BuildProbeKey()
+	}
 	var buffer [16]Value
 	row := slices.Grow(buffer[:0], len(holder.Columns))[:len(holder.Columns)]
 	for position, columnIndex := range k.ParentColumns {
@@ -98,4 +109,11 @@ func (k *ForeignKey) EncodeParentKey(childRow []Value) []byte {
 	}
 	key, _ := holder.AppendIndexKey(nil, k.ParentIndex, row)
 	return key
+}
+
+// BuildProbeKey returns a key of the table that no row has.
+func (s *Schema) BuildProbeKey() []byte {
+	key := make([]byte, s.vectorLength)
+	copy(key, s.AppendHashPrefix(nil, nil))
+	return binary.BigEndian.AppendUint32(key, s.Table.Id)
 }

@@ -117,6 +117,15 @@ func EncodeMissingValue(value Value) []byte { return AppendValue(nil, value) }
 // AppendRow appends the encoding of row, which has one converted value for each
 // column. It returns error 1118 if the encoding exceeds MaxRowBytes.
 func (s *Schema) AppendRow(buffer []byte, row []Value) ([]byte, error) {
+	return s.appendRow(buffer, row, true)
+}
+
+// AppendStoredRow is AppendRow for a stored row that keeps its key and its values in the columns with RejectsNewValues.
+func (s *Schema) AppendStoredRow(buffer []byte, row []Value) ([]byte, error) {
+	return s.appendRow(buffer, row, false)
+}
+
+func (s *Schema) appendRow(buffer []byte, row []Value, isNew bool) ([]byte, error) {
 	start, nextID := len(buffer), uint32(1)
 	for _, columnIndex := range s.storageOrder {
 		column, value := s.Columns[columnIndex], row[columnIndex]
@@ -127,9 +136,8 @@ func (s *Schema) AppendRow(buffer []byte, row []Value) ([]byte, error) {
 			return nil, sqlerror.New(sqlerror.Unknown, "encode a row of table %s: value '%s' was not converted for column %s",
 				s.Table.Name, formatForMessage(value), column.Name)
 		}
-		if column.rejectsValues && !value.IsNull() {
-			return nil, sqlerror.New(sqlerror.TableDefinitionChanged,
-				"the type of column '%s' is being changed; retry, or repeat that ALTER TABLE if it was interrupted", column.Name)
+		if column.rejectsValues && isNew && !value.IsNull() {
+			return nil, column.CheckNewValue(value)
 		}
 		if column.id != nextID {
 			buffer = binary.AppendUvarint(append(buffer, columnIDTag), uint64(column.id))
@@ -140,6 +148,15 @@ func (s *Schema) AppendRow(buffer []byte, row []Value) ([]byte, error) {
 		return nil, sqlerror.New(sqlerror.RowTooLarge, "Row size too large: %d bytes in table %s; the maximum is %d", length, s.Table.Name, MaxRowBytes)
 	}
 	return buffer, nil
+}
+
+// CheckNewValue returns error 1412 if ALTER TABLE admits only NULL to the column.
+func (c *Column) CheckNewValue(value Value) error {
+	if !c.rejectsValues || value.IsNull() {
+		return nil
+	}
+	return sqlerror.New(sqlerror.TableDefinitionChanged,
+		"the type of column '%s' is being changed; retry, or repeat that ALTER TABLE if it was interrupted", c.Name)
 }
 
 // rowReader reads the columns of an encoded row in ascending order of id.

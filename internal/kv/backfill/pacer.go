@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -14,6 +15,8 @@ const (
 	// Steps take longer on busy stores, so they then come less often. See journal/global-indexes.md.
 	pauseFactor  = 2
 	maxStepPause = 250 * time.Millisecond
+	// A step that outlasts maxSlotTime is waiting, as for a row lock, and leaves its slot to other jobs.
+	maxSlotTime = 2 * time.Second
 	// pacerCapacity is divided by the number of slots, which can thus change between steps.
 	pacerCapacity = 1 << 30
 )
@@ -42,7 +45,9 @@ func (p Pacer) RunStep(ctx context.Context, step func() error) error {
 	if err := p.slots.Acquire(ctx, weight); err != nil {
 		return err
 	}
-	defer p.slots.Release(weight)
+	release := sync.OnceFunc(func() { p.slots.Release(weight) })
+	defer release()
+	defer time.AfterFunc(maxSlotTime, release).Stop()
 	start := time.Now()
 	if err := step(); err != nil {
 		return err

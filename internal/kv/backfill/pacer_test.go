@@ -23,3 +23,15 @@ func TestPacerSpacesStepsOnlyWithSlots(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitingStepLeavesItsSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, start := NewPacer(func() int { return 1 }), time.Now()
+		err := kvclient.RunUntilError(2, func(int) error {
+			return pacer.RunStep(t.Context(), func() error { time.Sleep(time.Hour); return nil })
+		})
+		if actual, expected := time.Since(start), time.Hour+maxSlotTime+maxStepPause; err != nil || actual != expected {
+			t.Errorf("%v and error %v, expected %v", actual, err, expected)
+		}
+	})
+}

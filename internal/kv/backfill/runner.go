@@ -3,6 +3,8 @@
 package backfill
 
 import (
+	"golang.org/x/sync/semaphore"
+
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 )
 
@@ -10,10 +12,15 @@ import (
 type Runner struct {
 	*kvclient.Client
 	Pacer Pacer
+
+	scans, evaluationBytes *semaphore.Weighted
 }
 
 // NewRunner returns a Runner that lasts until client is closed. CountSlots returns how many steps of backfills
 // and purges may be in progress or pausing. If it is nil or returns 0, they run at full speed.
 func NewRunner(client *kvclient.Client, countSlots func() int) *Runner {
-	return &Runner{Client: client, Pacer: NewPacer(countSlots)}
+	return &Runner{
+		Client: client, Pacer: NewPacer(countSlots),
+		scans: semaphore.NewWeighted(maxScanCount), evaluationBytes: semaphore.NewWeighted(maxEvaluationBytes),
+	}
 }

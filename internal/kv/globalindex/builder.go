@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hotsplit/hotsplit/internal/base/invariants"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -39,19 +40,13 @@ func NewBuilder(client *txn.Client, runner *backfill.Runner) *Builder {
 }
 
 // BackfillGlobalIndex adds the entries of the existing rows from resumeKey, or from the start if that is
-// nil. Every partition of the table must have schema. A row that the index cannot hold is error 1062 or
-// 1071; all other errors are retryable.
+// nil. Every partition of the table must have schema. A row that the index cannot hold is error 1062, 1071 or 1118.
 func (b *Builder) BackfillGlobalIndex(
 	ctx context.Context, schema *rowcodec.Schema, index *rowcodec.Index, resumeKey []byte, progress backfill.Progress,
 ) error {
-	err := b.visitBatches(ctx, schema, resumeKey, progress, func(ctx context.Context, rows []scan.Row) error {
-		return b.runner.Pacer.RunStep(ctx, func() error { return b.backfillBatch(ctx, schema, index, rows) })
+	return b.VisitRows(ctx, schema, resumeKey, progress, func(ctx context.Context, rows []scan.Row) error {
+		return b.backfillBatch(ctx, schema, index, rows)
 	})
-	if err == nil || sqlerror.HasCode(err, sqlerror.DuplicateKey) || sqlerror.HasCode(err, sqlerror.KeyTooLong) ||
-		sqlerror.HasCode(err, sqlerror.RowTooLarge) {
-		return err
-	}
-	return sqlerror.New(sqlerror.Retryable, "backfill index %s: %v", index.Name, err)
 }
 
 // backfillBatch commits the entries of rows if their indexed columns are unchanged. It halves the
@@ -102,14 +97,17 @@ func (b *Builder) refreshRows(ctx context.Context, schema *rowcodec.Schema, rows
 	return refreshed, nil
 }
 
-// VisitRows is a paced visitBatches over all rows of schema. It reads no snapshot.
-func (b *Builder) VisitRows(ctx context.Context, schema *rowcodec.Schema, visit func(context.Context, []scan.Row) error) error {
-	return b.visitBatches(ctx, schema, nil, nil, func(ctx context.Context, rows []scan.Row) error {
+// VisitRows is a paced visitBatches over the rows of schema from resumeKey, or from the start if that is nil. It reads no snapshot.
+func (b *Builder) VisitRows(
+	ctx context.Context, schema *rowcodec.Schema, resumeKey []byte, progress backfill.Progress, visit func(context.Context, []scan.Row) error,
+) error {
+	return b.visitBatches(ctx, schema, resumeKey, progress, func(ctx context.Context, rows []scan.Row) error {
 		return b.runner.Pacer.RunStep(ctx, func() error { return visit(ctx, rows) })
 	})
 }
 
 // visitBatches calls visit, concurrently and again after a retryable error, for batches that cover the table.
+// A panic of visit becomes its error.
 func (b *Builder) visitBatches(
 	ctx context.Context, schema *rowcodec.Schema, resumeKey []byte, progress backfill.Progress,
 	visit func(context.Context, []scan.Row) error,
@@ -127,13 +125,14 @@ func (b *Builder) visitBatches(
 	tracker := backfill.NewProgressTracker(spans, progress)
 	for position, span := range spans {
 		group.Go(func() error {
-			err := b.visitSpan(ctx, schema, span, func(rows []scan.Row) error {
-				err := b.runner.RetryUntilDone(ctx, func(*kvclient.Operation) error { return visit(ctx, rows) })
-				if err == nil {
+			visitBatch := func(rows []scan.Row) (err error) {
+				defer invariants.RecoverPanic(&err)
+				if err = b.runner.RetryUntilDone(ctx, func(*kvclient.Operation) error { return visit(ctx, rows) }); err == nil {
 					tracker.Advance(position, rows[len(rows)-1].Key)
 				}
 				return err
-			})
+			}
+			err := b.runner.RunScan(ctx, func() error { return b.visitSpan(ctx, schema, span, visitBatch) })
 			if err == nil {
 				tracker.Advance(position, span.End)
 			}

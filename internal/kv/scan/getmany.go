@@ -29,12 +29,45 @@ func (c *Reader) GetMany(ctx context.Context, schema *rowcodec.Schema, keys [][]
 	return rows, nil
 }
 
+// maxExistenceReads limits the requests of all calls of HasRows, each of which can return a page of rows.
+const maxExistenceReads = 64
+
+// HasRows reports for each key whether it has a row. Its memory does not depend on the size of the rows.
+func (c *Reader) HasRows(ctx context.Context, schema *rowcodec.Schema, keys [][]byte) ([]bool, error) {
+	groups, err := c.groupKeys(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	hasRow := make([]bool, len(keys))
+	return hasRow, kvclient.RunUntilError(len(groups), func(index int) error {
+		if err := c.existenceReads.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer c.existenceReads.Release(1)
+		return c.readGroup(ctx, schema, keys, groups[index], nil, false, func(index int, row []byte, _ PartitionVersion, _ *protocol.ChangeCursor) error {
+			hasRow[index] = row != nil
+			return nil
+		})
+	})
+}
+
 // rowVisitor receives the row at keys[index], or nil, and the state of its partition. Calls may be concurrent.
 type rowVisitor func(index int, row []byte, version PartitionVersion, cursor *protocol.ChangeCursor) error
 
 // visitRows reads the rows at keys. meter is nil if visit keeps none of them. visit gets a cursor only with tracksChanges.
 func (c *Reader) visitRows(ctx context.Context, schema *rowcodec.Schema, keys [][]byte, meter *RowMeter, tracksChanges bool, visit rowVisitor) error {
-	order := make([]int, len(keys)) // Indexes into keys, sorted by key.
+	groups, err := c.groupKeys(ctx, keys)
+	if err != nil {
+		return err
+	}
+	return kvclient.RunUntilError(len(groups), func(index int) error {
+		return c.readGroup(ctx, schema, keys, groups[index], meter, tracksChanges, visit)
+	})
+}
+
+// groupKeys returns the indexes into keys, sorted by key, in groups that one request can read.
+func (c *Reader) groupKeys(ctx context.Context, keys [][]byte) ([][]int, error) {
+	order := make([]int, len(keys))
 	for index := range order {
 		order[index] = index
 	}
@@ -44,7 +77,7 @@ func (c *Reader) visitRows(ctx context.Context, schema *rowcodec.Schema, keys []
 	for len(order) > 0 {
 		entry, err := c.FindRoute(&op, keys[order[0]])
 		if err != nil {
-			return err
+			return nil, err
 		}
 		count := 1
 		for count < min(len(order), kvclient.MaxKeysPerRead) && entry.ContainsKey(keys[order[count]]) {
@@ -52,9 +85,7 @@ func (c *Reader) visitRows(ctx context.Context, schema *rowcodec.Schema, keys []
 		}
 		groups, order = append(groups, order[:count]), order[count:]
 	}
-	return kvclient.RunUntilError(len(groups), func(index int) error {
-		return c.readGroup(ctx, schema, keys, groups[index], meter, tracksChanges, visit)
-	})
+	return groups, nil
 }
 
 // readGroup calls visit for each index in group, which is sorted by key.

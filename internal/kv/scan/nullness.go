@@ -14,23 +14,37 @@ func (c *Reader) HasRowWithNullness(ctx context.Context, schema *rowcodec.Schema
 	if !isNull {
 		condition = expression.NewCall(expression.Not, condition)
 	}
-	return c.hasMatchingRow(ctx, schema, condition)
+	hasRow := false
+	err := c.visitMatchingRows(ctx, schema, condition, 1, func(Row) error {
+		hasRow = true
+		return nil
+	})
+	return hasRow, err
 }
 
-// HasRowAtLeast is HasRowWithNullness for the rows in which an integer column is minimum or more.
-func (c *Reader) HasRowAtLeast(ctx context.Context, schema *rowcodec.Schema, columnIndex int, minimum uint64) (bool, error) {
-	bound := expression.NewConstant(rowcodec.NewUint(minimum))
-	return c.hasMatchingRow(ctx, schema, expression.NewCall(expression.GreaterOrEqual, expression.NewColumn(columnIndex), bound))
+// FindMaxInteger returns the highest value of an integer column, or zero if all are below minimum.
+func (c *Reader) FindMaxInteger(ctx context.Context, schema *rowcodec.Schema, columnIndex int, minimum uint64) (highest uint64, err error) {
+	condition := expression.NewCall(expression.GreaterOrEqual, expression.NewColumn(columnIndex), expression.NewConstant(rowcodec.NewUint(minimum)))
+	err = c.visitMatchingRows(ctx, schema, condition, 0, func(row Row) error {
+		value, err := schema.DecodeColumn(row.Value, columnIndex)
+		highest = max(highest, value.Uint())
+		return err
+	})
+	return highest, err
 }
 
-func (c *Reader) hasMatchingRow(ctx context.Context, schema *rowcodec.Schema, condition *expression.Node) (bool, error) {
+func (c *Reader) visitMatchingRows(ctx context.Context, schema *rowcodec.Schema, condition *expression.Node, limit int, visit func(Row) error) error {
 	filter, err := expression.CompileFilter(nil, schema, condition, nil)
 	if err != nil {
-		return false, err
+		return err
 	}
 	all := schema.NewRange(schema.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})
-	scanner := c.Scan(ctx, Scan{Schema: schema, Range: all, Filter: filter, Limit: 1})
+	scanner := c.Scan(ctx, Scan{Schema: schema, Range: all, Filter: filter, Limit: limit})
 	defer scanner.Close()
-	_, hasRow := scanner.Next()
-	return hasRow, scanner.Err()
+	for row, hasRow := scanner.Next(); hasRow; row, hasRow = scanner.Next() {
+		if err := visit(row); err != nil {
+			return err
+		}
+	}
+	return scanner.Err()
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/barrier"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 )
 
 // Reader runs scans, reads by key and queries. It is safe for concurrent use.
@@ -24,11 +25,14 @@ type Reader struct {
 	lists     *listScheduler
 	snapshots sharedSnapshots
 	barriers  *barrier.Client
+
+	existenceReads *semaphore.Weighted
 }
 
 // NewReader returns a Reader that lasts until client is closed. Only RunQuery uses committer.
 func NewReader(client *kvclient.Client, committer Committer) *Reader {
 	c := &Reader{Client: client, HashKey: rand.Uint64() | 1, committer: committer, lists: newListScheduler(promauto.With(client.Config.Metrics))}
+	c.existenceReads = semaphore.NewWeighted(maxExistenceReads)
 	c.barriers = barrier.NewClient(client.Config.Pool, c.listStoreTargets)
 	return c
 }

@@ -39,6 +39,10 @@ type Executor interface {
 // Client is the autocommit Executor, and begins transactions. It is safe for concurrent use.
 type Client struct {
 	*scan.Reader
+	// ObserveCascadedValue, unless nil, precedes the write of a row in which a referential action has set an AUTO_INCREMENT column.
+	// It must be set before the first write.
+	ObserveCascadedValue func(ctx context.Context, schema *rowcodec.Schema, columnIndex int, row []rowcodec.Value) error
+
 	commitCount atomic.Uint64 // Numbers the attempts at two-phase commits.
 	wideCommits commitThrottle
 	// preparedBytes has maxPreparedBytes; see prepareBudget.

@@ -27,11 +27,11 @@ type cascadeStep struct {
 // a list of mutations deletes. They are grouped by the Lower bound of newChildRange.
 type prefetchedChildren map[*rowcodec.ForeignKey]map[string][][]byte
 
-// newChildRange returns the range of the children that have the values of row in columnIndexes, or false if one is NULL.
+// newChildRange returns the range of the children that have the values of row in columnIndexes, or false if none can.
 func newChildRange(key *rowcodec.ForeignKey, row []rowcodec.Value, columnIndexes []int) (rowcodec.Range, bool) {
 	values := make([]rowcodec.Value, len(columnIndexes))
 	for position, columnIndex := range columnIndexes {
-		if values[position] = row[columnIndex]; values[position].IsNull() {
+		if values[position] = row[columnIndex]; values[position].IsNull() || key.HasDisjointTypes {
 			return rowcodec.Range{}, false
 		}
 	}
@@ -213,6 +213,10 @@ func (e *foreignKeyEnforcer) updateChild(
 	if err != nil || row == nil {
 		return err
 	}
+	// Actions evaluate no rules, so no definition has one on their columns. ALTER TABLE may be dropping key and adding one.
+	if catalog.HasPendingRuleOn(child.Table, key.Definition.ColumnIds) {
+		return newValidatingError(child)
+	}
 	for position, columnIndex := range key.Columns {
 		if row[columnIndex], err = child.Columns[columnIndex].Convert(parentRow[key.ParentColumns[position]], 1); err != nil {
 			return newViolationError(key, sqlerror.RowIsReferenced) // As in InnoDB, for a NULL or a string that does not fit.
@@ -227,10 +231,17 @@ func (e *foreignKeyEnforcer) updateChild(
 	if !bytes.Equal(newKey, rowKey) {
 		// Routers' expressions, which would check a row that moves behind the validation, are not evaluated here.
 		if catalog.HasPendingConstraint(child.Table) || slices.ContainsFunc(child.Table.Columns, (*protocol.Column).HasGuard) {
-			return sqlerror.New(sqlerror.Retryable, "ALTER TABLE is validating the rows of table '%s'; not applied, retry", child.Table.Name)
+			return newValidatingError(child)
 		}
 		mutations = []kvclient.Mutation{
 			{Kind: kvclient.Delete, Schema: child, Key: rowKey, ChangesKey: true}, {Kind: kvclient.Insert, Schema: child, Key: newKey, Row: encoded},
+		}
+	}
+	for _, columnIndex := range key.Columns {
+		if child.Columns[columnIndex].Definition.AutoIncrement && e.client.ObserveCascadedValue != nil {
+			if err := e.client.ObserveCascadedValue(e.ctx, child, columnIndex, row); err != nil {
+				return err
+			}
 		}
 	}
 	savepoint := e.GetSavepoint()
@@ -243,4 +254,8 @@ func (e *foreignKeyEnforcer) updateChild(
 		return duplicate
 	}
 	return err
+}
+
+func newValidatingError(schema *rowcodec.Schema) error {
+	return sqlerror.New(sqlerror.Retryable, "ALTER TABLE is validating the rows of table '%s'; not applied, retry", schema.Table.Name)
 }

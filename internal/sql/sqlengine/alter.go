@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -62,6 +63,13 @@ func (x *execution) planAlter(current *protocol.Table, node *syntax.AlterTable) 
 		return nil, err
 	}
 	request := &protocol.AlterTable{Table: final, SkipsForeignKeyValidation: x.settings.skipsForeignKeys}
+	transitional := catalog.NewTransitionalTable(current, final)
+	if catalog.HasPendingRule(transitional) && x.settings.location != time.UTC {
+		request.TimeZone = x.settings.location.String()
+	}
+	if err := catalog.CheckAlterVersion(request, transitional, x.engine.kv.GetClusterVersion()); err != nil {
+		return nil, err
+	}
 	for _, options := range ddl.ListClauses[*syntax.ObjectOptions](node.Clauses) {
 		if options.AutoIncrement != nil && getMaxAutoIncrement(final) != 0 {
 			request.MinAutoIncrement = *options.AutoIncrement
@@ -103,7 +111,7 @@ func (x *execution) applyAlter(stored *protocol.Table, request *protocol.AlterTa
 }
 
 // startCounterAboveRows completes a request that makes a column of table AUTO_INCREMENT.
-// The controller verifies the counter while the column accepts no writes.
+// The controller raises the counter above later values while the column accepts no writes.
 func (x *execution) startCounterAboveRows(table *protocol.Table, request *protocol.AlterTable) error {
 	if err := x.requireVersion4("adding AUTO_INCREMENT"); err != nil {
 		return err
@@ -142,6 +150,14 @@ func (x *execution) checkRows(table *protocol.Table, checks []catalog.RowCheck) 
 	return nil
 }
 
+// alteredTables lets ALTER TABLE examine the rows of its table without the privilege SELECT.
+type alteredTables struct{ *execution }
+
+// ResolveTable implements query.Tables.
+func (t alteredTables) ResolveTable(name ast.TableName, privilege Privilege) (*rowcodec.Schema, error) {
+	return t.resolvePermittedTable(name, privilege)
+}
+
 // queryTable passes the first row of a query, if it has one, to consume.
 func (x *execution) queryTable(table *protocol.Table, items, condition string, consume func([]rowcodec.Value) error) error {
 	parsed, err := syntax.Parse(fmt.Sprintf("SELECT %s FROM %s.%s WHERE %s LIMIT 1",
@@ -150,7 +166,9 @@ func (x *execution) queryTable(table *protocol.Table, items, condition string, c
 		return err
 	}
 	return x.retryWithNewerCatalog(func() error {
-		relation, err := x.newStatement().CompileSelect(parsed.Node.(ast.Query))
+		statement := x.newStatement()
+		statement.Tables = alteredTables{x}
+		relation, err := statement.CompileSelect(parsed.Node.(ast.Query))
 		if err != nil {
 			return err
 		}

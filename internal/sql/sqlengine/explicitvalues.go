@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"context"
+	"errors"
 	"math"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -174,6 +175,15 @@ func (e *Engine) ObserveAutoIncrement(ctx context.Context, schema *rowcodec.Sche
 		return err
 	}
 	return e.checkVersionAfterRevocation(table)
+}
+
+// observeCascadedValue is ObserveAutoIncrement for a referential action, whose statement cannot continue with a new version.
+func (e *Engine) observeCascadedValue(ctx context.Context, schema *rowcodec.Schema, columnIndex int, row []rowcodec.Value) error {
+	err := e.ObserveAutoIncrement(ctx, schema, columnIndex, row)
+	if _, isRevoked := errors.AsType[*query.RevokedError](err); isRevoked {
+		return newStaleSchemaError(schema.Table)
+	}
+	return err
 }
 
 // checkVersionAfterRevocation returns an error if table is outdated. A write with

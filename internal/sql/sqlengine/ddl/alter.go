@@ -27,7 +27,9 @@ type alteration struct {
 func AlterTable(current *protocol.Table, clauses []any, evaluate Evaluator) (*protocol.Table, error) {
 	a := &alteration{current, current.CloneVT(), clauses, evaluate}
 	sortUniqueIndexes(a.final) // Earlier releases stored the declared order.
-	for _, step := range []func() error{a.dropConstraints, a.alterColumns, a.alterRules, a.alterIndexes, a.alterForeignKeys, a.addChecks} {
+	for _, step := range []func() error{
+		a.dropConstraints, a.alterColumns, a.alterRules, a.regenerateColumns, a.alterIndexes, a.alterForeignKeys, a.addChecks,
+	} {
 		if err := step(); err != nil {
 			return nil, err
 		}

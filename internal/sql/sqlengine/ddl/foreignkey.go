@@ -144,10 +144,11 @@ func (a *alteration) checkForeignKey(key *protocol.ForeignKey) error {
 		}
 	}
 	isParentKey := func(index *protocol.Index) bool {
-		return index.Unique && slices.Equal(index.ColumnIds, parentColumnIDs)
+		return index.Unique && len(index.Prefixes) == 0 && slices.Equal(index.ColumnIds, parentColumnIDs)
 	}
-	if ListClauses[*syntax.RenameTable](a.clauses) != nil ||
-		slices.ContainsFunc(a.final.Indexes, isParentKey) && !slices.ContainsFunc(a.current.Indexes, isParentKey) {
+	keepsParentKey := slices.Equal(a.final.PrimaryKeyColumnIds, parentColumnIDs) ||
+		slices.ContainsFunc(a.final.Indexes, func(index *protocol.Index) bool { return index.Id != 0 && isParentKey(index) })
+	if ListClauses[*syntax.RenameTable](a.clauses) != nil || slices.ContainsFunc(a.final.Indexes, isParentKey) && !keepsParentKey {
 		return errSelfReference
 	}
 	return nil

@@ -126,12 +126,30 @@ func (a *alteration) addColumn(clause *syntax.AddColumn) error {
 	if err != nil {
 		return err
 	}
+	if a.joinsPrimaryKey(node.Name) {
+		if node.IsExplicitlyNullable {
+			return sqlerror.New(sqlerror.NullablePrimaryKey, "All parts of a PRIMARY KEY must be NOT NULL, but '%s' is nullable", node.Name)
+		}
+		column.Nullable = false
+	}
 	appendColumn(a.final, column)
 	reserveNullMarkers(a.final, column)
 	if err := setMissingValue(column, node.Default, a.evaluate); err != nil {
 		return err
 	}
 	return moveColumn(a.final, column, clause.Position)
+}
+
+// joinsPrimaryKey reports whether a column that is added with name becomes part of a primary key: in
+// place of a dropped column, or by ADD PRIMARY KEY. It is then NOT NULL, also in the existing rows.
+func (a *alteration) joinsPrimaryKey(name string) bool {
+	if previous := findColumn(a.current, name); previous != nil && a.final.FindColumnByID(previous.Id) == nil &&
+		slices.Contains(a.final.ListShownPrimaryKeyIDs(), previous.Id) {
+		return true
+	}
+	return slices.ContainsFunc(ListClauses[*syntax.IndexDefinition](a.clauses), func(index *syntax.IndexDefinition) bool {
+		return index.IsPrimary && slices.ContainsFunc(index.Parts, func(part syntax.KeyPart) bool { return strings.EqualFold(part.Column, name) })
+	})
 }
 
 // setMissingValue sets the value that an added column has in the existing rows. There is no zero

@@ -52,16 +52,25 @@ func resolveRuleColumns(table *protocol.Table, sql string) (columns []*protocol.
 	if err != nil {
 		return nil, "", err
 	}
+	columnsByListedName := map[string]*protocol.Column{}
 	ast.Walk(node, func(part ast.Expr) { // It precedes the listing, whose time is quadratic in the distinct names.
-		if name, isColumn := part.(*ast.Column); isColumn && unknownName == "" && findColumn(table, name.Name) == nil {
-			unknownName = name.Name
+		name, isColumn := part.(*ast.Column)
+		if !isColumn || unknownName != "" {
+			return
 		}
+		column, listedName := findColumn(table, name.Name), strings.ToLower(name.Name)
+		if other := columnsByListedName[listedName]; column == nil {
+			unknownName = name.Name
+		} else if other != nil && other != column {
+			err = syntax.NewUnsupportedError("an expression with both '%s' and '%s', which are equal in lower case", other.Name, column.Name)
+		}
+		columnsByListedName[listedName] = column
 	})
-	if unknownName != "" {
-		return nil, unknownName, nil
+	if unknownName != "" || err != nil {
+		return nil, unknownName, err
 	}
 	for _, name := range ast.ListColumnNames(node) {
-		columns = append(columns, findColumn(table, name))
+		columns = append(columns, columnsByListedName[name])
 	}
 	return columns, "", nil
 }

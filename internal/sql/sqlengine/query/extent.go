@@ -37,7 +37,7 @@ func (t *table) listLookupRanges() (ranges []rowcodec.Range) {
 	prediction := t.predictKeys()
 	// A lookup of an unstorable key calls confirmVersion.
 	probe := t.schema.NewRange(t.schema.Primary, nil, rowcodec.Bound{}, rowcodec.Bound{})
-	probe.Prefix = buildProbeKey(t.schema)
+	probe.Prefix = t.schema.BuildProbeKey()
 	if indexes := t.listUsableGlobalIndexes(); len(indexes) > 0 {
 		if ranges = t.listPredictedRanges(prediction, indexes); ranges == nil {
 			return nil

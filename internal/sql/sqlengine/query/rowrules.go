@@ -24,6 +24,8 @@ type rowRules struct {
 	source      *scalar.Source
 	generations []assignment
 	checks      []compiledCheck
+	// finalTypes is schema with the types of its pending rules.
+	finalTypes *rowcodec.Schema
 }
 
 type compiledCheck struct {
@@ -50,15 +52,22 @@ func (s *Statement) compileRules(schema *rowcodec.Schema) *rowRules {
 	// The collation of a rule's literals must not depend on the session that writes.
 	defer func(collation *rowcodec.Collation) { s.Collation = collation }(s.Collation)
 	s.Collation, _ = rowcodec.LookupCollation(rowcodec.DefaultCollationName)
-	rules := &rowRules{Statement: s, schema: schema, source: scalar.NewSource("", len(schema.Columns))}
+	rules := &rowRules{Statement: s, schema: schema, source: scalar.NewSource("", len(schema.Columns)), finalTypes: schema}
+	if catalog.HasPendingType(schema.Table) {
+		var err error
+		if rules.finalTypes, err = rowcodec.NewSchema(catalog.ApplyPendingTypes(schema.Table)); err != nil {
+			s.Fail(err)
+			return nil
+		}
+	}
 	for index, column := range schema.Columns {
 		if generation := column.Definition.Generation; generation != nil {
-			compiler, node := rules.newCompiler(generation.Sql, generation.ColumnIds)
+			compiler, node := rules.newCompiler(generation.Sql, generation.ColumnIds, column.Definition.IsPending)
 			rules.generations = append(rules.generations, assignment{columnIndex: index, value: compiler.Compile(node).PrepareForColumn(column)})
 		}
 	}
 	for _, check := range schema.Table.Checks {
-		compiler, node := rules.newCompiler(check.Sql, check.ColumnIds)
+		compiler, node := rules.newCompiler(check.Sql, check.ColumnIds, check.IsPending)
 		// Two negations turn any value into a truth value.
 		condition := compiler.Compile(&ast.Unary{Operator: "not", Operand: &ast.Unary{Operator: "not", Operand: node}})
 		if !check.IsNotEnforced {
@@ -69,7 +78,11 @@ func (s *Statement) compileRules(schema *rowcodec.Schema) *rowRules {
 	return rules
 }
 
-func (r *rowRules) newCompiler(sql string, columnIDs []uint32) (scalar.Compiler, ast.Expr) {
+func (r *rowRules) newCompiler(sql string, columnIDs []uint32, isPending bool) (scalar.Compiler, ast.Expr) {
+	schema := r.schema
+	if isPending {
+		schema = r.finalTypes
+	}
 	block := ruleScope{r.newScope(), map[string]*scalar.Expression{}}
 	node, err := syntax.ParseExpression(sql)
 	if err != nil {
@@ -78,7 +91,7 @@ func (r *rowRules) newCompiler(sql string, columnIDs []uint32) (scalar.Compiler,
 	}
 	for position, name := range ast.ListColumnNames(node) {
 		index := slices.IndexFunc(r.schema.Table.Columns, func(column *protocol.Column) bool { return column.Id == columnIDs[position] })
-		block.columns[name] = r.NewStoredColumn(r.source, r.schema, index)
+		block.columns[name] = r.NewStoredColumn(r.source, schema, index)
 	}
 	return scalar.Compiler{Environment: r.Environment, Scope: block}, node
 }
@@ -96,9 +109,14 @@ func (r *rowRules) apply(row []rowcodec.Value, rowNumber int) error {
 		}
 	}
 	for _, generation := range r.generations {
-		if err := r.generate(generation, rowNumber); err != nil {
+		if err := r.checkRetypedColumns(); err != nil {
+			return err
+		} else if err := r.generate(generation, rowNumber); err != nil {
 			return convertRuleError(err, r.schema.Columns[generation.columnIndex].Definition.IsPending)
 		}
+	}
+	if err := r.checkRetypedColumns(); err != nil {
+		return err
 	}
 	for _, check := range r.checks {
 		if err := check.verify(); err != nil {
@@ -106,6 +124,16 @@ func (r *rowRules) apply(row []rowcodec.Value, rowNumber int) error {
 		}
 	}
 	return nil
+}
+
+// checkRetypedColumns keeps a value of the old type from the rules that are compiled for another. The row could not be stored anyway.
+func (r *rowRules) checkRetypedColumns() (err error) {
+	for index := 0; r.finalTypes != r.schema && index < len(r.schema.Columns) && err == nil; index++ {
+		if column := r.schema.Columns[index]; column.Definition.PendingType != nil {
+			err = column.CheckNewValue(r.source.Row[index])
+		}
+	}
+	return err
 }
 
 func convertRuleError(err error, isPending bool) error {

@@ -3,14 +3,11 @@ package query
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/data/hashvector"
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -19,15 +16,10 @@ import (
 // Invariant: an outcome that follows from a column's definition alone is returned only after a store has
 // accepted the table's version. Otherwise a router that missed an ALTER TABLE would deny acknowledged rows.
 
-// buildProbeKey returns a key of the table that no row has.
-func buildProbeKey(schema *rowcodec.Schema) []byte {
-	key := make([]byte, hashvector.GetVectorLength(schema.Table.Layout))
-	copy(key, schema.AppendHashPrefix(nil, nil))
-	return binary.BigEndian.AppendUint32(key, schema.Table.Id)
-}
-
 // hasFixedDefinition reports whether the statement reads a snapshot whose definition of t cannot be outdated. Waiting for a later one would never end.
-func (t *table) hasFixedDefinition() bool { return t.HasSnapshotCatalog && !t.IsLocking }
+func (t *table) hasFixedDefinition() bool {
+	return !t.binding.isTemplate() && t.HasSnapshotCatalog && !t.IsLocking
+}
 
 // confirmVersion stands in for the reads of the keys that the types of their columns exclude.
 func (t *table) confirmVersion() error {
@@ -42,7 +34,7 @@ func (t *table) confirmVersion() error {
 	if t.isValidated() {
 		executor = t.Transaction
 	}
-	_, err := executor.GetMany(t.Context, t.schema, [][]byte{buildProbeKey(t.schema)})
+	_, err := executor.GetMany(t.Context, t.schema, [][]byte{t.schema.BuildProbeKey()})
 	t.isVersionConfirmed = err == nil
 	return err
 }
@@ -70,7 +62,7 @@ func (s *Statement) ConfirmOutcome(ctx context.Context, err error) error {
 // ConfirmVersions returns kvclient.ErrStaleSchema if a table of the statement has changed.
 func (s *Statement) ConfirmVersions(ctx context.Context) error {
 	for _, schema := range s.resolvedSchemas {
-		if _, err := s.Client.Get(ctx, schema, buildProbeKey(schema)); err != nil {
+		if _, err := s.Client.Get(ctx, schema, schema.BuildProbeKey()); err != nil {
 			return err
 		}
 	}

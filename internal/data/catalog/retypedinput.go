@@ -1,0 +1,73 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+)
+
+// The result of a rule depends on the types of its columns as well as on their values.
+
+// changesEvaluation reports whether an expression can have another result once the column with id has its type in final.
+func changesEvaluation(current, final *protocol.Table, id uint32) bool {
+	column, changed := current.FindColumnByID(id), final.FindColumnByID(id)
+	if column == nil || changed == nil || column.Type.EqualVT(changed.Type) {
+		return false
+	}
+	// As a string, a BIT value has as many bytes as its type.
+	return !IsWidening(column.Type, changed.Type) || column.Type.Kind == protocol.TypeKind_TYPE_BIT || changed.Type.Kind == protocol.TypeKind_TYPE_BIT
+}
+
+func readsRetypedColumn(current, final *protocol.Table, columnIDs []uint32) bool {
+	return slices.ContainsFunc(columnIDs, func(id uint32) bool { return changesEvaluation(current, final, id) })
+}
+
+// IsGenerationOutdated reports whether changed, a generated column of final, can have other values than current has stored for it.
+func IsGenerationOutdated(current, final *protocol.Table, changed *protocol.Column) bool {
+	column := current.FindColumnByID(changed.Id)
+	if column.GetGeneration() == nil || changed.Generation == nil {
+		return false
+	}
+	// These types strip or pad what they store.
+	hasFixedLength := column.Type.Kind == protocol.TypeKind_TYPE_CHAR || column.Type.Kind == protocol.TypeKind_TYPE_BINARY
+	return hasFixedLength && column.Type.Kind != changed.Type.Kind && IsWidening(column.Type, changed.Type) ||
+		readsRetypedColumn(current, final, changed.Generation.ColumnIds) ||
+		slices.ContainsFunc(changed.Generation.ColumnIds, func(id uint32) bool { return current.FindColumnByID(id) == nil })
+}
+
+// addPendingTypes gives the pending rules of transitional the types of final.
+func addPendingTypes(transitional, final *protocol.Table) {
+	for _, id := range listPendingInputs(transitional) {
+		if changesEvaluation(transitional, final, id) {
+			transitional.FindColumnByID(id).PendingType = final.FindColumnByID(id).Type
+		}
+	}
+}
+
+// HasPendingType reports whether the pending rules of table read a column as another type, which requires cluster version 5.
+func HasPendingType(table *protocol.Table) bool {
+	return slices.ContainsFunc(table.Columns, func(column *protocol.Column) bool { return column.PendingType != nil })
+}
+
+// ApplyPendingTypes returns the columns of table with the types that its pending rules are compiled for.
+func ApplyPendingTypes(table *protocol.Table) *protocol.Table {
+	table = table.CloneVT()
+	table.Indexes = nil
+	for _, column := range table.Columns {
+		if column.PendingType != nil {
+			column.Type, column.MissingValue = column.PendingType, nil
+		}
+	}
+	return table
+}
+
+// CheckAlterVersion refuses a request, with its transitional definition, whose rules a node of an earlier release would evaluate wrongly.
+func CheckAlterVersion(request *protocol.AlterTable, transitional *protocol.Table, version clusterversion.Version) error {
+	if version < clusterversion.V5 && (request.TimeZone != "" || HasPendingType(transitional)) {
+		return sqlerror.New(sqlerror.NotSupported, "hotsplit does not support evaluating a CHECK or a generated column for existing rows "+
+			"in a time zone other than UTC, or with a changed type of its column, until the upgrade to cluster version 5 has ended")
+	}
+	return nil
+}
