@@ -62,6 +62,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Comparing the structure of writes with MySQL](write-structures.md)
 - [Corner cases of sessions, transactions and loads](session-rules.md)
 - [Accounts](accounts.md)
+- [Confirming views and grants](view-confirmation.md)
 - [Connection ids and character sets](connection-ids-and-character-sets.md)
 - [Router memory](router-memory.md)
 
@@ -158,5 +159,6 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [One budget for a store's deferrable work](store-rounds.md)
 - [Queries before writes in a busy router](router-priorities.md)
 - [Table locks](table-locks.md)
+- [Errors that dump tools ignore](dump-sessions.md)
 - [Types of placeholders](type-resolution.md)
 - [Window frames and ROLLUP](window-frames.md)

@@ -41,7 +41,7 @@ Cached inserts evaluate their conditions as filters at the router.
 ## Views
 
 A view has no partition that could refuse an outdated router. Asking the controller for each query would put it on the data path, and raising the versions of the view's tables would fail the open orders.
-A change therefore ends with a revocation that changes no account, and a query compares the accounts' version after its first read.
+A change therefore ends with a revocation that changes no account, which each statement [confirms](view-confirmation.md).
 
 ## Measurements
 

@@ -1,0 +1,33 @@
+# Errors that dump tools ignore
+
+## Problem
+
+MySQL answers `SHOW TABLES` and `information_schema` from memory, so mysqldump, mariadb-dump and mydumper ignore many of their errors. Here a fault can fail them,
+and the tools exited with 0 and an empty or mixed dump. A test fails each statement of each tool in turn, and requires an exact dump or another exit status.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Answer from the cached catalog | It may omit a table, or show one to a revoked account |
+| Close the connection | It releases mydumper's lock while its workers start, and a tool that sends nothing more still exits with 0 |
+| Fail every later statement of any session | Applications retry after 1213. It is done only for the tables of an aborted consistent snapshot, until `ROLLBACK` |
+| Fail every later statement of a recognized tool | Chosen. A tool is recognized by `program_name` or by one of its first statements. Errors with which it probes for features do not count |
+
+That alone failed the test in mysqldump's last pass, over the views, where nothing that it checks need follow an error. So a failed session has three exceptions:
+
+| Statement | After an error, mysqldump | Answer |
+|---|---|---|
+| `SHOW TABLES`, `SHOW DATABASES` | Takes the list for empty | The name `dump_has_failed`, whose dump fails |
+| `SET character_set_results` | Skips the view | It runs, and the next statement fails |
+| The query of a view's options | Omits its collation | No row, which is fatal |
+
+A lost connection in that pass still goes unnoticed, as with MySQL.
+
+Only MySQL's mysqldump sees a database `mysql`. With `--add-drop-database`, a dump by mariadb-dump would replace the target's accounts by that empty database.
+
+## mydumper's connections
+
+Its first connection takes the lock and reads the position, and ignores errors. The workers' snapshots check the [lock's records](table-locks.md), but those vanish with their tables.
+So the first connection also holds two named locks, which `GET_LOCK` cannot name: one for its process, and one for that process and its catalog. A worker's snapshot fails if the first is held without the second.
+A failed connection keeps only the first. If it reaches no controller to do so, workers on another router can finish a dump whose rows are exact, and which lacks its position.
