@@ -644,6 +644,8 @@ type GetCatalogRequest struct {
 	// Without a leader, a controller may answer from the catalog copies. They hold
 	// every acknowledged change, but may lack the steps of one in progress.
 	AcceptsCopy bool `protobuf:"varint,30,opt,name=accepts_copy,json=acceptsCopy,proto3" json:"accepts_copy,omitempty"`
+	// The controller starts no schema change for about this long after its answer. Requires cluster version 5.
+	PauseNanoseconds int64 `protobuf:"varint,31,opt,name=pause_nanoseconds,json=pauseNanoseconds,proto3" json:"pause_nanoseconds,omitempty"`
 	// The newest cluster version that the sender supports.
 	BinaryVersion uint32 `protobuf:"varint,15,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -692,6 +694,13 @@ func (x *GetCatalogRequest) GetAcceptsCopy() bool {
 		return x.AcceptsCopy
 	}
 	return false
+}
+
+func (x *GetCatalogRequest) GetPauseNanoseconds() int64 {
+	if x != nil {
+		return x.PauseNanoseconds
+	}
+	return 0
 }
 
 func (x *GetCatalogRequest) GetBinaryVersion() uint32 {
@@ -4413,10 +4422,11 @@ const file_controller_proto_rawDesc = "" +
 	"\fleader_terms\x18\x04 \x03(\x04R\vleaderTerms\x12%\n" +
 	"\x0ereplica_counts\x18\x05 \x03(\rR\rreplicaCounts\x12#\n" +
 	"\rstore_indexes\x18\x06 \x03(\rR\fstoreIndexes\x12)\n" +
-	"\x06stores\x18\a \x03(\v2\x11.hotsplit.ReplicaR\x06stores\"\x82\x01\n" +
+	"\x06stores\x18\a \x03(\v2\x11.hotsplit.ReplicaR\x06stores\"\xaf\x01\n" +
 	"\x11GetCatalogRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12!\n" +
-	"\faccepts_copy\x18\x1e \x01(\bR\vacceptsCopy\x12%\n" +
+	"\faccepts_copy\x18\x1e \x01(\bR\vacceptsCopy\x12+\n" +
+	"\x11pause_nanoseconds\x18\x1f \x01(\x03R\x10pauseNanoseconds\x12%\n" +
 	"\x0ebinary_version\x18\x0f \x01(\rR\rbinaryVersion\"\x96\x01\n" +
 	"\x12GetCatalogResponse\x12+\n" +
 	"\acatalog\x18\x01 \x01(\v2\x11.hotsplit.CatalogR\acatalog\x12\x1d\n" +

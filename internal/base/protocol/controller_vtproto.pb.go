@@ -536,6 +536,13 @@ func (m *GetCatalogRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PauseNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PauseNanoseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.AcceptsCopy {
 		i--
 		if m.AcceptsCopy {
@@ -4269,6 +4276,9 @@ func (m *GetCatalogRequest) SizeVT() (n int) {
 	if m.AcceptsCopy {
 		n += 3
 	}
+	if m.PauseNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PauseNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7166,6 +7176,25 @@ func (m *GetCatalogRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsCopy = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseNanoseconds", wireType)
+			}
+			m.PauseNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PauseNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,7 +16,9 @@ import (
 // changeSchema validates a DDL operation and starts its job.
 func (r *jobRunner) changeSchema(ctx context.Context, request *protocol.ChangeSchemaRequest) (*protocol.JobResponse, error) {
 	return r.submitJob(ctx, request.RequestId, func(u *update, record *protocol.JobRecord) error {
-		if err := u.beginChange(record, request); err != nil {
+		if r.state.isCatalogPaused() {
+			return errBusy
+		} else if err := u.beginChange(record, request); err != nil {
 			return err
 		}
 		return u.checkTemporaryBudgets(record)
@@ -176,6 +179,11 @@ func (u *update) deleteGroupRecords(groupID uint32) {
 func (s *service) getCatalog(ctx context.Context, request *protocol.GetCatalogRequest) (*protocol.GetCatalogResponse, error) {
 	if err := s.upgrader.checkRouterVersion(request.BinaryVersion); err != nil {
 		return nil, err
+	}
+	if request.PauseNanoseconds > 0 {
+		if err := s.state.pauseCatalog(ctx, time.Duration(request.PauseNanoseconds)); err != nil {
+			return nil, err
+		}
 	}
 	definition, err := s.state.GetCatalog(ctx)
 	if err != nil {

@@ -1,16 +1,22 @@
 package controller_test
 
 import (
+	"fmt"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/tool/backup"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
 // newTemporaryName returns the name of a table of a new session, whose lock is renewed until the test's cluster stops.
@@ -84,5 +90,30 @@ func TestLoadingTableCannotBeTruncated(t *testing.T) {
 		request.GetCreateTable().Table.LoadId = 7
 		require.NoError(c.t, c.changeSchema(request))
 		require.ErrorContains(c.t, c.changeSchema(newTruncateTable(c.getTable("orders").Table.Id)), "is still being loaded")
+	})
+}
+
+func TestBackupBesideSchemaChanges(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.fillTable(c.createTable("orders", "", 1))
+		c.fillTable(c.createTemporaryTable())
+		var changes sync.WaitGroup
+		defer changes.Wait()
+		defer c.network.SetInterceptor(nil)
+		c.network.SetInterceptor(func(frame simnet.Frame) bool { // A change starts in each attempt.
+			request := &protocol.PinRequest{}
+			if frame.Method != protocol.MethodPin || frame.Kind != transport.KindRequest ||
+				request.UnmarshalVT(frame.Payload) != nil || request.Step != protocol.PinRequest_PIN || request.StoreId != c.stores[0].identity.StoreId {
+				return false
+			}
+			change := newCreateDatabase(fmt.Sprint("changed", request.BackupId))
+			changes.Go(func() { require.NoError(c.t, c.changeSchema(change)) })
+			frame.DeliverAfter(50 * time.Millisecond)
+			return true
+		})
+		summary, err := backup.Create(c.ctx, c.newBackupConfig())
+		require.NoError(c.t, err)
+		require.Equal(c.t, 1, summary.TableCount)
+		require.EqualValues(c.t, sellerCount*ordersPerSeller, summary.RowCount)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -30,21 +31,22 @@ type clusterState struct {
 
 	// mu guards the fields below. It is never held across I/O. Protobuf messages
 	// in them are immutable: a change installs a modified copy.
-	mu             sync.Mutex
-	cluster        *protocol.ClusterRecord
-	catalog        *catalog.Snapshot
-	groups         map[uint32]*protocol.GroupRecord
-	autoIncrements map[uint32]*protocol.AutoIncrementRecord
-	stores         storeTable
-	directory      *directory
-	pins           []*protocol.KeySpan
-	operators      map[uint64]*operator // By operator id.
-	endedOperators []uint64             // Ids whose records are still to be deleted.
-	manualMoves    []uint64             // Partition ids to tell the planner about.
-	jobs           jobTable
-	events         eventLog
-	feed           feedState
-	substitutions  map[uint64]*protocol.WitnessQuery // Granted, by partition id.
+	mu              sync.Mutex
+	cluster         *protocol.ClusterRecord
+	catalog         *catalog.Snapshot
+	groups          map[uint32]*protocol.GroupRecord
+	autoIncrements  map[uint32]*protocol.AutoIncrementRecord
+	stores          storeTable
+	directory       *directory
+	pins            []*protocol.KeySpan
+	operators       map[uint64]*operator // By operator id.
+	endedOperators  []uint64             // Ids whose records are still to be deleted.
+	manualMoves     []uint64             // Partition ids to tell the planner about.
+	jobs            jobTable
+	events          eventLog
+	feed            feedState
+	catalogPauseEnd time.Time
+	substitutions   map[uint64]*protocol.WitnessQuery // Granted, by partition id.
 }
 
 func newClusterState(term *leaderTerm) *clusterState {

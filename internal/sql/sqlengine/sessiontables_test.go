@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,6 +33,7 @@ func TestSessionTables(t *testing.T) {
 		{"RenameView", testViewCannotTakeTemporaryName},
 		{"Budget", testTemporaryTablesHaveOwnBudget},
 		{"Snapshot", testSnapshotIgnoresOtherTemporaryTables},
+		{"SnapshotBesideSchemaChanges", testSnapshotBesideSchemaChanges},
 		{"GlobalLock", testGlobalLockIgnoresTemporaryTables},
 		{"ShownNames", testTemporaryTableShowsItsName},
 		{"InterruptedReset", testInterruptedResetReleasesTables},
@@ -155,6 +158,34 @@ func testSnapshotIgnoresOtherTemporaryTables(t *testing.T, f *fixture, c *client
 	worker.mustRun("START TRANSACTION WITH CONSISTENT SNAPSHOT")
 	worker.expect("SELECT id FROM orders", "1")
 	worker.expect("SELECT id FROM later", "error 1412")
+}
+
+// testSnapshotBesideSchemaChanges starts a schema change whenever the engine learns of one, and gives it time to apply.
+func testSnapshotBesideSchemaChanges(t *testing.T, f *fixture, c *client) {
+	c.mustRun("CREATE TABLE orders SELECT 1 AS id")
+	var isChanging atomic.Bool
+	var changes sync.WaitGroup
+	defer changes.Wait()
+	defer isChanging.Store(false)
+	changeSchema := func(snapshot *catalog.Snapshot) {
+		if isChanging.Load() {
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			changes.Go(func() {
+				defer cancel()
+				database := &protocol.Database{Name: fmt.Sprint("changed", snapshot.GetVersion())}
+				_ = f.engines[0].controller.ChangeSchema(t.Context(), &protocol.ChangeSchemaRequest{
+					Operation: &protocol.ChangeSchemaRequest_CreateDatabase{CreateDatabase: database},
+				})
+			})
+			<-ctx.Done()
+		}
+	}
+	reader := f.connectToEngine(t, f.startEngineOnPool(t, transport.NewPool(transport.TCP{}), 0, changeSchema), "root")
+	reader.mustRun("USE " + c.database)
+	isChanging.Store(true)
+	c.mustRun("CREATE DATABASE changed")
+	reader.mustRun("START TRANSACTION WITH CONSISTENT SNAPSHOT")
+	reader.expect("SHOW TABLES", "orders")
 }
 
 func testGlobalLockIgnoresTemporaryTables(t *testing.T, f *fixture, c *client) {

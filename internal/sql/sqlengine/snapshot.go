@@ -1,6 +1,8 @@
 package sqlengine
 
 import (
+	"time"
+
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
@@ -8,7 +10,8 @@ import (
 )
 
 // maxSnapshotAttempts limits how often a transaction takes its snapshot while the catalog keeps changing.
-const maxSnapshotAttempts = 8
+// After unpausedSnapshotAttempts, it pauses the schema changes.
+const maxSnapshotAttempts, unpausedSnapshotAttempts = 8, 2
 
 var errUnconfirmedSnapshotCatalog = sqlerror.New(sqlerror.Retryable,
 	"the tables that existed at the start of this snapshot are unknown, because the controller was unavailable or schemas kept changing; retry")
@@ -18,6 +21,7 @@ var errUnconfirmedSnapshotCatalog = sqlerror.New(sqlerror.Retryable,
 func (x *execution) takeConsistentSnapshot() error {
 	for attemptCount := 1; ; attemptCount++ {
 		x.initialCatalog = x.engine.watcher.Get()
+		startTime := time.Now()
 		err := x.transaction.TakeSnapshot(x.ctx, x.initialCatalog, x.tables.listGroups(x.initialCatalog)...)
 		later, isCurrent := x.engine.tryRefresh(x.ctx)
 		isUnchanged := later.GetPermanentVersion() == x.initialCatalog.GetPermanentVersion()
@@ -28,6 +32,9 @@ func (x *execution) takeConsistentSnapshot() error {
 				x.transaction.SetLaterCatalog(later)
 			}
 			return x.verifyOwnerLocks(isCurrent)
+		} else if isCurrent && attemptCount >= unpausedSnapshotAttempts {
+			x.engine.controller.PauseCatalog(x.ctx, later.Catalog, 2*time.Since(startTime))
+			x.engine.tryRefresh(x.ctx)
 		}
 	}
 }

@@ -23,6 +23,8 @@ const (
 	describeTimeout = 15 * time.Second
 )
 
+var errCatalogChanged = errors.New("the catalog changed during the pause")
+
 // snapshot is the cluster's state at one instant, pinned on the stores.
 type snapshot struct {
 	backupID uint64
@@ -72,6 +74,9 @@ func (s *session) pinSnapshot(ctx context.Context) (*snapshot, error) {
 		if err := wait.Sleep(ctx, 2*s.MaxPause); err != nil {
 			return nil, err
 		}
+		if errors.Is(err, errCatalogChanged) {
+			s.Controller.PauseCatalog(ctx, pinned.catalog, s.MaxPause)
+		}
 	}
 }
 
@@ -110,7 +115,7 @@ func (s *session) tryPin(ctx context.Context, pinned *snapshot) (err error) {
 		return err
 	}
 	if current, err := s.getCatalog(ctx); err != nil || catalog.GetPermanentVersion(current) != catalog.GetPermanentVersion(pinned.catalog) {
-		return cmp.Or(err, errors.New("the catalog changed during the pause"))
+		return cmp.Or(err, errCatalogChanged)
 	}
 	responses, errs := s.sendStep(ctx, pinned, protocol.PinRequest_DESCRIBE, describeTimeout)
 	if err := cmp.Or(errs...); err != nil {
