@@ -22,7 +22,7 @@ That alone failed the test in mysqldump's last pass, over the views, where nothi
 | `SET character_set_results` | Skips the view | It runs, and the next statement fails |
 | The query of a view's options | Omits its collation | No row, which is fatal |
 
-A lost connection in that pass still goes unnoticed, as with MySQL.
+`SHOW INDEX` and `EXPLAIN` run too, because mydumper crashed at their errors. A lost connection in that pass still goes unnoticed, as with MySQL.
 
 Only MySQL's mysqldump sees a database `mysql`. With `--add-drop-database`, a dump by mariadb-dump would replace the target's accounts by that empty database.
 

@@ -13,7 +13,7 @@ import (
 // Dump tools ignore the errors of the statements that MySQL answers from memory, and then exit with status 0.
 // See journal/dump-sessions.md.
 //
-// Invariant: once a fault has failed a statement of a dump tool, its session reads neither a row nor a definition.
+// Invariant: once a fault has failed a statement of a dump tool, its session reads nothing more for the dump.
 
 type dumpTool uint8
 
@@ -85,7 +85,7 @@ func (s *Session) failDump(cause error) {
 // runDumpStatement is runPrepared for a dump tool.
 func (x *execution) runDumpStatement(prepared *PreparedStatement, statement *syntax.Statement) error {
 	err := x.dump.err
-	if err == nil || strings.HasPrefix(statement.Text, resultCharacterSetPrefix) && isConstantAssignment(statement.Node) {
+	if err == nil || runsInFailedDump(statement) {
 		err = x.runPrepared(prepared, statement)
 	}
 	if x.dump.tool == toolMydumper && err == nil {
@@ -101,13 +101,17 @@ func (x *execution) runDumpStatement(prepared *PreparedStatement, statement *syn
 	return x.sendRelation(scalar.NewTable([]string{"Name"}, rows))
 }
 
-func isConstantAssignment(node any) bool {
-	set, isSet := node.(*syntax.Set)
-	if !isSet || len(set.Assignments) != 1 {
-		return false
+// runsInFailedDump reports whether statement adds nothing to a dump, and its error would hide the failure.
+func runsInFailedDump(statement *syntax.Statement) bool {
+	switch node := statement.Node.(type) {
+	case *syntax.Set:
+		return strings.HasPrefix(statement.Text, resultCharacterSetPrefix)
+	case *syntax.Show: // mydumper crashes if these two fail.
+		return node.Kind == "index"
+	case *syntax.Explain:
+		return true
 	}
-	_, isLiteral := set.Assignments[0].Value.(*ast.Literal)
-	return isLiteral
+	return false
 }
 
 // getFailingResult serves the statements whose error mysqldump ignores, and after which it may send no other.
