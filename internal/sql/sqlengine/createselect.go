@@ -1,7 +1,6 @@
 package sqlengine
 
 import (
-	"errors"
 	"reflect"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -9,7 +8,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -22,9 +20,7 @@ func (x *execution) createTableFromQuery(node *syntax.CreateTable) error {
 		return err
 	}
 	stored, err := x.createSessionTable(node, catalog.StagingPrefix)
-	if partial, isPartial := errors.AsType[query.PartialWriteError](err); isPartial {
-		return sqlerror.New(sqlerror.From(partial).Code, "%s; the table is not created", sqlerror.From(partial).Message)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	x.tables.unnamed = append(x.tables.unnamed, stored) // No table has that name after the rename.

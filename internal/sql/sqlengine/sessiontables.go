@@ -14,6 +14,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/namedlock"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -157,7 +158,21 @@ func (x *execution) createSessionTable(node *syntax.CreateTable, prefix string) 
 			break
 		}
 	}
-	return stored, err
+	return stored, x.convertCreationError(err)
+}
+
+// convertCreationError reports the outcome of createSessionTable, which is known: after any error, the table never gets its name.
+func (x *execution) convertCreationError(err error) error {
+	isUnknown := err != nil && sqlerror.HasCode(convertChangeError(err), sqlerror.OutcomeUnknown)
+	switch partial, isPartial := errors.AsType[query.PartialWriteError](err); {
+	case isUnknown && x.ctx.Err() != nil:
+		return sqlerror.ErrInterrupted
+	case isUnknown:
+		return sqlerror.New(sqlerror.Retryable, "the controller or a store did not answer; the table is not created, retry")
+	case isPartial:
+		return sqlerror.New(sqlerror.From(partial).Code, "%s; the table is not created", sqlerror.From(partial).Message)
+	}
+	return err
 }
 
 func (x *execution) tryCreateSessionTable(node *syntax.CreateTable, prefix string) (stored ast.TableName, err error) {

@@ -3,6 +3,7 @@ package sqlengine
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
@@ -36,6 +38,7 @@ func TestSessionTables(t *testing.T) {
 		{"SnapshotBesideSchemaChanges", testSnapshotBesideSchemaChanges},
 		{"GlobalLock", testGlobalLockIgnoresTemporaryTables},
 		{"ShownNames", testTemporaryTableShowsItsName},
+		{"InterruptedCreation", testInterruptedCreationHasKnownOutcome},
 		{"InterruptedReset", testInterruptedResetReleasesTables},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, f, f.connectToNewDatabase(t, test.name)) })
@@ -206,6 +209,22 @@ func testTemporaryTableShowsItsName(t *testing.T, _ *fixture, c *client) {
 	require.Regexp(t, `^ShownNames.Scratch \|`, c.mustRun("ANALYZE TABLE Scratch"))
 	_, err := c.run("INSERT INTO Scratch VALUES (1), (1)")
 	require.ErrorContains(t, err, "'Scratch.PRIMARY'")
+}
+
+// testInterruptedCreationHasKnownOutcome interrupts the statement once its table is in the catalog.
+func testInterruptedCreationHasKnownOutcome(t *testing.T, f *fixture, c *client) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	engine := f.startEngineOnPool(t, transport.NewPool(transport.TCP{}), 0, func(snapshot *catalog.Snapshot) {
+		if slices.ContainsFunc(snapshot.Catalog.Tables, func(table *protocol.Table) bool { return table.Database == c.database }) {
+			cancel()
+		}
+	})
+	creator := f.connectToEngine(t, engine, "root")
+	creator.mustRun("USE " + c.database)
+	_, err := creator.Execute(ctx, "CREATE TEMPORARY TABLE scratch SELECT 1 AS id", nil, &textSink{})
+	require.True(t, sqlerror.HasCode(err, sqlerror.Interrupted), "error %v", err)
+	creator.expect("SELECT * FROM scratch", "error 1146")
 }
 
 // testInterruptedResetReleasesTables ends the wait for the release of the session's lock before the release begins.
