@@ -641,8 +641,10 @@ type JobRecord struct {
 	RetainedGroupIds []uint32 `protobuf:"varint,50,rep,packed,name=retained_group_ids,json=retainedGroupIds,proto3" json:"retained_group_ids,omitempty"`
 	// The parents of new foreign keys, whose earlier versions the job fences. Requires cluster version 4.
 	ParentTableIds []uint32 `protobuf:"varint,60,rep,packed,name=parent_table_ids,json=parentTableIds,proto3" json:"parent_table_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The leaders in a row that have started to evaluate the rules of pending_alter, and not finished. Requires cluster version 5.
+	EvaluationStartCount uint32 `protobuf:"varint,61,opt,name=evaluation_start_count,json=evaluationStartCount,proto3" json:"evaluation_start_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -871,6 +873,13 @@ func (x *JobRecord) GetParentTableIds() []uint32 {
 	return nil
 }
 
+func (x *JobRecord) GetEvaluationStartCount() uint32 {
+	if x != nil {
+		return x.EvaluationStartCount
+	}
+	return 0
+}
+
 // PurgeRecord names rows or index entries to delete from a surviving group.
 type PurgeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1086,7 +1095,7 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\n" +
 	"log_voters\x18( \x03(\x04R\tlogVoters\x12<\n" +
 	"\x0elog_voter_mode\x18) \x01(\x0e2\x16.hotsplit.LogVoterModeR\flogVoterMode\x12,\n" +
-	"\x12retired_learner_id\x18* \x01(\x04R\x10retiredLearnerIdJ\x04\b\x10\x10\x11\"\xb4\t\n" +
+	"\x12retired_learner_id\x18* \x01(\x04R\x10retiredLearnerIdJ\x04\b\x10\x10\x11\"\xea\t\n" +
 	"\tJobRecord\x12/\n" +
 	"\x13published_table_ids\x18\x96\x01 \x03(\rR\x11publishedTableIds\x12\x1d\n" +
 	"\n" +
@@ -1122,7 +1131,8 @@ const file_controllerstate_proto_rawDesc = "" +
 	"checksRows\x12*\n" +
 	"\x11unbuilt_index_ids\x18$ \x03(\rR\x0funbuiltIndexIds\x12,\n" +
 	"\x12retained_group_ids\x182 \x03(\rR\x10retainedGroupIds\x12(\n" +
-	"\x10parent_table_ids\x18< \x03(\rR\x0eparentTableIds\"O\n" +
+	"\x10parent_table_ids\x18< \x03(\rR\x0eparentTableIds\x124\n" +
+	"\x16evaluation_start_count\x18= \x01(\rR\x14evaluationStartCount\"O\n" +
 	"\vPurgeRecord\x12%\n" +
 	"\x05table\x18\x01 \x01(\v2\x0f.hotsplit.TableR\x05table\x12\x19\n" +
 	"\bindex_id\x18\x02 \x01(\rR\aindexId\"\xf9\x01\n" +

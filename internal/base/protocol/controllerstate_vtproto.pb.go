@@ -618,6 +618,13 @@ func (m *JobRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.EvaluationStartCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvaluationStartCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.ParentTableIds) > 0 {
 		var pksize4 int
 		for _, num := range m.ParentTableIds {
@@ -1383,6 +1390,9 @@ func (m *JobRecord) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.EvaluationStartCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EvaluationStartCount))
 	}
 	if len(m.PublishedTableIds) > 0 {
 		l = 0
@@ -3922,6 +3932,25 @@ func (m *JobRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ParentTableIds", wireType)
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvaluationStartCount", wireType)
+			}
+			m.EvaluationStartCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EvaluationStartCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 150:
 			if wireType == 0 {

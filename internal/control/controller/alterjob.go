@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
-	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
 // Invariant: in every version of the catalog, catalog.RevertTransition of an altered table is its
@@ -140,7 +138,7 @@ func (j *schemaJob) runAlter() error {
 	// RenamedTables is set when nothing can refuse the change any more, and the stores no longer serve the table.
 	if j.state.getJobRecord(j.job).RenamedTables == nil {
 		for _, step := range []func() (*sqlerror.Error, error){
-			j.checkDefinition, j.checkRows, j.validateConstraints, j.buildIndexes, j.retireIndexes, j.markWideningKey,
+			j.checkDefinition, j.checkRows, j.countRuleEvaluation, j.validateConstraints, j.buildIndexes, j.retireIndexes, j.markWideningKey,
 			j.fenceOldName, j.commitUnfencedAlter,
 		} {
 			var err error
@@ -211,54 +209,6 @@ func (j *schemaJob) commitUnfencedAlter() (*sqlerror.Error, error) {
 		}
 		u.commitAlter(record)
 		return nil
-	})
-}
-
-// checkRows searches for a row that the final definition forbids. The fence precedes the search,
-// so that no write without the transitional definition's restrictions can commit behind it.
-func (j *schemaJob) checkRows() (refusal *sqlerror.Error, err error) {
-	record := j.state.getJobRecord(j.job)
-	if !record.ChecksRows {
-		return nil, nil
-	}
-	checkPartitions := func() *sqlerror.Error {
-		if table, err := j.state.findTable(record.TableId); err == nil {
-			return newUncheckableRowsError(table, j.state.findLostPartitionOfGroup(table.GroupId))
-		}
-		return nil
-	}
-	minAutoIncrement := record.PendingAlter.MinAutoIncrement
-	refusal, err = j.runRefusableStep(record.TableId, checkPartitions, func(ctx context.Context, table *protocol.Table) error {
-		schema, err := rowcodec.NewSchema(table)
-		if err != nil {
-			return err
-		}
-		if err := j.state.backfills.FenceTable(ctx, table); err != nil {
-			return err
-		}
-		for _, check := range catalog.ListRowChecks(catalog.RevertTransition(table), record.PendingAlter.Table) {
-			columnIndex := slices.Index(table.Columns, table.FindColumnByID(check.ColumnID))
-			var isFound bool
-			if check.StartsCounter {
-				var highest uint64
-				highest, err = j.state.rows.FindMaxInteger(ctx, schema, columnIndex, minAutoIncrement)
-				isFound, minAutoIncrement = highest == math.MaxUint64, max(minAutoIncrement, highest+1)
-			} else {
-				isFound, err = j.state.rows.HasRowWithNullness(ctx, schema, columnIndex, check.RejectsNull)
-			}
-			if err != nil {
-				return err
-			} else if isFound {
-				return check.Err
-			}
-		}
-		return nil
-	})
-	if err != nil || refusal != nil {
-		return refusal, err
-	}
-	return nil, j.state.updateJob(j.job, func(_ *update, record *protocol.JobRecord) {
-		record.ChecksRows, record.PendingAlter.MinAutoIncrement = false, minAutoIncrement
 	})
 }
 

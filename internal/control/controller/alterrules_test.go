@@ -171,9 +171,7 @@ func TestFillHoldsNoLockWhileItWaitsForOne(t *testing.T) {
 		}
 		holder.Rollback()
 		require.NoError(c.t, <-result)
-		hasNull, err := c.rows.HasRowWithNullness(c.ctx, c.getTable("orders"), 3, true)
-		require.NoError(c.t, err)
-		require.False(c.t, hasNull)
+		require.NoError(c.t, c.changeSchema(c.newEdit("orders", func(table *protocol.Table) { table.Columns[3].Nullable = false })), "every row has its value")
 	})
 }
 
@@ -206,5 +204,47 @@ func TestSearchForOrphansKeepsNoParent(t *testing.T) {
 		orphan, err := foreignkey.FindOrphan(ctx, c.rows, nil, c.getTable("orders").ForeignKeys[0])
 		require.NoError(c.t, err)
 		require.Nil(c.t, orphan)
+	})
+}
+
+func TestBlocksAreRevokedDuringAnAlter(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		require.NoError(c.t, c.changeSchema(newCreateDatabase("shop")))
+		create := newCreateTable("orders", "", 2)
+		create.GetCreateTable().Table.AutoIdCache, create.GetCreateTable().Table.Columns[1].AutoIncrement = 100, true
+		require.NoError(c.t, c.changeSchema(create))
+		original := c.getTable("orders")
+		c.fillTable(original)
+		result := c.startHeldAlter(c.newEdit("orders", func(table *protocol.Table) { addLocalIndex(table); table.Name = "sales" }))
+		var first uint64
+		for range 2 {
+			var err error
+			first, err = c.client.AllocateAutoIncrement(c.ctx, original.Table.Id, 100, 0)
+			require.NoError(c.t, err)
+			revocation := &protocol.ChangeSchemaRequest_RevokeBlocks{RevokeBlocks: &protocol.RevokeBlocks{TableId: original.Table.Id, Value: first}}
+			require.NoError(c.t, c.changeSchema(&protocol.ChangeSchemaRequest{Operation: revocation}))
+		}
+		c.network.SetInterceptor(nil)
+		require.NoError(c.t, <-result)
+		altered := c.getTable("sales")
+		require.Equal(c.t, first+100, altered.Table.AutoIncrementFloor)
+		require.Equal(c.t, sellerCount*ordersPerSeller, c.countRows(altered, altered.Indexes[0]))
+	})
+}
+
+func TestEvaluationThatOutlastsEightLeadersIsReverted(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		original := c.createTable("orders", "", 1)
+		c.fillTable(original)
+		c.holdWrites(func(request *protocol.WriteRequest) bool { return request.Command == nil })
+		result := c.startChange(c.newEdit("orders", addGeneratedColumn))
+		for range 8 {
+			require.Empty(c.t, result)
+			c.restartLeader()
+			time.Sleep(time.Second)
+		}
+		c.network.SetInterceptor(nil)
+		require.ErrorContains(c.t, <-result, "8 controllers in a row")
+		c.requireDefinition(original.Table)
 	})
 }

@@ -4,10 +4,16 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
+
+// minRevocationInterval lets an ALTER TABLE make progress between two versions of its table.
+const minRevocationInterval = time.Second
 
 // allocateAutoIncrement is not deduplicated: a repeated request leaves a gap.
 func (s *clusterState) allocateAutoIncrement(ctx context.Context, request *protocol.AllocateAutoIncrementRequest) (*protocol.AllocateAutoIncrementResponse, error) {
@@ -59,7 +65,7 @@ func (u *update) reserveAutoIncrement(tableID uint32, minimum, count uint64) *pr
 // revokeBlocks ends all blocks of a table with a new version. A router that has
 // the version discards its block, and the stores refuse one that does not.
 func (u *update) revokeBlocks(record *protocol.JobRecord, request *protocol.RevokeBlocks) error {
-	current, err := u.state.findIdleTable(request.TableId)
+	current, alter, err := u.state.findRevocableTable(request.TableId)
 	if err != nil {
 		return err
 	}
@@ -68,13 +74,44 @@ func (u *update) revokeBlocks(record *protocol.JobRecord, request *protocol.Revo
 		record.Done = true
 		return nil
 	}
-	return u.alterTable(record, request.TableId, func(table *protocol.Table) error {
-		table.AutoIncrementFloor = u.state.autoIncrements[table.Id].GetNextValue()
-		if request.Value >= table.AutoIncrementFloor {
-			return sqlerror.New(sqlerror.WrongArguments, "%s: expected a value below the next one, %d", record.Description, table.AutoIncrementFloor)
+	floor := u.state.autoIncrements[current.Id].GetNextValue()
+	if request.Value >= floor {
+		return sqlerror.New(sqlerror.WrongArguments, "%s: expected a value below the next one, %d", record.Description, floor)
+	}
+	if alter != nil {
+		if time.Since(alter.revocationTime) < minRevocationInterval {
+			return errBusy
 		}
-		return nil
-	})
+		alterRecord := proto.CloneOf(alter.record)
+		alterRecord.PendingAlter.Table.AutoIncrementFloor = floor
+		u.putJob(alterRecord)
+		u.afterCommit(func() { alter.revocationTime = time.Now() })
+	}
+	record.GroupId, record.TableId = current.GroupId, current.Id
+	u.editTable(current.Id).AutoIncrementFloor = floor
+	return nil
+}
+
+// findRevocableTable is findIdleTable, but also returns a table, with its job, while an ALTER TABLE works on its rows.
+// That can take hours, and its steps continue with a later version. The caller holds mu.
+func (s *clusterState) findRevocableTable(tableID uint32) (table *protocol.Table, alter *job, err error) {
+	for _, other := range s.jobs.running {
+		if record := other.record; record.TableId != tableID || record.Done {
+			continue
+		} else if record.PendingAlter == nil || record.RenamedTables != nil {
+			return nil, nil, errBusy
+		}
+		alter = other
+	}
+	if table, err = s.findTable(tableID); err != nil {
+		return nil, nil, err
+	}
+	for _, entries := range listEntryTables(table) {
+		if alter != nil && s.groups[entries.GroupId].GetCreating() { // Only one job creates a group's replicas.
+			return nil, nil, errBusy
+		}
+	}
+	return table, alter, nil
 }
 
 func (u *update) putAutoIncrement(record *protocol.AutoIncrementRecord) {

@@ -7,11 +7,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/data/temporal"
+	"github.com/hotsplit/hotsplit/internal/kv/backfill"
 	"github.com/hotsplit/hotsplit/internal/kv/foreignkey"
 	"github.com/hotsplit/hotsplit/internal/kv/globalindex"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
@@ -89,8 +91,25 @@ func (j *schemaJob) fenceParents() error {
 	return nil
 }
 
+// maxEvaluationStarts exceeds the failovers of two rolling restarts.
+const maxEvaluationStarts = 8
+
+// countRuleEvaluation refuses a job whose expressions too many leaders have started to evaluate and not finished.
+// They may have ended those leaders in a way that no process can recover from, as by an allocation that no budget counts.
+func (j *schemaJob) countRuleEvaluation() (*sqlerror.Error, error) {
+	return j.editAlteredTable(func(_ *update, record *protocol.JobRecord, table *protocol.Table) error {
+		if !catalog.HasPendingRule(table) || j.state.getClusterVersion() < clusterversion.V5 {
+			return nil
+		} else if record.EvaluationStartCount++; record.EvaluationStartCount <= maxEvaluationStarts {
+			return nil
+		}
+		return sqlerror.New(sqlerror.Unknown, "%d controllers in a row stopped leading while they evaluated the new expressions of table '%s'; not applied",
+			maxEvaluationStarts, table.Name)
+	})
+}
+
 // validateConstraints fills the pending generated columns, and searches for a row that violates a pending constraint.
-// It follows fenceParents, and fences the table first, so that every later write satisfies the constraint.
+// It follows fenceParents.
 func (j *schemaJob) validateConstraints() (*sqlerror.Error, error) {
 	record := j.state.getJobRecord(j.job)
 	getSchema := func() *rowcodec.Schema { return j.state.catalog.GetTableByID(record.TableId) }
@@ -107,21 +126,13 @@ func (j *schemaJob) validateConstraints() (*sqlerror.Error, error) {
 		}
 		return newUncheckableRowsError(schema.Table, partition)
 	}
-	// A repeated step continues, or frequent versions of the table or a parent would keep it from ending.
-	var isFenced bool
-	var passIndex int
-	var resumeKey []byte
-	return j.runRefusableStep(record.TableId, checkPartitions, func(ctx context.Context, table *protocol.Table) error {
+	var cursor passCursor
+	refusal, err := j.runRefusableStep(record.TableId, checkPartitions, func(ctx context.Context, table *protocol.Table) error {
 		j.state.mu.Lock()
 		schema := getSchema()
 		j.state.mu.Unlock()
 		if schema == nil || !catalog.HasPendingConstraint(table) {
 			return nil
-		} else if !isFenced {
-			if err := j.state.backfills.FenceTable(ctx, table); err != nil {
-				return err
-			}
-			isFenced = true
 		}
 		location, isKnown := temporal.LoadZone(cmp.Or(record.PendingAlter.TimeZone, "UTC"))
 		if !isKnown {
@@ -129,23 +140,28 @@ func (j *schemaJob) validateConstraints() (*sqlerror.Error, error) {
 		}
 		builder := globalindex.NewBuilder(j.state.rows, j.state.backfills)
 		rules := query.PendingRules{Schema: schema, Location: location, Now: time.Unix(0, record.StartUnixNanoseconds)}
-		for passes := j.listRowPasses(rules); passIndex < len(passes); passIndex, resumeKey = passIndex+1, nil {
-			if err := builder.VisitRows(ctx, schema, resumeKey, func(key []byte) { resumeKey = key }, passes[passIndex]); err != nil {
-				return err
-			}
+		var passes []rowPass
+		for _, visit := range j.listRowVisitors(rules) {
+			passes = append(passes, func(resumeKey []byte, progress backfill.Progress) error {
+				return builder.VisitRows(ctx, schema, resumeKey, progress, visit)
+			})
 		}
-		return nil
+		return cursor.runPasses(ctx, j.state.backfills, table, passes)
 	})
+	if refusal != nil || err != nil || record.EvaluationStartCount == 0 {
+		return refusal, err
+	}
+	return nil, j.state.updateJob(j.job, func(_ *update, record *protocol.JobRecord) { record.EvaluationStartCount = 0 })
 }
 
-// listRowPasses returns the functions that must each visit all rows, in this order.
-func (j *schemaJob) listRowPasses(rules query.PendingRules) (passes []func(context.Context, []scan.Row) error) {
+// listRowVisitors returns the functions that must each visit all rows, in this order.
+func (j *schemaJob) listRowVisitors(rules query.PendingRules) (visitors []func(context.Context, []scan.Row) error) {
 	table := rules.Schema.Table
 	if slices.ContainsFunc(table.Columns, catalog.IsPendingGeneration) {
-		passes = append(passes, func(ctx context.Context, rows []scan.Row) error { return j.fillGeneratedColumns(ctx, rules, rows) })
+		visitors = append(visitors, func(ctx context.Context, rows []scan.Row) error { return j.fillGeneratedColumns(ctx, rules, rows) })
 	}
 	if slices.ContainsFunc(table.Checks, (*protocol.ColumnCheck).GetIsPending) {
-		passes = append(passes, func(ctx context.Context, rows []scan.Row) error {
+		visitors = append(visitors, func(ctx context.Context, rows []scan.Row) error {
 			return j.state.backfills.RunEvaluation(ctx, func(limitBytes int) error { return rules.ValidateChecks(ctx, limitBytes, rows) })
 		})
 	}
@@ -155,7 +171,7 @@ func (j *schemaJob) listRowPasses(rules query.PendingRules) (passes []func(conte
 		}
 		keys := rules.Schema.ForeignKeys
 		key := keys[slices.IndexFunc(keys, func(key *rowcodec.ForeignKey) bool { return key.Definition.Id == definition.Id })]
-		passes = append(passes, func(ctx context.Context, rows []scan.Row) error {
+		visitors = append(visitors, func(ctx context.Context, rows []scan.Row) error {
 			err := foreignkey.CheckParents(ctx, j.state.rows, key, rows)
 			if _, isOrphan := errors.AsType[foreignkey.OrphanError](err); isOrphan {
 				return catalog.NewViolationError(key, sqlerror.MissingParentRow).IncludeDetail()
@@ -163,7 +179,7 @@ func (j *schemaJob) listRowPasses(rules query.PendingRules) (passes []func(conte
 			return err
 		})
 	}
-	return passes
+	return visitors
 }
 
 // newUncheckableRowsError returns nil if lostPartition is nil.

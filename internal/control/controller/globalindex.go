@@ -9,6 +9,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/backfill"
 	"github.com/hotsplit/hotsplit/internal/kv/globalindex"
 )
 
@@ -90,16 +91,15 @@ func (j *schemaJob) checkIndexPartitions(tableID, indexID uint32) *sqlerror.Erro
 }
 
 // backfillIndex fills a local or global index.
-func (j *schemaJob) backfillIndex(ctx context.Context, table *protocol.Table, indexID uint32) error {
+func (j *schemaJob) backfillIndex(ctx context.Context, table *protocol.Table, indexID uint32, resumeKey []byte, progress backfill.Progress) error {
 	schema, err := rowcodec.NewSchema(table)
 	if err != nil {
 		return err
 	}
-	record, progress := j.state.getJobRecord(j.job), j.newProgressSaver()
 	if index := schema.FindIndex(indexID); index.Global != nil {
-		return globalindex.NewBuilder(j.state.rows, j.state.backfills).BackfillGlobalIndex(ctx, schema, index, record.ResumeKey, progress)
+		return globalindex.NewBuilder(j.state.rows, j.state.backfills).BackfillGlobalIndex(ctx, schema, index, resumeKey, progress)
 	}
-	return j.state.backfills.BackfillIndex(ctx, table, indexID, record.ResumeKey, progress)
+	return j.state.backfills.BackfillIndex(ctx, table, indexID, resumeKey, progress)
 }
 
 // retireGlobalIndex removes an index that is no longer public.

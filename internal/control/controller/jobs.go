@@ -40,6 +40,8 @@ type job struct {
 	// The latest error after which a step was repeated. Guarded by the state's mu.
 	delay     error
 	delayTime time.Time
+	// revocationTime is when revokeBlocks last gave the table of this ALTER TABLE a new version. Guarded by the state's mu.
+	revocationTime time.Time
 	// reclaimDeadline ends waitForReclaim. It is set before done is closed.
 	reclaimDeadline time.Time
 	// dropTimestamp follows the drop of the record's retained groups. Only deleteRetainedGroups uses it.

@@ -85,9 +85,12 @@ func (j *schemaJob) runStep(isNeeded func() bool, step func(context.Context) err
 		}
 	})
 	for {
+		version := j.state.getCatalogVersion()
 		err := j.state.callRecovering(func() error { return step(ctx) })
 		if err == nil {
 			return nil
+		} else if errors.Is(err, kvclient.ErrStaleSchema) && j.state.getCatalogVersion() != version && ctx.Err() == nil {
+			continue
 		}
 		if wait.Sleep(ctx, stepRetryInterval) != nil {
 			return context.Cause(ctx)
@@ -95,6 +98,12 @@ func (j *schemaJob) runStep(isNeeded func() bool, step func(context.Context) err
 		j.recordDelay(err)
 		j.state.logger.Warn("repeating a step of a schema job", "error", err)
 	}
+}
+
+func (s *clusterState) getCatalogVersion() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.catalog.GetVersion()
 }
 
 // callRecovering returns a panic of step as error 1105, and logs the stack.

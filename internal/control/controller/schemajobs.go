@@ -239,8 +239,12 @@ func (j *schemaJob) fillIndex(indexID uint32) (violation *sqlerror.Error, err er
 		return nil, err
 	}
 	checkPartitions := func() *sqlerror.Error { return j.checkIndexPartitions(tableID, indexID) }
+	resumeKey, saveProgress := j.state.getJobRecord(j.job).ResumeKey, j.newProgressSaver()
 	return j.runRefusableStep(tableID, checkPartitions, func(ctx context.Context, table *protocol.Table) error {
-		return j.backfillIndex(ctx, table, indexID)
+		return j.backfillIndex(ctx, table, indexID, resumeKey, func(key []byte) {
+			resumeKey = key
+			saveProgress(key)
+		})
 	})
 }
 

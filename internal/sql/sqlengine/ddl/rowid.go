@@ -45,6 +45,9 @@ func addPrimaryKeyIndex(table *protocol.Table, index *protocol.Index) error {
 			return sqlerror.New(sqlerror.KeyLacksPartitionColumn, "A PRIMARY KEY must include all partition columns, but lacks '%s'", column.Name)
 		}
 	}
+	if slices.ContainsFunc(index.ColumnIds, func(id uint32) bool { return table.FindColumnByID(id).Generation.GetIsVirtual() }) {
+		return errVirtualPrimaryKey
+	}
 	index.Name = "PRIMARY"
 	table.Indexes = append(table.Indexes, index)
 	return nil

@@ -100,7 +100,7 @@ func resolveGenerations(table *protocol.Table) error {
 		if column.Generation == nil {
 			continue
 		} else if column.Generation.IsVirtual && slices.Contains(table.PrimaryKeyColumnIds, column.Id) && !table.HasPromotedKey && !table.HasRowID() {
-			return newUnsupportedGenerationError("Defining a virtual generated column as primary key")
+			return errVirtualPrimaryKey
 		}
 		inputs, unknownName, err := resolveRuleColumns(table, column.Generation.Sql)
 		if err != nil {
@@ -121,6 +121,8 @@ func resolveGenerations(table *protocol.Table) error {
 	return nil
 }
 
+var errVirtualPrimaryKey = newUnsupportedGenerationError("Defining a virtual generated column as primary key")
+
 func newUnsupportedGenerationError(operation string) error {
 	return sqlerror.New(sqlerror.UnsupportedGeneration, "'%s' is not supported for generated columns.", operation)
 }
@@ -133,6 +135,10 @@ func (a *alteration) alterRules() error {
 	for _, check := range a.final.Checks {
 		if name := a.findLostColumn(check.ColumnIds); name != "" {
 			return sqlerror.New(sqlerror.CheckUsesColumn, "Check constraint '%s' uses column '%s', hence column cannot be dropped or renamed.", check.Name, name)
+		} else if slices.ContainsFunc(check.ColumnIds, func(id uint32) bool {
+			return a.final.FindColumnByID(id).AutoIncrement && !a.current.FindColumnByID(id).AutoIncrement
+		}) {
+			return sqlerror.New(sqlerror.AutoIncrementInCheck, "Check constraint '%s' cannot refer to an auto-increment column.", check.Name)
 		}
 	}
 	for _, column := range a.final.Columns {
