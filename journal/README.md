@@ -27,6 +27,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [A large move with history and the feed](large-move.md)
 - [Old, empty and cloned disks](old-disks.md)
 - [Proving a restart current](restart-marker.md)
+- [A replica's missing state](missing-state.md)
 - [Disks of sole voters](sole-voters.md)
 - [A demoted store returns as another fails](substitution.md)
 - [Slow and unreachable stores](slow-stores.md)

@@ -670,8 +670,10 @@ type RaftNotice struct {
 	LineageConfirmed bool `protobuf:"varint,31,opt,name=lineage_confirmed,json=lineageConfirmed,proto3" json:"lineage_confirmed,omitempty"`
 	// In a request to pull a snapshot: the live voters are no quorum without the receiver.
 	IsNeededForQuorum bool `protobuf:"varint,32,opt,name=is_needed_for_quorum,json=isNeededForQuorum,proto3" json:"is_needed_for_quorum,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In a report: the sender still waits after a start with AppliedState.is_unconfirmed.
+	IsUnconfirmed bool `protobuf:"varint,33,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftNotice) Reset() {
@@ -819,6 +821,13 @@ func (x *RaftNotice) GetLineageConfirmed() bool {
 func (x *RaftNotice) GetIsNeededForQuorum() bool {
 	if x != nil {
 		return x.IsNeededForQuorum
+	}
+	return false
+}
+
+func (x *RaftNotice) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
 	}
 	return false
 }
@@ -1108,7 +1117,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xbc\x04\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xe3\x04\n" +
 	"\n" +
 	"RaftNotice\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12(\n" +
@@ -1131,7 +1140,8 @@ const file_peer_proto_rawDesc = "" +
 	"unverified\x12!\n" +
 	"\fcommit_index\x18\x1e \x01(\x04R\vcommitIndex\x12+\n" +
 	"\x11lineage_confirmed\x18\x1f \x01(\bR\x10lineageConfirmed\x12/\n" +
-	"\x14is_needed_for_quorum\x18  \x01(\bR\x11isNeededForQuorum\"\xdf\x01\n" +
+	"\x14is_needed_for_quorum\x18  \x01(\bR\x11isNeededForQuorum\x12%\n" +
+	"\x0eis_unconfirmed\x18! \x01(\bR\risUnconfirmed\"\xdf\x01\n" +
 	"\x0eConfirmRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +

@@ -185,6 +185,7 @@ func (m *RaftNotice) CloneVT() *RaftNotice {
 	r.CommitIndex = m.CommitIndex
 	r.LineageConfirmed = m.LineageConfirmed
 	r.IsNeededForQuorum = m.IsNeededForQuorum
+	r.IsUnconfirmed = m.IsUnconfirmed
 	if rhs := m.Pending; rhs != nil {
 		tmpContainer := make([]*Descriptor, len(rhs))
 		for k, v := range rhs {
@@ -618,6 +619,9 @@ func (this *RaftNotice) EqualVT(that *RaftNotice) bool {
 		return false
 	}
 	if this.IsNeededForQuorum != that.IsNeededForQuorum {
+		return false
+	}
+	if this.IsUnconfirmed != that.IsUnconfirmed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1249,6 +1253,18 @@ func (m *RaftNotice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnconfirmed {
+		i--
+		if m.IsUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.IsNeededForQuorum {
 		i--
 		if m.IsNeededForQuorum {
@@ -1872,6 +1888,9 @@ func (m *RaftNotice) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsNeededForQuorum {
+		n += 3
+	}
+	if m.IsUnconfirmed {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3493,6 +3512,26 @@ func (m *RaftNotice) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsNeededForQuorum = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5661,6 +5700,26 @@ func (m *RaftNotice) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsNeededForQuorum = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

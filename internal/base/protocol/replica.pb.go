@@ -378,7 +378,9 @@ type AppliedState struct {
 	// No stored write has a higher hlc.Timestamp.
 	NewestTimestamp uint64 `protobuf:"fixed64,7,opt,name=newest_timestamp,json=newestTimestamp,proto3" json:"newest_timestamp,omitempty"`
 	// Of this replica's deleted rows that await a compaction. It is zero in a snapshot.
-	DeletedBytes  int64 `protobuf:"varint,20,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
+	DeletedBytes int64 `protobuf:"varint,20,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
+	// The store has created or copied the replica without any earlier state of it, and has applied no entry since.
+	IsUnconfirmed bool `protobuf:"varint,21,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +469,13 @@ func (x *AppliedState) GetDeletedBytes() int64 {
 		return x.DeletedBytes
 	}
 	return 0
+}
+
+func (x *AppliedState) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 // SnapshotRequest opens a snapshot if session_id is zero, and otherwise reads
@@ -1065,7 +1074,7 @@ const file_replica_proto_rawDesc = "" +
 	"mergeRight\x12#\n" +
 	"\rmerge_aborted\x18\x03 \x01(\bR\fmergeAborted\x12\x1d\n" +
 	"\n" +
-	"frozen_for\x18\x04 \x01(\x04R\tfrozenFor\"\x99\x02\n" +
+	"frozen_for\x18\x04 \x01(\x04R\tfrozenFor\"\xc0\x02\n" +
 	"\fAppliedState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x14\n" +
@@ -1076,7 +1085,8 @@ const file_replica_proto_rawDesc = "" +
 	"\fchange_index\x18\x05 \x01(\x04R\vchangeIndex\x12.\n" +
 	"\x13partial_write_count\x18\x06 \x01(\rR\x11partialWriteCount\x12)\n" +
 	"\x10newest_timestamp\x18\a \x01(\x06R\x0fnewestTimestamp\x12#\n" +
-	"\rdeleted_bytes\x18\x14 \x01(\x03R\fdeletedBytes\"\x8c\x04\n" +
+	"\rdeleted_bytes\x18\x14 \x01(\x03R\fdeletedBytes\x12%\n" +
+	"\x0eis_unconfirmed\x18\x15 \x01(\bR\risUnconfirmed\"\x8c\x04\n" +
 	"\x0fSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +

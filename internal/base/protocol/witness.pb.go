@@ -28,10 +28,12 @@ type WitnessRequest struct {
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Queries   []*WitnessQuery        `protobuf:"bytes,2,rep,name=queries,proto3" json:"queries,omitempty"`
 	// The sender, which must be the process that runs at its address.
-	Node          *NodeAddress `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
-	BootId        uint64       `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Node   *NodeAddress `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	BootId uint64       `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// The partitions of which the sender has a log but no replica.
+	OrphanPartitionIds []uint64 `protobuf:"varint,5,rep,packed,name=orphan_partition_ids,json=orphanPartitionIds,proto3" json:"orphan_partition_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WitnessRequest) Reset() {
@@ -90,6 +92,13 @@ func (x *WitnessRequest) GetBootId() uint64 {
 		return x.BootId
 	}
 	return 0
+}
+
+func (x *WitnessRequest) GetOrphanPartitionIds() []uint64 {
+	if x != nil {
+		return x.OrphanPartitionIds
+	}
+	return nil
 }
 
 type WitnessQuery struct {
@@ -212,8 +221,13 @@ type WitnessResponse struct {
 	Witnesses []*MembershipWitness   `protobuf:"bytes,1,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// No partition with this id or a higher one existed when the request was sent. Zero if unknown.
 	NextPartitionId uint64 `protobuf:"varint,2,opt,name=next_partition_id,json=nextPartitionId,proto3" json:"next_partition_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The descriptors of orphan_partition_ids that the directory has.
+	OrphanPartitions []*Descriptor `protobuf:"bytes,3,rep,name=orphan_partitions,json=orphanPartitions,proto3" json:"orphan_partitions,omitempty"`
+	// Every key belongs to a partition with a leader, so the other orphan_partition_ids
+	// were merged away or dropped. Set only for a request with orphan_partition_ids.
+	IsDirectoryComplete bool `protobuf:"varint,4,opt,name=is_directory_complete,json=isDirectoryComplete,proto3" json:"is_directory_complete,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *WitnessResponse) Reset() {
@@ -260,6 +274,20 @@ func (x *WitnessResponse) GetNextPartitionId() uint64 {
 	return 0
 }
 
+func (x *WitnessResponse) GetOrphanPartitions() []*Descriptor {
+	if x != nil {
+		return x.OrphanPartitions
+	}
+	return nil
+}
+
+func (x *WitnessResponse) GetIsDirectoryComplete() bool {
+	if x != nil {
+		return x.IsDirectoryComplete
+	}
+	return false
+}
+
 // MembershipWitness is what is known of a partition outside its group.
 type MembershipWitness struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -273,6 +301,8 @@ type MembershipWitness struct {
 	Substitution *Substitution `protobuf:"bytes,4,opt,name=substitution,proto3" json:"substitution,omitempty"`
 	// The asking store has led the partition in this term.
 	MinTerm uint64 `protobuf:"varint,5,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
+	// The partition was merged away or dropped, or its last move may be unsaved and not reported yet.
+	MayBeObsolete bool `protobuf:"varint,6,opt,name=may_be_obsolete,json=mayBeObsolete,proto3" json:"may_be_obsolete,omitempty"`
 	// Stores whose reports a majority of the other voters need not await; see STORE_ACTION_PARTIAL_FORGET.
 	WaivedStoreIds []uint64 `protobuf:"varint,20,rep,packed,name=waived_store_ids,json=waivedStoreIds,proto3" json:"waived_store_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -344,6 +374,13 @@ func (x *MembershipWitness) GetMinTerm() uint64 {
 	return 0
 }
 
+func (x *MembershipWitness) GetMayBeObsolete() bool {
+	if x != nil {
+		return x.MayBeObsolete
+	}
+	return false
+}
+
 func (x *MembershipWitness) GetWaivedStoreIds() []uint64 {
 	if x != nil {
 		return x.WaivedStoreIds
@@ -355,13 +392,14 @@ var File_witness_proto protoreflect.FileDescriptor
 
 const file_witness_proto_rawDesc = "" +
 	"\n" +
-	"\rwitness.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\fsurvey.proto\"\xa5\x01\n" +
+	"\rwitness.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\fsurvey.proto\"\xd7\x01\n" +
 	"\x0eWitnessRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x120\n" +
 	"\aqueries\x18\x02 \x03(\v2\x16.hotsplit.WitnessQueryR\aqueries\x12)\n" +
 	"\x04node\x18\x03 \x01(\v2\x15.hotsplit.NodeAddressR\x04node\x12\x17\n" +
-	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"~\n" +
+	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x120\n" +
+	"\x14orphan_partition_ids\x18\x05 \x03(\x04R\x12orphanPartitionIds\"~\n" +
 	"\fWitnessQuery\x122\n" +
 	"\tpartition\x18\x01 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12:\n" +
 	"\fsubstitution\x18\x02 \x01(\v2\x16.hotsplit.SubstitutionR\fsubstitution\"h\n" +
@@ -371,16 +409,19 @@ const file_witness_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\bvoter_id\x18\x02 \x01(\x04R\avoterId\x12\x1d\n" +
 	"\n" +
-	"learner_id\x18\x03 \x01(\x04R\tlearnerId\"x\n" +
+	"learner_id\x18\x03 \x01(\x04R\tlearnerId\"\xef\x01\n" +
 	"\x0fWitnessResponse\x129\n" +
 	"\twitnesses\x18\x01 \x03(\v2\x1b.hotsplit.MembershipWitnessR\twitnesses\x12*\n" +
-	"\x11next_partition_id\x18\x02 \x01(\x04R\x0fnextPartitionId\"\x92\x02\n" +
+	"\x11next_partition_id\x18\x02 \x01(\x04R\x0fnextPartitionId\x12A\n" +
+	"\x11orphan_partitions\x18\x03 \x03(\v2\x14.hotsplit.DescriptorR\x10orphanPartitions\x122\n" +
+	"\x15is_directory_complete\x18\x04 \x01(\bR\x13isDirectoryComplete\"\xba\x02\n" +
 	"\x11MembershipWitness\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x122\n" +
 	"\tpartition\x18\x02 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12%\n" +
 	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\x12:\n" +
 	"\fsubstitution\x18\x04 \x01(\v2\x16.hotsplit.SubstitutionR\fsubstitution\x12\x19\n" +
-	"\bmin_term\x18\x05 \x01(\x04R\aminTerm\x12(\n" +
+	"\bmin_term\x18\x05 \x01(\x04R\aminTerm\x12&\n" +
+	"\x0fmay_be_obsolete\x18\x06 \x01(\bR\rmayBeObsolete\x12(\n" +
 	"\x10waived_store_ids\x18\x14 \x03(\x04R\x0ewaivedStoreIdsB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
@@ -411,13 +452,14 @@ var file_witness_proto_depIdxs = []int32{
 	6, // 2: hotsplit.WitnessQuery.partition:type_name -> hotsplit.Descriptor
 	2, // 3: hotsplit.WitnessQuery.substitution:type_name -> hotsplit.Substitution
 	4, // 4: hotsplit.WitnessResponse.witnesses:type_name -> hotsplit.MembershipWitness
-	6, // 5: hotsplit.MembershipWitness.partition:type_name -> hotsplit.Descriptor
-	2, // 6: hotsplit.MembershipWitness.substitution:type_name -> hotsplit.Substitution
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 5: hotsplit.WitnessResponse.orphan_partitions:type_name -> hotsplit.Descriptor
+	6, // 6: hotsplit.MembershipWitness.partition:type_name -> hotsplit.Descriptor
+	2, // 7: hotsplit.MembershipWitness.substitution:type_name -> hotsplit.Substitution
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }

@@ -1,12 +1,15 @@
 package controller
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 )
 
 // getWitnesses tells restarted replicas what the directory holds for their partitions.
@@ -30,13 +33,48 @@ func (s *clusterState) getWitnesses(
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	response := &protocol.WitnessResponse{NextPartitionId: s.cluster.NextPartitionId}
-	waivedIDs := s.stores.listPartiallyForgottenIDs()
+	waivedIDs, isAwaitingReports := s.stores.listPartiallyForgottenIDs(), s.stores.isAwaitingFirstReports()
 	for _, query := range request.Queries {
 		witness := s.directory.getWitness(query.Partition, request.Node.GetStoreId())
 		witness.Substitution, witness.WaivedStoreIds = s.substitutions[witness.PartitionId].GetSubstitution(), waivedIDs
+		witness.MayBeObsolete = isAwaitingReports || s.hasPartitionEnded(query.Partition)
 		response.Witnesses = append(response.Witnesses, witness)
 	}
+	for _, partitionID := range request.OrphanPartitionIds {
+		if entry := s.directory.byID[partitionID]; entry != nil {
+			response.OrphanPartitions = append(response.OrphanPartitions, entry.route.Partition)
+		}
+	}
+	response.IsDirectoryComplete = len(response.OrphanPartitions) < len(request.OrphanPartitionIds) && s.isDirectoryComplete()
 	return response, nil
+}
+
+// hasPartitionEnded reports whether partition was dropped or merged away. The caller holds mu.
+func (s *clusterState) hasPartitionEnded(partition *protocol.Descriptor) bool {
+	if owner := s.directory.findOwner(partition.Start); owner != nil {
+		return owner.route.Partition.PartitionId != partition.PartitionId && owner.route.Partition.Generation > partition.Generation
+	}
+	return len(partition.Start) >= hashvector.GroupPrefixLength && s.groups[hashvector.GetGroupID(partition.Start)] == nil
+}
+
+// isDirectoryComplete reports whether no split can be missing from the directory: it
+// has no gap, and a running leader vouches for each entry. The caller holds mu.
+func (s *clusterState) isDirectoryComplete() bool {
+	now := time.Now()
+	for groupID := range s.groups {
+		start, end := hashvector.GetGroupSpan(groupID)
+		for _, entry := range s.directory.listSpan(start, end) {
+			leader := s.stores.byID[entry.route.LeaderStoreId]
+			if !bytes.Equal(entry.start, start) || leader == nil || !leader.isRunning() || !entry.isLedBy(leader, now) {
+				return false
+			}
+			start = entry.route.Partition.End
+		}
+		if !bytes.Equal(start, end) {
+			return false
+		}
+	}
+	return true
 }
 
 func (d *directory) getWitness(partition *protocol.Descriptor, storeID uint64) *protocol.MembershipWitness {

@@ -42,6 +42,8 @@ type GroupConfig struct {
 	// Recover must be set unless the replica provably did not exist before this
 	// process started. See recovery.
 	Recover bool
+	// IsUnconfirmed is protocol.AppliedState.IsUnconfirmed. It is ignored if the log has a later entry.
+	IsUnconfirmed bool
 	// Predecessor is the removed group that a snapshot replaces, or nil. If it had
 	// recovered, its floors still hold and Recover is ignored.
 	Predecessor *Group
@@ -254,7 +256,7 @@ func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 	} else if config.Recover {
 		g.lease.grant(g.startTime)
 		g.catchUp.isPending = true
-		g.startRecovery()
+		g.startRecovery(config.IsUnconfirmed && g.lastQueued.index == config.AppliedIndex)
 	} else if config.Campaign {
 		g.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
 	} else {

@@ -21,6 +21,13 @@ func (g *Group) MustChildRecover(index uint64) bool {
 	return g.recovery.mustChildRecover(index)
 }
 
+// IsUnconfirmed reports whether GroupConfig.IsUnconfirmed still applies.
+func (g *Group) IsUnconfirmed() bool {
+	g.node.mu.Lock()
+	defer g.node.unlock()
+	return g.recovery.isStillUnconfirmed()
+}
+
 // PrepareSplit must precede AddGroup for the children of the split at index.
 func (g *Group) PrepareSplit(index uint64, childIDs []uint64) {
 	g.node.mu.Lock()
@@ -53,14 +60,14 @@ func (g *Group) getLocalState() localState {
 	return localState{g.partition, g.pendingPartitions, entryID{g.storage.lastTerm, g.storage.lastIndex}}
 }
 
-func (g *Group) startRecovery() {
+func (g *Group) startRecovery(isUnconfirmed bool) {
 	now, marker := time.Now(), g.node.lineage.marker
 	claim := marker.GetReplica(g.id)
 	g.recovery = newRecovery(recoveryConfig{
 		replicaID: g.replicaID, forgotten: g.node.forgotten, startTime: now, startTerm: g.hardState.Term,
 		startEntry: g.lastQueued, startGeneration: max(g.partition.Generation, g.logGeneration),
 		claim: claim, hasLostRecords: claim.ReplicaID == 0 && marker.HasLostRecords(),
-		mayReplaySplit: g.logGeneration > g.partition.Generation,
+		mayReplaySplit: g.logGeneration > g.partition.Generation, isUnconfirmed: isUnconfirmed,
 	})
 	g.tickRecovery(now)
 }
@@ -163,6 +170,7 @@ func (n *Node) answerProbe(p *peer, probe *protocol.RaftNotice) {
 		report.From, report.Term, report.Unverified = g.replicaID, g.durableTerm, g.recovery.isActive()
 		report.LogTerm, report.Index, report.CommitIndex = g.lastQueued.term, g.lastQueued.index, g.hardState.Commit
 		report.Partition, report.Pending = g.partition, slices.Clone(g.pendingPartitions)
+		report.IsUnconfirmed = g.recovery.isStillUnconfirmed()
 	} else if stored, exists := n.config.Log.GetState(probe.PartitionId); exists {
 		// The log is an orphan: its state machine is being replaced or destroyed, was lost, or
 		// awaits the replay of a split. If it is the longest log, no leader can be elected
@@ -172,7 +180,7 @@ func (n *Node) answerProbe(p *peer, probe *protocol.RaftNotice) {
 		report.From, report.Term = stored.ReplicaID, stored.HardState.Term
 		report.LogTerm, report.Index, report.CommitIndex = stored.LastTerm, stored.LastIndex, stored.HardState.Commit
 	} else if report.Partition = n.tombstones[probe.PartitionId]; !isRemovedBy(report.Partition, probe) {
-		report.From = probe.To // The replica has never run.
+		report.From = probe.To // The replica has never run, or the disk has lost all record of it; see recovery.
 	}
 	n.sendNotice(p, report)
 }

@@ -43,6 +43,10 @@ const (
 // group may have moved on to members that no report names. A witness outside the
 // group then supplies a membership from which the reports lead to the newest one.
 //
+// A store without state of a replica may never have run it, or may have lost its tombstone at any
+// time, which nothing repairs. Its report, also after it has been given a new copy, therefore needs
+// a witness too, unless verified voters intersect every quorum.
+//
 // A replica whose log is complete by the restart marker has forgotten nothing. It needs
 // no floor, only a quorum that confirms its lineage.
 //
@@ -83,6 +87,8 @@ type recoveryConfig struct {
 	claim restartmarker.Replica
 	// hasLostRecords is set if the marker shows that the log lacks synced records.
 	hasLostRecords bool
+	// isUnconfirmed is set if the replica has all its state from a creation or a snapshot, and none from its group.
+	isUnconfirmed bool
 }
 
 // localState is the part of a replica's current state that its recovery reads.
@@ -121,6 +127,8 @@ func newRecovery(config recoveryConfig) recovery {
 }
 
 func (r *recovery) isActive() bool { return r.reports != nil }
+
+func (r *recovery) isStillUnconfirmed() bool { return r.waiting && r.isUnconfirmed }
 
 func (r *recovery) admitsLog(logTerm, logIndex uint64) bool {
 	return !r.waiting && r.floorEntry.compare(entryID{logTerm, logIndex}) <= 0
@@ -197,11 +205,35 @@ func (r *recovery) needsWitness(local localState) bool {
 	isForgottenVoter := func(replica *protocol.Replica) bool {
 		return replica.Role != protocol.ReplicaRole_ROLE_LEARNER && r.forgotten[replica.StoreId]
 	}
-	return r.waiting && r.witness == nil &&
+	return r.waiting && (r.witness == nil || r.witness.MayBeObsolete) &&
 		slices.ContainsFunc(r.listPossibleMemberships(local), func(partition *protocol.Descriptor) bool {
-			return r.isSoleVoter(partition) || r.canUseSubstitute(partition) ||
-				slices.ContainsFunc(partition.Replicas, isForgottenVoter)
+			return r.mayHaveLostRemoval(partition) || r.witness == nil &&
+				(r.isSoleVoter(partition) || r.canUseSubstitute(partition) || slices.ContainsFunc(partition.Replicas, isForgottenVoter))
 		})
+}
+
+// mayHaveLostRemoval reports whether a quorum that includes a voter without state may have replaced partition.
+func (r *recovery) mayHaveLostRemoval(partition *protocol.Descriptor) bool {
+	for _, voters := range listVoterSets(partition) {
+		var unverified protocol.QuorumTally
+		for _, replica := range voters {
+			isSelf := replica.ReplicaId == r.replicaID
+			unverified.AddVoter(replica, isSelf || r.isSilent(replica) || r.reports[replica.StoreId].GetUnverified())
+		}
+		if unverified.HasQuorum() && slices.ContainsFunc(voters, r.lacksState) {
+			return true
+		}
+	}
+	return false
+}
+
+// lacksState reports whether replica is known to remember nothing of its group. Every log has a term.
+func (r *recovery) lacksState(replica *protocol.Replica) bool {
+	if replica.ReplicaId == r.replicaID {
+		return r.isUnconfirmed
+	}
+	report := r.reports[replica.StoreId]
+	return report.GetFrom() == replica.ReplicaId && (report.Term == 0 || report.IsUnconfirmed)
 }
 
 // listProbeTargets returns one replica on each store whose report can matter. That
@@ -302,7 +334,7 @@ func (r *recovery) countReports(voters []*protocol.Replica) (isSufficient, hasSi
 			unverifiedCount++
 		}
 	}
-	// A replica that has never run cannot be fenced, and after a restart of all stores
+	// A replica without state cannot be fenced, and after a restart of all stores
 	// none is verified. So neither matters once every voter has reported, or the operator has waived a minority.
 	if silentCount == 0 || silentCount == waivedCount && 2*(waivedCount+forgottenCount) < len(voters) {
 		return true, false

@@ -16,9 +16,9 @@ import (
 
 // recoveryScript executes these commands:
 //
-//	start members= log= [pending=] [log-generation=] [claim [floor-term=]] [lost-records]
-//	report from= term= log= [commit=] [replica=] [members=] [pending=] [unverified] [lineage-confirmed]
-//	witness [members=] [min-generation=] [substitution-by=] [waived=]
+//	start members= log= [pending=] [log-generation=] [claim [floor-term=]] [lost-records] [unconfirmed]
+//	report from= term= log= [commit=] [replica=] [members=] [pending=] [unverified] [lineage-confirmed] [unconfirmed]
+//	witness [members=] [min-generation=] [substitution-by=] [waived=] [may-be-obsolete]
 //	forget store=
 //	tick DURATION [log=]
 //	vote term= log=
@@ -45,6 +45,7 @@ func (s *recoveryScript) execute(c command) string {
 			startGeneration: max(s.local.partition.Generation, c.getUint("log-generation")),
 			startTerm:       max(log.term, c.getUint("term")),
 			hasLostRecords:  c.HasArg("lost-records"),
+			isUnconfirmed:   c.HasArg("unconfirmed"),
 		}
 		if c.HasArg("claim") {
 			config.claim = restartmarker.Replica{ReplicaID: localID, FloorTerm: c.getUint("floor-term")}
@@ -54,11 +55,12 @@ func (s *recoveryScript) execute(c command) string {
 		return s.describe(r.receiveReport(s.local, c.getUint("from"), &protocol.RaftNotice{
 			From: cmp.Or(c.getUint("replica"), c.getUint("from")), Term: c.getUint("term"), LogTerm: log.term, Index: log.index,
 			CommitIndex: c.getUint("commit"), Partition: c.getPartition("members"), Pending: c.getPending(),
-			Unverified: c.HasArg("unverified"), LineageConfirmed: c.HasArg("lineage-confirmed"),
+			Unverified: c.HasArg("unverified"), LineageConfirmed: c.HasArg("lineage-confirmed"), IsUnconfirmed: c.HasArg("unconfirmed"),
 		}, s.now))
 	case "witness":
 		witness := &protocol.MembershipWitness{
 			Partition: c.getPartition("members"), MinGeneration: c.getUint("min-generation"), MinTerm: c.getUint("min-term"),
+			MayBeObsolete: c.HasArg("may-be-obsolete"),
 		}
 		if c.HasArg("substitution-by") {
 			witness.Substitution = &protocol.Substitution{VoterId: c.getUint("substitution-by")}

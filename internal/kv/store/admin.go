@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 )
 
 // Admin executes request like the network handler.
@@ -38,7 +35,7 @@ func (s *Store) executeAdmin(ctx context.Context, request *protocol.AdminRequest
 	response.Done = true
 	if create := request.GetCreateReplica(); create != nil {
 		request.PartitionId = create.Partition.GetPartitionId()
-		return s.createReplica(ctx, create)
+		return s.createReplica(create)
 	}
 	r := s.replicas.get(request.PartitionId)
 	if r == nil || r.stopped.Load() {
@@ -90,44 +87,6 @@ func (s *Store) listAdminRoutes(request *protocol.AdminRequest) []*protocol.Rout
 		}
 	}
 	return routes
-}
-
-func (s *Store) createReplica(ctx context.Context, create *protocol.CreateReplica) *protocol.Failure {
-	partition, storeID := create.Partition, s.config.Identity.StoreId
-	if err := s.validateDescriptor(partition); err != nil {
-		return newInvalidFailure(err)
-	}
-	for _, member := range partition.Replicas {
-		partition.NextReplicaId = max(partition.NextReplicaId, member.ReplicaId+1)
-	}
-	err := s.node.RunOnApplier(func() error {
-		if s.replicas.get(partition.PartitionId) != nil {
-			return nil
-		}
-		if err := s.installer.checkSpan(partition, initialIndex); err != nil {
-			return fmt.Errorf("create partition %d: %w", partition.PartitionId, err)
-		}
-		batch := s.db.NewBatch()
-		defer batch.Close()
-		state, applied, err := s.putNewReplica(batch, partition, 0, 0)
-		if err == nil {
-			err = batch.Commit(pebble.NoSync)
-		}
-		if err == nil {
-			_, err = s.startReplica(state, applied, nil, multiraft.GroupConfig{Campaign: create.LeaderStoreId == storeID})
-		}
-		if err != nil {
-			s.fail(err)
-		}
-		return err
-	})
-	if err == nil {
-		err = s.flushWithCheckpoint(ctx, partition)
-	}
-	if err != nil {
-		return newUnavailableFailure(err)
-	}
-	return nil
 }
 
 func (r *replica) newBusyFailure() *protocol.Failure {

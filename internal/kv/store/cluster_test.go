@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -27,6 +29,8 @@ type testCluster struct {
 	directory string
 	addresses []string
 	configure func(*Config)
+	// hasPartitions is false during the first start of each store.
+	hasPartitions bool
 
 	mu      sync.RWMutex
 	stores  []*Store // Nil while stopped.
@@ -52,7 +56,9 @@ func startTestCluster(t *testing.T, storeCount, replicaCount int, configure func
 		c.addresses[index] = allocateLoopbackAddress()
 		c.start(index)
 		t.Cleanup(func() { c.stop(index) })
+		waitForFirstWitness(t, c.stores[index])
 	}
+	c.hasPartitions = true
 	partition := &protocol.Descriptor{PartitionId: 1, Generation: 1, Layout: hashvector.NewLayout(1)}
 	partition.Start, partition.End = hashvector.GetGroupSpan(hashvector.ControllerGroupID)
 	for index := range replicaCount {
@@ -67,6 +73,17 @@ func startTestCluster(t *testing.T, storeCount, replicaCount int, configure func
 		})
 	}
 	return c
+}
+
+// getWitnessesOfNewCluster tells a store that every partition is newer than its process.
+func getWitnessesOfNewCluster(ctx context.Context, request *protocol.WitnessRequest) (*protocol.WitnessResponse, error) {
+	response, err := trustDescriptors(ctx, request)
+	response.NextPartitionId = 1
+	return response, err
+}
+
+func waitForFirstWitness(t *testing.T, s *Store) {
+	require.Eventually(t, func() bool { return s.installer.firstNewPartitionID.Load() != 0 }, testTimeout, time.Millisecond)
 }
 
 func (c *testCluster) getMember(index int) *protocol.Replica {
@@ -88,6 +105,9 @@ func (c *testCluster) start(index int) {
 	config := Config{
 		Directory: c.getDirectory(index), Network: transport.TCP{}, Server: transport.NewServer(logger), Logger: logger, MemoryBytes: 32 << 20,
 		Identity: &protocol.StoreIdentity{ClusterId: 7, StoreId: uint64(index + 1), Address: c.addresses[index]},
+	}
+	if !c.hasPartitions {
+		config.GetWitnesses = getWitnessesOfNewCluster
 	}
 	if c.configure != nil {
 		c.configure(&config)

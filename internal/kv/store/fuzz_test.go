@@ -70,10 +70,11 @@ func startFuzzTarget(t *testing.T) *fuzzTarget {
 	server, address := startLoopbackServer(t)
 	config := Config{
 		FS: vfs.NewMem(), Directory: "data", Network: stubNetwork{stubAddress: stubAddress}, Server: server, MemoryBytes: 4 << 20, LogSegmentBytes: 64 << 10,
-		Identity: &protocol.StoreIdentity{ClusterId: fuzzClusterID, StoreId: 1, Address: address},
+		Identity: &protocol.StoreIdentity{ClusterId: fuzzClusterID, StoreId: 1, Address: address}, GetWitnesses: getWitnessesOfNewCluster,
 	}
 	s, err := Open(config)
 	require.NoError(t, err)
+	waitForFirstWitness(t, s)
 	target := &fuzzTarget{Store: s, t: t, stub: stub, client: transport.NewPool(transport.TCP{}), address: address}
 	t.Cleanup(func() {
 		target.client.Close()

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -72,6 +73,8 @@ type historyLeases struct {
 	// hasSetting is set once the store has the cluster setting history-retention, which is retentionPeriod.
 	hasSetting      atomic.Bool
 	retentionPeriod atomic.Int64
+	// hasRetentionFile is whether retentionFileName exists. The heartbeat goroutine owns it.
+	hasRetentionFile bool
 }
 
 func (s *Store) addLease(leases *leaseSet, oldestTimestamp hlc.Timestamp, duration time.Duration) {
@@ -109,6 +112,33 @@ func (s *Store) setHistoryRetention(period time.Duration) {
 		s.renewSettingLease()
 	}
 	s.historyLeases.hasSetting.Store(true)
+	if err := s.saveRetentionFile(period != 0); err != nil {
+		s.logger.Warn("cannot save whether history is retained; retrying", "error", err)
+	}
+}
+
+// saveRetentionFile creates or removes retentionFileName. It is empty, so that a full disk has room for it.
+func (s *Store) saveRetentionFile(isRetained bool) (err error) {
+	if isRetained == s.historyLeases.hasRetentionFile {
+		return nil
+	} else if isRetained {
+		err = writeFile(s.config.FS, s.config.Directory, retentionFileName, nil)
+	} else {
+		err = s.config.FS.RemoveAll(s.getPath(retentionFileName))
+	}
+	if err == nil {
+		s.historyLeases.hasRetentionFile = isRetained
+	}
+	return err
+}
+
+// restoreHistoryRetention precedes the first election. If the previous process had a retention period, the store
+// retains all history until a controller answers. Its gossip makes a voter with an older disk do so too.
+func (s *Store) restoreHistoryRetention() {
+	if s.historyLeases.hasRetentionFile = s.hasFile(retentionFileName); s.historyLeases.hasRetentionFile {
+		s.historyLeases.retentionPeriod.Store(math.MaxInt64)
+		s.renewSettingLease()
+	}
 }
 
 func (s *Store) renewSettingLease() {

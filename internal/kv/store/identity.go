@@ -29,6 +29,7 @@ const (
 	startBallastFileName  = "ballast-start"
 	soleVoterFileName     = "sole-voter"
 	bootHistoryFileName   = "boot-history"
+	retentionFileName     = "history-retained"
 	salvagedDirectoryName = "salvaged"
 	tablesDirectoryName   = "tables"
 	logDirectoryName      = "log"

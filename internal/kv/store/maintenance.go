@@ -20,9 +20,6 @@ const (
 	fullDiskFlushInterval = 2 * time.Second
 	// truncationInterval applies when no flush has made more of the log obsolete.
 	truncationInterval = 10 * time.Second
-	// orphanLogTimeout is how long a log without a replica waits for a snapshot to
-	// continue it, from the time that no replica is replaying its log.
-	orphanLogTimeout = 10 * time.Minute
 )
 
 // maintainer is the state of the maintenance goroutine.
@@ -32,7 +29,6 @@ type maintainer struct {
 	lastTruncation time.Time
 	// flushedLogBytes is the least size of the log since the last flush.
 	flushedLogBytes uint64
-	orphanSince     map[uint64]time.Time
 	availableBytes  uint64 // The free space of the log's disk at the last tick.
 	retention       retentionPolicy
 	ballastWarnings rate.Sometimes
@@ -149,12 +145,6 @@ func (m *maintainer) truncateLogs() error {
 	seek := func(key []byte) bool { return durable.SeekGE(key) && bytes.Equal(durable.Key(), key) }
 	logBytes, logFileBytes := m.log.GetUsage()
 	m.retention.update(logBytes, m.availableBytes+logFileBytes, m.diskFull.Load())
-	// Invariant: no log is dropped for its age while a split may yet be replayed. The
-	// parent can lack a quorum for any time, and its children's logs hold acknowledged writes.
-	if slices.ContainsFunc(m.replicas.list(), (*replica).isReplaying) {
-		m.orphanSince = nil
-	}
-	orphanSince := map[uint64]time.Time{}
 	for _, partitionID := range slices.Concat(m.log.ListGroups(), m.node.ListUnusedClaims()) {
 		if r := m.replicas.get(partitionID); r != nil {
 			var applied protocol.AppliedState
@@ -162,19 +152,10 @@ func (m *maintainer) truncateLogs() error {
 				seek(r.appliedKey) && applied.UnmarshalVT(durable.Value()) == nil && applied.ReplicaId == r.replicaID && m.ctx.Err() == nil {
 				r.group.TruncateLog(applied.Index, m.retention.getRetention(r.sizeBytes.Load()))
 			}
-			continue
-		}
-		since, isKnown := m.orphanSince[partitionID]
-		if !isKnown {
-			since = time.Now()
-		}
-		orphanSince[partitionID] = since
-		// The log of a damaged replica may hold acknowledged writes that only an absent peer has too.
-		if seek(getRecordKey(partitionID, kindTombstone)) || (time.Since(since) > orphanLogTimeout && !m.hasQuarantinedFiles()) {
+		} else if seek(getRecordKey(partitionID, kindTombstone)) {
 			err = errors.Join(err, m.dropLog(partitionID))
 		}
 	}
-	m.orphanSince = orphanSince
 	return errors.Join(err, durable.Close())
 }
 

@@ -42,7 +42,7 @@ func TestNewSoleReplicaSurvivesTheLossOfTheLastManifestRecord(t *testing.T) {
 	member.ReplicaId = 1
 	partition := &protocol.Descriptor{PartitionId: 2, Generation: 1, Layout: hashvector.NewLayout(1), Replicas: []*protocol.Replica{member}}
 	partition.Start, partition.End = hashvector.GetGroupSpan(hashvector.ControllerGroupID + 1)
-	require.Nil(t, c.stores[0].createReplica(t.Context(), &protocol.CreateReplica{Partition: partition}))
+	require.Nil(t, c.stores[0].createReplica(&protocol.CreateReplica{Partition: partition}))
 	c.expectReplicaAfterManifestDamage(2, func(manifest []byte) []byte { manifest[len(manifest)-1] ^= 1; return manifest })
 }
 

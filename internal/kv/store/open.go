@@ -206,7 +206,8 @@ func (s *Store) findDamage() error {
 }
 
 // checkLogsOfEmptyTables fails if the tables of a sole voter show no replica although a log has writes.
-// No split can then explain that log, and an interrupted creation leaves only the entry of its election.
+// No split can then explain that log. An earlier release served before its first checkpoint: the
+// controller repeats that creation, and the replica then replays the whole log.
 func (s *Store) checkLogsOfEmptyTables() error {
 	if s.db == nil || !s.mayHaveLostSoleVoter() {
 		return nil
@@ -214,7 +215,8 @@ func (s *Store) checkLogsOfEmptyTables() error {
 	for _, partitionID := range s.log.ListGroups() {
 		stored, _ := s.log.GetState(partitionID)
 		isDestroyed, err := getRecord(s.db, partitionID, kindTombstone, &protocol.Descriptor{})
-		if err == nil && !isDestroyed && stored.LastIndex > initialIndex+1 {
+		isFirstCreation := s.soleVoter.isSaved && s.soleVoter.savedNumber == 0 && stored.BaseIndex == initialIndex
+		if err == nil && !isDestroyed && !isFirstCreation && stored.LastIndex > initialIndex+1 {
 			return fmt.Errorf("the tables show no replica, and the log of partition %d ends at entry %d: %w", partitionID, stored.LastIndex, ErrSoleCopyDamaged)
 		}
 	}

@@ -178,7 +178,7 @@ func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.App
 	r.sizeBytes.Store(applied.SizeBytes)
 	r.deletedBytes.Store(applied.DeletedBytes)
 	config.Partition, config.AppliedIndex, config.AppliedTerm, config.StateMachine = partition, applied.Index, applied.Term, r
-	config.RecordsHistory = r.recordsHistory
+	config.RecordsHistory, config.IsUnconfirmed = r.recordsHistory, applied.IsUnconfirmed
 	r.history.isRecording.Store(machine.RecordsHistory())
 	r.applyMu.Lock() // The group may have entries to apply before AddGroup returns.
 	defer r.applyMu.Unlock()
@@ -189,20 +189,18 @@ func (s *Store) startReplica(state *protocol.ReplicaState, applied *protocol.App
 	return r, nil
 }
 
-// putNewReplica adds the records of a new partition to batch.
-func (s *Store) putNewReplica(batch *pebble.Batch, partition *protocol.Descriptor, sizeBytes int64, newestTimestamp hlc.Timestamp) (*protocol.ReplicaState, *protocol.AppliedState, error) {
+// putNewReplica makes applied that of a new partition, and adds its records to batch.
+func (s *Store) putNewReplica(batch *pebble.Batch, partition *protocol.Descriptor, applied *protocol.AppliedState) (*protocol.ReplicaState, error) {
 	state := &protocol.ReplicaState{Partition: partition}
-	applied := &protocol.AppliedState{
-		ReplicaId: partition.FindReplicaOnStore(s.config.Identity.StoreId).ReplicaId,
-		Index:     initialIndex, Term: initialTerm, SizeBytes: sizeBytes, NewestTimestamp: uint64(newestTimestamp),
-	}
-	return state, applied, errors.Join(
+	applied.ReplicaId = partition.FindReplicaOnStore(s.config.Identity.StoreId).ReplicaId
+	applied.Index, applied.Term = initialIndex, initialTerm
+	return state, errors.Join(
 		putRecord(batch, getRecordKey(partition.PartitionId, kindState), state),
 		putRecord(batch, getRecordKey(partition.PartitionId, kindApplied), applied))
 }
 
 // loadReplica starts a replica from its records.
-func (s *Store) loadReplica(partitionID uint64) error {
+func (s *Store) loadReplica(partitionID uint64, shouldCampaign bool) error {
 	state, applied := &protocol.ReplicaState{}, &protocol.AppliedState{}
 	_, stateErr := getRecord(s.db, partitionID, kindState, state)
 	_, appliedErr := getRecord(s.db, partitionID, kindApplied, applied)
@@ -212,7 +210,7 @@ func (s *Store) loadReplica(partitionID uint64) error {
 	if state.Partition.FindReplicaOnStore(s.config.Identity.StoreId).GetReplicaId() != applied.ReplicaId {
 		return fmt.Errorf("partition %d has no replica %d on store %d: the tables belong to another store", partitionID, applied.ReplicaId, s.config.Identity.StoreId)
 	}
-	config := multiraft.GroupConfig{Recover: s.installer.mustRecover(state.Partition)}
+	config := multiraft.GroupConfig{Recover: s.installer.mustRecover(state.Partition), Campaign: shouldCampaign}
 	if replaced := s.replicas.get(partitionID); replaced != nil {
 		config.Predecessor = replaced.group
 	}
@@ -224,7 +222,7 @@ func (s *Store) loadReplicas() error {
 	return s.visitRecords(func(partitionID uint64, kind byte) error {
 		switch kind {
 		case kindState:
-			return s.loadReplica(partitionID)
+			return s.loadReplica(partitionID, false)
 		case kindTombstone:
 			s.replicas.addDeparted(s.getTombstone(partitionID))
 		}

@@ -19,7 +19,7 @@ type replicaSet struct {
 
 	mu   sync.RWMutex
 	byID map[uint64]*replica
-	// reserved holds the partitions whose snapshots are being ingested.
+	// reserved holds the partitions whose snapshots are being ingested, or whose first records are being flushed.
 	reserved map[uint64]*protocol.Descriptor
 	// departed holds the newest descriptors that caused a replica's removal.
 	departed []*protocol.Descriptor

@@ -83,6 +83,8 @@ func (v *salvager) copyReplicas() error {
 	}
 	if damage != nil && !isDamage(damage) {
 		return damage
+	} else if err := v.confirmBadSector(damage); err != nil {
+		return err
 	}
 	for _, partitionID := range v.log.ListGroups() {
 		if damage == nil && !v.isKnown[partitionID] {
@@ -125,6 +127,9 @@ func (v *salvager) copyPartition(partitionID uint64) error {
 		if damage, err = v.copySpan(spans[index]); err != nil {
 			return err
 		}
+	}
+	if err := v.confirmBadSector(damage); err != nil {
+		return err
 	}
 	switch {
 	case !isDamage(damage):

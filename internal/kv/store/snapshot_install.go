@@ -55,7 +55,7 @@ func (i *snapshotInstaller) checkSpan(partition *protocol.Descriptor, index uint
 		switch {
 		case r.isDestroyed || r.isObsolete(partition):
 			others = append(others, r)
-		case applied >= index && !r.stopped.Load(), r.replicaID != partition.FindReplicaOnStore(i.store.config.Identity.StoreId).GetReplicaId(), r.group.HasUnappliedEntries(applied):
+		case applied > index, applied == index && !r.stopped.Load(), r.replicaID != partition.FindReplicaOnStore(i.store.config.Identity.StoreId).GetReplicaId(), r.group.HasUnappliedEntries(applied):
 			return fmt.Errorf("the replica has applied index %d", applied)
 		}
 	}
@@ -151,9 +151,19 @@ func (i *snapshotInstaller) claimIfUnused(partition *protocol.Descriptor) {
 	}
 }
 
+// lacksState reports whether the store has received nothing from a partition's group as replicaID, or has lost it.
+func (i *snapshotInstaller) lacksState(partitionID, replicaID uint64) bool {
+	if r := i.store.replicas.get(partitionID); r != nil && r.replicaID == replicaID {
+		return r.group.IsUnconfirmed()
+	}
+	stored, _ := i.store.log.GetState(partitionID)
+	return stored.ReplicaID != replicaID
+}
+
 // installSnapshot atomically replaces the partition's replica with the spooled one.
 func (i *snapshotInstaller) installSnapshot(ctx context.Context, state *protocol.ReplicaState, applied *protocol.AppliedState, spool *spool) error {
 	partition := state.Partition
+	applied.IsUnconfirmed = i.lacksState(partition.PartitionId, applied.ReplicaId)
 	if err := spool.finish(state, applied); err != nil {
 		return err
 	}
@@ -187,10 +197,7 @@ func (i *snapshotInstaller) installSnapshot(ctx context.Context, state *protocol
 		})
 	}
 	if err == nil {
-		err = i.store.node.RunOnApplier(func() error {
-			defer i.store.replicas.setReserved(partition.PartitionId, nil)
-			return i.store.loadReplica(partition.PartitionId)
-		})
+		err = i.store.startReservedReplica(partition.PartitionId, false)
 	}
 	if err != nil {
 		i.store.fail(fmt.Errorf("install snapshot of partition %d: %w", partition.PartitionId, err))

@@ -112,6 +112,9 @@ func (p *snapshotPulls) pullSnapshot(notice *protocol.RaftNotice) (copiedBytes, 
 	if !p.isPulledBy(notice.Partition, notice) {
 		return 0, 0
 	}
+	if r := p.store.replicas.get(notice.PartitionId); r != nil && r.stopped.Load() && r.replicaID == notice.To {
+		notice.Index = max(notice.Index, r.appliedIndex.Load()) // Its log may be truncated up to there.
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	pull := p.active[notice.PartitionId]

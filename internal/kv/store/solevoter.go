@@ -130,7 +130,8 @@ func (s *Store) ForgetStores(storeIDs []uint64) {
 func (s *Store) saveSoleVoterFile(forgottenIDs []uint64) error {
 	forgottenIDs = append(s.node.ListForgottenStores(), forgottenIDs...)
 	isForgotten := func(storeID uint64) bool { return slices.Contains(forgottenIDs, storeID) }
-	isSoleVoter := slices.ContainsFunc(s.replicas.list(), func(r *replica) bool {
+	// A reservation ends after its replica is listed, so it is read first.
+	isSoleVoter := slices.ContainsFunc(s.replicas.listReserved(), s.isSoleVoter) || slices.ContainsFunc(s.replicas.list(), func(r *replica) bool {
 		return !r.stopped.Load() && r.getPartition().FindSoleVoter(isForgotten).GetStoreId() == s.config.Identity.StoreId
 	})
 	f, fileSystem := &s.soleVoter, s.config.FS

@@ -57,7 +57,7 @@ func TestTruncatedManifestLosesNoCreatedPartition(t *testing.T) {
 	partition := &protocol.Descriptor{PartitionId: 2, Generation: 1, Layout: hashvector.NewLayout(1), Replicas: []*protocol.Replica{member}}
 	partition.Start, partition.End = hashvector.GetGroupSpan(hashvector.ControllerGroupID + 1)
 	c.expectRefusalAfterManifestTruncation(func() {
-		require.Nil(t, c.stores[0].createReplica(t.Context(), &protocol.CreateReplica{Partition: partition}))
+		require.Nil(t, c.stores[0].createReplica(&protocol.CreateReplica{Partition: partition}))
 	})
 	require.NotNil(t, c.stores[0].replicas.get(2))
 }

@@ -111,7 +111,8 @@ func (r *replica) applySplit(entry *multiraft.Entry, split *protocol.Split) erro
 		}
 		r.sizeBytes.Store(sizes[0])
 		for index := 1; index < len(pieces) && err == nil; index++ {
-			states[index], applied[index], err = s.putNewReplica(s.applier.Batch(), pieces[index], sizes[index], machines[index].GetNewestTimestamp())
+			applied[index] = &protocol.AppliedState{SizeBytes: sizes[index], NewestTimestamp: uint64(machines[index].GetNewestTimestamp())}
+			states[index], err = s.putNewReplica(s.applier.Batch(), pieces[index], applied[index])
 		}
 		return err
 	})

@@ -149,6 +149,7 @@ func Open(config Config) (*Store, error) {
 	})
 	s.pacer = scanPacer{requestCount: &s.requestCount, cpuCount: config.CPUCount}
 	s.exports = exports{engine: &s.engine, replicas: &s.replicas, node: s.node}
+	s.restoreHistoryRetention()
 	if err := s.loadReplicas(); err != nil {
 		s.fail(err)
 		return nil, errors.Join(fmt.Errorf("open store in %s: %w", config.Directory, err), s.Close())
@@ -173,6 +174,7 @@ func Open(config Config) (*Store, error) {
 	s.spawn(s.runLockExpiry)
 	s.spawn(s.valueSurveys.run)
 	s.spawn(s.runWitnessRequests)
+	s.spawn(s.runOrphanLogCollector)
 	return s, nil
 }
 

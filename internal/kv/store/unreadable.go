@@ -2,9 +2,11 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -64,11 +66,39 @@ func (l *lifecycle) rereadMarkedTables() error {
 	return osutil.SyncDirectory(fileSystem, l.config.Directory)
 }
 
+// confirmBadSector returns an error that is no damage if damage is a read error that does not
+// repeat, or that most table files have. Otherwise it returns nil.
+func (l *lifecycle) confirmBadSector(damage error) error {
+	fileSystem, directory, path := l.config.FS, l.getPath(tablesDirectoryName), findUnreadableTable(damage)
+	if path == "" {
+		return nil
+	} else if readWholeFile(fileSystem, path) == nil {
+		return fmt.Errorf("a read of %s has failed only once, so no replica is set aside; start the store again", path)
+	}
+	names, err := fileSystem.List(directory)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+	unreadableCount := 0
+	for _, name := range names {
+		if readPrefix(fileSystem, fileSystem.PathJoin(directory, name), 1) != nil {
+			unreadableCount++
+		}
+	}
+	if unreadableCount > max(1, len(names)/2) {
+		return fmt.Errorf("%d of the %d table files in %s are unreadable, so no replica is set aside; repair the volume or empty the data directory",
+			unreadableCount, len(names), directory)
+	}
+	return err
+}
+
 func readWholeFile(fileSystem vfs.FS, path string) error {
+	return readPrefix(fileSystem, path, math.MaxInt64)
+}
+
+func readPrefix(fileSystem vfs.FS, path string, byteCount int64) error {
 	file, err := fileSystem.Open(path)
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(io.Discard, io.NewSectionReader(file, 0, math.MaxInt64))
+	_, err = io.Copy(io.Discard, io.NewSectionReader(file, 0, byteCount))
 	return errors.Join(err, file.Close())
 }

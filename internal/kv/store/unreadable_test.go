@@ -4,14 +4,17 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/kv/storage"
 )
 
 // badSector is an offset in a file, at which reads fail.
@@ -95,6 +98,37 @@ func TestTransientReadErrorStartsNoSalvage(t *testing.T) {
 	c.restartJoined(0)
 	c.expectValues(values)
 	require.False(t, c.stores[0].hasQuarantinedFiles())
+}
+
+// The errors begin during a start that salvages for another reason.
+func TestReadErrorsOfTheVolumeSetNoReplicaAside(t *testing.T) {
+	for name, failsAll := range map[string]bool{"one read": false, "all reads": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, 2, 2, nil)
+			values := c.loadPartitions()
+			config := c.stores[0].config
+			c.put(makeKey(0), values[0]) // Closing flushes a second file.
+			c.stop(0)
+			require.NoError(t, writeFile(config.FS, config.Directory, corruptionFileName, nil))
+			_, valueOffset := c.findValue(0, values[15])
+			var hasFailed atomic.Bool
+			config.Server = transport.NewServer(config.Logger)
+			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				isAtValue := uint64(int64(valueOffset)-operation.Offset) < storage.TableBlockBytes
+				if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") && (failsAll || isAtValue && !hasFailed.Swap(true)) {
+					return &fs.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
+				}
+				return nil
+			}))
+			if s, err := Open(config); err == nil {
+				require.NoError(t, s.Close())
+			}
+			c.restartJoined(0)
+			require.Len(t, c.stores[0].replicas.list(), 3)
+			c.expectValues(values)
+			require.Zero(t, c.stores[0].metrics.snapshotCount.Load())
+		})
+	}
 }
 
 func TestSoleCopyOnABadSectorKeepsItsFiles(t *testing.T) {

@@ -58,6 +58,16 @@ func (h *raftHost) RequestWitness(query *protocol.WitnessQuery) {
 	h.witnesses.addQuery(query)
 }
 
+// callWitness adds the store's identity to request, and sends it.
+func (s *Store) callWitness(request *protocol.WitnessRequest) (*protocol.WitnessResponse, error) {
+	identity := s.config.Identity
+	request.ClusterId, request.BootId = identity.ClusterId, s.node.GetBootID()
+	request.Node = &protocol.NodeAddress{StoreId: identity.StoreId, Address: identity.Address}
+	ctx, cancel := context.WithTimeout(s.ctx, witnessTimeout)
+	defer cancel()
+	return s.config.GetWitnesses(ctx, request)
+}
+
 // runWitnessRequests repeats its first request, even without a query, until it has learned the next partition id.
 func (s *Store) runWitnessRequests() {
 	wait.Notify(s.witnesses.wakeup)
@@ -69,14 +79,8 @@ func (s *Store) runWitnessRequests() {
 			firstRequestDue = time.After(witnessTimeout / 4)
 		case <-s.witnesses.wakeup:
 		}
-		identity, forgottenCount := s.config.Identity, s.node.CountForgottenStores()
-		request := &protocol.WitnessRequest{
-			ClusterId: identity.ClusterId, Queries: s.witnesses.takeQueries(),
-			Node: &protocol.NodeAddress{StoreId: identity.StoreId, Address: identity.Address}, BootId: s.node.GetBootID(),
-		}
-		ctx, cancel := context.WithTimeout(s.ctx, witnessTimeout)
-		response, err := s.config.GetWitnesses(ctx, request)
-		cancel()
+		forgottenCount := s.node.CountForgottenStores()
+		response, err := s.callWitness(&protocol.WitnessRequest{Queries: s.witnesses.takeQueries()})
 		if err != nil {
 			s.logger.Debug("cannot confirm the membership of restarted replicas", "error", err)
 			continue
