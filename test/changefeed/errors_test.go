@@ -252,3 +252,14 @@ func TestFeedRequiresReplicationPrivileges(t *testing.T) {
 	require.True(t, isRevoked, "%v", err)
 	require.ErrorContains(t, err, "REPLICATION SLAVE")
 }
+
+func TestShowVariablesHasTheGTIDSets(t *testing.T) {
+	t.Parallel()
+	f := startSmallFixture(t)
+	expected := []string{"gtid_executed " + f.insertInSegments(1)[1].gtids}
+	require.Equal(t, expected, listRows(t, f.db, "SHOW GLOBAL VARIABLES LIKE 'gtid_exe%ted'"))
+	require.Equal(t, expected, listRows(t, f.db, "SHOW VARIABLES WHERE Variable_name = 'gtid_executed'"))
+	f.Collectors[0].Kill()
+	f.Execute(f.db, "INSERT INTO numbers VALUES ()")
+	require.Contains(t, listRows(t, f.db, "SHOW VARIABLES"), "gtid_mode ON")
+}

@@ -92,3 +92,16 @@ func TestTruncateOnFullDisksWaitsForItsSpace(t *testing.T) {
 		require.NoError(c.t, <-result)
 	})
 }
+
+func TestFullStoreIsNoSpareForAStop(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.createTable("orders", "", 2)
+		for _, isFull := range []bool{false, true, false} {
+			c.stores[0].isDiskFull.Store(isFull)
+			time.Sleep(10 * time.Second)
+			status, err := c.client.CheckStop(c.t.Context(), []string{c.stores[1].address}, nil)
+			require.NoError(c.t, err)
+			require.Equal(c.t, isFull, status.StopCheck.BlockingCount > 0)
+		}
+	})
+}

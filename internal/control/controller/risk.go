@@ -19,7 +19,7 @@ func (e *directoryEntry) isLagging(state *storeState, now time.Time) bool {
 	return state.inventory.lacksReplica(e.route.Partition.PartitionId, now) || slices.Contains(e.laggingStoreIDs, state.record.StoreId)
 }
 
-// appendReliableStores appends the stores of the voters that work, are caught up and can be reached by the leader.
+// appendReliableStores appends the stores of the voters that work, have disk space, are caught up and can be reached by the leader.
 func (t *storeTable) appendReliableStores(stores []*storeState, entry *directoryEntry, now time.Time) []*storeState {
 	var unreachableIDs []uint64
 	if leader := t.byID[entry.route.LeaderStoreId]; leader != nil {
@@ -29,7 +29,8 @@ func (t *storeTable) appendReliableStores(stores []*storeState, entry *directory
 		state := t.byID[replica.StoreId]
 		isRunning := state != nil && !isLost(state.record) && now.Sub(state.heartbeatTime) < storeDownTimeout
 		if isRunning && replica.Role != protocol.ReplicaRole_ROLE_LEARNER && !state.isRecovering(entry.route.Partition.PartitionId) &&
-			!state.statistics.GetStopping() && !entry.isLagging(state, now) && !slices.Contains(unreachableIDs, replica.StoreId) {
+			!state.statistics.GetStopping() && !state.statistics.GetDiskFull() &&
+			!entry.isLagging(state, now) && !slices.Contains(unreachableIDs, replica.StoreId) {
 			stores = append(stores, state)
 		}
 	}

@@ -176,3 +176,15 @@ func testOrphanIsReported(t *testing.T, f *fixture, database string) {
 	require.Error(t, err)
 	require.Contains(t, output, `foreign key parent of orphan_is_reported.c: a row references ["7"], which orphan_is_reported.p lacks`)
 }
+
+func TestUpdateByKeyChecksValueWithTheSignOfItsColumn(t *testing.T) {
+	c := startFixture(t).connectToNewDatabase(t, "signs")
+	c.mustRun("CREATE TABLE stock (id INT PRIMARY KEY, quantity INT UNSIGNED, reserved INT, CHECK (quantity - reserved <= 1000))")
+	c.mustRun("INSERT INTO stock VALUES (1, 50, 10)")
+	for _, value := range []string{"0", "reserved - 5"} {
+		_, err := c.run("UPDATE stock SET quantity = " + value + " WHERE id = 1")
+		require.ErrorContains(t, err, "out of range", value)
+	}
+	c.mustRun("UPDATE stock SET quantity = quantity - 1 WHERE id = 1")
+	c.expect("SELECT quantity FROM stock", "49")
+}

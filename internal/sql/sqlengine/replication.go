@@ -113,9 +113,14 @@ func (s *Session) getFeedVariable(name string) (native any, found bool) {
 	return nil, false
 }
 
+// requiresFeedRead reports whether the variable with name is a GTID set of a running feed.
+func (s *Session) requiresFeedRead(name string) bool {
+	return (name == "gtid_executed" || name == "gtid_purged") && s.engine.getFeedIdentity().Epoch != 0
+}
+
 // readFeedVariable is getFeedVariable that also reads the GTID sets.
 func (x *execution) readFeedVariable(name string) (native any, found bool, err error) {
-	if name != "gtid_executed" && name != "gtid_purged" || x.engine.getFeedIdentity().Epoch == 0 {
+	if !x.requiresFeedRead(name) {
 		native, found = x.getFeedVariable(name)
 		return native, found, nil
 	} else if name == "gtid_purged" {

@@ -28,25 +28,30 @@ func (x *execution) show(node *syntax.Show) error {
 	if err != nil {
 		return err
 	}
+	if relation, err = x.filterShowResult(node, relation); err != nil {
+		return err
+	}
+	return x.sendRelation(relation.ResolveRows())
+}
+
+// filterShowResult applies the LIKE or WHERE clause of node, if any.
+func (x *execution) filterShowResult(node *syntax.Show, relation *scalar.Relation) (*scalar.Relation, error) {
 	condition := node.Where
 	if node.Like != nil {
 		condition = &ast.Comparison{Operator: "like", Left: &ast.Column{Name: relation.Fields[0].Name}, Right: node.Like}
+	} else if condition == nil {
+		return relation, nil
 	}
-	if condition != nil {
-		if relation, err = x.newStatement().FilterRelation(relation, condition); err != nil {
-			return err
-		}
-	}
-	return x.sendRelation(relation.ResolveRows())
+	return x.newStatement().FilterRelation(relation, condition)
 }
 
 func (x *execution) buildShowResult(node *syntax.Show, database string) (*scalar.Relation, error) {
 	kind := node.Kind
 	switch kind {
 	case "variables":
-		return scalar.NewTable([]string{"Variable_name", "Value"}, x.listVariables(node.IsGlobal)), nil
+		return x.showVariables(node)
 	case "status":
-		return scalar.NewTable([]string{"Variable_name", "Value"}, x.listStatus()), nil
+		return newVariableTable(x.listStatus()...), nil
 	case "binary log status", "binary logs":
 		if relation, err := x.showBinlogStatus(kind == "binary logs"); relation != nil || err != nil {
 			return relation, err

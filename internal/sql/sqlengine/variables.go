@@ -9,6 +9,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // Limits on what one session stores.
@@ -75,19 +76,45 @@ func (s expressionSession) GetVariable(name string, scope ast.VariableScope) (ro
 	return scalar.NewValue(native), err
 }
 
-func (s *Session) listVariables(isGlobal bool) [][]any {
+func newVariableTable(rows ...[]any) *scalar.Relation {
+	return scalar.NewTable([]string{"Variable_name", "Value"}, rows)
+}
+
+func (x *execution) showVariables(node *syntax.Show) (*scalar.Relation, error) {
 	var rows [][]any
 	for _, name := range slices.Sorted(maps.Keys(getVariableDefinitions())) {
-		native, _ := s.getSystemVariable(name)
-		if isGlobal {
-			native, _ = s.engine.getGlobalVariable(name)
+		// Drivers list all variables when they connect, which must not wait for the feed.
+		if x.requiresFeedRead(name) {
+			if isSelected, err := x.selectsVariable(node, name); err != nil {
+				return nil, err
+			} else if !isSelected {
+				continue
+			}
 		}
-		if value, found := s.getFeedVariable(name); found {
-			native = value
+		native, found, err := x.readFeedVariable(name)
+		if err != nil {
+			return nil, err
+		} else if !found && node.IsGlobal {
+			native, _ = x.engine.getGlobalVariable(name)
+		} else if !found {
+			native, _ = x.getSystemVariable(name)
 		}
 		rows = append(rows, []any{name, formatVariable(native)})
 	}
-	return rows
+	return newVariableTable(rows...), nil
+}
+
+// selectsVariable reports whether node has a LIKE or WHERE clause that name satisfies.
+func (x *execution) selectsVariable(node *syntax.Show, name string) (isSelected bool, err error) {
+	relation, err := x.filterShowResult(node, newVariableTable([]any{name, ""}))
+	if err != nil || node.Like == nil && node.Where == nil {
+		return false, err
+	}
+	err = relation.Run(func([]rowcodec.Value) error {
+		isSelected = true
+		return nil
+	})
+	return isSelected, err
 }
 
 // formatVariable returns a result of getSystemVariable as SHOW VARIABLES has it.

@@ -51,9 +51,10 @@ type Select struct {
 
 // SelectItem is an expression with the Name of its column, or if Expr is nil, "*" or "Table.*".
 type SelectItem struct {
-	Expr  Expr
-	Name  string
-	Table TableName
+	Expr     Expr
+	Name     string
+	HasAlias bool
+	Table    TableName
 }
 
 // Lock is FOR UPDATE or FOR SHARE, of Tables or else of all tables of its block.

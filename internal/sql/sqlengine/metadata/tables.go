@@ -89,8 +89,13 @@ func (v *View) GetTable(name string) (*scalar.Relation, error) {
 	if tableName == "tables" {
 		rows = append(rows, listSystemViews()...)
 	}
-	return v.newRelation(rows, columnNames...), nil
+	relation := v.newRelation(rows, columnNames...)
+	relation.IsSystemView = !nonViewPattern.MatchString(tableName)
+	return relation, nil
 }
+
+// nonViewPattern matches the tables that MySQL fills in memory.
+var nonViewPattern = regexp.MustCompile(`^(engines|plugins|processlist|optimizer_trace|profiling|innodb_.*|.*_privileges)$`)
 
 // listSystemViews returns the rows of TABLES for information_schema itself.
 func listSystemViews() (rows []Row) {

@@ -3,6 +3,7 @@ package query
 import (
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -37,7 +38,8 @@ func (t *target) translateChecks() (conditions []*expression.Node) {
 	return conditions
 }
 
-// translateNewInteger returns the value that a column gets, in terms of the old row. It requires an integer, which storing does not round.
+// translateNewInteger returns the value that a column gets, in terms of the old row. It requires an integer, which storing does not round,
+// with the column's sign, on which the arithmetic of a constraint depends.
 func (t *target) translateNewInteger(columnIndex int) (node *expression.Node, err error) {
 	for position, current := range t.assignments {
 		if current.columnIndex != columnIndex {
@@ -46,7 +48,8 @@ func (t *target) translateNewInteger(columnIndex int) (node *expression.Node, er
 		readsNewValue := slices.ContainsFunc(t.assignments[:position], func(earlier assignment) bool {
 			return slices.Contains(current.readColumns, termID{source: t.source, columnIndex: earlier.columnIndex})
 		})
-		if node = nil; !readsNewValue && t.schema.Columns[columnIndex].ValueKind.IsInteger() && current.value.Kind.IsInteger() {
+		column := t.schema.Columns[columnIndex]
+		if node = nil; !readsNewValue && column.ValueKind.IsInteger() && column.Kind != protocol.TypeKind_TYPE_BIT && current.value.Kind == column.ValueKind {
 			node, err = current.value.ToStoreNode(t.source, nil)
 		}
 	}

@@ -13,7 +13,7 @@ func (t *table) planUnion(best *accessPath, alternatives []alternative, heldByte
 	hasOtherColumns := func(other alternative) bool {
 		return !slices.EqualFunc(alternatives[0], other, func(left, right constraint) bool { return left.columnIndex == right.columnIndex })
 	}
-	if len(t.schema.AllIndexes) == 0 || !slices.ContainsFunc(alternatives, hasOtherColumns) {
+	if len(t.schema.AllIndexes) == 0 || t.isUnvalidated || !slices.ContainsFunc(alternatives, hasOtherColumns) {
 		return nil
 	}
 	indexes := slices.DeleteFunc(t.listIndexes(), func(index *rowcodec.Index) bool { return !index.Public })

@@ -22,6 +22,7 @@ type rollup struct {
 	// nodes holds the expression of each key, and references its column in source.
 	nodes      []ast.Expr
 	references []*scalar.Expression
+	names      []string // Of the select item or the column that each key names.
 }
 
 // compileRollup compiles GROUP BY before the select list, in which the keys are then substituted.
@@ -33,7 +34,8 @@ func (s *scope) compileRollup(block *ast.Select) {
 	s.clause = groupClause
 	g, r := s.grouping, &rollup{source: scalar.NewSource("", len(block.GroupBy)+1)}
 	for index, node := range block.GroupBy {
-		node = ast.StripParentheses(s.findRollupKeyNode(node, block.Items))
+		item := s.findRollupKeyItem(node, block.Items)
+		node, r.names = ast.StripParentheses(item.Expr), append(r.names, item.Name)
 		if s.addGroupKey(node, s.compile(node)); g.keys[index].IsConstant() {
 			s.Fail(syntax.NewUnsupportedError("the constant %.60s in GROUP BY with ROLLUP", ast.Format(node)))
 		}
@@ -45,23 +47,41 @@ func (s *scope) compileRollup(block *ast.Select) {
 	g.rollup, g.retained = r, slices.Concat(g.retained, r.references, []*scalar.Expression{keyCount})
 }
 
-// findRollupKeyNode returns the select item that node is the position or the alias of, or else node.
-func (s *scope) findRollupKeyNode(node ast.Expr, items []ast.SelectItem) ast.Expr {
+// findRollupKeyItem returns the select item that node is the position or the alias of, or else one of node.
+func (s *scope) findRollupKeyItem(node ast.Expr, items []ast.SelectItem) ast.SelectItem {
 	name, isName := ast.StripParentheses(node).(*ast.Column)
 	if isName && name.Table.IsEmpty() && s.from.countColumns(name.Name) != 1 {
 		for _, item := range items {
 			if item.Expr != nil && strings.EqualFold(item.Name, name.Name) {
-				return item.Expr
+				return item
 			}
 		}
 	}
 	if index := s.FindPosition(node, len(items), s.clause); index >= 0 {
 		if !slices.ContainsFunc(items[:index+1], func(item ast.SelectItem) bool { return item.Expr == nil }) {
-			return items[index].Expr
+			return items[index]
 		}
 		s.Fail(syntax.NewUnsupportedError("a position after * in GROUP BY with ROLLUP"))
+	} else if isName {
+		return ast.SelectItem{Expr: node, Name: name.Name}
 	}
-	return node
+	return ast.SelectItem{Expr: node}
+}
+
+// selectRollupKey returns the value of the select item with name. Of several equal keys, MySQL uses the first with that name.
+func (s *scope) selectRollupKey(name string, value *scalar.Expression) *scalar.Expression {
+	if !s.seesRollupKeys() {
+		return value
+	}
+	r := s.grouping.rollup
+	if first := slices.Index(r.references, value); first >= 0 {
+		for index := first; index < len(r.nodes); index++ {
+			if strings.EqualFold(r.names[index], name) && ast.Equal(r.nodes[index], r.nodes[first], scalar.CanonicalizeSynonym, s.areOperandsEqual) {
+				return r.references[index]
+			}
+		}
+	}
+	return value
 }
 
 // seesRollupKeys reports whether the current expression is evaluated for the groups of a ROLLUP.

@@ -111,6 +111,7 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 	relation := &scalar.Relation{
 		Fields: s.selectList, Projections: result.projections, OuterSources: s.outerSources, Run: result.run,
 		IsMergeable:      !usesTemporaryTable && !s.grouping.isNeeded() && node.Limit == nil && len(s.from.tables) > 0,
+		IsOrdered:        len(node.OrderBy) > 0 || s.inheritsOrder(),
 		HasImplicitGroup: s.grouping.isNeeded() && !s.grouping.hasGroupBy,
 		IsSelectListOnly: len(s.from.tables) == 0 && node.Where == nil && node.Having == nil && node.Limit == nil,
 		HasAtMostOneRow:  len(s.from.tables) == 0 || result.limit == 1 && result.offset == 0 || s.grouping.isNeeded() && !s.grouping.hasGroupBy,
@@ -144,7 +145,8 @@ func (s *scope) compileSelectList(items []ast.SelectItem) {
 		if item.Expr == nil {
 			s.expandStar(item.Table)
 		} else {
-			s.selectList = append(s.selectList, scalar.Field{Name: item.Name, Expression: s.compileTerm(item.Expr)})
+			value := s.compileTerm(item.Expr)
+			s.selectList = append(s.selectList, scalar.Field{Name: s.getItemName(item, value), Expression: s.selectRollupKey(item.Name, value)})
 		}
 		if len(s.selectList) > maxResultColumnCount {
 			s.Fail(sqlerror.New(sqlerror.TooManyColumns, "Too many columns; a query can return at most %d", maxResultColumnCount))
@@ -171,7 +173,7 @@ func (s *scope) expandStar(qualifier ast.TableName) {
 			s.refuseDroppedColumn(field.Expression)
 		}
 		if key := s.findRollupColumn(field.Expression); key != nil {
-			field.Expression = key
+			field.Expression = s.selectRollupKey(field.Name, key)
 		} else {
 			s.retainColumn(field.Expression)
 			s.recordUse(field)

@@ -61,3 +61,14 @@ func (s *scope) isComputedFromGroups(item *scalar.Expression) bool {
 	return s.grouping != nil && slices.Contains(item.Sources, s.grouping.results) ||
 		s.windows != nil && slices.Contains(item.Sources, s.windows.results)
 }
+
+// getItemName returns the label of item, whose value is value. As in MySQL, a column of a merged table has that table's spelling.
+func (s *scope) getItemName(item ast.SelectItem, value *scalar.Expression) string {
+	relation := s.derivedRelations[value.Source]
+	if _, isColumn := ast.StripParentheses(item.Expr).(*ast.Column); isColumn && !item.HasAlias && relation != nil && (relation.IsMergeable || relation.IsSystemView) {
+		if index := findField(relation.Fields, item.Name); index >= 0 {
+			return relation.Fields[index].Name
+		}
+	}
+	return item.Name
+}

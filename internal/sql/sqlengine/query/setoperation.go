@@ -159,7 +159,7 @@ func (s *scope) applyOrderAndLimit(relation *scalar.Relation, clauses *ast.Query
 	result := s.compileOutput(clauses)
 	result.runInput = func(emit func() error) error { return s.from.tables[0].readRows(nil, false, emit) }
 	return &scalar.Relation{
-		Fields: s.selectList, OuterSources: s.outerSources, Run: result.run,
+		Fields: s.selectList, OuterSources: s.outerSources, Run: result.run, IsOrdered: len(clauses.OrderBy) > 0 || relation.IsOrdered,
 		WrapsMergeable: clauses.Limit == nil && (relation.IsMergeable || relation.WrapsMergeable),
 	}
 }

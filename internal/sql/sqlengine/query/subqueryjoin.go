@@ -44,7 +44,14 @@ func (s *scope) convertSubquery(condition *scalar.Expression) *plan.SubqueryJoin
 // canJoinSubqueries is false under SKIP LOCKED, which must filter a row before it locks it.
 // It is also false if the subquery has the only stored table, because its block then records the matches; see isResultTable.
 func (s *scope) canJoinSubqueries() bool {
-	return len(s.storedTables) > 1 && !slices.ContainsFunc(s.from.tables, func(joined *table) bool { return joined.readOptions.Policy == txn.SkipLocked })
+	return len(s.storedTables) > 1 && !s.inheritsOrder() &&
+		!slices.ContainsFunc(s.from.tables, func(joined *table) bool { return joined.readOptions.Policy == txn.SkipLocked })
+}
+
+// inheritsOrder reports whether the block returns rows in the order of its only table's ORDER BY, as in MySQL.
+func (s *scope) inheritsOrder() bool {
+	return len(s.from.tables) == 1 && s.from.tables[0].relation != nil && s.from.tables[0].relation.IsOrdered &&
+		s.output != nil && len(s.output.order) == 0 && !s.isGrouped()
 }
 
 // canBeJoined reports whether the subquery s has a row exactly if its FROM and WHERE clauses have one, and locks none.

@@ -39,6 +39,10 @@ type Relation struct {
 	IsMergeable bool
 	// WrapsMergeable says that the relation only adds ORDER BY to a mergeable one, so MySQL merges it too.
 	WrapsMergeable bool
+	// IsSystemView is set for a table of information_schema that is a view in MySQL.
+	IsSystemView bool
+	// IsOrdered says that an ORDER BY determines the order of the rows.
+	IsOrdered bool
 	// HasAtMostOneRow is set for a query without tables, with LIMIT 1 and no offset, or with aggregates and no GROUP BY.
 	HasAtMostOneRow bool
 	// HasImplicitGroup is set for aggregates without GROUP BY. If the input is empty, the other columns are NULL.

@@ -71,9 +71,9 @@ func getValueType(value Value) Type {
 	return Type{Kind: value.Kind(), Scale: value.Scale()}
 }
 
-// GetDerivedType returns the type of a derived table's column with values of type t.
+// GetDerivedType returns the type of a derived table's column with values of type t. As in MySQL, it keeps their coercibility.
 func (t Type) GetDerivedType() Type {
-	t.coercibility, t.IsNullable, t.isBoolean = coercibilityColumn, true, false
+	t.IsNullable, t.isBoolean = true, false
 	return t
 }
 

@@ -200,9 +200,9 @@ func (p *parser) readSelectItem() (item ast.SelectItem) {
 		}
 	}
 	if hasKeyword := p.accept("AS"); p.Kind == lexer.String {
-		item.Name = p.readString()
+		item.Name, item.HasAlias = p.readString(), true
 	} else if hasKeyword || p.isAtAlias() {
-		item.Name = p.readIdentifier()
+		item.Name, item.HasAlias = p.readIdentifier(), true
 	}
 	const maxNameLength = 255
 	if len(item.Name) > maxNameLength {
