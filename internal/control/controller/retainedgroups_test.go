@@ -55,6 +55,29 @@ func (c *testCluster) assertAccountsCanChange() {
 	require.True(c.t, isSwapped)
 }
 
+func TestSnapshotRetainsOnlyTablesThatItCanRead(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		earlier, temporary := c.createTable("earlier", "", 1), c.createTemporaryTable()
+		defer c.holdHistoryLease()()
+		time.Sleep(time.Second)
+		c.fillTable(earlier) // The clocks pass the lease.
+		require.False(c.t, c.dropAndCheckRetention(c.createTable("later", "", 1)))
+		require.False(c.t, c.dropAndCheckRetention(temporary))
+		require.True(c.t, c.dropAndCheckRetention(earlier))
+	})
+}
+
+func TestHistoryRetentionRetainsNoDroppedTable(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		orders := c.createTable("orders", "", 1)
+		c.fillTable(orders)
+		require.NoError(c.t, c.client.SetSettings(c.ctx, &protocol.ClusterSettings{HistoryRetentionNanoseconds: int64(time.Nanosecond)}))
+		time.Sleep(5 * time.Second)
+		c.fillTable(c.createTable("other", "", 1))
+		require.False(c.t, c.dropAndCheckRetention(orders))
+	})
+}
+
 func TestUnansweredLeasePollRetainsDroppedTable(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		orders := c.createTable("orders", "", 1)

@@ -36,7 +36,7 @@ type replicaHistory struct {
 func (s *Store) runHistoryCollector() {
 	for nextIndex := 0; wait.Sleep(s.ctx, collectionInterval) == nil; {
 		s.renewSettingLease()
-		s.getOldestRetainedTimestamp() // Deletes the expired leases.
+		s.historyLeases.readers.getOldest(time.Since(s.start)) // Deletes the expired leases.
 		// The clock is read first, so the reader of a lease that is added meanwhile reads above it.
 		clock, now := s.clock.Get(), time.Since(s.start)
 		oldestTimestamp := s.historyLeases.cluster.getOldest(now)

@@ -22,7 +22,7 @@ const readLeaseDuration = 10 * time.Second
 // leaseSet holds readers' leases on history. Its size does not depend on the number of
 // readers, because it merges the leases that expire in the same second. Times are since Store.start.
 type leaseSet struct {
-	// isActive is set by add, and cleared by the first getOldest after all leases have expired. Written under mu.
+	// isActive is set by add, and cleared by the first getRange after all leases have expired. Written under mu.
 	isActive atomic.Bool
 
 	mu     sync.Mutex
@@ -30,8 +30,8 @@ type leaseSet struct {
 }
 
 type historyLease struct {
-	oldestTimestamp hlc.Timestamp
-	expiry          time.Duration
+	oldestTimestamp, newestTimestamp hlc.Timestamp
+	expiry                           time.Duration
 }
 
 func (l *leaseSet) add(added historyLease) {
@@ -40,34 +40,43 @@ func (l *leaseSet) add(added historyLease) {
 	defer l.mu.Unlock()
 	if index := slices.IndexFunc(l.leases, func(lease historyLease) bool { return lease.expiry == added.expiry }); index >= 0 {
 		l.leases[index].oldestTimestamp = min(l.leases[index].oldestTimestamp, added.oldestTimestamp)
+		l.leases[index].newestTimestamp = max(l.leases[index].newestTimestamp, added.newestTimestamp)
 	} else {
 		l.leases = append(l.leases, added)
 	}
 	l.isActive.Store(true)
 }
 
-// getOldest deletes the expired leases, and returns the lowest timestamp of the others, or zero without any.
-func (l *leaseSet) getOldest(now time.Duration) hlc.Timestamp {
+// getRange deletes the expired leases, and returns the lowest and the highest timestamp of the others, or zeros without any.
+func (l *leaseSet) getRange(now time.Duration) (oldest, newest hlc.Timestamp) {
 	if !l.isActive.Load() {
-		return 0
+		return 0, 0
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.leases = slices.DeleteFunc(l.leases, func(lease historyLease) bool { return lease.expiry <= now }); len(l.leases) == 0 {
 		l.leases = nil
 		l.isActive.Store(false)
-		return 0
+		return 0, 0
 	}
-	return slices.MinFunc(l.leases, func(left, right historyLease) int {
-		return cmp.Compare(left.oldestTimestamp, right.oldestTimestamp)
-	}).oldestTimestamp
+	oldest = l.leases[0].oldestTimestamp
+	for _, lease := range l.leases {
+		oldest, newest = min(oldest, lease.oldestTimestamp), max(newest, lease.newestTimestamp)
+	}
+	return oldest, newest
+}
+
+// getOldest is getRange for the lowest timestamp.
+func (l *leaseSet) getOldest(now time.Duration) hlc.Timestamp {
+	oldest, _ := l.getRange(now)
+	return oldest
 }
 
 // historyLeases is the leases that are not those of one replica. None is durable. A lost
 // lease can make a read fail with BELOW_HORIZON, but cannot change its rows.
 type historyLeases struct {
 	cluster leaseSet // Those on all keys.
-	all     leaseSet // Those of cluster and of every replica.
+	readers leaseSet // Those of cluster and of every replica, without that of the setting history-retention.
 	// gossip makes a store record from its first election on, before any reader has reached it.
 	gossip multiraft.GossipedLease
 	// hasSetting is set once the store has the cluster setting history-retention, which is retentionPeriod.
@@ -78,26 +87,30 @@ type historyLeases struct {
 }
 
 func (s *Store) addLease(leases *leaseSet, oldestTimestamp hlc.Timestamp, duration time.Duration) {
-	lease := historyLease{cmp.Or(oldestTimestamp, s.clock.Get(), 1), time.Since(s.start) + duration}
+	lease := s.newLease(oldestTimestamp, duration)
 	leases.add(lease)
-	s.historyLeases.all.add(lease)
+	s.historyLeases.readers.add(lease)
+}
+
+func (s *Store) newLease(timestamp hlc.Timestamp, duration time.Duration) historyLease {
+	timestamp = cmp.Or(timestamp, s.clock.Get(), 1)
+	return historyLease{timestamp, timestamp, time.Since(s.start) + duration}
 }
 
 // retainHistory keeps all partitions readable from oldestTimestamp on, for protocol.HistoryLeaseDuration, as far as they
 // are now. Zero stands for the store's clock. Each entry that gets its timestamp after the call records history.
 func (s *Store) retainHistory(oldestTimestamp hlc.Timestamp) {
 	s.addLease(&s.historyLeases.cluster, oldestTimestamp, protocol.HistoryLeaseDuration)
+	s.renewGossipedLease()
+}
+
+func (s *Store) renewGossipedLease() {
 	s.historyLeases.gossip.Renew(s.clock.Advance(0, 1), protocol.HistoryLeaseDuration)
 }
 
 // retainHistory is Store.retainHistory for one replica.
 func (r *replica) retainHistory(oldestTimestamp hlc.Timestamp) {
 	r.store.addLease(&r.history.leases, oldestTimestamp, protocol.HistoryLeaseDuration)
-}
-
-// getOldestRetainedTimestamp returns the lowest timestamp of any lease on the store, or zero without any.
-func (s *Store) getOldestRetainedTimestamp() hlc.Timestamp {
-	return s.historyLeases.all.getOldest(time.Since(s.start))
 }
 
 // recordsHistory implements multiraft.GroupConfig.RecordsHistory.
@@ -143,7 +156,8 @@ func (s *Store) restoreHistoryRetention() {
 
 func (s *Store) renewSettingLease() {
 	if period := hlc.Timestamp(s.historyLeases.retentionPeriod.Load()); period != 0 {
-		s.retainHistory(max(s.clock.Get(), period+1) - period)
+		s.historyLeases.cluster.add(s.newLease(max(s.clock.Get(), period+1)-period, protocol.HistoryLeaseDuration))
+		s.renewGossipedLease()
 	}
 }
 
@@ -151,7 +165,8 @@ func (s *Store) renewSettingLease() {
 // That is replicated, so a later leader continues although it has no lease.
 func (s *Store) serveRetainHistory(ctx context.Context, request *protocol.RetainHistoryRequest) (*protocol.RetainHistoryResponse, error) {
 	if request.OnlyReports {
-		return &protocol.RetainHistoryResponse{OldestTimestamp: uint64(s.getOldestRetainedTimestamp())}, nil
+		oldest, newest := s.historyLeases.readers.getRange(time.Since(s.start))
+		return &protocol.RetainHistoryResponse{OldestTimestamp: uint64(oldest), NewestTimestamp: uint64(newest)}, nil
 	}
 	if len(request.Spans) == 0 {
 		s.retainHistory(hlc.Timestamp(request.OldestTimestamp))
