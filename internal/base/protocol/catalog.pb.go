@@ -1059,7 +1059,9 @@ type Table struct {
 	Checks      []*ColumnCheck `protobuf:"bytes,61,rep,name=checks,proto3" json:"checks,omitempty"`
 	// Nonzero from the creation of a table for a bulk load until PublishTables. Until then partitions accept
 	// an IngestStep for it, and SQL can only drop it. The loader chooses the value. Requires cluster version 4.
-	LoadId        uint64 `protobuf:"fixed64,150,opt,name=load_id,json=loadId,proto3" json:"load_id,omitempty"`
+	LoadId uint64 `protobuf:"fixed64,150,opt,name=load_id,json=loadId,proto3" json:"load_id,omitempty"`
+	// Set by the controller: the AlterTable.time_zone of the latest ALTER TABLE, for replicas. Requires cluster version 5.
+	AlterTimeZone string `protobuf:"bytes,62,opt,name=alter_time_zone,json=alterTimeZone,proto3" json:"alter_time_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,6 +1269,13 @@ func (x *Table) GetLoadId() uint64 {
 		return x.LoadId
 	}
 	return 0
+}
+
+func (x *Table) GetAlterTimeZone() string {
+	if x != nil {
+		return x.AlterTimeZone
+	}
+	return ""
 }
 
 type TableGroup struct {
@@ -1828,7 +1837,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\rR\x06length\"X\n" +
 	"\vGlobalIndex\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12.\n" +
-	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xd3\a\n" +
+	"\x13covering_column_ids\x18\x02 \x03(\rR\x11coveringColumnIds\"\xfb\a\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1855,7 +1864,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0frecording_epoch\x18x \x01(\x04R\x0erecordingEpoch\x127\n" +
 	"\fforeign_keys\x18< \x03(\v2\x14.hotsplit.ForeignKeyR\vforeignKeys\x12-\n" +
 	"\x06checks\x18= \x03(\v2\x15.hotsplit.ColumnCheckR\x06checks\x12\x18\n" +
-	"\aload_id\x18\x96\x01 \x01(\x06R\x06loadId\"\xfe\x01\n" +
+	"\aload_id\x18\x96\x01 \x01(\x06R\x06loadId\x12&\n" +
+	"\x0falter_time_zone\x18> \x01(\tR\ralterTimeZone\"\xfe\x01\n" +
 	"\n" +
 	"TableGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +

@@ -273,6 +273,7 @@ func (m *Table) CloneVT() *Table {
 	r.HasOrderedValues = m.HasOrderedValues
 	r.RecordingEpoch = m.RecordingEpoch
 	r.LoadId = m.LoadId
+	r.AlterTimeZone = m.AlterTimeZone
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([]*Column, len(rhs))
 		for k, v := range rhs {
@@ -1001,6 +1002,9 @@ func (this *Table) EqualVT(that *Table) bool {
 				return false
 			}
 		}
+	}
+	if this.AlterTimeZone != that.AlterTimeZone {
+		return false
 	}
 	if this.RecordingEpoch != that.RecordingEpoch {
 		return false
@@ -2137,6 +2141,15 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.AlterTimeZone) > 0 {
+		i -= len(m.AlterTimeZone)
+		copy(dAtA[i:], m.AlterTimeZone)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AlterTimeZone)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
+	}
 	if len(m.Checks) > 0 {
 		for iNdEx := len(m.Checks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Checks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3224,6 +3237,10 @@ func (m *Table) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.AlterTimeZone)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RecordingEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecordingEpoch))
@@ -6225,6 +6242,38 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 			if err := m.Checks[len(m.Checks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AlterTimeZone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AlterTimeZone = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 120:
 			if wireType != 0 {
@@ -10449,6 +10498,42 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Checks[len(m.Checks)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AlterTimeZone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.AlterTimeZone = stringValue
 			iNdEx = postIndex
 		case 120:
 			if wireType != 0 {

@@ -901,7 +901,9 @@ type SchemaStatement struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Database string                 `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
 	// Empty in the first transaction of an epoch, which changes nothing.
-	Text          string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	Text string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	// The session's zone. Empty means UTC. Requires cluster version 5.
+	TimeZone      string `protobuf:"bytes,3,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -946,6 +948,13 @@ func (x *SchemaStatement) GetDatabase() string {
 func (x *SchemaStatement) GetText() string {
 	if x != nil {
 		return x.Text
+	}
+	return ""
+}
+
+func (x *SchemaStatement) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
 	}
 	return ""
 }
@@ -1038,10 +1047,11 @@ const file_feed_proto_rawDesc = "" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x1b\n" +
 	"\ttable_ids\x18\x03 \x03(\rR\btableIds\x12#\n" +
 	"\rprefix_filter\x18\x04 \x01(\fR\fprefixFilter\x12!\n" +
-	"\fstream_index\x18\x05 \x01(\rR\vstreamIndex\"A\n" +
+	"\fstream_index\x18\x05 \x01(\rR\vstreamIndex\"^\n" +
 	"\x0fSchemaStatement\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04textB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\x04text\x18\x02 \x01(\tR\x04text\x12\x1b\n" +
+	"\ttime_zone\x18\x03 \x01(\tR\btimeZoneB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once

@@ -48,6 +48,7 @@ func (u *update) beginAlter(record *protocol.JobRecord, request *protocol.AlterT
 		}
 	}
 	u.assignForeignKeyIDs(final)
+	final.AlterTimeZone = request.TimeZone
 	transitional := catalog.NewTransitionalTable(current, final)
 	if err := catalog.CheckAlterVersion(request, transitional, u.state.getClusterVersion()); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package binlog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"math"
@@ -49,15 +50,20 @@ var postHeaderLengths = []byte{
 	0, 13, 0, 8, 0, 0, 0, 0, 4, 0, 4, 0, 0, 0, 98, 0, 4, 26, 8, 0, 0, 0, 8, 8, 8, 2, 0, 0, 0, 10, 10, 10, 42, 42, 0, 18, 52, 0, 10, 40, 0,
 }
 
-// queryVariables sets the session of a statement on a replica.
+// queryVariables sets the session of a statement on a replica, apart from its time zone.
 const queryVariables = "" +
 	"\x00\x00\x00\x00\x04" + // foreign_key_checks = 0.
 	"\x01\x00\x00\x08\x00\x00\x00\x00\x00" + // sql_mode NO_AUTO_VALUE_ON_ZERO, so a column that gains AUTO_INCREMENT keeps its zeros.
 	"\x06\x03std" + // The catalog.
 	"\x04\x2d\x00\x2d\x00\x2d\x00" + // utf8mb4_general_ci for the client, the connection and the server.
-	"\x05\x06+00:00" + // time_zone.
 	"\x0c\xfe" + // The statement may use any database.
 	"\x10\x01" // explicit_defaults_for_timestamp.
+
+// formatQueryVariables completes queryVariables with timeZone, which is empty for UTC.
+func formatQueryVariables(timeZone string) string {
+	timeZone = cmp.Or(timeZone, "+00:00")
+	return queryVariables + string([]byte{5, byte(len(timeZone))}) + timeZone
+}
 
 // eventWriter encodes the events of one file at a time.
 type eventWriter struct {

@@ -43,7 +43,7 @@ func (w *transactionWriter) writeStatement(number uint64, statement *protocol.Sc
 	if err := w.writeGTID(number, true); err != nil {
 		return err
 	} else if statement.Text != "" {
-		return w.writeQuery(statement.Database, statement.Text, queryVariables)
+		return w.writeQuery(statement.Database, statement.Text, formatQueryVariables(statement.TimeZone))
 	} else if err := w.writeQuery("", "BEGIN", ""); err != nil {
 		return err
 	}

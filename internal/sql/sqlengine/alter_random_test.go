@@ -47,11 +47,18 @@ var (
 		"ADD CONSTRAINT f{1|2} FOREIGN KEY (ref) REFERENCES {p|c} ({id|code}) ON {DELETE|UPDATE} {CASCADE|SET NULL|RESTRICT}",
 		"ADD CONSTRAINT f{2|3} FOREIGN KEY (unused_ref) REFERENCES {p|c} (unused)",
 		"DROP FOREIGN KEY f{1|2|3}",
+		"ADD CONSTRAINT f{1|2} FOREIGN KEY ({g1|extra|b}) REFERENCES {p|c} ({id|code}), ADD CHECK ({extra|g1|a} <> 93)",
+		"{RENAME COLUMN a TO b, RENAME COLUMN b TO a|RENAME COLUMN code TO ref, RENAME COLUMN ref TO code|CHANGE extra g1 INT|MODIFY name VARCHAR(20) FIRST}",
+		"DROP COLUMN {unused|unused_ref|code|ref}, ADD {unused INT|unused_ref INT|code INT|ref INT}",
+		"ADD {PRIMARY KEY (id)|PRIMARY KEY (id, b)|KEY i3 (name(1), label)}",
+		"AUTO_ID_CACHE = {1|100}",
 	}
 	writeTemplates = []string{
 		"{INSERT|REPLACE} INTO {p|c} (id, code, ref, a, b, name, flags) VALUES (#, #, #, #, 1, 'x', #)",
 		"UPDATE {p|c} SET {a = #|b = #|ref = #|a = a + 1|flags = #|name = 'X'|code = #|id = #} WHERE id = #",
 		"UPDATE {p|c} SET {a = NULL|ref = NULL|a = 95|b = 77|ref = 95|code = 95} WHERE id = # AND #{0|1|2} < 30",
+		"INSERT INTO {p|c} (id, code, ref, a, b, name) VALUES (#, #, #, #, #, 'x') ON DUPLICATE KEY UPDATE {a = a + 1|ref = #|flags = #}",
+		"UPDATE {p|c} SET {unused = 1|unused_ref = 1|unused = NULL, unused_ref = NULL} WHERE id = 1 AND #{0|1|2} < 20",
 		"DELETE FROM {p|c} WHERE id = # AND code < 5",
 		"SELECT COUNT(*) FROM {p|c} WHERE {a|b|code} = #",
 	}
@@ -82,8 +89,8 @@ func TestRandomAlters(t *testing.T) {
 func runRandomAlters(t *testing.T, f *fixture, seed uint64) {
 	database := fmt.Sprint("seed_", seed)
 	owner := f.connectToNewDatabase(t, database)
-	for _, table := range []string{"p", "c"} {
-		owner.mustRun("CREATE TABLE " + table + " (id INT PRIMARY KEY, code INT, ref INT, a INT, b INT, name VARCHAR(9), flags BIT(8), unused INT, unused_ref INT, " +
+	for table, key := range map[string]string{"p": "PRIMARY KEY", "c": []string{"PRIMARY KEY", "KEY"}[seed%2]} {
+		owner.mustRun("CREATE TABLE " + table + " (id INT NOT NULL, " + key + " (id), code INT, ref INT, a INT, b INT, name VARCHAR(9), flags BIT(8), unused INT, unused_ref INT, " +
 			"label CHAR(20) AS (CONCAT(name, ' ')) STORED, UNIQUE KEY by_code (code), UNIQUE KEY by_unused (unused)) PARTITION BY KEY (id) PARTITIONS 2")
 		owner.mustRun(fmt.Sprintf("INSERT INTO %s (id, code, ref, a, b, name, flags) WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < %d) "+
 			"SELECT n, n, 10 + n %% 20, n, n, 'x', n FROM s", table, randomAlterRowCount))
@@ -153,7 +160,16 @@ func (c *client) verifyDefinitions(schemas []*rowcodec.Schema) {
 		for _, check := range ddl.ListChecks(table) {
 			violations = append(violations, "NOT ("+check.Condition+")")
 		}
-		for _, column := range table.Columns {
+		for _, index := range schema.AllIndexes {
+			if index.Unique {
+				var equalities []string
+				for _, columnIndex := range index.Columns {
+					equalities = append(equalities, fmt.Sprintf("other.%[1]s = child.%[1]s", schema.Columns[columnIndex].Name))
+				}
+				violations = append(violations, fmt.Sprintf("(SELECT SUM(%s) FROM %s other) > 1", strings.Join(equalities, " AND "), table.Name))
+			}
+		}
+		for _, column := range table.Columns[:table.CountVisibleColumns()] {
 			if !column.Nullable {
 				violations = append(violations, fmt.Sprintf("CONCAT(%s) IS NULL", column.Name))
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/data/temporal"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
@@ -31,7 +32,7 @@ func quoteTableName(table *protocol.Table) string {
 }
 
 // FormatCatalogChange returns the statements that take a MySQL server from a dump of one catalog
-// to a dump of the next, with times in UTC. The catalogs differ by one change of the controller.
+// to a dump of the next. The catalogs differ by one change of the controller.
 // next must be built on previous, so that an unchanged table has the same Schema.
 func FormatCatalogChange(previous, next *catalog.Snapshot) []*protocol.SchemaStatement {
 	var statements statementList
@@ -93,7 +94,12 @@ func withPortableAutoIncrement(schema *rowcodec.Schema) *rowcodec.Schema {
 }
 
 func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {
-	table := schema.Table
+	table, location := schema.Table, findRuleZone(old.Table, schema.Table)
+	defer func(firstIndex int) {
+		for index := firstIndex; index < len(*l) && location != time.UTC; index++ {
+			(*l)[index].TimeZone = location.String()
+		}
+	}(len(*l))
 	oldPartitioning, partitioning := formatPortablePartitioning(old), formatPortablePartitioning(schema)
 	if oldPartitioning != partitioning && oldPartitioning != "" {
 		l.addAlter(old.Table, "REMOVE PARTITIONING")
@@ -109,7 +115,7 @@ func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {
 		}
 	}
 	l.addAlter(old.Table, droppedChecks...)
-	earlierClauses, clauses, laterClauses := listColumnClauses(old, schema)
+	earlierClauses, clauses, laterClauses := listColumnClauses(old, schema, location)
 	l.addAlter(old.Table, earlierClauses...)
 	clauses = append(clauses, listIndexClauses(old, schema)...)
 	for _, check := range checks {
@@ -133,10 +139,35 @@ func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {
 	}
 }
 
+// findRuleZone returns the zone in which a replica must evaluate the rules that table adds to old.
+// It is UTC unless they depend on the zone, because a replica may lack the tables of named zones.
+func findRuleZone(old, table *protocol.Table) *time.Location {
+	location, isKnown := temporal.LoadZone(cmp.Or(table.AlterTimeZone, "UTC"))
+	if !isKnown || location == time.UTC {
+		return time.UTC
+	}
+	dependsOnZone := func(sql string, columnIDs ...uint32) bool {
+		return strings.Contains(sql, "from_unixtime(") ||
+			slices.ContainsFunc(columnIDs, func(id uint32) bool { return table.FindColumnByID(id).Type.Kind == protocol.TypeKind_TYPE_TIMESTAMP })
+	}
+	for _, check := range catalog.ListAddedChecks(old, table) {
+		if dependsOnZone(check.Sql, check.ColumnIds...) {
+			return location
+		}
+	}
+	for _, column := range table.Columns {
+		if generation := column.Generation; generation != nil && old.FindColumnByID(column.Id) == nil &&
+			dependsOnZone(generation.Sql, append([]uint32{column.Id}, generation.ColumnIds...)...) {
+			return location
+		}
+	}
+	return time.UTC
+}
+
 // listColumnClauses returns laterClauses for the added columns whose default is an expression.
 // They first get the value that the existing rows have as their default. It returns earlierClauses for the renamed
 // columns whose name an added column takes, because MySQL could give their indexes to the added column.
-func listColumnClauses(old, schema *rowcodec.Schema) (earlierClauses, clauses, laterClauses []string) {
+func listColumnClauses(old, schema *rowcodec.Schema, location *time.Location) (earlierClauses, clauses, laterClauses []string) {
 	_, collation := splitCollation(schema.Table.Collation)
 	oldColumns := map[uint32]*rowcodec.Column{}
 	var keptIDs []uint32
@@ -149,7 +180,7 @@ func listColumnClauses(old, schema *rowcodec.Schema) (earlierClauses, clauses, l
 	}
 	position, isReordered := " FIRST", false
 	for _, column := range schema.GetVisibleColumns() {
-		text, oldColumn := formatColumn(column, collation, time.UTC), oldColumns[column.Definition.Id]
+		text, oldColumn := formatColumn(column, collation, location), oldColumns[column.Definition.Id]
 		if oldColumn != nil {
 			isReordered, keptIDs = isReordered || keptIDs[0] != column.Definition.Id, keptIDs[1:]
 		}
@@ -158,7 +189,7 @@ func listColumnClauses(old, schema *rowcodec.Schema) (earlierClauses, clauses, l
 		}
 		switch {
 		case oldColumn == nil:
-			initialText := formatColumn(withMissingValueAsDefault(column), collation, time.UTC)
+			initialText := formatColumn(withMissingValueAsDefault(column), collation, location)
 			if clauses = append(clauses, "ADD COLUMN "+initialText+position); initialText != text {
 				laterClauses = append(laterClauses, "MODIFY COLUMN "+text)
 			}
@@ -168,7 +199,7 @@ func listColumnClauses(old, schema *rowcodec.Schema) (earlierClauses, clauses, l
 			clauses = append(clauses, "CHANGE COLUMN "+temporaryName+" "+text+position)
 		case isReordered:
 			clauses = append(clauses, "CHANGE COLUMN "+ast.QuoteName(oldColumn.Name)+" "+text+position)
-		case text != formatColumn(oldColumn, collation, time.UTC):
+		case text != formatColumn(oldColumn, collation, location):
 			clauses = append(clauses, "CHANGE COLUMN "+ast.QuoteName(oldColumn.Name)+" "+text)
 		}
 		position = " AFTER " + ast.QuoteName(column.Name)
