@@ -59,7 +59,7 @@ of its last 64 starts. Comparing only the current start would miss an old disk t
 
 One old disk must not cost a new dump of 40 TB, nor must a whole zone's. So the epoch ends only if a partition has a majority of voters that are rolled back or lost. A store counts as rolled back
 until it has recovered and all others have answered, so disks that are restored in turn cause no gap. The test is conservative: two old disks end the epoch even if the third replica had everything.
-An old disk is noticed only once a collector reaches its store, and against the voters of that moment.
+The controller also [compares the marks at each start of a store](bugs/feed_misses_old_disks.md), since partitions can move while no collector runs.
 
 ## One request for each store
 

@@ -811,8 +811,10 @@ type StoreHeartbeatRequest struct {
 	Followers []*Descriptor `protobuf:"bytes,8,rep,name=followers,proto3" json:"followers,omitempty"`
 	// The partitions of statistics.recovering_count, whose replicas cannot vote yet.
 	RecoveringPartitionIds []uint64 `protobuf:"varint,9,rep,packed,name=recovering_partition_ids,json=recoveringPartitionIds,proto3" json:"recovering_partition_ids,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// In a full report, and after a failed heartbeat. The controller compares it with the change feed's mark.
+	BootHistory   *BootHistory `protobuf:"bytes,40,opt,name=boot_history,json=bootHistory,proto3" json:"boot_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreHeartbeatRequest) Reset() {
@@ -904,6 +906,13 @@ func (x *StoreHeartbeatRequest) GetFollowers() []*Descriptor {
 func (x *StoreHeartbeatRequest) GetRecoveringPartitionIds() []uint64 {
 	if x != nil {
 		return x.RecoveringPartitionIds
+	}
+	return nil
+}
+
+func (x *StoreHeartbeatRequest) GetBootHistory() *BootHistory {
+	if x != nil {
+		return x.BootHistory
 	}
 	return nil
 }
@@ -1047,7 +1056,7 @@ var File_heartbeat_proto protoreflect.FileDescriptor
 
 const file_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x0fheartbeat.proto\x12\bhotsplit\x1a\x12changerecord.proto\x1a\x0fpartition.proto\"\xcf\x01\n" +
+	"\x0fheartbeat.proto\x12\bhotsplit\x1a\x12changerecord.proto\x1a\x0fpartition.proto\x1a\x12storechanges.proto\"\xcf\x01\n" +
 	"\rStoreIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1120,7 +1129,7 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x0eis_catching_up\x18\x15 \x01(\bR\fisCatchingUp\x122\n" +
 	"\x15unreachable_store_ids\x18\x16 \x03(\x04R\x13unreachableStoreIds\x12&\n" +
 	"\x0flive_peer_count\x18\x17 \x01(\rR\rlivePeerCount\x12.\n" +
-	"\x13change_record_bytes\x18x \x01(\x04R\x11changeRecordBytes\"\x8b\x03\n" +
+	"\x13change_record_bytes\x18x \x01(\x04R\x11changeRecordBytes\"\xc5\x03\n" +
 	"\x15StoreHeartbeatRequest\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.hotsplit.StoreIdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x12\n" +
@@ -1134,7 +1143,8 @@ const file_heartbeat_proto_rawDesc = "" +
 	"partitions\x12\x12\n" +
 	"\x04full\x18\a \x01(\bR\x04full\x122\n" +
 	"\tfollowers\x18\b \x03(\v2\x14.hotsplit.DescriptorR\tfollowers\x128\n" +
-	"\x18recovering_partition_ids\x18\t \x03(\x04R\x16recoveringPartitionIds\"\xbb\x04\n" +
+	"\x18recovering_partition_ids\x18\t \x03(\x04R\x16recoveringPartitionIds\x128\n" +
+	"\fboot_history\x18( \x01(\v2\x15.hotsplit.BootHistoryR\vbootHistory\"\xbb\x04\n" +
 	"\x16StoreHeartbeatResponse\x120\n" +
 	"\x14full_report_required\x18\x01 \x01(\bR\x12fullReportRequired\x12A\n" +
 	"\x11newer_descriptors\x18\x02 \x03(\v2\x14.hotsplit.DescriptorR\x10newerDescriptors\x12*\n" +
@@ -1176,7 +1186,8 @@ var file_heartbeat_proto_goTypes = []any{
 	(*StoreHeartbeatResponse)(nil), // 9: hotsplit.StoreHeartbeatResponse
 	(*Route)(nil),                  // 10: hotsplit.Route
 	(*Descriptor)(nil),             // 11: hotsplit.Descriptor
-	(*RecordingOrder)(nil),         // 12: hotsplit.RecordingOrder
+	(*BootHistory)(nil),            // 12: hotsplit.BootHistory
+	(*RecordingOrder)(nil),         // 13: hotsplit.RecordingOrder
 }
 var file_heartbeat_proto_depIdxs = []int32{
 	3,  // 0: hotsplit.PartitionLoad.hot_prefixes:type_name -> hotsplit.HotPrefix
@@ -1187,13 +1198,14 @@ var file_heartbeat_proto_depIdxs = []int32{
 	7,  // 5: hotsplit.StoreHeartbeatRequest.statistics:type_name -> hotsplit.StoreStatistics
 	6,  // 6: hotsplit.StoreHeartbeatRequest.partitions:type_name -> hotsplit.PartitionReport
 	11, // 7: hotsplit.StoreHeartbeatRequest.followers:type_name -> hotsplit.Descriptor
-	11, // 8: hotsplit.StoreHeartbeatResponse.newer_descriptors:type_name -> hotsplit.Descriptor
-	12, // 9: hotsplit.StoreHeartbeatResponse.recording:type_name -> hotsplit.RecordingOrder
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 8: hotsplit.StoreHeartbeatRequest.boot_history:type_name -> hotsplit.BootHistory
+	11, // 9: hotsplit.StoreHeartbeatResponse.newer_descriptors:type_name -> hotsplit.Descriptor
+	13, // 10: hotsplit.StoreHeartbeatResponse.recording:type_name -> hotsplit.RecordingOrder
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_heartbeat_proto_init() }
@@ -1203,6 +1215,7 @@ func file_heartbeat_proto_init() {
 	}
 	file_changerecord_proto_init()
 	file_partition_proto_init()
+	file_storechanges_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -30,7 +30,10 @@ type DiskMark struct {
 	// The disk has lacked an earlier mark, and its peers may not have repaired it yet.
 	IsRolledBack bool `protobuf:"varint,4,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	// A replica of the store may lack entries that it has acknowledged.
-	IsRecovering  bool `protobuf:"varint,5,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	IsRecovering bool `protobuf:"varint,5,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	// With is_rolled_back in the controller's record: the stores that each were a majority of some
+	// partition together with this one when that was noticed. Requires cluster version 5.
+	PeerStoreIds  []uint64 `protobuf:"varint,6,rep,packed,name=peer_store_ids,json=peerStoreIds,proto3" json:"peer_store_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +101,13 @@ func (x *DiskMark) GetIsRecovering() bool {
 		return x.IsRecovering
 	}
 	return false
+}
+
+func (x *DiskMark) GetPeerStoreIds() []uint64 {
+	if x != nil {
+		return x.PeerStoreIds
+	}
+	return nil
 }
 
 // BootHistory has one DiskMark for each of a store's last starts, oldest first, with the last record that the start found.
@@ -353,13 +363,14 @@ var File_storechanges_proto protoreflect.FileDescriptor
 
 const file_storechanges_proto_rawDesc = "" +
 	"\n" +
-	"\x12storechanges.proto\x12\bhotsplit\x1a\x12changerecord.proto\"\xae\x01\n" +
+	"\x12storechanges.proto\x12\bhotsplit\x1a\x12changerecord.proto\"\xd4\x01\n" +
 	"\bDiskMark\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12#\n" +
 	"\rrecord_number\x18\x03 \x01(\x04R\frecordNumber\x12$\n" +
 	"\x0eis_rolled_back\x18\x04 \x01(\bR\fisRolledBack\x12#\n" +
-	"\ris_recovering\x18\x05 \x01(\bR\fisRecovering\"7\n" +
+	"\ris_recovering\x18\x05 \x01(\bR\fisRecovering\x12$\n" +
+	"\x0epeer_store_ids\x18\x06 \x03(\x04R\fpeerStoreIds\"7\n" +
 	"\vBootHistory\x12(\n" +
 	"\x05boots\x18\x01 \x03(\v2\x12.hotsplit.DiskMarkR\x05boots\"\xc9\x01\n" +
 	"\x13StoreChangesRequest\x12'\n" +

@@ -2,10 +2,12 @@ package controller
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
@@ -19,6 +21,29 @@ func (s *clusterState) listFeedStores() (stores []*protocol.Replica) {
 	return stores
 }
 
+// checkBootHistory records an old disk before its store counts as running, and so before the planner changes
+// the voters of its partitions. No collector may run then.
+func (s *clusterState) checkBootHistory(ctx context.Context, request *protocol.StoreHeartbeatRequest) error {
+	storeID := request.Identity.StoreId
+	isNewRollback := func() bool {
+		return request.BootHistory != nil && slices.ContainsFunc(s.feed.record.GetDiskMarks(), func(mark *protocol.DiskMark) bool {
+			return mark.StoreId == storeID && !mark.IsRolledBack && request.BootHistory.LacksMark(mark)
+		})
+	}
+	s.mu.Lock()
+	isNew := isNewRollback()
+	s.mu.Unlock()
+	if !isNew || !s.isProcessAtAddress(ctx, &protocol.NodeAddress{StoreId: storeID, Address: request.Identity.Address}, request.BootId) {
+		return nil // The next full report, and each request of a collector, repeat the comparison.
+	}
+	return s.commitUpdate(ctx, func(u *update) error {
+		if record := s.feed.record.CloneVT(); isNewRollback() && u.renewDiskMarks(record, []*protocol.DiskMark{{StoreId: storeID, IsRolledBack: true}}) {
+			u.putFeed(record)
+		}
+		return nil
+	})
+}
+
 // renewDiskMarks adds reported to record. It returns false, and begins an epoch, if the cluster may have lost archived commits.
 //
 // Invariant: a store stays rolled back until a report shows that it has recovered, and that every other
@@ -29,7 +54,9 @@ func (u *update) renewDiskMarks(record *protocol.FeedRecord, reported []*protoco
 		return false
 	}
 	for _, mark := range marks {
-		mark.IsRolledBack = mark.IsRolledBack && !isConfirmed
+		if isConfirmed {
+			mark.IsRolledBack, mark.PeerStoreIds = false, nil
+		}
 	}
 	record.DiskMarks = marks
 	return true
@@ -37,11 +64,11 @@ func (u *update) renewDiskMarks(record *protocol.FeedRecord, reported []*protoco
 
 // restartFeedIfRolledBack visits all partitions while any store is rolled back.
 func (u *update) restartFeedIfRolledBack(marks []*protocol.DiskMark) bool {
-	partitionID := u.state.findRolledBackPartition(marks)
-	if partitionID != 0 {
-		u.restartFeed(fmt.Sprintf("most voters of partition %d have started from old disks, so it may lack changes that the archive has", partitionID))
+	partition := u.state.describeRolledBackPartition(marks)
+	if partition != "" {
+		u.restartFeed(fmt.Sprintf("most voters of %s have started from old disks, so it may lack changes that the archive has", partition))
 	}
-	return partitionID != 0
+	return partition != ""
 }
 
 // mergeDiskMarks returns copies in the order of the store ids, and whether reported has every store with its disk intact. The caller holds mu.
@@ -57,6 +84,9 @@ func (s *clusterState) mergeDiskMarks(known, reported []*protocol.DiskMark) (_ [
 		if report.BootId != 0 {
 			mark.BootId, mark.RecordNumber = report.BootId, report.RecordNumber
 		}
+		if report.IsRolledBack && !mark.IsRolledBack && s.getClusterVersion() >= clusterversion.V5 {
+			mark.PeerStoreIds = s.listMajorityPeers(mark.StoreId)
+		}
 		mark.IsRolledBack = mark.IsRolledBack || report.IsRolledBack
 		marks[mark.StoreId], isUnconfirmed[mark.StoreId] = mark, report.IsRolledBack || report.IsRecovering
 	}
@@ -64,8 +94,40 @@ func (s *clusterState) mergeDiskMarks(known, reported []*protocol.DiskMark) (_ [
 	return sorted, !slices.Contains(slices.Collect(maps.Values(isUnconfirmed)), true)
 }
 
-// findRolledBackPartition returns a partition that may have lost archived commits, or zero. The caller holds mu.
-func (s *clusterState) findRolledBackPartition(marks []*protocol.DiskMark) uint64 {
+// listCommitSets returns the store ids of the voters, and of those with rows. A commit needs a majority of each.
+func listCommitSets(partition *protocol.Descriptor) (sets [2][]uint64) {
+	for _, replica := range partition.Replicas {
+		if replica.Role == protocol.ReplicaRole_ROLE_LEARNER {
+			continue
+		}
+		if sets[0] = append(sets[0], replica.StoreId); replica.HasRows() {
+			sets[1] = append(sets[1], replica.StoreId)
+		}
+	}
+	return sets
+}
+
+// listMajorityPeers returns protocol.DiskMark.PeerStoreIds. The caller holds mu.
+func (s *clusterState) listMajorityPeers(storeID uint64) []uint64 {
+	isPeer := map[uint64]bool{}
+	for _, partition := range s.listUserPartitions() {
+		if partition.FindReplicaOnStore(storeID) == nil {
+			continue
+		}
+		for _, voterIDs := range listCommitSets(partition) {
+			if len(voterIDs) <= 3 && slices.Contains(voterIDs, storeID) {
+				for _, voterID := range voterIDs {
+					isPeer[voterID] = true
+				}
+			}
+		}
+	}
+	delete(isPeer, storeID)
+	return slices.Sorted(maps.Keys(isPeer))
+}
+
+// describeRolledBackPartition names a partition that may have lost archived commits, or returns "". The caller holds mu.
+func (s *clusterState) describeRolledBackPartition(marks []*protocol.DiskMark) string {
 	isRolledBack := map[uint64]bool{}
 	for _, mark := range marks {
 		if mark.IsRolledBack {
@@ -73,28 +135,32 @@ func (s *clusterState) findRolledBackPartition(marks []*protocol.DiskMark) uint6
 		}
 	}
 	if len(isRolledBack) == 0 {
-		return 0
+		return ""
 	}
 	for _, partition := range s.listUserPartitions() {
-		voters := slices.DeleteFunc(slices.Clone(partition.Replicas), func(replica *protocol.Replica) bool { return replica.Role == protocol.ReplicaRole_ROLE_LEARNER })
-		if s.isMajorityRolledBack(voters, isRolledBack) || s.isMajorityRolledBack(slices.DeleteFunc(voters, func(voter *protocol.Replica) bool {
-			return !voter.HasRows()
-		}), isRolledBack) {
-			return partition.PartitionId
+		if sets := listCommitSets(partition); s.isMajorityRolledBack(sets[0], isRolledBack) || s.isMajorityRolledBack(sets[1], isRolledBack) {
+			return fmt.Sprintf("partition %d", partition.PartitionId)
 		}
 	}
-	return 0
+	for _, mark := range marks {
+		for _, peerID := range mark.PeerStoreIds {
+			if s.isMajorityRolledBack([]uint64{mark.StoreId, peerID}, isRolledBack) {
+				return fmt.Sprintf("a partition that was on stores %d and %d", mark.StoreId, peerID)
+			}
+		}
+	}
+	return ""
 }
 
 // isMajorityRolledBack also counts the lost voters, if one is rolled back.
-func (s *clusterState) isMajorityRolledBack(voters []*protocol.Replica, isRolledBack map[uint64]bool) bool {
+func (s *clusterState) isMajorityRolledBack(voterIDs []uint64, isRolledBack map[uint64]bool) bool {
 	rolledBackCount, lostCount := 0, 0
-	for _, voter := range voters {
-		if isRolledBack[voter.StoreId] {
+	for _, voterID := range voterIDs {
+		if isRolledBack[voterID] {
 			rolledBackCount++
-		} else if record := s.stores.byID[voter.StoreId].getRecord(); record == nil || isLost(record) || record.PartiallyForgotten {
+		} else if record := s.stores.byID[voterID].getRecord(); record == nil || isLost(record) || record.PartiallyForgotten {
 			lostCount++
 		}
 	}
-	return rolledBackCount > 0 && 2*(rolledBackCount+lostCount) > len(voters)
+	return rolledBackCount > 0 && 2*(rolledBackCount+lostCount) > len(voterIDs)
 }

@@ -26,7 +26,7 @@ const (
 )
 
 // handleHeartbeat does work in proportion to the request's size and writes
-// nothing, unless the store's labels or its claim to its address changed.
+// nothing, unless the store's labels or its claim to its address changed, or its disk is old.
 func (h *storeHandler) handleHeartbeat(ctx context.Context, request *protocol.StoreHeartbeatRequest) (*protocol.StoreHeartbeatResponse, error) {
 	if err := h.state.checkClusterID(request.Identity); err != nil {
 		return nil, err
@@ -35,6 +35,9 @@ func (h *storeHandler) handleHeartbeat(ctx context.Context, request *protocol.St
 		return nil, err
 	}
 	if err := h.updateStoreRecord(ctx, request); err != nil {
+		return nil, err
+	}
+	if err := h.state.checkBootHistory(ctx, request); err != nil {
 		return nil, err
 	}
 	response := &protocol.StoreHeartbeatResponse{ControllerAddresses: h.state.listControllerAddresses()}

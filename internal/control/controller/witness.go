@@ -19,9 +19,8 @@ func (s *clusterState) getWitnesses(
 	if err := s.checkClusterID(&protocol.StoreIdentity{ClusterId: request.ClusterId}); err != nil {
 		return nil, err
 	}
-	// A clone of a sole voter would lead beside its original. Only one of them has the address.
-	survey := s.controller.client.SurveyNode(ctx, request.Node, &protocol.SurveyRequest{ClusterId: s.clusterID})
-	if survey.GetBootId() != request.BootId {
+	// A clone of a sole voter would lead beside its original.
+	if !s.isProcessAtAddress(ctx, request.Node, request.BootId) {
 		return nil, fmt.Errorf("the sender does not answer at its address %s", request.Node.GetAddress())
 	}
 	if err := s.confirmLeadership(ctx); err != nil {
@@ -47,6 +46,11 @@ func (s *clusterState) getWitnesses(
 	}
 	response.IsDirectoryComplete = len(response.OrphanPartitions) < len(request.OrphanPartitionIds) && s.isDirectoryComplete()
 	return response, nil
+}
+
+// isProcessAtAddress tells a store from a clone of its disk. Only one of them has the address.
+func (s *clusterState) isProcessAtAddress(ctx context.Context, node *protocol.NodeAddress, bootID uint64) bool {
+	return s.controller.client.SurveyNode(ctx, node, &protocol.SurveyRequest{ClusterId: s.clusterID}).GetBootId() == bootID
 }
 
 // hasPartitionEnded reports whether partition was dropped or merged away. The caller holds mu.

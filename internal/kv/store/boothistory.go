@@ -1,8 +1,6 @@
 package store
 
 import (
-	"slices"
-
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 )
@@ -14,8 +12,8 @@ const maxBootCount = 64
 // Invariant: the file has the current boot before a mark names it. So a disk from before that boot lacks
 // the boot, and one from during it had a lower record number at a later start.
 type bootHistory struct {
-	mu      wait.Mutex // Guards the rest.
-	history protocol.BootHistory
+	history protocol.BootHistory // Immutable after recordBoot.
+	mu      wait.Mutex           // Guards isSaved.
 	isSaved bool
 }
 
@@ -49,12 +47,7 @@ func (s *Store) renewDiskMark(previous *protocol.DiskMark) *protocol.DiskMark {
 	if s.saveBootHistory(); h.isSaved {
 		mark.BootId = s.node.GetBootID()
 	}
-	if previous.GetBootId() != 0 {
-		index := slices.IndexFunc(h.history.Boots, func(boot *protocol.DiskMark) bool { return boot.BootId == previous.BootId })
-		mark.IsRolledBack = index < 0 || slices.ContainsFunc(h.history.Boots[index+1:], func(boot *protocol.DiskMark) bool {
-			return boot.RecordNumber < previous.RecordNumber
-		})
-	}
+	mark.IsRolledBack = h.history.LacksMark(previous)
 	mark.IsRecovering = (mark.IsRolledBack || previous.GetIsRolledBack()) && len(s.node.ListIncompleteLogs()) > 0
 	return mark
 }

@@ -86,6 +86,9 @@ func (h *heartbeater) buildRequest() *protocol.StoreHeartbeatRequest {
 		Identity: h.config.Identity, BootId: h.node.GetBootID(), Zone: h.config.Zone, Machine: h.config.Machine,
 		Statistics: statistics, Full: !h.hasFailed && !now.Before(h.nextFullReport),
 	}
+	if request.Full || h.hasFailed {
+		request.BootHistory = &h.changeRecords.boots.history
+	}
 	for _, r := range h.replicas.list() {
 		statistics.ReplicaCount++
 		status, partition := r.group.GetStatus(), r.getPartition()

@@ -64,6 +64,45 @@ func TestChangeFeedReportsGapWhenStoresStartFromOldDisks(t *testing.T) {
 	})
 }
 
+// The partition leaves the old disks before a collector asks them. In some runs the controllers do not hear store 2 until then.
+func TestChangeFeedReportsGapWhenAPartitionHasLeftItsOldDisks(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 4, func() {
+		options := newDefaultOptions()
+		options.storeCount = 6
+		s := newScenario(options)
+		s.move(s.parentID, 1, 2, 3)
+		for _, n := range s.stores[:3] {
+			n.stopGracefully() // Its disk then has the membership.
+			n.start()
+			waitUntil("recover", recoveryTimeout, s.checkHealth)
+		}
+		f := s.startFeed(1)
+		disks, record := f.copyStoreDisks()
+		s.commits = nil // The cluster loses them.
+		f.collectors[0].kill()
+		heal := func() {}
+		if rand.IntN(2) == 0 {
+			heal = s.cut(s.stores[1:2], s.controllers)
+		}
+		for index, n := range s.stores[:2] {
+			n.restoreDisk(disks[index])
+		}
+		s.elections = newElectionMonitor()
+		s.getStore(1).start()
+		s.getStore(2).start()
+		time.Sleep(2 * time.Second)
+		s.move(s.parentID, 4, 5, 6)
+		time.Sleep(2 * time.Second)
+		heal()
+		waitUntil("hear all stores", recoveryTimeout, s.checkHealth)
+		f.collectors[0].start()
+		if status := f.waitForPresent(); status.Record.Epoch == record.Epoch {
+			failf("the feed continues with %v", status)
+		}
+	})
+}
+
 func TestChangeFeedContinuesAfterOldDisksInTurn(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, 2, func() {
