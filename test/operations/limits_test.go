@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"context"
 	"database/sql"
 	"strings"
 	"sync"
@@ -79,6 +80,11 @@ func TestLimitsAndDefaults(t *testing.T) {
 		requireErrorCode(t, clerk, "3024", "SELECT /*+ MAX_EXECUTION_TIME(900000) */ SLEEP(600) FROM t",
 			"UPDATE t SET n = 1 WHERE id = 1", "DELETE FROM t WHERE n = 0")
 		require.NoError(t, holder.Commit())
+		slowItem := "1" + strings.Repeat(" + 1", 20_000)
+		c.Execute(root, "ALTER USER clerk WITH MAX_STATEMENT_TIME 0.001")
+		_, err = clerk.Prepare("SELECT " + strings.Repeat(slowItem+", ", 20) + "?")
+		require.ErrorContains(t, err, "Error 3024")
+		c.Execute(root, "ALTER USER clerk WITH MAX_STATEMENT_TIME 0.2")
 		require.Equal(t, "0.2", queryText(t, root, "SELECT max_statement_time FROM mysql.user WHERE user = 'clerk'"))
 		c.Execute(root, "ALTER USER clerk WITH MAX_STATEMENT_TIME 600")
 		requireErrorCode(t, clerk, "1227", "ALTER USER clerk IDENTIFIED BY 'secret' WITH MAX_STATEMENT_TIME 0")
@@ -159,4 +165,18 @@ func TestLimitsAndDefaults(t *testing.T) {
 			require.NoError(t, (<-connections).Close())
 		}
 	})
+}
+
+// Quadratic work on either of these takes many minutes.
+func TestLongChainsTakeLinearTime(t *testing.T) {
+	db := clustertest.Start(t, cluster.Options{ControllerCount: 1, StoreCount: 1, ReplicationFactor: 1}).OpenDatabase(0, "")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var document string
+	require.NoError(t, db.QueryRowContext(ctx, "SELECT JSON_REMOVE('[1, 2]', CONCAT('$', REPEAT('[0]', 300000)))").Scan(&document))
+	require.Equal(t, "[2]", document)
+	chain := "1" + strings.Repeat(" + ?", 20_000)
+	prepared, err := db.PrepareContext(ctx, "SELECT "+strings.Repeat(chain+", ", 2)+chain)
+	require.NoError(t, err)
+	require.NoError(t, prepared.Close())
 }

@@ -92,10 +92,18 @@ func (n *Node) Remove(path Path) error {
 	if len(path) == 0 {
 		return sqlerror.New(sqlerror.EmptyJSONPath, "The path expression '$' is not allowed in this context")
 	}
-	switch parent, last := n.findParent(path); {
+	var parent *Node
+	var last step
+	for index, current := range path {
+		found := n.Find(path[index : index+1])
+		if len(found) == 0 {
+			return nil
+		} else if found[0] != n { // Otherwise the step has taken n for an array of itself.
+			parent, last, n = n, current, found[0]
+		}
+	}
+	switch {
 	case parent == nil:
-	case len(path) > 1 && slices.Contains(n.Find(path), parent):
-		return n.Remove(path[:len(path)-1])
 	case parent.Kind == Array && last.kind == elementStep:
 		start, end := last.getRange(len(parent.Children))
 		parent.Children = slices.Delete(parent.Children, start, end)

@@ -2,9 +2,8 @@ package mysqlserver
 
 import (
 	"slices"
+	"strings"
 	"unicode/utf8"
-
-	"golang.org/x/text/encoding/charmap"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
@@ -18,6 +17,8 @@ const (
 	encodingASCII  resultEncoding = 11
 )
 
+var latin1Collation, _ = rowcodec.LookupCollation("latin1_bin") // It is built in.
+
 // setResultCharacterSet implements Client.SetResultCharacterSet.
 func (s *packetStream) setResultCharacterSet(name string) {
 	s.encoding = map[string]resultEncoding{"latin1": encodingLatin1, "ascii": encodingASCII}[name]
@@ -28,16 +29,12 @@ func (e resultEncoding) encodeText(text string) string {
 	if e == 0 {
 		return text
 	}
-	encoded := make([]byte, 0, len(text))
-	for _, character := range text {
-		// MySQL's latin1 is Windows-1252.
-		code, isMapped := charmap.Windows1252.EncodeRune(character)
-		if !isMapped || e == encodingASCII && character >= utf8.RuneSelf {
-			code = '?'
+	return string(latin1Collation.EncodeText(strings.Map(func(character rune) rune {
+		if character >= utf8.RuneSelf && (e == encodingASCII || !latin1Collation.CanRepresent(string(character))) {
+			return '?'
 		}
-		encoded = append(encoded, code)
-	}
-	return string(encoded)
+		return character
+	}, text)))
 }
 
 func (e resultEncoding) encodeValue(value rowcodec.Value) rowcodec.Value {

@@ -40,15 +40,29 @@ func (p Parameters) IsIntegerQuotient(node *ast.Binary) bool {
 // ResolveNode for each expression before its operands. A Pass without Parameters does nothing.
 type Pass struct {
 	Parameters Parameters
+	// ResolvedOperations, unless nil, caches isResolved. A resolved type never becomes unresolved.
+	ResolvedOperations map[*ast.Binary]bool
 	// ListTypes returns the type of each column of an operand or row whose own type is resolved.
 	ListTypes func(operand ast.Expr) []Type
 	// IsComputedTime reports whether a resolved operand is a TIME other than a stored column or a placeholder.
 	IsComputedTime func(operand ast.Expr) bool
 }
 
+// isResolved is Parameters.isResolved, in constant amortized time for the links of a chain of operators.
+func (p Pass) isResolved(node ast.Expr) bool {
+	binary, isBinary := unwrapOperand(node).(*ast.Binary)
+	if !isBinary || p.ResolvedOperations == nil {
+		return p.Parameters.isResolved(node)
+	} else if !p.ResolvedOperations[binary] {
+		operands := getGenericOperation(binary).operands
+		p.ResolvedOperations[binary] = len(operands) == 0 || p.isResolved(operands[1]) || p.isResolved(operands[0])
+	}
+	return p.ResolvedOperations[binary]
+}
+
 // propagateType gives contextType to the placeholders that determine the type of node, if that is unresolved.
 func (p Pass) propagateType(node ast.Expr, contextType Type) {
-	if !p.Parameters.isResolved(node) {
+	if !p.isResolved(node) {
 		p.setType(node, contextType, false)
 	}
 }
@@ -85,7 +99,7 @@ func (p Pass) propagateToAll(contextType Type, nodes ...ast.Expr) {
 
 // propagateTarget is propagateType for the operand of a conversion to target.
 func (p Pass) propagateTarget(node ast.Expr, target Type, conversion origin) {
-	if placeholder, ok := unwrapOperand(node).(*ast.Parameter); ok && !p.Parameters.isResolved(node) {
+	if placeholder, ok := unwrapOperand(node).(*ast.Parameter); ok && !p.isResolved(node) {
 		p.Parameters[placeholder.Index] = Parameter{Type: target, origin: conversion}
 	}
 	p.propagateType(node, target)
@@ -126,7 +140,7 @@ func (p Pass) ResolveCondition(condition ast.Expr) { p.propagateType(condition, 
 
 // IsRowResolved reports whether each column of row, which may be a single value, has a type.
 func (p Pass) IsRowResolved(row ast.Expr) bool {
-	return !slices.ContainsFunc(listColumns(row), func(column ast.Expr) bool { return !p.Parameters.isResolved(column) })
+	return !slices.ContainsFunc(listColumns(row), func(column ast.Expr) bool { return !p.isResolved(column) })
 }
 
 // ResolveRow precedes ResolveNode for a row that is compared with values of types.
@@ -178,8 +192,8 @@ func (p Pass) ResolveNode(node ast.Expr) {
 
 // unifyOperands gives the unresolved operands of parent the type of the first resolved one, or else defaultType.
 func (p Pass) unifyOperands(parent ast.Expr, defaultType Type, operands ...ast.Expr) {
-	unresolved := slices.DeleteFunc(slices.Clone(operands), p.Parameters.isResolved)
-	if index := slices.IndexFunc(operands, p.Parameters.isResolved); index >= 0 && len(unresolved) > 0 {
+	unresolved := slices.DeleteFunc(slices.Clone(operands), p.isResolved)
+	if index := slices.IndexFunc(operands, p.isResolved); index >= 0 && len(unresolved) > 0 {
 		defaultType = p.ListTypes(operands[index])[0]
 	}
 	for _, operand := range unresolved {
@@ -197,7 +211,7 @@ func (p Pass) unifyRows(rows ...ast.Expr) {
 	for _, row := range rows {
 		_, isSubquery := ast.StripParentheses(row).(*ast.Subquery)
 		for index, column := range listColumns(row) {
-			if index >= len(types) || types[index] != (Type{}) && !isSubquery || !p.Parameters.isResolved(column) {
+			if index >= len(types) || types[index] != (Type{}) && !isSubquery || !p.isResolved(column) {
 				continue
 			}
 			for offset, columnType := range p.ListTypes(column) { // Only a subquery has several.
@@ -274,7 +288,7 @@ func (p Pass) resolveComparison(node *ast.Comparison) {
 		p.resolveTimeList(node.Left, candidates)
 		p.unifyRows(append([]ast.Expr{node.Left}, candidates...)...)
 	default:
-		if !p.Parameters.isResolved(node.Right) {
+		if !p.isResolved(node.Right) {
 			p.propagateType(node.Left, textType)
 		}
 		p.unifyRows(node.Left, node.Right)
@@ -284,7 +298,7 @@ func (p Pass) resolveComparison(node *ast.Comparison) {
 // resolveTimeList makes text of the placeholders in a list of several values after a computed TIME.
 // MySQL compares those as text, as it does literals.
 func (p Pass) resolveTimeList(subject ast.Expr, candidates ast.Tuple) {
-	if len(candidates) > 1 && len(listColumns(subject)) == 1 && p.Parameters.isResolved(subject) &&
+	if len(candidates) > 1 && len(listColumns(subject)) == 1 && p.isResolved(subject) &&
 		!p.IsRowResolved(candidates) && p.IsComputedTime(subject) {
 		p.propagateToAll(textType, candidates...)
 	}

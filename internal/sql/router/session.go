@@ -145,7 +145,8 @@ func (s *session) Prepare(ctx context.Context, text string) (_ mysqlserver.State
 		return nil, err
 	}
 	prepared := &statement{session: s, fastPath: s.fastPath.Prepare(text), kind: classifyStatement([]byte(text))}
-	prepared.parameterKinds, prepared.columns, err = prepared.fastPath.Describe(ctx)
+	defer s.engine.EndStatement()
+	prepared.parameterKinds, prepared.columns, err = prepared.fastPath.Describe(s.startStatement(ctx, prepared.kind))
 	return prepared, err
 }
 

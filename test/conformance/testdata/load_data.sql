@@ -60,3 +60,11 @@ DELETE FROM skus;
 LOAD DATA LOCAL INFILE 'f' INTO TABLE skus (id, sku) SET sku = SUBSTR(sku, -4, 3);
 SELECT * FROM skus ORDER BY id;
 DELETE FROM skus;
+-- CHARACTER SET binary converts nothing.
+CREATE TABLE legacy (id INT PRIMARY KEY, name VARCHAR(9) CHARACTER SET latin1, title VARCHAR(9), lowered VARCHAR(9), length INT, amount DECIMAL(5, 2), day DATE);
+FILE "1\t\xc3\xa9\t\xc3\xa9\tA\xc3\xa9\t1.5\t2024-02-29\n2\t\xe9\x81\tb\tB\t2\t2024-03-01\n"
+LOAD DATA LOCAL INFILE 'f' INTO TABLE legacy CHARACTER SET binary (id, name, title, @text, @amount, @day) SET lowered = LOWER(@text), length = CHAR_LENGTH(@text), amount = @amount, day = @day;
+SELECT id, HEX(name), title, lowered, length, amount, day FROM legacy ORDER BY id;
+SET character_set_results = latin1;
+SELECT name, title, _utf8mb4 x'C581' FROM legacy ORDER BY id;
+SET character_set_results = utf8mb4;

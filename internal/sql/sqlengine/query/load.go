@@ -93,9 +93,11 @@ func (l *Load) compileColumns(isLatin1 bool) {
 	}
 	l.current = &target{table: l.newStoredTable(node.Table.Name, l.schema)}
 	variables := scalar.NewTable(l.names, nil)
-	if isLatin1 {
-		for _, field := range variables.Fields {
+	for _, field := range variables.Fields {
+		if isLatin1 {
 			field.Collation = loaddata.Latin1 // An assignment to a binary column then restores the file's bytes.
+		} else if l.isBinaryFile() {
+			field.Kind, field.Collation = rowcodec.KindBytes, rowcodec.BinaryCollation
 		}
 	}
 	l.variables = l.newDerivedTable("", variables)
@@ -284,7 +286,10 @@ func (l *Load) convertField(field loaddata.Field, columnIndex int) (rowcodec.Val
 	if columnIndex >= 0 {
 		column = l.schema.Columns[columnIndex]
 	}
-	isBinary := column != nil && isBinaryColumn(column)
+	isBinary := l.isBinaryFile()
+	if column != nil {
+		isBinary = isBinaryColumn(column) || isBinary && column.Collation != nil && column.Collation.CharacterSet == "latin1"
+	}
 	switch {
 	case field.IsNull:
 		return rowcodec.Value{}, nil

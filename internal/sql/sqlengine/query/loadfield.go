@@ -32,11 +32,12 @@ func isEmptyFieldNull(field loaddata.Field, column *rowcodec.Column) bool {
 	return !holdsEmptyString(column) || field.StartsAtEndOfFile && column.Nullable && !isStringColumn(column)
 }
 
+func (l *Load) isBinaryFile() bool { return strings.EqualFold(l.format.CharacterSet, "binary") }
+
 // isBinaryField reports whether the file has CHARACTER SET binary, or the field at fieldIndex
 // supplies a binary column, either directly or as a user variable that no assignment decodes.
 func (l *Load) isBinaryField(fieldIndex int) bool {
-
-	if strings.EqualFold(l.format.CharacterSet, "binary") {
+	if l.isBinaryFile() {
 		return true
 	} else if l.columnIndexes[fieldIndex] >= 0 {
 		return isBinaryColumn(l.schema.Columns[l.columnIndexes[fieldIndex]])

@@ -69,7 +69,8 @@ type Environment struct {
 	// Inputs is nil unless a template is compiled.
 	Inputs Inputs
 	// compiledOperands, which is nil without StartTypePass, holds the operands that were compiled for their types.
-	compiledOperands map[ast.Expr][]*Expression
+	compiledOperands   map[ast.Expr][]*Expression
+	resolvedOperations map[*ast.Binary]bool // See resolve.Pass.
 
 	reuseState
 	err           error

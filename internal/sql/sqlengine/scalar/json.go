@@ -68,7 +68,10 @@ func (c Compiler) newDocumentFunction(
 }
 
 // pathCache holds the latest path of each argument of a function, so that a constant is parsed once.
+// It omits long paths, because the plan's memory does not count them.
 type pathCache map[int]cachedPath
+
+const maxCachedPathBytes, maxCachedPathSteps = 128, 8
 
 type cachedPath struct {
 	text string
@@ -86,7 +89,9 @@ func (p pathCache) getPath(values []Value, index int, allowsWildcard bool) (_ js
 		if entry.path, err = jsondoc.ParsePath(entry.text); err != nil {
 			return nil, false, err
 		}
-		p[index] = entry
+		if len(text) <= maxCachedPathBytes && len(entry.path) <= maxCachedPathSteps {
+			p[index] = entry
+		}
 	}
 	if !allowsWildcard && entry.path.HasWildcard() {
 		return nil, false, sqlerror.New(sqlerror.WildcardInJSONPath,

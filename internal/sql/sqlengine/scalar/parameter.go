@@ -15,7 +15,7 @@ import (
 // StartTypePass makes compilation derive the unresolved types in parameters. The result cannot run.
 func (e *Environment) StartTypePass(parameters resolve.Parameters) {
 	e.ParameterTypes, e.Parameters = parameters, make([]Value, len(parameters))
-	e.compiledOperands = map[ast.Expr][]*Expression{}
+	e.compiledOperands, e.resolvedOperations = map[ast.Expr][]*Expression{}, map[*ast.Binary]bool{}
 }
 
 // GetTypePass returns the pass that derives the types of placeholders. It does nothing without StartTypePass.
@@ -23,7 +23,9 @@ func (c Compiler) GetTypePass() resolve.Pass {
 	if c.compiledOperands == nil {
 		return resolve.Pass{}
 	}
-	return resolve.Pass{Parameters: c.ParameterTypes, ListTypes: c.listOperandTypes, IsComputedTime: c.isComputedTime}
+	return resolve.Pass{
+		Parameters: c.ParameterTypes, ResolvedOperations: c.resolvedOperations, ListTypes: c.listOperandTypes, IsComputedTime: c.isComputedTime,
+	}
 }
 
 // listOperandTypes compiles operand before its siblings, and keeps the result for takeCompiledOperand.
