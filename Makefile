@@ -2,7 +2,7 @@ PROTOS ?= $(notdir $(wildcard internal/base/protocol/*.proto))
 PREFIX ?= /usr/local
 RELEASE = hotsplit-$(shell git describe --tags --match 'v*' --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: simulate build install dist compare demo test test-quick test-race test-race-controller test-chaos lint generate
+.PHONY: simulate build install dist compare demo test test-quick test-race test-race-controller test-chaos test-known-issues lint generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/hotsplit ./cmd/hotsplit
@@ -63,6 +63,10 @@ test-race-controller:
 
 test-chaos:
 	HOTSPLIT_ALL_FAULTS=1 go test -timeout 15m -run '^TestAllFaults$$' ./test/chaos
+
+# The scripts of open bugs. Those in testdata/limits also need HOTSPLIT_FULL_SIZE=1, root and nine idle CPUs.
+test-known-issues:
+	HOTSPLIT_KNOWN_ISSUES=1 go test -v -timeout 60m -parallel $(PARALLEL_PACKAGE_COUNT) ./test/knownissues
 
 lint:
 	go vet ./...

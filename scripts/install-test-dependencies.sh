@@ -27,6 +27,7 @@ require_file sysbench sysbench
 require_file npm npm
 require_file python3-django /usr/lib/python3/dist-packages/django
 require_file python3-mysqldb /usr/lib/python3/dist-packages/MySQLdb
+require_file python3-pymysql /usr/lib/python3/dist-packages/pymysql
 require_gem ruby-activerecord active_record
 require_gem ruby-mysql2 mysql2
 require_file chromium chromium # For the dashboard's tests.

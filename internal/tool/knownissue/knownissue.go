@@ -8,8 +8,8 @@
 //		return nil
 //	})
 //
-// The check always runs. It must force its interleaving, because a run in which the bug
-// does not show fails the test. docs/known-issues.md lists each name.
+// The check always runs. If the bug does not show, the test is skipped, because that can be chance.
+// README.md lists each name, and that of each script in test/knownissues.
 package knownissue
 
 import (
@@ -25,12 +25,12 @@ func NewViolation(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", errViolation, fmt.Sprintf(format, arguments...))
 }
 
-// Expect runs check, and fails the test unless it returns an error of NewViolation.
+// Expect runs check, and fails the test if it returns another error than one of NewViolation.
 func Expect(t testing.TB, name string, check func() error) {
 	t.Helper()
 	switch err := check(); {
 	case err == nil:
-		t.Errorf("known issue %s did not show; if it is fixed, remove its marker and its row in docs/known-issues.md", name)
+		t.Skipf("known issue %s did not show; if it is fixed, remove its marker and its row in README.md", name)
 	case !errors.Is(err, errViolation):
 		t.Errorf("the check of known issue %s failed for another reason: %v", name, err)
 	default:

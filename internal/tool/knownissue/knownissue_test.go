@@ -9,18 +9,19 @@ import (
 
 type failureRecorder struct {
 	testing.TB
-	hasFailed bool
+	hasFailed, isSkipped bool
 }
 
 func (r *failureRecorder) Errorf(string, ...any) { r.hasFailed = true }
 
-func TestExpectAcceptsOnlyViolation(t *testing.T) {
-	isAccepted := func(err error) bool {
-		recorder := &failureRecorder{TB: t}
-		Expect(recorder, "example", func() error { return err })
-		return !recorder.hasFailed
+func (r *failureRecorder) Skipf(string, ...any) { r.isSkipped = true }
+
+func TestExpectPassesOnlyViolation(t *testing.T) {
+	for err, expected := range map[error]failureRecorder{
+		NewViolation("got %d rows", 2): {TB: t}, nil: {TB: t, isSkipped: true}, io.EOF: {TB: t, hasFailed: true},
+	} {
+		recorder := failureRecorder{TB: t}
+		Expect(&recorder, "example", func() error { return err })
+		require.Equal(t, expected, recorder)
 	}
-	require.True(t, isAccepted(NewViolation("got %d rows", 2)))
-	require.False(t, isAccepted(nil))
-	require.False(t, isAccepted(io.EOF))
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+var scriptPattern = regexp.MustCompile(`^test/knownissues/testdata/(?:limits/)?(\w+)\.(?:py|sql)$`)
+
 func TestManualListsTheMarkedIssues(t *testing.T) {
 	root := os.DirFS("../../..")
 	findNames := func(pattern, path string) (names []string) {
@@ -25,6 +27,8 @@ func TestManualListsTheMarkedIssues(t *testing.T) {
 		require.NoError(t, fs.WalkDir(root, directory, func(path string, entry fs.DirEntry, err error) error {
 			if err == nil && entry.Name() == "node_modules" {
 				return fs.SkipDir
+			} else if match := scriptPattern.FindStringSubmatch(path); match != nil {
+				markedNames[match[1]] = true
 			} else if strings.HasSuffix(path, "_test.go") {
 				for _, name := range findNames(`knownissue\.Expect\([\w.]+, "(\w+)"`, path) {
 					markedNames[name] = true
@@ -33,7 +37,7 @@ func TestManualListsTheMarkedIssues(t *testing.T) {
 			return err
 		}))
 	}
-	for _, name := range findNames("(?m)^\\| `(\\w+)` \\|", "docs/known-issues.md") {
+	for _, name := range findNames("(?m)^\\| `(\\w+)` \\|", "README.md") {
 		listedNames[name] = true
 	}
 	require.Equal(t, markedNames, listedNames)

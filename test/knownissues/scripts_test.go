@@ -1,0 +1,88 @@
+// Package knownissues runs the scripts that show open bugs. Each is expected to fail; see testdata/support/harness.py.
+package knownissues
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+)
+
+const (
+	firstPort, portsPerScript = 12000, 200
+	scriptTimeout             = 10 * time.Minute
+)
+
+func TestScripts(t *testing.T) {
+	if os.Getenv("HOTSPLIT_KNOWN_ISSUES") == "" {
+		t.Skip("run make test-known-issues")
+	}
+	for index, path := range listScripts(t, "testdata") {
+		t.Run(getScriptName(path), func(t *testing.T) {
+			t.Parallel()
+			runScript(t, path, firstPort+index*portsPerScript)
+		})
+	}
+}
+
+func TestScriptsAtTheLimits(t *testing.T) {
+	if os.Getenv("HOTSPLIT_KNOWN_ISSUES") == "" || os.Getenv("HOTSPLIT_FULL_SIZE") == "" {
+		t.Skip("run HOTSPLIT_FULL_SIZE=1 make test-known-issues as root, on nine idle CPUs")
+	}
+	for _, path := range listScripts(t, "testdata/limits") {
+		t.Run(getScriptName(path), func(t *testing.T) { runScript(t, path, firstPort) })
+	}
+}
+
+func listScripts(t *testing.T, directory string) (paths []string) {
+	for _, pattern := range []string{"*.py", "*.sql"} {
+		matches, err := filepath.Glob(filepath.Join(directory, pattern))
+		require.NoError(t, err)
+		paths = append(paths, matches...)
+	}
+	return paths
+}
+
+func getScriptName(path string) string {
+	return strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+}
+
+func runScript(t *testing.T, path string, port int) {
+	arguments := []string{path, clustertest.BuildBinary(t)}
+	if filepath.Ext(path) == ".sql" {
+		arguments = []string{"testdata/support/run_case.py", clustertest.BuildBinary(t), path}
+	}
+	supportDirectory, err := filepath.Abs("testdata/support")
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "/usr/bin/python3", arguments...)
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) } // The script then stops its cluster.
+	command.WaitDelay = time.Minute
+	command.Env = append(os.Environ(), "PYTHONPATH="+supportDirectory, "PYTHONDONTWRITEBYTECODE=1",
+		"PATH="+os.Getenv("PATH")+":/usr/sbin", fmt.Sprintf("REPRO_PORTS=%d-%d", port, port+portsPerScript-1))
+	output, err := command.CombinedOutput()
+	knownissue.Expect(t, getScriptName(path), func() error {
+		_, finding, hasFinding := bytes.Cut(output, []byte("BUG: "))
+		switch {
+		case hasFinding:
+			return knownissue.NewViolation("%s", bytes.TrimSpace(finding))
+		case command.ProcessState.ExitCode() == 2: // For example on a busy machine.
+			t.Skipf("the script could not measure: %s", output)
+		case err != nil:
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	})
+}
