@@ -11,7 +11,7 @@ The second is worse than an old disk. A rolled-back replica is repaired by its g
 
 | Claim | Evidence |
 |---|---|
-| The replica is new | The controller's next partition id, read after the process started; a parent that was current and has missed the split; or a claim in the restart marker that a quorum confirms |
+| The replica is new | The controller's next partition id, read after the process started; the process's boot id, which the controller knew before its first request; a parent that was current and has missed the split; or a claim in the restart marker that a quorum confirms |
 | A membership is current | Reports of verified voters that intersect every quorum. If a voter has no state and the verified ones do not suffice, the controller's directory |
 | A log is not needed | A tombstone; a descriptor that has removed its replica; or a directory without gaps or leaderless partitions that lacks it |
 
@@ -40,12 +40,13 @@ it bars votes, but a cut-off leader needs only confirmations.
 
 ## Cost
 
-- A new table accepts writes one flush later.
-- A store that restarts after a partition was placed, and before it has begun to create it, waits for all other voters. If one is down meanwhile, `CREATE TABLE` waits for it or for `store forget`.
+- A new table accepts writes one flush later. On a loaded machine, in three alternate runs, `CREATE TABLE` of 1,000 partitions took 507 to 644 ms, against 523 to 546 before; of one partition, 14 to 22 ms against 17 to 20.
+- A store that restarts after the first request for a partition, and before it has begun to create it, waits for all other voters. If one is down meanwhile, `CREATE TABLE` waits for it or for `store forget`.
+- To keep that time short, a creation beside an absent voter first waits for new heartbeats of a majority, for up to a second. Without that, a table placed during the restart of a second store did not serve in any of three seeds.
 - If a voter has no state and another one starts without a marker, the partition needs the controllers.
 - Logs without a replica are kept while any partition has no leader.
 
-The new fields are sent at every cluster version. An older node ignores them, and none of them is in a log entry.
+Except for the boot ids, the new fields are sent at every cluster version. An older node ignores them, and none of them is in a log entry.
 
 ## Suspicions about the log and the tables
 

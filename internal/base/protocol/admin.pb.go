@@ -305,8 +305,10 @@ type CreateReplica struct {
 	Partition *Descriptor            `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	// The member that starts the first election.
 	LeaderStoreId uint64 `protobuf:"varint,2,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Processes of members that had started before any request for this partition was sent. Requires cluster version 5.
+	EarlierBootIds []uint64 `protobuf:"fixed64,3,rep,packed,name=earlier_boot_ids,json=earlierBootIds,proto3" json:"earlier_boot_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CreateReplica) Reset() {
@@ -351,6 +353,13 @@ func (x *CreateReplica) GetLeaderStoreId() uint64 {
 		return x.LeaderStoreId
 	}
 	return 0
+}
+
+func (x *CreateReplica) GetEarlierBootIds() []uint64 {
+	if x != nil {
+		return x.EarlierBootIds
+	}
+	return nil
 }
 
 // Split cuts the partition at each key. The partition keeps the first piece.
@@ -1189,10 +1198,11 @@ const file_admin_proto_rawDesc = "" +
 	"\fget_checksum\x18\t \x01(\v2\x15.hotsplit.GetChecksumH\x00R\vgetChecksum\x120\n" +
 	"\bdescribe\x18\n" +
 	" \x01(\v2\x12.hotsplit.DescribeH\x00R\bdescribeB\v\n" +
-	"\toperation\"k\n" +
+	"\toperation\"\x95\x01\n" +
 	"\rCreateReplica\x122\n" +
 	"\tpartition\x18\x01 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12&\n" +
-	"\x0fleader_store_id\x18\x02 \x01(\x04R\rleaderStoreId\"b\n" +
+	"\x0fleader_store_id\x18\x02 \x01(\x04R\rleaderStoreId\x12(\n" +
+	"\x10earlier_boot_ids\x18\x03 \x03(\x06R\x0eearlierBootIds\"b\n" +
 	"\x05Split\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1b\n" +
 	"\tchild_ids\x18\x02 \x03(\x04R\bchildIds\x12(\n" +

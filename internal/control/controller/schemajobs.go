@@ -132,10 +132,14 @@ func (j *schemaJob) createReplicas(groupID uint32, isNeeded func() bool) error {
 		return nil
 	}
 	err := j.runStep(isNeeded, func(ctx context.Context) error {
+		bootIDs, err := j.state.listEarlierBootIDs(ctx, groupID, routes)
+		if err != nil {
+			return err
+		}
 		var creations errgroup.Group
 		creations.SetLimit(concurrency)
 		for _, route := range groupByStores(routes) {
-			creations.Go(func() error { return j.createMajority(ctx, route) })
+			creations.Go(func() error { return j.createMajority(ctx, route, bootIDs) })
 		}
 		return creations.Wait()
 	})
@@ -171,8 +175,13 @@ func groupByStores(routes []*protocol.Route) []*protocol.Route {
 
 // createMajority creates a partition on its running stores until a majority has
 // it. The leader sends the others a snapshot when they return.
-func (j *schemaJob) createMajority(ctx context.Context, route *protocol.Route) error {
+func (j *schemaJob) createMajority(ctx context.Context, route *protocol.Route, bootIDs map[uint64]uint64) error {
 	request := newCreateReplicaRequest(route.Partition, route.LeaderStoreId)
+	for _, replica := range route.Partition.Replicas {
+		if create := request.GetCreateReplica(); bootIDs[replica.StoreId] != 0 {
+			create.EarlierBootIds = append(create.EarlierBootIds, bootIDs[replica.StoreId])
+		}
+	}
 	missing := slices.Clone(route.Partition.Replicas)
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		// In parallel, or the first two would elect a leader and copy to the third.

@@ -35,6 +35,7 @@ type clusterState struct {
 	cluster         *protocol.ClusterRecord
 	catalog         *catalog.Snapshot
 	groups          map[uint32]*protocol.GroupRecord
+	unsentGroups    map[uint32]bool // Placed in this term; see listEarlierBootIDs.
 	autoIncrements  map[uint32]*protocol.AutoIncrementRecord
 	stores          storeTable
 	directory       *directory
@@ -60,6 +61,7 @@ func newClusterState(term *leaderTerm) *clusterState {
 		flushRequests:  make(signal, 1),
 		feed:           feedState{urgentRequests: make(signal, 1)},
 		groups:         map[uint32]*protocol.GroupRecord{},
+		unsentGroups:   map[uint32]bool{},
 		autoIncrements: map[uint32]*protocol.AutoIncrementRecord{},
 		operators:      map[uint64]*operator{},
 		jobs:           jobTable{byRequestID: map[uint64]*job{}, running: map[uint64]*job{}},

@@ -188,6 +188,7 @@ func (u *update) placeGroup(group *protocol.TableGroup, partitionCount int) erro
 		return sqlerror.From(err)
 	}
 	u.putGroup(groupRecord)
+	u.afterCommit(func() { s.unsentGroups[groupRecord.GroupId] = true })
 	firstID := u.allocatePartitionIDs(len(placed))
 	routes := make([]*protocol.Route, len(placed))
 	for index, initial := range placed {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -23,7 +24,7 @@ func (s *Store) createReplica(create *protocol.CreateReplica) *protocol.Failure 
 	}
 	var isReserved bool
 	err := s.node.RunOnApplier(func() (err error) {
-		isReserved, err = s.reserveNewReplica(partition)
+		isReserved, err = s.reserveNewReplica(partition, slices.Contains(create.EarlierBootIds, s.node.GetBootID()))
 		return err
 	})
 	if err == nil {
@@ -44,7 +45,7 @@ func (s *Store) createReplica(create *protocol.CreateReplica) *protocol.Failure 
 
 // reserveNewReplica writes the records of an empty replica and reserves its span. It
 // returns false if the replica has been created before. It runs on the applier.
-func (s *Store) reserveNewReplica(partition *protocol.Descriptor) (bool, error) {
+func (s *Store) reserveNewReplica(partition *protocol.Descriptor, isNewerThanProcess bool) (bool, error) {
 	replicaID := partition.FindReplicaOnStore(s.config.Identity.StoreId).ReplicaId
 	stored, hasLog := s.log.GetState(partition.PartitionId)
 	// An empty replica would discard such a log. A snapshot continues it.
@@ -61,6 +62,7 @@ func (s *Store) reserveNewReplica(partition *protocol.Descriptor) (bool, error) 
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}
+	s.installer.isProvenNew[partition.PartitionId] = isNewerThanProcess
 	s.installer.claimIfUnused(partition)
 	s.replicas.setReserved(partition.PartitionId, partition)
 	return true, err
@@ -70,6 +72,7 @@ func (s *Store) reserveNewReplica(partition *protocol.Descriptor) (bool, error) 
 func (s *Store) startReservedReplica(partitionID uint64, shouldCampaign bool) error {
 	return s.node.RunOnApplier(func() error {
 		defer s.replicas.setReserved(partitionID, nil)
+		defer delete(s.installer.isProvenNew, partitionID)
 		return s.loadReplica(partitionID, shouldCampaign)
 	})
 }

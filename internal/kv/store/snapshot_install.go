@@ -32,6 +32,8 @@ type snapshotInstaller struct {
 	missedParents []*protocol.Descriptor
 	// firstNewPartitionID is zero until a witness has answered; see isCreatedSinceStart.
 	firstNewPartitionID atomic.Uint64
+	// isProvenNew holds the replicas being created whose requests name this process's boot id. It is owned by the applier.
+	isProvenNew map[uint64]bool
 }
 
 // checkSpan returns an error unless a snapshot of partition at index may replace
@@ -118,7 +120,7 @@ func (i *snapshotInstaller) mustRecover(partition *protocol.Descriptor) bool {
 // firstNewPartitionID is a linearizable read of that counter that began after this process started.
 func (i *snapshotInstaller) isCreatedSinceStart(partitionID uint64) bool {
 	firstID := i.firstNewPartitionID.Load()
-	return firstID != 0 && partitionID >= firstID &&
+	return (firstID != 0 && partitionID >= firstID || i.isProvenNew[partitionID]) &&
 		i.store.replicas.get(partitionID) == nil && i.store.getTombstone(partitionID) == nil
 }
 

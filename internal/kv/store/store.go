@@ -120,7 +120,7 @@ func Open(config Config) (*Store, error) {
 	s.destroyer.initialize(s)
 	s.valueSurveys = valueSurveys{engine: &s.engine, replicas: &s.replicas}
 	s.sources = snapshotSources{store: s, sessions: map[uint64]*snapshotSession{}}
-	s.installer = snapshotInstaller{store: s}
+	s.installer = snapshotInstaller{store: s, isProvenNew: map[uint64]bool{}}
 	s.pulls.initialize(s)
 	s.copySlots = make(chan struct{}, config.CPUCount)
 	if err := s.openFiles(); err != nil {

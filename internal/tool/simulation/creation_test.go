@@ -83,6 +83,21 @@ func TestRepeatedCreationDoesNotEmptyASoleCopy(t *testing.T) {
 	})
 }
 
+// The table is placed while store 2 restarts, so the next partition id does not show that store that the partition is new.
+func TestTableCreatedDuringARestartBesideADownStoreServes(t *testing.T) {
+	runWithControllers(t, 3, nil, func(s *scenario) {
+		s.workloads.stop()
+		s.getStore(3).kill()
+		time.Sleep(5 * time.Second)
+		s.getStore(2).kill()
+		s.startCreation(s.router, "created", 1)
+		time.Sleep(rand.N(3 * time.Second))
+		s.getStore(2).start()
+		s.watchedID.table = "created"
+		s.writeWatchedRow()
+	})
+}
+
 var creationFaultNames = []string{
 	"kill", "power-loss", "total-power-loss", "total-kill", "pause", "isolation", "partition", "reset",
 	"slow-disk", "old-disk", "old-marker", "old-tables", "damaged-disk",
