@@ -130,3 +130,13 @@ func convertCommitError(err error) error {
 	}
 	return err
 }
+
+// convertImplicitCommitError gives error 1213 if a statement has discarded the writes that it should have committed first.
+// A client takes another error for that of the statement alone, and its retry would succeed without them.
+func convertImplicitCommitError(err error, hasWrites bool) error {
+	if err = convertError(err); err == nil || !hasWrites || sqlerror.HasCode(err, sqlerror.Retryable) || sqlerror.HasCode(err, sqlerror.OutcomeUnknown) {
+		return err
+	}
+	cause := sqlerror.From(err)
+	return sqlerror.New(sqlerror.Retryable, "the implicit commit failed and the transaction is rolled back: error %d: %s", cause.Code, cause.Message)
+}

@@ -28,3 +28,19 @@ func TestFailedSnapshotAfterCommitIsNotRetryable(t *testing.T) {
 	c.mustRun("ROLLBACK")
 	c.expect("SELECT * FROM counters", "1")
 }
+
+// After another error a client repeats only the statement, which then succeeds without the transaction's rows.
+func TestFailedImplicitCommitIsRetryable(t *testing.T) {
+	t.Parallel()
+	c := startFixture(t).connectToNewDatabase(t, "implicit_commit")
+	c.mustRunAll("CREATE TABLE counters (id INT PRIMARY KEY)", "INSERT INTO counters VALUES (1)", "SET hotsplit_check_inserts = OFF")
+	for _, statement := range []string{
+		"CREATE TABLE other (id INT PRIMARY KEY)", "ANALYZE TABLE counters", "LOCK TABLES counters READ", "BEGIN", "SET autocommit = 1",
+	} {
+		c.mustRunAll("SET autocommit = 0", "INSERT INTO counters VALUES (2), (1)")
+		c.expect(statement, "error 1213")
+		c.mustRun("ROLLBACK")
+	}
+	c.mustRunAll("SET autocommit = 0", "INSERT INTO counters VALUES (1)")
+	c.expect("COMMIT", "error 1062")
+}

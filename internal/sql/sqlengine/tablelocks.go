@@ -116,6 +116,7 @@ func (s *Session) unlockTables(ctx context.Context, commit func() error) error {
 			s.lockedTables = nil
 		}()
 		if err := lock.verifyAllTables(ctx); err != nil {
+			err = convertImplicitCommitError(err, s.hasWrites())
 			s.Rollback()
 			return err
 		}

@@ -99,7 +99,13 @@ func (s *Session) commitAndKeepAccessMode(ctx context.Context) error {
 	if s.acknowledgeAbort(); s.transaction != nil && s.current.isReadOnly != s.settings.isReadOnly {
 		s.next = &characteristics{isReadOnly: s.current.isReadOnly, isolation: s.settings.isolation}
 	}
-	return s.Commit(ctx)
+	return s.commitAsSideEffect(ctx)
+}
+
+// commitAsSideEffect is Commit for every statement but COMMIT.
+func (s *Session) commitAsSideEffect(ctx context.Context) error {
+	hasWrites := s.hasWrites()
+	return convertImplicitCommitError(s.Commit(ctx), hasWrites)
 }
 
 // Commit commits the open transaction, if any. The transaction ends in every case.
@@ -128,9 +134,9 @@ func (s *Session) Commit(ctx context.Context) error {
 	return convertCommitError(err)
 }
 
-// commitImplicitly is Commit for a statement that also discards the effect of SET TRANSACTION.
+// commitImplicitly is commitAsSideEffect for a statement that also discards the effect of SET TRANSACTION.
 func (x *execution) commitImplicitly() error {
-	err := x.Commit(x.ctx)
+	err := x.commitAsSideEffect(x.ctx)
 	x.next = nil
 	return err
 }
