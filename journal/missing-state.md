@@ -57,4 +57,4 @@ Except for the boot ids, the new fields are sent at every cluster version. An ol
 | A repeated creation empties a sole copy | Reproduced, and fixed with [the creation](bugs/repeated_create_replica_skips_recovery_of_old_disk.md) |
 | One read error, or an outage of the volume, makes the salvage drop replicas | [Reproduced and fixed](bugs/salvage_drops_replicas_after_read_error.md) |
 | A snapshot that precedes a stopped replica resets its log | `checkSpan` accepted one, and now refuses it (`TestSnapshotDoesNotPrecedeAStoppedReplica`). The loss itself was not reproduced |
-| A bad sector in the log or the `MANIFEST` stops the store at every start | Unchanged. It loses nothing, and the peers replace the store. Setting the log aside instead would make old disks of all stores that share a failing volume |
+| A bad sector in the log or the `MANIFEST` stops the store at every start | [Reproduced and fixed](bugs/bad_sector_in_log_stops_store.md) |

@@ -29,7 +29,7 @@ func (f *raftFiles) openLog() (err error) {
 			return err
 		}
 	}
-	if f.log, err = raftlog.Open(options); !errors.Is(err, raftlog.ErrCorrupt) {
+	if f.log, err = raftlog.Open(options); !errors.Is(err, raftlog.ErrCorrupt) && !f.engine.isBadSector(err) {
 		return err
 	}
 	if err := f.checkNoSoleVoter(err); err != nil {

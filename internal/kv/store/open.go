@@ -34,7 +34,10 @@ func (s *Store) openFiles() error {
 	// Pebble goes first because it locks the directory.
 	damage := s.openTablesReadOnly()
 	if damage != nil && !isDamage(damage) {
-		return damage
+		if !s.isBadSector(damage) {
+			return damage
+		}
+		damage = newDamage("%v", damage)
 	}
 	spool := s.getPath(spoolDirectoryName)
 	if err := errors.Join(s.diskSpace.releaseBallasts(), fileSystem.RemoveAll(spool)); err != nil {

@@ -18,10 +18,21 @@ import (
 // unreadableNamePrefix precedes the name of a table file in the name of its mark. The mark is empty, so that a full disk has room for it.
 const unreadableNamePrefix = "UNREADABLE-"
 
-// findUnreadableTable returns the path of the table file whose read has failed with EIO, as on a bad sector, or "".
+// sectorProbeBytes is the size of the reads that tell a bad sector from an unreadable file.
+const sectorProbeBytes = 16 << 10
+
+// findUnreadableTable is findUnreadableFile for a table file.
 func findUnreadableTable(err error) string {
+	if path := findUnreadableFile(err); strings.HasSuffix(path, ".sst") {
+		return path
+	}
+	return ""
+}
+
+// findUnreadableFile returns the path of the file whose read has failed with EIO, as on a bad sector, or "".
+func findUnreadableFile(err error) string {
 	pathErr, isPathError := errors.AsType[*fs.PathError](err)
-	if isPathError && pathErr.Op == "read" && strings.HasSuffix(pathErr.Path, ".sst") && errors.Is(pathErr, syscall.EIO) {
+	if isPathError && pathErr.Op == "read" && errors.Is(pathErr, syscall.EIO) {
 		return pathErr.Path
 	}
 	return ""
@@ -69,12 +80,43 @@ func (l *lifecycle) rereadMarkedTables() error {
 // confirmBadSector returns an error that is no damage if damage is a read error that does not
 // repeat, or that most table files have. Otherwise it returns nil.
 func (l *lifecycle) confirmBadSector(damage error) error {
-	fileSystem, directory, path := l.config.FS, l.getPath(tablesDirectoryName), findUnreadableTable(damage)
+	path := findUnreadableTable(damage)
 	if path == "" {
 		return nil
-	} else if readWholeFile(fileSystem, path) == nil {
+	} else if readWholeFile(l.config.FS, path) == nil {
 		return fmt.Errorf("a read of %s has failed only once, so no replica is set aside; start the store again", path)
 	}
+	return l.checkVolumeReadable()
+}
+
+// isBadSector reports whether err is a read error that repeats in a small part of its file, on a volume that
+// works otherwise. It is for the log and the MANIFEST, whose loss costs all replicas of the store.
+func (l *lifecycle) isBadSector(err error) bool {
+	path := findUnreadableFile(err)
+	if path == "" {
+		return false
+	}
+	file, err := l.config.FS.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return false
+	}
+	buffer, failureCount, maxFailureCount := make([]byte, sectorProbeBytes), int64(0), max(1, info.Size()/sectorProbeBytes/10)
+	for offset := int64(0); offset < info.Size() && failureCount <= maxFailureCount; offset += sectorProbeBytes {
+		if _, err := file.ReadAt(buffer, offset); errors.Is(err, syscall.EIO) {
+			failureCount++
+		}
+	}
+	return failureCount > 0 && failureCount <= maxFailureCount && l.checkVolumeReadable() == nil
+}
+
+// checkVolumeReadable fails if several table files, and most, are unreadable.
+func (l *lifecycle) checkVolumeReadable() error {
+	fileSystem, directory := l.config.FS, l.getPath(tablesDirectoryName)
 	names, err := fileSystem.List(directory)
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })
 	unreadableCount := 0

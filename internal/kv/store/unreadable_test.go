@@ -1,9 +1,11 @@
 package store
 
 import (
+	"errors"
 	"io/fs"
 	"math"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -43,6 +45,24 @@ type badSectorFile struct {
 }
 
 func (badSectorFile) Fd() uintptr { return vfs.InvalidFd }
+
+func (f badSectorFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(name, category, options...)
+	if err != nil {
+		return nil, err
+	}
+	return badSectorFile{file, name, f.sector}, nil
+}
+
+// Read fails at any offset of the file.
+func (f badSectorFile) Read(buffer []byte) (int, error) {
+	if sector := f.sector.Load(); sector != nil {
+		if _, err := f.ReadAt(make([]byte, 1), sector.offset); errors.Is(err, syscall.EIO) {
+			return 0, err
+		}
+	}
+	return f.File.Read(buffer)
+}
 
 func (f badSectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if sector := f.sector.Load(); sector != nil && offset <= sector.offset && sector.offset < offset+int64(len(buffer)) {
@@ -89,6 +109,42 @@ func TestReplicaOnABadSectorIsCopiedFromAPeer(t *testing.T) {
 	marks, err := c.stores[0].listUnreadableMarks()
 	require.NoError(t, err)
 	require.Empty(t, marks)
+}
+
+func TestBadSectorInTheLogOrTheManifestIsRepaired(t *testing.T) {
+	for name, pattern := range map[string]string{"log": logDirectoryName + "/*.segment", "manifest": tablesDirectoryName + "/MANIFEST-*"} {
+		t.Run(name, func(t *testing.T) {
+			c, values, sector := startWithBadSector(t, 3)
+			sector.Store(nil)
+			c.stop(0)
+			paths, err := filepath.Glob(filepath.Join(c.getDirectory(0), pattern))
+			require.NoError(t, err)
+			info, err := os.Stat(paths[len(paths)-1])
+			require.NoError(t, err)
+			sector.Store(&badSector{info, 0})
+			c.restartJoined(0)
+			require.True(t, c.stores[0].hasQuarantinedFiles())
+			c.expectValues(values)
+		})
+	}
+}
+
+func TestUnreadableLogIsNotSetAside(t *testing.T) {
+	c := startTestCluster(t, 2, 2, nil)
+	c.put(makeKey(0), "value")
+	config := c.stores[0].config
+	c.stop(0)
+	config.Server = transport.NewServer(config.Logger)
+	config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".segment") {
+			return &fs.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+	_, err := Open(config)
+	require.ErrorIs(t, err, syscall.EIO)
+	c.start(0)
+	require.False(t, c.stores[0].hasQuarantinedFiles())
 }
 
 func TestTransientReadErrorStartsNoSalvage(t *testing.T) {
