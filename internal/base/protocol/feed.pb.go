@@ -128,9 +128,11 @@ type FeedRecord struct {
 	// Each store's Raft log when it last gave changes, in the order of the store ids.
 	DiskMarks []*DiskMark `protobuf:"bytes,6,rep,name=disk_marks,json=diskMarks,proto3" json:"disk_marks,omitempty"`
 	// At least 1 while the feed is on.
-	StreamCount   uint32 `protobuf:"varint,7,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StreamCount uint32 `protobuf:"varint,7,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
+	// The archive has an earlier epoch, and the feed has not been off since. It requires cluster version 5.
+	ContinuesArchive bool `protobuf:"varint,8,opt,name=continues_archive,json=continuesArchive,proto3" json:"continues_archive,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FeedRecord) Reset() {
@@ -210,6 +212,13 @@ func (x *FeedRecord) GetStreamCount() uint32 {
 		return x.StreamCount
 	}
 	return 0
+}
+
+func (x *FeedRecord) GetContinuesArchive() bool {
+	if x != nil {
+		return x.ContinuesArchive
+	}
+	return false
 }
 
 // FeedStatus describes the feed.
@@ -972,7 +981,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x12transaction_counts\x18\x04 \x03(\x04R\x11transactionCounts\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x05 \x01(\x06R\tsegmentId\x12$\n" +
-	"\x0eclock_jump_end\x18\x06 \x01(\x06R\fclockJumpEnd\"\xa3\x02\n" +
+	"\x0eclock_jump_end\x18\x06 \x01(\x06R\fclockJumpEnd\"\xd0\x02\n" +
 	"\n" +
 	"FeedRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -982,7 +991,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x14reserved_segment_ids\x18\x05 \x03(\x06R\x12reservedSegmentIds\x121\n" +
 	"\n" +
 	"disk_marks\x18\x06 \x03(\v2\x12.hotsplit.DiskMarkR\tdiskMarks\x12!\n" +
-	"\fstream_count\x18\a \x01(\rR\vstreamCount\"\xb6\x02\n" +
+	"\fstream_count\x18\a \x01(\rR\vstreamCount\x12+\n" +
+	"\x11continues_archive\x18\b \x01(\bR\x10continuesArchive\"\xb6\x02\n" +
 	"\n" +
 	"FeedStatus\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.hotsplit.FeedRecordR\x06record\x123\n" +

@@ -57,6 +57,7 @@ func (m *FeedRecord) CloneVT() *FeedRecord {
 	r.StartTimestamp = m.StartTimestamp
 	r.Position = m.Position.CloneVT()
 	r.StreamCount = m.StreamCount
+	r.ContinuesArchive = m.ContinuesArchive
 	if rhs := m.ReservedSegmentIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -390,6 +391,9 @@ func (this *FeedRecord) EqualVT(that *FeedRecord) bool {
 		}
 	}
 	if this.StreamCount != that.StreamCount {
+		return false
+	}
+	if this.ContinuesArchive != that.ContinuesArchive {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -879,6 +883,16 @@ func (m *FeedRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ContinuesArchive {
+		i--
+		if m.ContinuesArchive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.StreamCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamCount))
@@ -1713,6 +1727,9 @@ func (m *FeedRecord) SizeVT() (n int) {
 	if m.StreamCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamCount))
 	}
+	if m.ContinuesArchive {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2428,6 +2445,26 @@ func (m *FeedRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuesArchive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContinuesArchive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4787,6 +4824,26 @@ func (m *FeedRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuesArchive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContinuesArchive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

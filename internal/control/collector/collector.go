@@ -151,14 +151,17 @@ func (s *session) open(ctx context.Context, status *protocol.FeedStatus) error {
 	}
 	s.feed = archive.Feed{Bucket: bucket, ClusterID: s.config.Stores.Config.Pool.GetClusterID(), Epoch: status.Record.Epoch}
 	s.recordLease(status)
-	// CheckWritable would create the cluster's directory under an empty mount point.
 	if err := s.checkSegment(ctx, status.Record.Position.Sequence); err != nil {
-		return err
-	} else if err := s.feed.CheckWritable(ctx); err != nil {
 		return err
 	}
 	highestEpoch, err := s.feed.FindHighestEpoch(ctx)
 	if err != nil {
+		return err
+	} else if highestEpoch == 0 && status.Record.ContinuesArchive {
+		return errors.New("the archive lacks the previous epoch; mount or restore it, or turn the archive off and on")
+	}
+	// This follows those checks, because it would create the cluster's directory under an empty mount point.
+	if err := s.feed.CheckWritable(ctx); err != nil {
 		return err
 	} else if _, err := s.syncFeed(ctx, &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, HighestArchivedEpoch: highestEpoch}); err != nil {
 		return err

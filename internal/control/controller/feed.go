@@ -113,7 +113,11 @@ func (u *update) beginEpoch(location string, streamCount uint32, takenEpoch uint
 	if definition.FeedEpoch = 0; location != "" {
 		definition.FeedEpoch = epoch
 	}
-	u.putFeed(&protocol.FeedRecord{Epoch: epoch, Location: location, StreamCount: streamCount, Position: &protocol.FeedPosition{Timestamp: u.state.advanceClock()}})
+	record := &protocol.FeedRecord{Epoch: epoch, Location: location, StreamCount: streamCount, Position: &protocol.FeedPosition{Timestamp: u.state.advanceClock()}}
+	if previous := u.state.feed.record; location == previous.GetLocation() && u.state.getClusterVersion() >= clusterversion.V5 {
+		record.ContinuesArchive = previous.GetContinuesArchive() || previous.GetPosition().GetSequence() > 0
+	}
+	u.putFeed(record)
 }
 
 // restartFeed begins an epoch at the same location, and reports the gap.

@@ -156,6 +156,8 @@ func (c referenceChange) validate(previous *Snapshot, skipsChecks bool) error {
 			c.key.ParentTable, c.key.Name, c.child.Name)
 	case c.parent == nil:
 		return sqlerror.New(sqlerror.MissingParentTable, "Failed to open the referenced table '%s'", c.key.ParentTable)
+	case c.previous == nil && c.parent.LoadId != 0 && c.child.LoadId == 0:
+		return sqlerror.New(sqlerror.MissingParentTable, "Failed to open the referenced table '%s', which is still being loaded", c.key.ParentTable)
 	case hadParent && c.parent.Id != c.previous.Parent.Table.Id && c.parent != c.child && !skipsChecks:
 		return sqlerror.New(sqlerror.CannotTruncateParent, "Cannot truncate a table referenced in a foreign key constraint (%s.%s, CONSTRAINT %s)",
 			quoteName(c.child.Database), quoteName(c.child.Name), quoteName(c.key.Name))

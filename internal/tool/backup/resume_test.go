@@ -38,6 +38,8 @@ func TestInterruptedRestoreShowsNoRowsAndResumes(t *testing.T) {
 		_, err := db.ExecContext(t.Context(), statement)
 		require.ErrorContains(t, err, "is still being loaded", statement)
 	}
+	_, err = db.ExecContext(t.Context(), "CREATE TABLE receipts (id BIGINT PRIMARY KEY, FOREIGN KEY (id) REFERENCES transfers (id))")
+	require.ErrorContains(t, err, "is still being loaded")
 	c.Execute(db, "DROP TABLE transfers")
 	snapshot, err := db.Conn(t.Context())
 	require.NoError(t, err)

@@ -188,3 +188,18 @@ func TestBackupOutlastsSlowUploads(t *testing.T) {
 		requireSuccess("write a backup", f.runBackup(5*time.Minute))
 	})
 }
+
+func TestEpochAfterAGapWaitsForTheArchiveOfItsPredecessor(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		f := startCluster(newDefaultOptions()).startFeed(1)
+		epoch, objects := f.waitForPresent().Record.Epoch, f.bucket.objects
+		f.bucket.objects = map[string][]byte{}
+		f.changeArchiveSettings(func(settings *protocol.ClusterSettings) { settings.ArchiveStreamCount = 7 })
+		f.waitForFeed("report the missing epoch", func(status *protocol.FeedStatus) bool {
+			return status.Record.Epoch > epoch && strings.Contains(status.CollectorError, "lacks the previous epoch")
+		})
+		f.bucket.objects = objects
+		f.waitForStart()
+	})
+}
