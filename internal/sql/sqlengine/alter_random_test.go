@@ -62,19 +62,17 @@ var (
 		"DELETE FROM {p|c} WHERE id = # AND code < 5",
 		"SELECT COUNT(*) FROM {p|c} WHERE {a|b|code} = #",
 	}
-	templateChoice = regexp.MustCompile(`\{[^}]*\}|#`)
+	choicePattern, numberPattern = regexp.MustCompile(`\{[^}]*\}`), regexp.MustCompile(`#`)
 )
 
 const randomAlterRowCount = 30
 
 func expandTemplate(random *rand.Rand, templates []string) string {
-	return templateChoice.ReplaceAllStringFunc(templates[random.IntN(len(templates))], func(choice string) string {
-		if choice == "#" {
-			return fmt.Sprint(1 + random.IntN(randomAlterRowCount))
-		}
+	text := choicePattern.ReplaceAllStringFunc(templates[random.IntN(len(templates))], func(choice string) string {
 		alternatives := strings.Split(strings.Trim(choice, "{}"), "|")
 		return alternatives[random.IntN(len(alternatives))]
 	})
+	return numberPattern.ReplaceAllStringFunc(text, func(string) string { return fmt.Sprint(1 + random.IntN(randomAlterRowCount)) })
 }
 
 // TestRandomAlters runs pairs of concurrent ALTER TABLE statements beside writers. Each must end without
@@ -145,7 +143,7 @@ func (c *client) runWithoutInternalError(statement string) error {
 	ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Minute)
 	defer cancel()
 	_, err := c.Execute(c.StartStatement(ctx, time.Now()), statement, nil, &textSink{})
-	if err != nil && (ctx.Err() != nil || slices.Contains([]sqlerror.Code{sqlerror.Unknown, sqlerror.OutcomeUnknown}, sqlerror.From(err).Code)) {
+	if err != nil && (ctx.Err() != nil || slices.Contains([]sqlerror.Code{sqlerror.Unknown, sqlerror.OutcomeUnknown, sqlerror.Syntax}, sqlerror.From(err).Code)) {
 		c.t.Errorf("%s: %v", statement, err)
 	}
 	return err
