@@ -6,6 +6,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
@@ -30,7 +31,13 @@ func (j *schemaJob) fillGeneratedColumns(ctx context.Context, rules query.Pendin
 	var skippedKeys [][]byte
 	for rowCount := generatedBatchRows; len(keys) > 0; {
 		batch := keys[:min(rowCount, len(keys))]
-		visited, err := j.fillGeneratedBatch(ctx, rules, batch, txn.ReadOptions{Lock: txn.ForUpdate, Policy: txn.SkipLocked})
+		var visited [][]byte
+		err := j.state.backfills.RunEvaluation(ctx, func(limitBytes int) (err error) { // The wait for memory precedes the locks.
+			visited, err = j.fillGeneratedBatch(ctx, rules.Schema, batch, txn.SkipLocked, func(current [][]byte) ([][]byte, error) {
+				return rules.GenerateColumns(ctx, limitBytes, current, generatedBatchBytes)
+			})
+			return err
+		})
 		if len(batch) > 1 && sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {
 			rowCount = len(batch) / 2
 			continue
@@ -45,32 +52,37 @@ func (j *schemaJob) fillGeneratedColumns(ctx context.Context, rules query.Pendin
 		keys, rowCount = keys[len(visited):], min(2*len(visited), generatedBatchRows)
 	}
 	for _, key := range skippedKeys {
-		if _, err := j.fillGeneratedBatch(ctx, rules, [][]byte{key}, txn.ReadOptions{Lock: txn.ForUpdate}); err != nil {
+		_, err := j.fillGeneratedBatch(ctx, rules.Schema, [][]byte{key}, txn.Wait, func(current [][]byte) (completed [][]byte, err error) {
+			err = j.state.backfills.RunEvaluation(ctx, func(limitBytes int) (err error) { // The wait for the lock precedes the memory.
+				completed, err = rules.GenerateColumns(ctx, limitBytes, current, generatedBatchBytes)
+				return err
+			})
+			return completed, err
+		})
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// fillGeneratedBatch fills the rows of at least one of the first keys, and returns them as it has read them.
-func (j *schemaJob) fillGeneratedBatch(ctx context.Context, rules query.PendingRules, keys [][]byte, options txn.ReadOptions) (visited [][]byte, err error) {
+// fillGeneratedBatch stores what generate returns for the rows of the first keys, and returns those rows as it has read them.
+func (j *schemaJob) fillGeneratedBatch(
+	ctx context.Context, schema *rowcodec.Schema, keys [][]byte, policy txn.WaitPolicy, generate func(rows [][]byte) ([][]byte, error),
+) (visited [][]byte, err error) {
 	err = j.state.rows.RunTransaction(ctx, func(t *txn.Transaction) error {
-		current, err := t.NewReader(options).GetMany(ctx, rules.Schema, keys)
+		current, err := t.NewReader(txn.ReadOptions{Lock: txn.ForUpdate, Policy: policy}).GetMany(ctx, schema, keys)
 		if err != nil {
 			return err
 		}
-		var completed [][]byte
-		err = j.state.backfills.RunEvaluation(ctx, func(limitBytes int) (err error) {
-			completed, err = rules.GenerateColumns(ctx, limitBytes, current, generatedBatchBytes)
-			return err
-		})
+		completed, err := generate(current)
 		if err != nil {
 			return err
 		}
 		var puts []kvclient.Mutation
 		for index, row := range completed {
 			if row != nil {
-				puts = append(puts, kvclient.Mutation{Kind: kvclient.Put, Schema: rules.Schema, Key: keys[index], Row: row})
+				puts = append(puts, kvclient.Mutation{Kind: kvclient.Put, Schema: schema, Key: keys[index], Row: row})
 			}
 		}
 		visited = current[:len(completed)]
