@@ -153,6 +153,7 @@ func NewTable(columnNames []string, nativeRows [][]any) *Relation {
 			// Only a double beyond the range of DECIMAL can fail, and doubles merge to DOUBLE.
 			row[index], _ = types[index].Cast(row[index])
 		}
+		types[index].coercibility = coercibilityColumn // A literal in any connection collation then converts.
 		relation.Fields = append(relation.Fields, NewField(name, types[index]))
 	}
 	return relation
