@@ -31,7 +31,7 @@ and all of the copied chunks. A kill meanwhile costs nothing, because the next i
 | A snapshot resolves names in the present. A `RENAME` to a table with the same definition, as after an online rebuild, published that table's half-filled state | InnoDB's ids of the table are compared after each chunk too, which takes 7 ms for 1,000 tables in MySQL and 3 ms in MariaDB. Creation times have only seconds |
 | The binlog is reset between attempts. The new position was earlier, so nothing was corrected and stale rows were published | The new position must follow the saved one, and an equal one must be in the same file |
 | `SELECT` on another database passed the check of grants, and tables without a grant were invisible | A query of an absent table must get 1146, not 1142 |
-| A dump's file is empty, or has another compression, and was skipped | Both are problems. A plain file that is cut exactly between statements, or a missing one, is not noticed: mydumper 0.10 records no counts |
+| A dump's file is empty, or has another compression, and was skipped | Both are problems. mydumper 0.10 records no counts, so a list of sizes must show that no file is missing or cut between statements |
 | A dump is edited between attempts | The sizes and times of a table's files are part of its load id |
 
 Without the corrections, the test of kills under writes failed on both servers. Without the new versions, 4 of 6 seeds of the simulation failed; a third of the seeds do not resume.

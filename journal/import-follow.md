@@ -42,7 +42,7 @@ a lease would have made a restart wait.
 
 A permanent error halves the batch until one transaction remains. So everything before it is applied, and the message can name it.
 
-A transaction above the cluster's limits is applied in parts, and the checkpoint counts its rows. Refusing it would have left no way to go on.
+A transaction above the cluster's limits stops the import. With `--split-transaction` it is applied in parts, and the checkpoint counts its rows.
 XA rows wait in memory for their commit; the checkpoint has the position of each prepare, and a restarted importer reads that one transaction again.
 
 **Positions.** GTIDs alone miss a reset once the source has passed the old numbers again, and offsets alone miss it once the file has grown again.
@@ -52,7 +52,7 @@ A new copy deletes the checkpoints: an equal start position does not identify th
 
 ## Schema changes
 
-DDL cannot commit with the checkpoint. The checkpoint first records a digest of the tables; after a crash, another digest means that the statement has run.
+DDL cannot commit with the checkpoint. The checkpoint first records a digest of the statement's tables; after a crash, another digest means that the statement has run.
 A paused importer could still repeat a `TRUNCATE` after its successor had applied rows. So ownership is checked between planning and sending, and the request names the old table's id.
 With several sources, each waits at the statement for the others.
 
@@ -62,6 +62,21 @@ foreign keys in MyISAM or to a parent that is not imported, and names that diffe
 The checks of case and engine see the source's present tables, not those at the statement.
 
 A run of 120 importers that were killed, paused or replaced, beside restarts of nodes, orders and 300 schema changes, ended with equal tables and indexes (once).
+
+## Which tables the import owns
+
+Three bugs lost data because a table counted as imported by its name.
+
+| Option | Result |
+|---|---|
+| A mark in the catalog's table | Survives a restore, but `TRUNCATE`, `LIKE` and old controllers would each need a rule for it |
+| **Names and ids in the checkpoint, and the cluster's id in the key of the copy's state** | Chosen. It commits with the position, so it is exact at each statement. A restored cluster must copy again |
+
+The operator's equivalent of a skipped statement precedes that statement's position, so a check at the start would refuse it. Each name is checked at its use,
+and all of them when the source is idle and at the cutover. A skipped statement adopts the tables that it names.
+
+Translating DDL will stay incomplete, so the cutover and `--verify` also compare each source's `SHOW CREATE TABLE` with the cluster's definition. The texts of expressions are not compared,
+because each server prints them differently. 15 tables of many types and 22 further statements on both servers gave two false differences, both corrected: the six digits of a `FLOAT` default, and a repeated `json_valid`.
 
 ## Verification
 
@@ -87,5 +102,4 @@ because on the way back the source's binlog has the cluster's own writes.
 ## Not done
 
 The importer is not in the deterministic simulation. Tables without a key cannot be followed.
-A replaced importer's delayed `CREATE TABLE` or `RENAME TABLE` still succeeds if its successor has since freed the name again. That changes no row, and stops the successor at the name's next use.
 A `RENAME TABLE` of several tables stops the import, because the cluster has no atomic one.

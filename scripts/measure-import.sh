@@ -50,6 +50,7 @@ if [[ ! -f $input/metadata ]]; then
   echo 'CREATE DATABASE `shop`;' >"$input/shop-schema-create.sql"
   echo "$definition" >"$input/shop.orders-schema.sql"
   echo "Finished dump at: $(date)" >"$input/metadata"
+  (cd "$input" && wc -c ./* >sizes)
 fi
 
 "$binary" cluster start --dir "$directory/cluster" --controllers 1 --stores "${STORES:-3}" \

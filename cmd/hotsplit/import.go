@@ -64,6 +64,7 @@ A source's password is in $HOTSPLIT_SOURCE_PASSWORD. The options are:
 	set.BoolVar(&following.CutsOver, "cutover", false, "follow until the sources are read-only and all is applied, then end the import for good")
 	set.BoolVar(&following.Verifies, "verify", false, "compare the finished copy with the sources, and name the rows that differ")
 	set.StringArrayVar(&following.SkippedTransactions, "skip-transaction", nil, "`id`, from an error, of a transaction that you have applied yourself; repeatable")
+	set.StringArrayVar(&following.SplitTransactions, "split-transaction", nil, "`id`, from an error, of a transaction above the cluster's limits that may be applied in parts; repeatable")
 	command.MarkFlagsMutuallyExclusive("verify", "check")
 	command.MarkFlagsMutuallyExclusive("verify", "cutover")
 	command.MarkFlagsMutuallyExclusive("share", "follow")

@@ -165,13 +165,34 @@ func testDump(f *fixture) {
 	}
 	path := filepath.Join(plain, f.database+".large.sql")
 	require.NoError(f, os.Truncate(path, 9<<20))
+	f.expectFailure([]string{"--from", plain, "--into", "truncated"}, ".large.sql has 9437184 bytes")
+	f.writeSizes(plain)
 	f.expectFailure([]string{"--from", plain, "--into", "truncated"}, f.database+".large.sql", "in the line at byte")
 	f.expectHidden("truncated.types")
 	require.NoError(f, os.Rename(path, path+".xz"))
+	f.expectFailure([]string{"--from", plain, "--into", "unread"}, `.large.sql", which is missing`)
+	f.writeSizes(plain)
 	f.expectFailure([]string{"--from", plain, "--into", "unread"}, ".large.sql.xz has an unknown suffix")
 	require.NoError(f, os.Remove(path+".xz"))
 	require.NoError(f, os.WriteFile(path, nil, 0o600))
+	f.writeSizes(plain)
 	f.expectFailure([]string{"--from", plain, "--into", "unread"}, ".large.sql is empty")
+	require.NoError(f, os.Remove(filepath.Join(plain, "sizes")))
+	f.expectFailure([]string{"--from", plain, "--into", "unread"}, "wc -c * > sizes")
 	require.NoError(f, os.Remove(filepath.Join(plain, "metadata")))
 	f.expectFailure([]string{"--from", plain}, "the dump is incomplete")
+}
+
+// SHOW CREATE TABLE prints '?' for an emoji.
+func testReplacedCharacters(f *fixture) {
+	testmysql.Execute(f, f.source, "CREATE TABLE reviews (id INT PRIMARY KEY, reaction ENUM('none', 'liked 👍')) CHARSET utf8mb4", "INSERT INTO reviews VALUES (1, 2)",
+		"CREATE TABLE polls (id INT PRIMARY KEY, answer ENUM('yes', 'why?'), link VARCHAR(9) NOT NULL DEFAULT '/?a') CHARSET utf8mb4", "INSERT INTO polls (id, answer) VALUES (1, 2)")
+	if strings.HasSuffix(f.database, "mariadb") {
+		testmysql.Execute(f, f.source, "CREATE TABLE moods (id INT PRIMARY KEY, mood VARCHAR(9) NOT NULL DEFAULT '👍') CHARSET utf8mb4")
+	} else {
+		testmysql.Execute(f, f.source, "CREATE TABLE moods (id INT PRIMARY KEY, mood VARCHAR(9), CHECK (mood <> '👍'))")
+	}
+	f.expectFailure([]string{"--from", f.getLocation()}, `column reaction has "liked 👍"`, "--exclude moods")
+	f.runImport("--from", f.getLocation(), "--exclude", "reviews", "--exclude", "moods")
+	f.compareRows(f.database, "SELECT * FROM $.polls")
 }

@@ -40,7 +40,8 @@ func TestImport(t *testing.T) {
 	}{
 		{"types", "mysql", testTypes}, {"types", "mariadb", testTypes}, {"keys", "mysql", testKeyRanges}, {"keys", "mariadb", testKeyRanges},
 		{"check", "mysql", testCheck}, {"values", "mysql", testRefusedValues}, {"merge", "mysql", testMerge}, {"account", "mysql", testAccount},
-		{"dump", "mariadb", testDump}, {"resume", "mysql", testResume}, {"resume", "mariadb", testResume},
+		{"dump", "mariadb", testDump}, {"emoji", "mysql", testReplacedCharacters}, {"emoji", "mariadb", testReplacedCharacters},
+		{"resume", "mysql", testResume}, {"resume", "mariadb", testResume},
 		{"exchange", "mysql", testExchangedTables}, {"exchange", "mariadb", testExchangedTables}, {"grants", "mysql", testTableGrants}, {"grants", "mariadb", testTableGrants},
 		{"reset", "mysql", testResetBinlog}, {"reset", "mariadb", testResetBinlog},
 	} {
@@ -128,7 +129,14 @@ func (f *fixture) runMydumper(options ...string) string {
 	options = append([]string{"-h", host, "-P", port, "-u", "root", "-B", f.database, "-o", directory}, options...)
 	output, err := exec.CommandContext(f.Context(), "mydumper", options...).CombinedOutput()
 	require.NoError(f, err, "%s", output)
+	f.writeSizes(directory)
 	return directory
+}
+
+func (f *fixture) writeSizes(directory string) {
+	command := exec.CommandContext(f.Context(), "sh", "-c", "wc -c * > sizes")
+	command.Dir = directory
+	require.NoError(f, command.Run())
 }
 
 // numbersTable has the numbers from 0 to 9,999 in the column n.

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"database/sql"
 	"fmt"
 	"strings"
 	"testing"
@@ -33,7 +34,10 @@ func TestBinlogEvents(t *testing.T) {
 				run  func(m *migration, isMariaDB bool)
 			}{
 				{"types", checkTypes}, {"keys", checkKeys}, {"ddl", checkSchemaChanges}, {"session", checkSessionVariables}, {"refusals", checkRefusals}, {"xa", checkXA},
-				{"large", checkLargeTransaction}, {"verify", checkVerify}, {"cutover", checkCutover}, {"again", checkSecondCopy}, {"lost", checkLostBinlog},
+				{"large", checkLargeTransaction}, {"verify", checkVerify}, {"cutover", checkCutover}, {"again", checkSecondCopy},
+				{"replaced", checkReplacedTables}, {"unowned", checkUnownedTables}, {"excluded", checkOmittedExclusion},
+				{"definitions", checkDefinitions}, {"select", checkSkippedCreateSelect}, {"cascade", checkLargeCascade}, {"prepared", checkEarlierPreparedXA},
+				{"lost", checkLostBinlog},
 			} {
 				t.Run(scenario.name, func(t *testing.T) {
 					scenario.run(newMigration(t, c, flavor+"_"+scenario.name, []*testmysql.Source{server}, createNotes), isMariaDB)
@@ -59,6 +63,10 @@ func checkTypes(m *migration, isMariaDB bool) {
 	}
 	m.requireApplied(follower, "CREATE TABLE computed (id INT PRIMARY KEY, n INT, twice INT AS (n * 2) VIRTUAL, label VARCHAR(9) AS (CONCAT('n', n)) STORED)",
 		"INSERT INTO computed (id, n) VALUES (1, 1), (2, 2)", "UPDATE computed SET n = 5 WHERE id = 1")
+	if !isMariaDB { // The existing row gets a document of no bytes, and MySQL prints base64 in lines.
+		m.execute("CREATE TABLE documents (id INT PRIMARY KEY, n INT)", "INSERT INTO documents VALUES (1, 1)", "ALTER TABLE documents ADD body JSON NOT NULL")
+		m.requireApplied(follower, "UPDATE documents SET n = 2", "INSERT INTO documents VALUES (2, 2, JSON_ARRAY(CAST(REPEAT('x', 99) AS BINARY)))")
+	}
 	m.requireVerified()
 }
 
@@ -138,7 +146,8 @@ func checkSessionVariables(m *migration, isMariaDB bool) {
 		{"explicit_defaults_for_timestamp = OFF", "CREATE TABLE stamps (id INT PRIMARY KEY, changed TIMESTAMP)", "explicit_defaults_for_timestamp"},
 	}
 	if isMariaDB {
-		refusals = append(refusals, [3]string{"@unused = 0", "/*M!100000 TRUNCATE TABLE notes */", "only MariaDB executes"})
+		refusals = append(refusals, [3]string{"@unused = 0", "/*M!100000 TRUNCATE TABLE notes */", "only MariaDB executes"},
+			[3]string{"@unused = 0", "ALTER TABLE notes ADD e INT AS (GREATEST(id, '30')) STORED", "by MySQL's rules"})
 	}
 	for _, refusal := range refusals {
 		m.execute("SET "+refusal[0], refusal[1], "SET NAMES utf8mb4, sql_mode = DEFAULT, time_zone = DEFAULT")
@@ -174,18 +183,11 @@ func checkRefusals(m *migration, isMariaDB bool) {
 
 func checkXA(m *migration, _ bool) {
 	follower := m.startFollowing()
-	prepare := func(id int) {
-		session := m.servers[0].Open(m.t, m.database)
-		session.SetMaxOpenConns(1)
-		testmysql.Execute(m.t, session, fmt.Sprintf("XA START 'x%d'", id), fmt.Sprintf("INSERT INTO notes (id) VALUES (%d)", id),
-			fmt.Sprintf("XA END 'x%d'", id), fmt.Sprintf("XA PREPARE 'x%d'", id))
-		require.NoError(m.t, session.Close())
-	}
 	finish := func(statement string) { // MariaDB detaches the transaction some time after its session has closed.
 		follower.waitUntil(func() error { _, err := m.sources[0].Exec(statement); return err })
 	}
 	for id := range 3 {
-		prepare(id)
+		m.prepareXA(id)
 	}
 	finish("XA COMMIT 'x0'")
 	finish("XA ROLLBACK 'x1'")
@@ -205,6 +207,9 @@ func checkLargeTransaction(m *migration, _ bool) {
 	follower := m.startFollowing()
 	// A repeated part would delete a row that a later part has moved, or collide with it.
 	m.execute("UPDATE files SET id = id - 1, content = REPEAT('x', 400000) ORDER BY id")
+	flags := follower.requireFailure("exceeds the cluster's limits")
+	require.ErrorIs(m.t, m.target.QueryRow("SELECT id FROM files WHERE id = -1").Scan(new(int)), sql.ErrNoRows)
+	follower = m.startFollowing(flags...)
 	follower.waitForOutput("is applied in parts")
 	follower.waitUntil(func() error { return m.target.QueryRow("SELECT id FROM files WHERE id = -1").Scan(new(int)) })
 	follower.kill()

@@ -158,7 +158,7 @@ func (p *importer) requireFailure(texts ...string) (skipFlags []string) {
 	for _, text := range texts {
 		require.Contains(p.t, lines[len(lines)-1], text)
 	}
-	for _, match := range regexp.MustCompile(`(--skip-transaction) '(.*?)'`).FindAllStringSubmatch(lines[len(lines)-1], -1) {
+	for _, match := range regexp.MustCompile(`(--\w+-transaction) '(.*?)'`).FindAllStringSubmatch(lines[len(lines)-1], -1) {
 		skipFlags = append(skipFlags, match[1:]...)
 	}
 	return skipFlags

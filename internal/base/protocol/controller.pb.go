@@ -1206,8 +1206,10 @@ type ChangeSchemaRequest struct {
 	ExpectedName *RenameTable `protobuf:"bytes,30,opt,name=expected_name,json=expectedName,proto3" json:"expected_name,omitempty"`
 	// Permits a foreign key without a parent table, as @@foreign_key_checks = 0 does.
 	SkipsForeignKeyChecks bool `protobuf:"varint,61,opt,name=skips_foreign_key_checks,json=skipsForeignKeyChecks,proto3" json:"skips_foreign_key_checks,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// If set, the change is refused with error 1213 unless the catalog has this version. Requires cluster version 5.
+	ExpectedCatalogVersion uint64 `protobuf:"varint,170,opt,name=expected_catalog_version,json=expectedCatalogVersion,proto3" json:"expected_catalog_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ChangeSchemaRequest) Reset() {
@@ -1428,6 +1430,13 @@ func (x *ChangeSchemaRequest) GetSkipsForeignKeyChecks() bool {
 		return x.SkipsForeignKeyChecks
 	}
 	return false
+}
+
+func (x *ChangeSchemaRequest) GetExpectedCatalogVersion() uint64 {
+	if x != nil {
+		return x.ExpectedCatalogVersion
+	}
+	return 0
 }
 
 type isChangeSchemaRequest_Operation interface {
@@ -4464,7 +4473,7 @@ const file_controller_proto_rawDesc = "" +
 	"\x1dAllocateAutoIncrementResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12!\n" +
 	"\fblocks_start\x18\x02 \x01(\x04R\vblocksStart\x12#\n" +
-	"\rskipped_count\x18\x03 \x01(\x04R\fskippedCount\"\xa9\t\n" +
+	"\rskipped_count\x18\x03 \x01(\x04R\fskippedCount\"\xe4\t\n" +
 	"\x13ChangeSchemaRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12=\n" +
@@ -4492,7 +4501,8 @@ const file_controller_proto_rawDesc = "" +
 	"\fchange_views\x18< \x01(\v2\x15.hotsplit.ChangeViewsH\x00R\vchangeViews\x12A\n" +
 	"\x0epublish_tables\x18\x96\x01 \x01(\v2\x17.hotsplit.PublishTablesH\x00R\rpublishTables\x12:\n" +
 	"\rexpected_name\x18\x1e \x01(\v2\x15.hotsplit.RenameTableR\fexpectedName\x127\n" +
-	"\x18skips_foreign_key_checks\x18= \x01(\bR\x15skipsForeignKeyChecksB\v\n" +
+	"\x18skips_foreign_key_checks\x18= \x01(\bR\x15skipsForeignKeyChecks\x129\n" +
+	"\x18expected_catalog_version\x18\xaa\x01 \x01(\x04R\x16expectedCatalogVersionB\v\n" +
 	"\toperation\"\xb0\x01\n" +
 	"\vChangeViews\x12/\n" +
 	"\adropped\x18\x01 \x03(\v2\x15.hotsplit.RenameTableR\adropped\x12\x1a\n" +

@@ -1016,6 +1016,13 @@ func (m *ChangeSchemaRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ExpectedCatalogVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedCatalogVersion))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.SkipsForeignKeyChecks {
 		i--
 		if m.SkipsForeignKeyChecks {
@@ -4459,6 +4466,9 @@ func (m *ChangeSchemaRequest) SizeVT() (n int) {
 	}
 	if m.SkipsForeignKeyChecks {
 		n += 3
+	}
+	if m.ExpectedCatalogVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedCatalogVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8931,6 +8941,25 @@ func (m *ChangeSchemaRequest) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &ChangeSchemaRequest_PublishTables{PublishTables: v}
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedCatalogVersion", wireType)
+			}
+			m.ExpectedCatalogVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedCatalogVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

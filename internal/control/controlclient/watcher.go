@@ -130,6 +130,7 @@ type preconditionKey struct{}
 
 // WithSchemaPrecondition returns a context under which Watcher.ChangeSchema sends a request only if check then succeeds.
 // A request names the ids and versions of its tables, so however late it arrives, it changes none that was created after check.
+// One that takes a free name has no such id, and gets error 1213 if the catalog has changed since check. That requires cluster version 5.
 func WithSchemaPrecondition(ctx context.Context, check func() error) context.Context {
 	return context.WithValue(ctx, preconditionKey{}, check)
 }
@@ -138,6 +139,9 @@ func WithSchemaPrecondition(ctx context.Context, check func() error) context.Con
 // complete and visible through Get.
 func (w *Watcher) ChangeSchema(ctx context.Context, request *protocol.ChangeSchemaRequest) error {
 	if check, ok := ctx.Value(preconditionKey{}).(func() error); ok {
+		if views := request.GetChangeViews(); request.GetCreateTable() != nil || request.GetRenameTable() != nil || views != nil && len(views.Dropped) == 0 {
+			request.ExpectedCatalogVersion = w.Get().GetVersion()
+		}
 		if err := check(); err != nil {
 			return err
 		}

@@ -23,6 +23,9 @@ import (
 
 // beginChange applies request, or records it as pending if it must follow a fence.
 func (u *update) beginChange(record *protocol.JobRecord, request *protocol.ChangeSchemaRequest) error {
+	if expected, version := request.ExpectedCatalogVersion, u.state.catalog.GetVersion(); expected != 0 && expected != version {
+		return sqlerror.New(sqlerror.Retryable, "The catalog has version %d, and the change was planned for version %d; try again", version, expected)
+	}
 	expectedNames := request.GetDropTables().GetTables()
 	if request.ExpectedName != nil {
 		expectedNames = append(slices.Clip(expectedNames), request.ExpectedName)

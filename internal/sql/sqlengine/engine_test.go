@@ -49,6 +49,7 @@ func TestEngine(t *testing.T) {
 		{"MemoryLimit", testMemoryLimit},
 		{"OnlineSchemaChange", testOnlineSchemaChange},
 		{"SchemaChangeOfReplacedImporter", testSchemaChangeOfReplacedImporter},
+		{"DelayedChangeOfFreeName", testDelayedChangeOfFreeName},
 		{"Prepare", testPrepare},
 		{"ShowCreateTable", testShowCreateTableRoundTrip},
 		{"Snapshot", testSnapshot},

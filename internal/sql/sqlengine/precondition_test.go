@@ -38,3 +38,21 @@ func testSchemaChangeOfReplacedImporter(t *testing.T, f *fixture, c *client) {
 		}
 	}
 }
+
+// The successor has run the statement, and a later one that frees its name again.
+func testDelayedChangeOfFreeName(t *testing.T, f *fixture, c *client) {
+	successor := f.connect(t, 0, "root")
+	successor.mustRun("USE " + c.mustRun("SELECT DATABASE()"))
+	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY)")
+	for _, statements := range [][]string{
+		{"CREATE TABLE u (id INT PRIMARY KEY)", "DROP TABLE u"}, {"RENAME TABLE t TO u", "RENAME TABLE u TO t"}, {"CREATE VIEW u AS SELECT 1", "DROP VIEW u"},
+	} {
+		ctx := controlclient.WithSchemaPrecondition(c.StartStatement(t.Context(), time.Now()), func() error {
+			successor.mustRunAll(statements...)
+			return nil
+		})
+		_, err := c.Execute(ctx, statements[0], nil, &textSink{})
+		require.ErrorContains(t, err, "was planned for version", statements[0])
+		c.expect("SHOW TABLES", "t")
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
@@ -25,8 +26,10 @@ const (
 	dumpChunkBytes = 8 << 20
 	// compressionRatio estimates the size of a compressed file's text.
 	compressionRatio     = 4
-	maxSchemaFileBytes   = 16 << 20
+	maxSchemaFileBytes   = 64 << 20
 	databaseSchemaSuffix = "-schema-create.sql"
+	// sizesFile has the output of "wc -c *".
+	sizesFile = "sizes"
 )
 
 var (
@@ -125,6 +128,9 @@ func (d *dump) readDefinitions(context.Context) (*definitions, error) {
 	} else if !strings.Contains(metadata, "Finished dump at") {
 		return nil, errors.New(`the dump is incomplete: it has no file "metadata" that says "Finished dump"`)
 	}
+	if err := d.checkSizes(); err != nil {
+		return nil, err
+	}
 	result := &definitions{databaseName: d.database}
 	objects, dataFiles, hasFile := map[string]*sourceObject{}, map[string][]string{}, map[string]bool{}
 	for _, fileName := range slices.Sorted(maps.Keys(d.files)) {
@@ -168,6 +174,34 @@ func (d *dump) readDefinitions(context.Context) (*definitions, error) {
 	}
 	result.objects = slices.AppendSeq(result.objects, maps.Values(objects))
 	return result, nil
+}
+
+// checkSizes compares the files with sizesFile. mydumper lists neither files nor counts, so without
+// that list a dump that has lost files or statements equals the complete dump of a smaller database.
+func (d *dump) checkSizes() error {
+	text, err := d.readText(sizesFile)
+	if errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf(`it has no file %q, which shows that no file is missing or cut off; run "wc -c * > %[1]s" in the directory that mydumper wrote, before any copy`, sizesFile)
+	} else if err != nil {
+		return err
+	}
+	isListed := map[string]bool{sizesFile: true}
+	for line := range strings.Lines(text) {
+		size, name, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if name = strings.TrimPrefix(name, "./"); name == sizesFile || name == "total" || name == "" {
+			continue
+		} else if isListed[name] = true; d.files[name] == nil {
+			return fmt.Errorf("the dump is incomplete: %q lists %q, which is missing", sizesFile, name)
+		} else if actual := strconv.FormatInt(d.files[name].Size(), 10); actual != size {
+			return fmt.Errorf("the dump is incomplete: %s has %s bytes, and %q lists %s", name, actual, sizesFile, size)
+		}
+	}
+	for name := range d.files {
+		if !isListed[name] && (name == "metadata" || strings.HasPrefix(name, d.database+".")) {
+			return fmt.Errorf("%q does not list %s, so it is incomplete or from another dump", sizesFile, name)
+		}
+	}
+	return nil
 }
 
 // checkDataFile refuses a file whose rows would be missing from its table.

@@ -19,6 +19,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/hotsplit/hotsplit/internal/base/parallel"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -84,7 +85,7 @@ type job struct {
 	Config
 	target *target
 	inputs []*openInput // Sorted by name.
-	// importID is the same in each process and each attempt.
+	// importID is the same in each process and each attempt. A restored cluster has other table ids, and so another importID.
 	importID uint64
 	plan     *Plan
 	progress *progress
@@ -164,7 +165,15 @@ func openJob(ctx context.Context, config Config) (_ *job, err error) {
 		return nil, err
 	}
 	j.Database = cmp.Or(j.Database, j.inputs[0].definitions.databaseName)
-	identity := []string{strings.ToLower(j.Database)}
+	var status *protocol.ClusterStatus
+	err = retryWhileUnavailable(ctx, func() (err error) {
+		status, err = j.Controller.GetStatus(ctx)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	identity := []string{fmt.Sprint(status.ClusterId), strings.ToLower(j.Database)}
 	for _, opened := range j.inputs {
 		if identity = append(identity, opened.getName()); config.Database == "" && opened.definitions.databaseName != j.Database {
 			return nil, errors.New("the sources' databases have different names; name the one in the cluster with --into")
@@ -209,6 +218,15 @@ func (j *job) buildPlan(ctx context.Context) error {
 	for _, opened := range j.inputs {
 		if err := opened.checkSettings(ctx, j.plan, j.Follows); err != nil {
 			return wrapError(opened.getName(), err)
+		}
+		source, isServer := opened.input.(*server)
+		for _, object := range opened.definitions.objects {
+			if isServer && object.err == nil && !slices.Contains(j.ExcludedNames, object.name) {
+				var err error
+				if object.err, err = source.checkDefinitionText(ctx, object); err != nil {
+					return wrapError(opened.getName(), err)
+				}
+			}
 		}
 	}
 	return j.target.runSession(ctx, func(session targetSession) error {

@@ -191,10 +191,9 @@ func (p *planner) addTable(name, statement string) {
 		return
 	}
 	if partitioningPattern.MatchString(statement) {
-		statement = partitioningPattern.ReplaceAllString(statement, "")
 		p.plan.addNote("%s: its partition key replaces the source's PARTITION BY", label)
 	}
-	request, err := p.defineTable(statement, p.PartitionKeys[name])
+	request, err := defineTable(p.session, statement, p.PartitionKeys[name], p.plan.database)
 	if err != nil {
 		if !p.addLineProblems(name, statement) {
 			p.plan.addProblem(label, sqlerror.From(err).Message, "change its definition or its --partition-key, or "+excludeRemedy)
@@ -221,8 +220,9 @@ func (p *planner) addTable(name, statement string) {
 	p.plan.Tables = append(p.plan.Tables, planned)
 }
 
-func (p *planner) defineTable(statement string, partitionKey []string) (*protocol.CreateTable, error) {
-	parsed, err := syntax.Parse(statement, syntax.Options{})
+// parseTable reads the text of SHOW CREATE TABLE without its PARTITION BY.
+func parseTable(statement string) (*syntax.CreateTable, error) {
+	parsed, err := syntax.Parse(partitioningPattern.ReplaceAllString(statement, ""), syntax.Options{})
 	if err != nil {
 		return nil, err
 	}
@@ -230,23 +230,31 @@ func (p *planner) defineTable(statement string, partitionKey []string) (*protoco
 	if !isTable || !node.Like.IsEmpty() || node.Insert != nil || node.IsTemporary {
 		return nil, syntax.NewUnsupportedError("a definition other than CREATE TABLE with a column list")
 	}
+	return node, nil
+}
+
+func defineTable(session targetSession, statement string, partitionKey []string, database *protocol.Database) (*protocol.CreateTable, error) {
+	node, err := parseTable(statement)
+	if err != nil {
+		return nil, err
+	}
 	node.Partitioning = syntax.Partitioning{PartitionColumns: partitionKey}
 	for _, key := range node.ForeignKeys {
 		if key.Parent.Database != "" { // SHOW CREATE TABLE omits the table's own database.
 			return nil, syntax.NewUnsupportedError("importing the foreign key %s, whose parent is in the database %s", key.Name, key.Parent.Database)
 		}
 	}
-	return p.session.DefineTable(p.session.ctx, node, p.plan.database)
+	return session.DefineTable(session.ctx, node, database)
 }
 
 // addLineProblems names each column and key of a refused table that is unsupported by itself.
 func (p *planner) addLineProblems(name, statement string) (isFound bool) {
-	for line := range strings.Lines(statement) {
+	for line := range strings.Lines(partitioningPattern.ReplaceAllString(statement, "")) {
 		if !strings.HasPrefix(line, "  ") {
 			continue
 		}
 		line = strings.Trim(line, " ,\r\n")
-		_, err := p.defineTable("CREATE TABLE t (`any column` INT, "+line+")", nil)
+		_, err := defineTable(p.session, "CREATE TABLE t (`any column` INT, "+line+")", nil, p.plan.database)
 		if err != nil && (sqlerror.HasCode(err, sqlerror.NotSupported) || sqlerror.HasCode(err, sqlerror.Syntax) || sqlerror.HasCode(err, sqlerror.InvalidDefault) ||
 			sqlerror.HasCode(err, sqlerror.UnknownCollation) || sqlerror.HasCode(err, sqlerror.UnknownCharacterSet)) {
 			p.plan.addProblem("table "+name, fmt.Sprintf("%.100s: %s", line, sqlerror.From(err).Message), "change or drop that in the source, or pass --exclude "+name)

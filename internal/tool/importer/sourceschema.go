@@ -64,6 +64,7 @@ func (s *server) checkSettings(ctx context.Context, plan *Plan, follows bool) er
 	if err != nil {
 		return err
 	}
+	s.binlogProblems = nil
 	variables := map[string]string{}
 	for _, row := range rows {
 		variables[row[0]] = row[1]
@@ -85,13 +86,16 @@ func (s *server) checkSettings(ctx context.Context, plan *Plan, follows bool) er
 		s.binlogProblems = append(s.binlogProblems, s.newPrivilegeProblem("REPLICATION CLIENT, REPLICATION SLAVE ON *.*"))
 	} else if err != nil {
 		return err
-	} else if len(rows) > 0 && !isLogged(s.Database, rows[0][2], rows[0][3]) {
-		s.binlogProblems = append(s.binlogProblems, Problem{s.Name, "the binary log omits the database", "change binlog-do-db or binlog-ignore-db"})
+	} else if len(rows) > 0 && rows[0][2]+rows[0][3] != "" { // Both filter DDL by the session's default database, whatever table it names.
+		s.binlogProblems = append(s.binlogProblems, Problem{s.Name, "the binary log has a filter, which can omit DDL", "remove binlog-do-db and binlog-ignore-db"})
 	}
-	if rows, err = s.queryTexts(ctx, "SHOW REPLICA STATUS"); err != nil && !isAccessDenied(err) {
-		return err
-	} else if len(rows) > 0 {
-		requireSetting("log_slave_updates", "ON")
+	if variables["log_slave_updates"] == "OFF" {
+		if isReplica, err := s.isReplica(ctx, variables); err != nil {
+			return err
+		} else if isReplica {
+			s.binlogProblems = append(s.binlogProblems, Problem{s.Name, "it is a replica, and log_slave_updates is OFF",
+				"set it to 'ON'; in a former replica, run RESET REPLICA ALL, and in MariaDB also SET GLOBAL gtid_slave_pos = ''"})
+		}
 	}
 	if err := s.checkPrivileges(ctx, plan); err != nil {
 		return err
@@ -109,11 +113,17 @@ func (s *server) checkSettings(ctx context.Context, plan *Plan, follows bool) er
 	return nil
 }
 
-func isLogged(database, included, excluded string) bool {
-	if included != "" {
-		return slices.Contains(strings.Split(included, ","), database)
+// isReplica reports whether the server applies, or has applied, the transactions of another.
+func (s *server) isReplica(ctx context.Context, variables map[string]string) (bool, error) {
+	query := "SHOW REPLICA STATUS"
+	if s.IsMariaDB { // That statement needs a further privilege.
+		query = "SELECT 1 FROM information_schema.processlist WHERE command IN ('Slave_IO', 'Slave_SQL')"
 	}
-	return !slices.Contains(strings.Split(excluded, ","), database)
+	rows, err := s.queryTexts(ctx, query)
+	if isAccessDenied(err) {
+		s.binlogProblems, err = append(s.binlogProblems, s.newPrivilegeProblem("REPLICATION CLIENT ON *.*")), nil
+	}
+	return len(rows) > 0 || variables["gtid_slave_pos"] != "" || variables["wsrep_on"] == "ON", err
 }
 
 func (s *server) checkPrivileges(ctx context.Context, plan *Plan) error {

@@ -18,7 +18,7 @@ const (
 	chunksPerTransaction = 1000
 )
 
-// The records are JSON, keyed by the import, the input's name and, for a chunk, the id of its table in the
+// The records are JSON, keyed by the import in this cluster, the input's name and, for a chunk, the id of its table in the
 // cluster. A dropped table therefore invalidates its chunks.
 var createStateStatements = []string{
 	"CREATE DATABASE IF NOT EXISTS " + stateDatabase,
@@ -44,8 +44,8 @@ type copyRecord struct {
 }
 
 type publication struct {
-	TableNames map[uint32]string
-	IsDone     bool
+	Tables follow.OwnedTables
+	IsDone bool
 }
 
 // chunk is a part of one table of one input.

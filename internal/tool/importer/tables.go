@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -156,67 +155,93 @@ func (j *job) sendPublishTables(ctx context.Context, request *protocol.PublishTa
 // publishTables makes all tables usable at once.
 func (j *job) publishTables(ctx context.Context, tables loadingTables) error {
 	marker := j.newCopyState("")
-	marker.Publication = &publication{TableNames: map[uint32]string{}}
+	marker.Publication = &publication{Tables: follow.OwnedTables{}}
+	for _, name := range j.ExcludedNames {
+		marker.Publication.Tables[name] = follow.ExcludedID
+	}
 	for _, schema := range tables.schemas {
-		marker.Publication.TableNames[schema.Table.Id] = schema.Table.Name
+		marker.Publication.Tables[schema.Table.Name] = schema.Table.Id
 	}
 	if err := marker.saveRecord(ctx); err != nil {
 		return err
 	}
-	return j.finishPublication(ctx, marker)
-}
-
-func (j *job) finishPublication(ctx context.Context, marker *copyState) error {
-	if err := j.sendPublishTables(ctx, &protocol.PublishTables{TableIds: slices.Sorted(maps.Keys(marker.Publication.TableNames))}); err != nil {
+	if err := j.sendPublishTables(ctx, &protocol.PublishTables{TableIds: tables.listIDs()}); err != nil {
 		return fmt.Errorf("publish the tables: %w", err)
 	}
 	marker.Publication.IsDone = true
 	return marker.saveRecord(ctx)
 }
 
-// isPublished reports whether the cluster has tables from a finished copy of this import. They may have been altered since.
-func (j *job) isPublished(ctx context.Context) (bool, error) {
+// findPublishedTables returns the tables of a finished copy of this import, as following has changed them, and those of
+// the copy itself. Both are nil if there is no such copy, or all its tables are dropped.
+func (j *job) findPublishedTables(ctx context.Context) (current, copied follow.OwnedTables, _ error) {
 	snapshot, err := j.refreshCatalog(ctx)
 	if err != nil || snapshot.GetTable(stateDatabase, "copies") == nil {
-		return false, err
+		return nil, nil, err
 	}
 	marker := j.newCopyState("")
-	if err := marker.loadRecord(ctx); err != nil || marker.Publication == nil {
-		return false, err
+	if err := marker.loadRecord(ctx); err != nil {
+		return nil, nil, err
 	}
-	if !marker.Publication.hasUsableTable(snapshot, j.Database) {
-		return false, nil
+	if current, err = j.readOwnedTables(ctx, marker.Publication); err != nil || current == nil {
+		return nil, nil, err
 	} else if !marker.Publication.IsDone {
 		marker.Publication.IsDone = true
 		err = marker.saveRecord(ctx)
 	}
-	return true, err
+	return current, marker.Publication.Tables, err
 }
 
-func (p *publication) hasUsableTable(snapshot *catalog.Snapshot, database string) bool {
-	for tableID, name := range p.TableNames {
-		schema := snapshot.GetTableByID(tableID)
-		if schema == nil && p.IsDone { // TRUNCATE changes the id.
-			schema = snapshot.GetTable(database, name)
+// readOwnedTables returns nil unless the cluster has a usable table with an id or a name of published, which may be nil.
+func (j *job) readOwnedTables(ctx context.Context, published *publication) (follow.OwnedTables, error) {
+	if published == nil {
+		return nil, nil
+	}
+	owned := published.Tables
+	if source, isServer := j.inputs[0].input.(*server); isServer {
+		following, err := j.newFollowedSource(ctx, source, published.Tables)
+		if err == nil {
+			err = retryWhileUnavailable(ctx, func() (err error) {
+				owned, err = j.newFollowedTarget().ReadOwnedTables(ctx, following)
+				return err
+			})
 		}
-		if schema != nil && schema.Table.LoadId == 0 {
-			return true
+		if err != nil {
+			return nil, err
 		}
 	}
-	return false
+	snapshot, err := j.refreshCatalog(ctx)
+	if err != nil || owned.AreAllDropped(snapshot, j.Database) || !published.IsDone && owned.CheckAll(snapshot, j.Database) != nil {
+		return nil, err
+	}
+	return owned, nil
+}
+
+// isPublished reports whether the cluster has the tables of a finished copy of this import. It is an error if only some are
+// left, unless the job follows: the operator may then have changed one for a skipped statement, so package follow checks them.
+func (j *job) isPublished(ctx context.Context) (bool, error) {
+	owned, _, err := j.findPublishedTables(ctx)
+	if err == nil && !j.Follows {
+		err = owned.CheckAll(j.target.watcher.Get(), j.Database)
+	}
+	return owned != nil && err == nil, err
 }
 
 // deleteEarlierCheckpoints keeps the importer, the position and the cutover of a dropped copy from applying to the new one.
 // The transaction reads the marker, which changes before the new copy is followed, so a delayed call deletes nothing.
 func (j *job) deleteEarlierCheckpoints(ctx context.Context) error {
 	err := j.target.runTransaction(ctx, func(session targetSession) error {
-		marker, err := j.newCopyState("").readRecord(session, " FOR UPDATE")
-		if err != nil {
+		marker := j.newCopyState("")
+		var err error
+		if marker.copyRecord, err = marker.readRecord(session, " FOR UPDATE"); err != nil {
 			return err
-		}
-		snapshot, err := j.refreshCatalog(ctx)
-		if err != nil || marker.Publication != nil && marker.Publication.hasUsableTable(snapshot, j.Database) {
+		} else if owned, err := j.readOwnedTables(ctx, marker.Publication); err != nil || owned != nil {
 			return err
+		} else if marker.Publication != nil && marker.Publication.IsDone { // Without the checkpoints, its tables are outdated.
+			marker.Publication = nil
+			if err := marker.writeRecord(session); err != nil {
+				return err
+			}
 		}
 		for index := 0; index < len(j.inputs) && err == nil; index++ {
 			err = session.execute(follow.DeleteCheckpointStatement, rowcodec.NewString(strings.ToLower(j.Database)), rowcodec.NewString(j.inputs[index].getName()))

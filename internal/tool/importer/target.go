@@ -119,7 +119,7 @@ func (t *target) runTransaction(ctx context.Context, body func(targetSession) er
 func retryWhileUnavailable(ctx context.Context, attempt func() error) error {
 	for start := time.Now(); ; {
 		err := attempt()
-		mayPass := sqlerror.HasCode(err, sqlerror.Retryable) || sqlerror.HasCode(err, sqlerror.OutcomeUnknown) ||
+		mayPass := sqlerror.HasCode(err, sqlerror.Retryable) || sqlerror.HasCode(err, sqlerror.OutcomeUnknown) || sqlerror.HasCode(err, sqlerror.DiskFull) ||
 			sqlerror.HasCode(err, sqlerror.TableDefinitionChanged) || errors.Is(err, controlclient.ErrUnavailable)
 		if !mayPass || time.Since(start) > retryTimeout {
 			return err

@@ -12,7 +12,7 @@ import (
 const (
 	// maxBatchBytes is the Change.estimateBytes after which a batch takes no further transaction.
 	maxBatchBytes = 3 << 20
-	// maxWholeTransactionBytes is the size above which a transaction is applied in parts.
+	// maxWholeTransactionBytes is the size above which a transaction stops the import, unless the operator lets it be split.
 	maxWholeTransactionBytes = txn.MaxTransactionBytes
 )
 

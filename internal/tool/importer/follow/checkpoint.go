@@ -44,12 +44,14 @@ type checkpoint struct {
 	// Start is Source.Start. With another one, the checkpoint is from an earlier import.
 	Start    Position
 	Position Position
+	// Tables are the owned ones at Position, or after AppliedStatement.
+	Tables OwnedTables
 	// PreparedXA has the position of each XA transaction that is prepared at Position.
 	PreparedXA map[string]Position `json:",omitempty"`
 	// AppliedRowCount counts the applied rows of PartialTransaction, the one after Position.
 	PartialTransaction string `json:",omitempty"`
 	AppliedRowCount    int    `json:",omitempty"`
-	// StartedStatement is a transaction whose schema change may be applied. It is, if the tables no longer have SchemaDigest.
+	// StartedStatement is a transaction whose schema change may be applied. It is, if its tables no longer have SchemaDigest.
 	StartedStatement string `json:",omitempty"`
 	SchemaDigest     string `json:",omitempty"`
 	// AppliedStatement is the last transaction whose schema change is applied.
@@ -64,7 +66,7 @@ func (t *Target) newCheckpointRow(source *Source, text []byte) (*rowcodec.Schema
 
 // readCheckpoint returns the position of the copy if nothing is applied yet.
 func (t *Target) readCheckpoint(ctx context.Context, executor txn.Executor, source *Source) (saved checkpoint, err error) {
-	initial := checkpoint{Start: source.Start, Position: source.Start}
+	initial := checkpoint{Start: source.Start, Position: source.Start, Tables: source.Tables}
 	schema, row := t.newCheckpointRow(source, nil)
 	if schema == nil {
 		return initial, nil

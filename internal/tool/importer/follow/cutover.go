@@ -1,11 +1,13 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -13,7 +15,8 @@ import (
 )
 
 const (
-	cutoverPollInterval = 100 * time.Millisecond
+	// cutoverPollInterval exceeds the 100 ms for which information_schema.innodb_trx must be unread to be refreshed.
+	cutoverPollInterval = 150 * time.Millisecond
 	// quietPeriod is how long the binlogs of the read-only sources must not grow. It catches the accounts that read_only exempts.
 	quietPeriod = time.Second
 )
@@ -47,7 +50,13 @@ func (j *job) waitForCutover(ctx context.Context) error {
 			}
 		} else if time.Since(quietStartTime) >= quietPeriod {
 			if obstacle = j.findUnappliedSource(ends); obstacle == "" {
-				return errAllApplied
+				err := j.retryTransientErrors(ctx, "cutover", func() (err error) {
+					obstacle, err = j.confirmFinalPositions(ctx, ends)
+					return err
+				})
+				if err != nil || obstacle == "" {
+					return cmp.Or(err, errAllApplied)
+				}
 			}
 		}
 		if obstacle != "" && time.Since(lastReportTime) > reportInterval {
@@ -73,20 +82,45 @@ func (j *job) findUnappliedSource(ends []Position) (obstacle string) {
 	return ""
 }
 
+// confirmFinalPositions returns an error unless the cluster has the sources' definitions, and an obstacle unless ends are still final.
+func (j *job) confirmFinalPositions(ctx context.Context, ends []Position) (obstacle string, err error) {
+	var differences []string
+	for index, follower := range j.followers {
+		source := follower.source
+		// Unlike XA RECOVER, this needs no further privilege. The binlog since the copy lacks a transaction that was prepared earlier.
+		rows, err := queryStrings(ctx, source.DB, "SELECT trx_started FROM information_schema.innodb_trx WHERE trx_rows_modified > 0 LIMIT 1")
+		if err != nil {
+			return "", err
+		} else if len(rows) > 0 {
+			return fmt.Sprintf("%s has uncommitted changes since %s; end that transaction, which XA RECOVER lists if it is prepared", source.Name, rows[0][0]), nil
+		}
+		found, err := j.listDefinitionDifferences(ctx, source, follower.getStatus().checkpoint.Tables)
+		if err != nil {
+			return "", err
+		}
+		differences = append(differences, found...)
+		if end, obstacle, err := source.readFinalPosition(ctx); err != nil || end != ends[index] {
+			return cmp.Or(obstacle, source.Name+" is still written"), err
+		}
+	}
+	if err := cmp.Or(j.requireSettings(ctx), j.checkOwnedTables(ctx)); err != nil || len(differences) == 0 {
+		return "", err
+	}
+	return "", newPermanentError("cannot cut over: %s. Make the definitions equal, compare the rows with --verify, and run the command again", strings.Join(differences, "; "))
+}
+
 // readFinalPosition returns the end of the binlog, or else the reason why that can still grow.
 func (s *Source) readFinalPosition(ctx context.Context) (end Position, obstacle string, err error) {
-	variable, replicationQuery := "super_read_only", "SHOW REPLICA STATUS"
+	variable := "super_read_only"
 	if s.IsMariaDB {
-		variable, replicationQuery = "read_only", "SHOW GLOBAL STATUS WHERE Variable_name = 'Slaves_running' AND Value <> '0'"
+		variable = "read_only"
 	}
 	rows, err := queryStrings(ctx, s.DB, "SELECT @@global."+variable)
 	if err != nil || rows[0][0] == "0" || rows[0][0] == "OFF" {
 		return end, fmt.Sprintf("%s accepts writes; when its lag is low, pause the applications and run SET GLOBAL %s = ON there", s.Name, variable), err
 	}
-	const sqlThreadRunningColumn = 11
-	rows, err = queryStrings(ctx, s.DB, replicationQuery)
-	if err != nil || slices.ContainsFunc(rows, func(row []string) bool { return s.IsMariaDB || row[sqlThreadRunningColumn] == "Yes" }) {
-		return end, s.Name + " is a running replica; make its primary read-only, let it catch up, and run STOP REPLICA", err
+	if obstacle, err = s.findReplicaObstacle(ctx); err != nil || obstacle != "" {
+		return end, obstacle, err
 	}
 	end, err = readBinlogEnd(ctx, s, s.DB)
 	end.FileTime = 0

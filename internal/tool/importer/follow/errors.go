@@ -37,6 +37,11 @@ func (e *transactionError) Error() string {
 		"and run the command again with --skip-transaction '%s'", e.cause, e.id)
 }
 
+func newLargeTransactionError(id *transactionID) error {
+	return newPermanentError("transaction %s exceeds the cluster's limits on one transaction; all earlier ones are applied. "+
+		"To apply it in parts, which readers and the change feed then see, run the command again with --split-transaction '%[1]s'", id)
+}
+
 // newLostBinlogError says that the transactions after position cannot be read.
 func newLostBinlogError(position Position, reason string) error {
 	return newPermanentError("cannot read the binlog after %s: %s. Point the source's address at a replica that has these GTIDs, "+
@@ -47,6 +52,9 @@ var permanentSourceCodes = []uint16{
 	mysql.ER_ACCESS_DENIED_ERROR, mysql.ER_DBACCESS_DENIED_ERROR, mysql.ER_SPECIFIC_ACCESS_DENIED_ERROR, mysql.ER_TABLEACCESS_DENIED_ERROR,
 	mysql.ER_NO_BINARY_LOGGING, mysql.ER_BAD_DB_ERROR, mysql.ER_NO_SUCH_TABLE, mysql.ER_BAD_FIELD_ERROR, mysql.ER_PARSE_ERROR,
 }
+
+// transientTargetCodes includes DiskFull, which a leader answers until it has handed over or has space again.
+var transientTargetCodes = []sqlerror.Code{sqlerror.Retryable, sqlerror.OutcomeUnknown, sqlerror.DiskFull, sqlerror.LockWaitTimeout}
 
 // isTransient reports whether the source or the cluster may recover from err without an operator.
 func isTransient(err error) bool {
@@ -60,7 +68,7 @@ func isTransient(err error) bool {
 		return !slices.Contains(permanentSourceCodes, queryError.Number)
 	}
 	if targetError, ok := errors.AsType[*sqlerror.Error](err); ok && !errors.Is(err, kvclient.ErrStaleSchema) {
-		return targetError.Code == sqlerror.Retryable || targetError.Code == sqlerror.OutcomeUnknown
+		return slices.Contains(transientTargetCodes, targetError.Code)
 	}
 	return true
 }

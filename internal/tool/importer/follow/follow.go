@@ -2,8 +2,8 @@
 // compares the two, and completes the cutover.
 //
 // The transactions of a source are applied in their order, many in each commit, together with the position after them.
-// So the cluster has a state that the source had, and a restart loses and repeats nothing. Only a transaction above the
-// cluster's limits is applied in parts. Nothing else may write the imported tables. See journal/import-follow.md.
+// So the cluster has a state that the source had, and a restart loses and repeats nothing. A transaction above the
+// cluster's limits stops the import. Nothing else may write the imported tables. See journal/import-follow.md.
 package follow
 
 import (
@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
@@ -36,6 +37,8 @@ type Target struct {
 	Engine   *sqlengine.Engine
 	// Execute runs statements in a new session of root.
 	Execute func(ctx context.Context, statements ...string) error
+	// DefineTable returns the table that a source's SHOW CREATE TABLE would create.
+	DefineTable func(ctx context.Context, statement string) (*protocol.Table, error)
 }
 
 // Config describes an import whose copy is complete.
@@ -46,6 +49,10 @@ type Config struct {
 	OnMessage func(message string)
 	// SkippedTransactions holds the ids, from earlier errors, of transactions that the operator has dealt with.
 	SkippedTransactions []string
+	// SplitTransactions holds the ids, from earlier errors, of transactions that may be applied in parts.
+	SplitTransactions []string
+	// CheckSettings returns the reason why the sources' binlogs can lack changes, or "".
+	CheckSettings func(ctx context.Context) (problem string, err error)
 	// CutsOver makes Run complete the import once all sources are read-only.
 	CutsOver bool
 	// Follows tells Verify that the caller also calls Run.
@@ -64,16 +71,22 @@ type job struct {
 func Run(ctx context.Context, config Config) error {
 	j := &job{Config: config, owner: rand.Text()}
 	for _, source := range config.Sources {
-		follower := &sourceFollower{job: j, source: source}
+		follower := &sourceFollower{job: j, source: source, partBytes: map[string]int{}}
 		follower.batchBytes.Store(maxBatchBytes)
-		follower.partBytes.Store(maxWholeTransactionBytes)
+		for _, id := range config.SplitTransactions {
+			follower.partBytes[id] = maxWholeTransactionBytes
+		}
 		j.followers = append(j.followers, follower)
 	}
 	err := j.retryTransientErrors(ctx, "cluster", func() error { return j.claimCheckpoints(ctx) })
 	if errors.Is(err, errCutOver) && !config.CutsOver {
 		return err
+	} else if errors.Is(err, errCutOver) {
+		err = j.retryTransientErrors(ctx, "cluster", func() error { return j.checkOwnedTables(ctx) })
 	} else if err == nil {
-		err = j.followSources(ctx)
+		if err = j.retryTransientErrors(ctx, "source", func() error { return j.requireSettings(ctx) }); err == nil {
+			err = j.followSources(ctx)
+		}
 	}
 	if errors.Is(err, errAllApplied) {
 		err = j.retryTransientErrors(ctx, "cutover", func() error { return j.completeCutover(ctx) })
@@ -102,6 +115,26 @@ func (j *job) claimCheckpoints(ctx context.Context) error {
 	})
 	for index := 0; index < len(positions) && err == nil; index++ {
 		j.OnMessage(fmt.Sprintf("%s: following from %s", j.Sources[index].Name, positions[index]))
+	}
+	return err
+}
+
+func (j *job) requireSettings(ctx context.Context) error {
+	problem, err := j.CheckSettings(ctx)
+	if err == nil && problem != "" {
+		return newPermanentError("%s. If the binlog has omitted changes since the copy, also drop the imported tables, to copy again", problem)
+	}
+	return err
+}
+
+// checkOwnedTables returns an error unless the cluster has the tables of each checkpoint.
+func (j *job) checkOwnedTables(ctx context.Context) error {
+	snapshot, err := j.Target.Watcher.Refresh(ctx)
+	for index := 0; index < len(j.Sources) && err == nil; index++ {
+		var owned OwnedTables
+		if owned, err = j.Target.ReadOwnedTables(ctx, j.Sources[index]); err == nil {
+			err = owned.CheckAll(snapshot, j.Target.Database)
+		}
 	}
 	return err
 }
@@ -160,7 +193,7 @@ func (j *job) followUntilSchemaChanges(ctx context.Context) ([]*schemaChange, er
 		group.Go(func() (err error) {
 			if changes[index], err = follower.followUntilSchemaChange(ctx); err == nil && len(changes) > 1 {
 				j.OnMessage(fmt.Sprintf("%s: waiting until all sources have run %s. To ignore it, run the command again with --skip-transaction '%s'",
-					follower.source.Name, changes[index].summarize(), changes[index].id))
+					follower.source.Name, changes[index].summarize(), changes[index].skipID))
 			}
 			return err
 		})

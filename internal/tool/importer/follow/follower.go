@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"sync/atomic"
 
@@ -21,8 +22,8 @@ type sourceFollower struct {
 	source *Source
 	// batchBytes is the present limit of a batch, which falls after a failed commit and recovers after successful ones.
 	batchBytes atomic.Int64
-	// partBytes falls below maxWholeTransactionBytes while the cluster refuses a single transaction as too large.
-	partBytes atomic.Int64
+	// partBytes limits the parts of each transaction that may be split, by its id. It falls while the cluster refuses a part as too large.
+	partBytes map[string]int
 
 	mu     sync.Mutex
 	status followerStatus // Guarded by mu.
@@ -94,8 +95,12 @@ func (f *sourceFollower) followFromCheckpoint(ctx context.Context) error {
 	defer reading.Wait()
 	defer cancel()
 	queue := newBatchQueue()
+	if _, isLimited := f.partBytes[start.PartialTransaction]; !isLimited && start.AppliedRowCount > 0 {
+		f.partBytes[start.PartialTransaction] = maxWholeTransactionBytes
+	}
 	r := &reader{
-		source: f.source, start: start, skippedIDs: f.SkippedTransactions, getMaxPartBytes: func() int { return int(f.partBytes.Load()) },
+		source: f.source, start: start, skippedIDs: f.SkippedTransactions, partBytes: maps.Clone(f.partBytes),
+		ownership: &ownership{tables: start.Tables, snapshot: catalog, database: f.Target.Database},
 		getSchema: func(table string) *rowcodec.Schema { return catalog.GetTable(f.Target.Database, table) },
 		visit:     func(t *transaction) error { return queue.addTransaction(ctx, t, int(f.batchBytes.Load())) },
 		report: func(format string, arguments ...any) {
@@ -129,13 +134,17 @@ func (f *sourceFollower) applyBatch(ctx context.Context, b *batch, tracker posit
 		next.PartialTransaction, next.AppliedRowCount = "", 0
 	}
 	if b.last != nil {
-		next.Position, next.PreparedXA = tracker.completePosition(b.last.end), b.last.preparedXA
+		next.Position, next.PreparedXA, next.Tables = tracker.completePosition(b.last.end), b.last.preparedXA, b.last.tables
 	}
 	if b.part != nil {
 		next.PartialTransaction, next.AppliedRowCount = b.part.id.String(), b.part.appliedRowCount
 	}
-	if len(b.steps) == 0 && next.Position == previous.Position {
-		return f.confirmOwnership(ctx, f.source)
+	if len(b.steps) == 0 && next.Position == previous.Position && maps.Equal(next.Tables, previous.Tables) {
+		err := f.confirmOwnership(ctx, f.source)
+		if err == nil && b.last != nil && b.last.isIdle { // No statement is left that the operator could have applied ahead.
+			err = next.Tables.CheckAll(f.Target.Watcher.Get(), f.Target.Database)
+		}
+		return err
 	}
 
 	if err := f.Target.raiseCounters(ctx, b); err != nil {
@@ -161,9 +170,6 @@ func (f *sourceFollower) applyBatch(ctx context.Context, b *batch, tracker posit
 	if err != nil {
 		return err
 	}
-	if previous.AppliedRowCount > 0 && next.AppliedRowCount == 0 {
-		f.partBytes.Store(maxWholeTransactionBytes)
-	}
 	f.recordProgress(next, b)
 	return nil
 }
@@ -187,9 +193,14 @@ func (f *sourceFollower) handleBatchError(ctx context.Context, b *batch, err err
 		return err
 	case len(ids) > 1:
 		return errSmallerBatch
-	case sqlerror.HasCode(err, sqlerror.TransactionTooLarge) && f.partBytes.Load() > 0:
-		f.partBytes.Store(min(f.partBytes.Load(), int64(b.byteCount)) / 2)
-		return errSmallerBatch
+	case sqlerror.HasCode(err, sqlerror.TransactionTooLarge):
+		id := ids[0].String()
+		if limit, maySplit := f.partBytes[id]; !maySplit {
+			return newLargeTransactionError(ids[0])
+		} else if limit > 0 {
+			f.partBytes[id] = min(limit, b.byteCount) / 2
+			return errSmallerBatch
+		}
 	case sqlerror.HasCode(err, sqlerror.DuplicateKey) && b.err == nil:
 		if err = f.explainDuplicate(ctx, b, err); isTransient(err) {
 			return err

@@ -26,8 +26,9 @@ type transaction struct {
 	changes []Change
 	// appliedRowCount is nonzero in each part but the last, and counts the rows of all parts so far.
 	appliedRowCount int
-	// end lacks the GTIDs, and preparedXA is never modified. Neither is set in a part that is not the last.
+	// end lacks the GTIDs, and the maps are never modified. None is set in a part that is not the last.
 	end        Position
+	tables     OwnedTables
 	preparedXA map[string]Position
 	// time is the Unix time of the commit, or zero.
 	time uint32
@@ -45,14 +46,18 @@ type reader struct {
 	skippedIDs []string
 	// dropsInvalidRows makes a row that cannot be stored nil, and no error.
 	dropsInvalidRows bool
-	// getMaxPartBytes returns the size above which a transaction is divided into parts.
-	getMaxPartBytes func() int
-	visit           func(*transaction) error
+	// ownership is nil unless the transactions are applied whole. Else each one above maxBatchBytes is divided into parts.
+	ownership *ownership
+	// partBytes has, for the id of each transaction that may be applied in parts, the size above which it is.
+	partBytes map[string]int
+	visit     func(*transaction) error
 	// report receives a line for each statement that is left out.
 	report func(format string, arguments ...any)
 
 	stream   *stream
 	position Position
+	// tracker has the GTIDs of position.
+	tracker positionTracker
 	// rotation takes effect with the next event, which has the time of its file.
 	rotation   *replication.RotateEvent
 	preparedXA map[string]Position
@@ -70,6 +75,9 @@ type openTransaction struct {
 	// savepoints has an index into changes for each name.
 	savepoints map[string]int
 	xid        string
+	// maxPartBytes is the size above which the transaction is divided if maySplit, and else refused.
+	maxPartBytes int
+	maySplit     bool
 	// isStandalone says that the next statement ends the transaction.
 	isStandalone, isXA, isSkipped bool
 }
@@ -100,12 +108,7 @@ func readChangesAfter(
 	if from.Position.hasReached(source, to) {
 		return nil
 	}
-	tracker, err := newPositionTracker(source, from.Position)
-	if err != nil {
-		return err
-	}
 	r := &reader{source: source, getSchema: getSchema, start: from, dropsInvalidRows: true, report: func(string, ...any) {}}
-	r.getMaxPartBytes = func() int { return maxBatchBytes }
 	r.visit = func(t *transaction) error {
 		for _, change := range t.changes {
 			if err := visit(change); err != nil {
@@ -115,12 +118,9 @@ func readChangesAfter(
 		if t.appliedRowCount > 0 {
 			return nil
 		}
-		if err := tracker.addGTID(t.id); err != nil {
-			return err
-		}
 		position := t.end
 		if position.Server != to.Server {
-			position = tracker.completePosition(position)
+			position = r.tracker.completePosition(position)
 		}
 		if position.hasReached(source, to) {
 			return errEndOfRange
@@ -130,7 +130,7 @@ func readChangesAfter(
 		}
 		return nil
 	}
-	err = r.readTransactions(ctx)
+	err := r.readTransactions(ctx)
 	if refusal, ok := errors.AsType[*transactionError](err); ok {
 		return permanentError{refusal.cause}
 	}
@@ -139,10 +139,16 @@ func readChangesAfter(
 
 // readTransactions calls r.visit until an error. At a schema change, that is a *schemaChange.
 func (r *reader) readTransactions(ctx context.Context) (err error) {
-	if r.stream, err = openStream(ctx, r.source, r.start.Position); err != nil {
+	if r.tracker, err = newPositionTracker(r.source, r.start.Position); err != nil {
+		return permanentError{err}
+	} else if r.stream, err = openStream(ctx, r.source, r.start.Position); err != nil {
 		return err
 	}
 	defer r.stream.close()
+	if r.ownership != nil {
+		r.ownership.tableFilter = r.stream.tableFilter
+		r.ownership.recordExclusions()
+	}
 	r.position, r.preparedXA, r.preparedChanges = r.start.Position, r.start.PreparedXA, map[string][]Change{}
 	for err == nil {
 		var event *replication.BinlogEvent
@@ -175,7 +181,7 @@ func (r *reader) handleEvent(ctx context.Context, event *replication.BinlogEvent
 		if r.open.id != nil {
 			return nil
 		}
-		return r.visitEnd(&transaction{isIdle: true})
+		return r.visitEnd(&transaction{isIdle: !r.stream.skipsByGTIDs})
 	case *replication.GTIDEvent:
 		return r.beginTransaction(&transactionID{mysqlGTID: body}, true)
 	case *replication.GtidTaggedLogEvent:
@@ -220,10 +226,22 @@ func (r *reader) handleEvent(ctx context.Context, event *replication.BinlogEvent
 func (r *reader) beginTransaction(id *transactionID, isStandalone bool) error {
 	id.source, id.file, id.offset = r.source.Name, r.position.File, r.position.Offset
 	r.open = openTransaction{id: id, isStandalone: isStandalone, isSkipped: len(r.skippedIDs) > 0 && slices.Contains(r.skippedIDs, id.String())}
+	if r.open.maxPartBytes, r.open.maySplit = maxBatchBytes, true; r.ownership != nil {
+		r.open.maxPartBytes, r.open.maySplit = r.findPartLimit(id)
+	}
 	if r.start.AppliedRowCount > 0 && id.String() != r.start.PartialTransaction {
 		return newLostBinlogError(r.start.Position, fmt.Sprintf("transaction %s is partly applied, but %s comes first", r.start.PartialTransaction, id))
 	}
 	return nil
+}
+
+func (r *reader) findPartLimit(id *transactionID) (maxPartBytes int, maySplit bool) {
+	if len(r.partBytes) > 0 {
+		if limit, exists := r.partBytes[id.String()]; exists {
+			return limit, true
+		}
+	}
+	return maxWholeTransactionBytes, false
 }
 
 // refuseEvent stops at the open transaction, unless the operator has skipped it.
@@ -245,9 +263,15 @@ func (r *reader) addRows(event *replication.RowsEvent) (err error) {
 	if open.id == nil {
 		return newLostBinlogError(r.start.Position, "that position is inside a transaction")
 	}
-	schema := r.getSchema(string(event.Table.Table))
+	name := string(event.Table.Table)
+	if r.ownership != nil {
+		if err := r.ownership.checkName(name); err != nil {
+			return newPermanentError("the binlog has rows of table %s, but %w", name, err)
+		}
+	}
+	schema := r.getSchema(name)
 	if schema == nil {
-		return newPermanentError("the binlog has rows of table %s, which the cluster lacks; create it there, or leave it out with --exclude, and run the command again", event.Table.Table)
+		return newPermanentError("the binlog has rows of table %s, which the cluster lacks; create it there if its CREATE TABLE was skipped, or leave it out with --exclude", name)
 	}
 	first := len(open.changes)
 	if open.changes, err = appendChanges(open.changes, schema, event, r.dropsInvalidRows); err != nil {
@@ -269,9 +293,11 @@ func (r *reader) visitFullParts() error {
 		open.byteCount -= open.changes[0].estimateBytes()
 		open.changes, open.visitedCount = open.changes[1:], open.visitedCount+1
 	}
-	maxPartBytes := r.getMaxPartBytes()
+	maxPartBytes := open.maxPartBytes
 	for open.byteCount > maxPartBytes && len(open.changes) > 1 {
-		if open.visitedCount == 0 {
+		if !open.maySplit {
+			return newLargeTransactionError(open.id)
+		} else if open.visitedCount == 0 {
 			r.report("transaction %s exceeds the cluster's limits on one transaction, and is applied in parts", open.id)
 		}
 		count, partBytes := 0, 0
@@ -294,6 +320,9 @@ func (r *reader) commitTransaction(header *replication.EventHeader) error {
 	if r.open.isSkipped {
 		r.report("skipped transaction %s", r.open.id)
 	}
+	if err := r.tracker.addGTID(r.open.id); err != nil {
+		return permanentError{err}
+	}
 	t := &transaction{id: r.open.id, changes: r.open.changes, time: header.Timestamp}
 	r.open, r.start.AppliedRowCount, r.position.Offset = openTransaction{}, 0, header.LogPos
 	return r.visitEnd(t)
@@ -302,6 +331,9 @@ func (r *reader) commitTransaction(header *replication.EventHeader) error {
 func (r *reader) visitEnd(t *transaction) error {
 	if t.preparedXA = r.preparedXA; !r.stream.isOtherServer {
 		t.end = r.position
+	}
+	if r.ownership != nil {
+		t.tables = r.ownership.tables
 	}
 	return r.visit(t)
 }
@@ -353,11 +385,15 @@ func (r *reader) handleStatement(event *replication.QueryEvent) error {
 		r.report("left out %s: the cluster has no stored programs, and the binlog has the rows that they write", change.summarize())
 	case kind == schemaStatement && open.id == nil:
 		return newLostBinlogError(r.start.Position, "that position is inside a transaction")
-	case kind == schemaStatement && !open.isSkipped && open.id.String() != r.start.AppliedStatement:
-		return change
-	case kind == schemaStatement:
-		// The rows of CREATE TABLE ... SELECT follow in the same transaction.
-		open.isSkipped = false
+	case kind == schemaStatement && open.id.String() != r.start.AppliedStatement:
+		if change.skipID = open.id.String(); !open.isStandalone { // The rows of CREATE TABLE ... SELECT follow, and are skipped only with the whole transaction.
+			change.skipID += "/definition"
+		}
+		if !open.isSkipped && !slices.Contains(r.skippedIDs, change.skipID) {
+			return change
+		} else if r.ownership != nil {
+			r.ownership.recordSkippedStatement(change)
+		}
 	}
 	return nil
 }
@@ -389,7 +425,7 @@ func (r *reader) prepareXA(header *replication.EventHeader, isOnePhase bool) err
 	if open := &r.open; !isOnePhase {
 		prepared := map[string]Position{}
 		maps.Copy(prepared, r.preparedXA)
-		prepared[open.xid] = Position{Server: r.stream.server, File: r.position.File, Offset: r.position.Offset, FileTime: r.position.FileTime}
+		prepared[open.xid] = r.tracker.completePosition(Position{Server: r.stream.server, File: r.position.File, Offset: r.position.Offset, FileTime: r.position.FileTime})
 		r.preparedXA, r.preparedChanges[open.xid] = prepared, open.changes
 		open.changes = nil
 	}
@@ -405,7 +441,7 @@ func (r *reader) readPreparedChanges(ctx context.Context, xid string) ([]Change,
 		return nil, r.refuseEvent(fmt.Errorf("XA transaction %s was prepared before the copy ended, so its rows are unknown; --verify names them", xid))
 	}
 	earlier := &reader{source: r.source, getSchema: r.getSchema, start: checkpoint{Position: position}, skippedIDs: r.skippedIDs, dropsInvalidRows: r.dropsInvalidRows,
-		getMaxPartBytes: r.getMaxPartBytes, report: r.report}
+		report: func(string, ...any) {}}
 	earlier.visit = func(t *transaction) error {
 		if _, isRead := earlier.preparedChanges[xid]; isRead {
 			return errEndOfRange
@@ -414,6 +450,15 @@ func (r *reader) readPreparedChanges(ctx context.Context, xid string) ([]Change,
 		}
 		return nil
 	}
-	err := earlier.readTransactions(ctx)
-	return earlier.preparedChanges[xid], err
+	if err := earlier.readTransactions(ctx); err != nil {
+		return nil, err
+	}
+	for _, change := range earlier.preparedChanges[xid] {
+		if r.ownership != nil {
+			if err := r.ownership.checkName(change.Schema.Table.Name); err != nil {
+				return nil, permanentError{err}
+			}
+		}
+	}
+	return earlier.preparedChanges[xid], nil
 }

@@ -11,34 +11,54 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // applySchemaChange runs the statement at which all sources have stopped. That is not atomic with a checkpoint, so the
-// checkpoints first record the digest of the tables, from which a later attempt can tell whether it has run.
+// checkpoints first record the digest of its tables, from which a later attempt can tell whether it has run.
 func (j *job) applySchemaChange(ctx context.Context, changes []*schemaChange) error {
 	statement, err := j.translateSchemaChanges(ctx, changes)
 	if err != nil {
 		return err
 	}
-	digest, err := j.Target.readSchemaDigest(ctx)
+	parsed, err := syntax.Parse(statement, syntax.Options{})
+	if err != nil {
+		return newSchemaChangeError(changes, err)
+	}
+	var names []string
+	for _, name := range listChangedTables(parsed.Node) {
+		names = append(names, name.Name)
+	}
+	snapshot, digest, err := j.Target.readSchemaDigest(ctx, parsed.Node, names)
 	if err != nil {
 		return err
 	}
+	newOwnership := func(index int, saved *checkpoint) *ownership {
+		return &ownership{tableFilter: changes[index].tableFilter, tables: saved.Tables, snapshot: snapshot, database: j.Target.Database}
+	}
 	var isApplied bool
-	err = j.updateCheckpoints(ctx, func(index int, saved *checkpoint) error {
-		id := changes[index].id.String()
-		if isApplied = saved.AppliedStatement == id || saved.StartedStatement == id && saved.SchemaDigest != digest; !isApplied {
-			saved.StartedStatement, saved.SchemaDigest = id, digest
+	var ownedStatement string
+	err = j.updateCheckpoints(ctx, func(index int, saved *checkpoint) (err error) {
+		if err := saved.checkOwner(j.owner); err != nil {
+			return err
 		}
-		return saved.checkOwner(j.owner)
+		id, owned := changes[index].id.String(), newOwnership(index, saved)
+		if isApplied = saved.AppliedStatement == id || saved.StartedStatement == id && saved.SchemaDigest != digest; isApplied {
+			return nil
+		} else if ownedStatement, err = owned.restrictStatement(statement, parsed.Node, names); err != nil {
+			return newSchemaChangeError(changes, err)
+		}
+		saved.StartedStatement, saved.SchemaDigest, saved.Tables = id, digest, owned.tables
+		return nil
 	})
 	if err != nil {
 		return err
 	}
 	var refusal error
-	if !isApplied {
+	if !isApplied && ownedStatement != "" {
 		// An importer that has paused here must not truncate the rows that its successor has applied since.
 		var ownershipErr error
 		fencedCtx := controlclient.WithSchemaPrecondition(ctx, func() error {
@@ -46,22 +66,22 @@ func (j *job) applySchemaChange(ctx context.Context, changes []*schemaChange) er
 			return ownershipErr
 		})
 		// The source has validated its foreign keys, or was told not to.
-		refusal = j.Target.Execute(fencedCtx, "USE "+ast.QuoteName(j.Target.Database), "SET foreign_key_checks = 0", statement)
+		refusal = j.Target.Execute(fencedCtx, "USE "+ast.QuoteName(j.Target.Database), "SET foreign_key_checks = 0", ownedStatement)
 		if ownershipErr != nil {
 			return ownershipErr
 		}
 	}
-	if refusal != nil {
-		laterDigest, err := j.Target.readSchemaDigest(ctx)
-		if isTransient(refusal) || err != nil {
-			return cmp.Or(err, refusal)
-		} else if laterDigest != digest { // The controller has finished an earlier attempt.
-			refusal = nil
-		}
+	snapshot, laterDigest, err := j.Target.readSchemaDigest(ctx, parsed.Node, names)
+	if refusal != nil && isTransient(refusal) || err != nil {
+		return cmp.Or(err, refusal)
+	} else if laterDigest != digest { // The controller may have finished an earlier attempt.
+		refusal = nil
 	}
 	err = j.updateCheckpoints(ctx, func(index int, saved *checkpoint) error {
-		if saved.StartedStatement, saved.SchemaDigest = "", ""; refusal == nil {
-			saved.AppliedStatement = changes[index].id.String()
+		if saved.StartedStatement, saved.SchemaDigest = "", ""; refusal == nil && saved.AppliedStatement != changes[index].id.String() {
+			owned := newOwnership(index, saved)
+			owned.recordStatement(names, parsed.Node)
+			saved.AppliedStatement, saved.Tables = changes[index].id.String(), owned.tables
 		}
 		return saved.checkOwner(j.owner)
 	})
@@ -70,7 +90,9 @@ func (j *job) applySchemaChange(ctx context.Context, changes []*schemaChange) er
 	} else if refusal != nil {
 		return newSchemaChangeError(changes, refusal)
 	}
-	j.OnMessage("applied " + changes[0].summarize())
+	if isApplied || ownedStatement != "" {
+		j.OnMessage("applied " + changes[0].summarize())
+	}
 	return nil
 }
 
@@ -132,40 +154,45 @@ func (f *sourceFollower) checkReferentialActions(tables []*rowcodec.Schema) erro
 func newSchemaChangeError(changes []*schemaChange, cause error) error {
 	var flags strings.Builder
 	for _, change := range changes {
-		fmt.Fprintf(&flags, " --skip-transaction '%s'", change.id)
+		fmt.Fprintf(&flags, " --skip-transaction '%s'", change.skipID)
+	}
+	if changes[0].skipID != changes[0].id.String() {
+		flags.WriteString(", which leaves the table's rows to the importer")
 	}
 	return newPermanentError("cannot apply %s of source %s: %w; all earlier transactions are applied. "+
 		"To go on, make the equivalent change in the cluster and run the command again with%s", changes[0].summarize(), changes[0].source.Name, cause, &flags)
 }
 
-// readSchemaDigest returns a digest of the definitions of the database's tables. It fails while one is being changed.
-func (t *Target) readSchemaDigest(ctx context.Context) (string, error) {
-	catalog, err := t.Watcher.Refresh(ctx)
+func (t *Target) readSchemaDigest(ctx context.Context, node any, names []string) (*catalog.Snapshot, string, error) {
+	snapshot, err := t.Watcher.Refresh(ctx)
 	if err != nil {
-		return "", err
+		return nil, "", err
 	}
-	var definitions []string
-	for _, schema := range catalog.ListTables(t.Database) {
+	digest, err := computeSchemaDigest(snapshot, t.Database, node, names)
+	return snapshot, digest, err
+}
+
+// computeSchemaDigest returns a digest of what the statement node changes in the tables names. It fails while one is being altered.
+func computeSchemaDigest(snapshot *catalog.Snapshot, database string, node any, names []string) (string, error) {
+	var definitions []byte
+	for _, name := range names {
+		definitions = fmt.Appendf(definitions, " %d ", findObjectID(snapshot, database, name))
+		schema := snapshot.GetTable(database, name)
+		if _, isAlter := node.(*syntax.AlterTable); schema == nil || !isAlter {
+			continue
+		}
 		table := schema.Table
 		if isBeingAltered(table) {
 			return "", errors.New("a change of table " + table.Name + " is still running")
 		}
 		// The other fields also change without a statement.
-		encoded, err := (&protocol.Table{
-			Id: table.Id, Name: table.Name, Columns: table.Columns, Indexes: table.Indexes, ForeignKeys: table.ForeignKeys, Checks: table.Checks,
-		}).MarshalVT()
+		encoded, err := (&protocol.Table{Columns: table.Columns, Indexes: table.Indexes, ForeignKeys: table.ForeignKeys, Checks: table.Checks}).MarshalVT()
 		if err != nil {
 			return "", err
 		}
-		definitions = append(definitions, string(encoded))
+		definitions = append(definitions, encoded...)
 	}
-	if database := catalog.GetDatabase(t.Database); database != nil {
-		for _, view := range database.Views {
-			definitions = append(definitions, view.Name)
-		}
-	}
-	slices.Sort(definitions)
-	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(definitions, "\x00")))), nil
+	return fmt.Sprintf("%x", sha256.Sum256(definitions)), nil
 }
 
 func isBeingAltered(table *protocol.Table) bool {

@@ -24,6 +24,8 @@ type Source struct {
 	DB *sql.DB
 	// Start is the position of the copy.
 	Start Position
+	// Tables are those of the copy.
+	Tables OwnedTables
 	// ExcludedTables holds the tables whose rows and schema changes are left out.
 	ExcludedTables []string
 }
@@ -107,6 +109,11 @@ func queryStrings(ctx context.Context, querier Querier, query string, arguments 
 
 // visitTextRows calls visit for each row of a query. The fields are valid only during the call.
 func visitTextRows(ctx context.Context, querier Querier, query string, arguments []any, visit func([]sql.RawBytes) error) error {
+	return visitNamedRows(ctx, querier, query, arguments, func(_ []string, fields []sql.RawBytes) error { return visit(fields) })
+}
+
+// visitNamedRows is visitTextRows with the names of the columns.
+func visitNamedRows(ctx context.Context, querier Querier, query string, arguments []any, visit func([]string, []sql.RawBytes) error) error {
 	rows, err := querier.QueryContext(ctx, query, arguments...)
 	if err != nil {
 		return err
@@ -124,7 +131,7 @@ func visitTextRows(ctx context.Context, querier Querier, query string, arguments
 		if err := rows.Scan(targets...); err != nil {
 			return err
 		}
-		if err := visit(fields); err != nil {
+		if err := visit(columns, fields); err != nil {
 			return err
 		}
 	}

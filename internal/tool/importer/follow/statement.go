@@ -25,7 +25,9 @@ const (
 // schemaChange is a statement of the binlog. As an error, it says that a reader has stopped before it.
 type schemaChange struct {
 	tableFilter
-	id                    *transactionID
+	id *transactionID
+	// skipID is the value of --skip-transaction that leaves out only this statement.
+	skipID                string
 	text, defaultDatabase string
 	session               statementContext
 }
@@ -127,7 +129,7 @@ func findOnlyChangedTable(tokens []lexer.Lexer) (name ast.TableName, ok bool) {
 	return name, true
 }
 
-// hasCollateClause reports whether the column or the table options that tokens continue name a collation.
+// hasCollateClause reports whether the column or the clause that tokens continue names a collation.
 func hasCollateClause(tokens []lexer.Lexer) bool {
 	depth := 0
 	for _, token := range tokens {
@@ -136,11 +138,34 @@ func hasCollateClause(tokens []lexer.Lexer) bool {
 		} else if token.Is(")") {
 			depth--
 		}
-		if depth < 0 || depth == 0 && isAnyKeyword(&token, ",", "COLLATE") {
-			return token.Is("COLLATE")
+		if depth < 0 || depth == 0 && isAnyKeyword(&token, ",", "COLLATE", "BINARY") {
+			return isAnyKeyword(&token, "COLLATE", "BINARY")
 		}
 	}
 	return false
+}
+
+// needsDefaultCollation reports whether tokens[index] is the character set utf8mb4 of a column or a table that names no collation.
+func needsDefaultCollation(tokens []lexer.Lexer, index int, node any) bool {
+	before := tokens[:index]
+	if len(before) > 0 && before[len(before)-1].Is("=") {
+		before = before[:len(before)-1]
+	}
+	if len(before) < 3 || !isAnyKeyword(&before[len(before)-1], "CHARSET", "SET") || before[len(before)-2].Is("BINARY") || before[len(before)-3].Is("BINARY") ||
+		!strings.EqualFold(strings.Trim(tokens[index].GetToken(), "`'\""), "utf8mb4") || hasCollateClause(tokens[index+1:]) {
+		return false
+	}
+	// The options of a table have any order, and can have commas between them.
+	depth := 0
+	for _, token := range before {
+		if token.Is("(") {
+			depth++
+		} else if token.Is(")") {
+			depth--
+		}
+	}
+	creation, isCreation := node.(*syntax.CreateTable)
+	return depth > 0 || !isCreation || creation.Options.Collation == ""
 }
 
 // trimText removes the clause that MySQL adds to the definition of CREATE TABLE ... SELECT.
@@ -213,7 +238,7 @@ func (c *schemaChange) translate(targetDatabase string, current sourceSchema) (s
 			suffix = "\nCOLLATE = " + current.databaseCollation
 		}
 	}
-	if err := cmp.Or(c.checkColumns(statement.Node, current), c.checkTables(names, current)); err != nil {
+	if err := cmp.Or(c.checkColumns(statement.Node, current), c.checkForeignKeyNames(statement.Node), c.checkTables(names, current)); err != nil {
 		return "", err
 	}
 	if slices.ContainsFunc(names, func(name ast.TableName) bool { return !c.isSourceTable(name) }) {
@@ -245,7 +270,54 @@ func (c *schemaChange) checkTables(names []ast.TableName, current sourceSchema) 
 	return nil
 }
 
-// replaceNames substitutes the target's database, and spells out what utf8mb4 means in MySQL, and JSON in MariaDB.
+// checkForeignKeyNames refuses a statement for which the source can generate other names of foreign keys than the cluster.
+func (c *schemaChange) checkForeignKeyNames(node any) error {
+	var keys []*syntax.ForeignKeyDefinition
+	var changesNames bool
+	switch node := node.(type) {
+	case *syntax.CreateTable:
+		keys = node.ForeignKeys
+	case *syntax.AlterTable:
+		for _, clause := range node.Clauses {
+			switch clause := clause.(type) {
+			case *syntax.ForeignKeyDefinition:
+				keys = append(keys, clause)
+			case *syntax.DropIndex:
+				changesNames = changesNames || clause.Kind == syntax.ForeignKey || clause.Kind == syntax.AnyConstraint
+			case *syntax.RenameTable:
+				changesNames = true
+			}
+		}
+	}
+	var unnamedCount, inlineCount int
+	for _, key := range keys {
+		if key.Name == "" && (!c.source.IsMariaDB || key.IndexName == "") {
+			unnamedCount++
+		}
+		changesNames = changesNames || strings.Contains(key.Name+key.IndexName, "_ibfk_")
+	}
+	for _, column := range listColumns(node) {
+		if column.Reference != nil {
+			inlineCount++
+		}
+	}
+	if unnamedCount > 0 && inlineCount > 0 || unnamedCount+inlineCount > 0 && changesNames {
+		return errors.New("the cluster may number its unnamed foreign keys otherwise; use the names of the source's SHOW CREATE TABLE")
+	}
+	return nil
+}
+
+// formatConstraintName returns what must precede tokens[index] if that starts FOREIGN KEY name (...), whose name MariaDB gives to the constraint.
+func formatConstraintName(tokens []lexer.Lexer, index int) string {
+	if index < 2 || index+3 >= len(tokens) || !tokens[index].Is("FOREIGN") || tokens[index+2].Is("(") || !tokens[index+3].Is("(") || tokens[index-2].Is("CONSTRAINT") {
+		return ""
+	} else if tokens[index-1].Is("CONSTRAINT") {
+		return tokens[index+2].GetToken() + " "
+	}
+	return "CONSTRAINT " + tokens[index+2].GetToken() + " "
+}
+
+// replaceNames substitutes the target's database, and spells out what utf8mb4 means in MySQL, and JSON and the name of a foreign key in MariaDB.
 func (c *schemaChange) replaceNames(text, targetDatabase string, node any) string {
 	isJSONColumn := func(name *lexer.Lexer) bool {
 		return slices.ContainsFunc(listColumns(node), func(column definedColumn) bool {
@@ -257,6 +329,9 @@ func (c *schemaChange) replaceNames(text, targetDatabase string, node any) strin
 	result.WriteString(text[:tokens[0].Start])
 	for index := range len(tokens) - 1 {
 		token, next := &tokens[index], &tokens[index+1]
+		if c.source.IsMariaDB {
+			result.WriteString(formatConstraintName(tokens, index))
+		}
 		if c.isDatabaseName(token) && next.Is(".") {
 			result.WriteString(ast.QuoteName(targetDatabase))
 		} else if c.source.IsMariaDB && index > 0 && token.Is("JSON") && !next.Is("JSON") && isJSONColumn(&tokens[index-1]) {
@@ -264,8 +339,7 @@ func (c *schemaChange) replaceNames(text, targetDatabase string, node any) strin
 		} else {
 			result.WriteString(token.GetToken())
 		}
-		isCharacterSet := index > 0 && isAnyKeyword(&tokens[index-1], "CHARSET", "SET", "=") && strings.EqualFold(strings.Trim(token.GetToken(), "`'\""), "utf8mb4")
-		if isCharacterSet && !c.source.IsMariaDB && !hasCollateClause(tokens[index+1:]) {
+		if !c.source.IsMariaDB && needsDefaultCollation(tokens, index, node) {
 			result.WriteString(" COLLATE utf8mb4_0900_ai_ci")
 		}
 		result.WriteString(text[token.End:next.Start])

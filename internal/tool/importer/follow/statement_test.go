@@ -1,9 +1,12 @@
 package follow
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
 
 func newTestChange(defaultDatabase, text string) *schemaChange {
@@ -38,6 +41,11 @@ var statementCases = []struct {
 	{"shop", "CREATE TABLE t (id INT) CHARSET=utf8mb4 COMMENT 'c' COLLATE=utf8mb4_bin", schemaStatement, "CREATE TABLE t (id INT) CHARSET=utf8mb4 COMMENT 'c' COLLATE=utf8mb4_bin"},
 	{"shop", "CREATE TABLE t (s TEXT CHARSET utf8mb4, u TEXT COLLATE ascii_bin) CHARSET ascii", schemaStatement,
 		"CREATE TABLE t (s TEXT CHARSET utf8mb4 COLLATE utf8mb4_0900_ai_ci, u TEXT COLLATE ascii_bin) CHARSET ascii"},
+	{"shop", "CREATE TABLE t (s TEXT CHARSET utf8mb4) COLLATE = utf8mb4_bin DEFAULT CHARSET = utf8mb4", schemaStatement,
+		"CREATE TABLE t (s TEXT CHARSET utf8mb4 COLLATE utf8mb4_0900_ai_ci) COLLATE = utf8mb4_bin DEFAULT CHARSET = utf8mb4"},
+	{"shop", "CREATE TABLE t (id INT) CHARSET utf8mb4, COLLATE utf8mb4_bin, COMMENT = 'utf8mb4'", schemaStatement, "CREATE TABLE t (id INT) CHARSET utf8mb4, COLLATE utf8mb4_bin, COMMENT = 'utf8mb4'"},
+	{"shop", "ALTER TABLE t ADD s TEXT CHARACTER SET utf8mb4 BINARY", schemaStatement, "ALTER TABLE t ADD s TEXT CHARACTER SET utf8mb4 BINARY"},
+	{"shop", "ALTER TABLE t DROP FOREIGN KEY t_ibfk_1, ADD FOREIGN KEY (id) REFERENCES t (id)", schemaStatement, ""},
 	{"shop", "CREATE TABLE t SELECT 1", schemaStatement, ""},
 	{"shop", "ALTER TABLE t ADD created TIMESTAMP DEFAULT CURRENT_TIMESTAMP", schemaStatement, ""},
 	{"shop", "ALTER TABLE other.t EXCHANGE PARTITION p WITH TABLE t", schemaStatement, ""},
@@ -63,6 +71,24 @@ func TestStatementsAreClassifiedAndTranslated(t *testing.T) {
 	}
 }
 
+func TestMentionedTablesAreListed(t *testing.T) {
+	for text, expected := range map[string]string{
+		"CREATE TABLE IF NOT EXISTS shop.a (b YEAR, c INT)": "a", "TRUNCATE a": "a", `TRUNCATE TABLE "a"`: "a", "DROP TABLE IF EXISTS a, `b`": "a b",
+		"RENAME TABLE a TO b, c TO a": "a b c a", "ALTER TABLE a RENAME COLUMN b TO c": "a", "ALTER TABLE a ADD c INT, RENAME TO b": "a b",
+	} {
+		var names []string
+		for _, name := range listMentionedTables(listTokens(text)) {
+			names = append(names, name.Name)
+		}
+		require.Equal(t, expected, strings.Join(names, " "), text)
+	}
+}
+
+func TestFullDiskIsTransient(t *testing.T) {
+	require.True(t, isTransient(sqlerror.New(sqlerror.DiskFull, "store 1 is full")))
+	require.False(t, isTransient(sqlerror.New(sqlerror.DuplicateKey, "duplicate")))
+}
+
 func FuzzStatement(f *testing.F) {
 	for _, test := range statementCases {
 		f.Add(test.text)
@@ -70,7 +96,9 @@ func FuzzStatement(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		change := newTestChange("shop", text)
 		change.session = parseStatementContext([]byte(text), false)
+		change.source.IsMariaDB = len(text)%2 == 0
 		if change.classify() == schemaStatement {
+			listMentionedTables(listTokens(text))
 			translation, err := change.translate("sales", testSchema)
 			require.Equal(t, translation == "", err != nil)
 		}

@@ -136,6 +136,8 @@ func (c *schemaChange) checkColumn(column definedColumn, current sourceSchema) e
 		dependency = "explicit_defaults_for_timestamp"
 	case c.source.IsMariaDB && strings.Contains(typeName, "TIME") && hasValue && nonzeroFraction.MatchString(literal.Value.String()):
 		dependency = "rounding of fractional seconds"
+	case c.source.IsMariaDB && column.fillsRows && column.Generation != nil:
+		return fmt.Errorf("the cluster would compute column %s of the existing rows by MySQL's rules, which differ from MariaDB's; --verify compares the results", column.Name)
 	default:
 		return nil
 	}

@@ -29,6 +29,8 @@ type stream struct {
 	server string
 	// isOtherServer says that the offsets of this server do not continue those of start.
 	isOtherServer bool
+	// skipsByGTIDs says that a heartbeat can also stand for transactions that the server has skipped.
+	skipsByGTIDs bool
 }
 
 // openStream starts at a file and offset while the server has that file, since only then is a reset detectable, and else at the GTIDs.
@@ -60,9 +62,9 @@ func openStream(ctx context.Context, source *Source, start Position) (*stream, e
 		ServerID: rand.Uint32() | 1<<31, Flavor: source.getFlavor(), Host: source.Address, User: source.User, Password: source.Password,
 		TLSConfig: source.TLS, Logger: slog.New(slog.DiscardHandler), HeartbeatPeriod: heartbeatPeriod, ReadTimeout: sourceTimeout,
 		DisableRetrySync: true, VerifyChecksum: true, DiscardGTIDSet: true, FillZeroLogPos: true, EventCacheBytes: readAheadBytes,
-		TimestampStringLocation: time.UTC, RenderJSONAsMySQLText: true, DeferTransactionPayloadDecoding: true, RowsEventDecodeFunc: s.decodeRows,
+		TimestampStringLocation: time.UTC, JSONAsBinary: true, DeferTransactionPayloadDecoding: true, RowsEventDecodeFunc: s.decodeRows,
 	})
-	if s.isOtherServer || isPurged {
+	if s.skipsByGTIDs = s.isOtherServer || isPurged; s.skipsByGTIDs {
 		var gtids mysql.GTIDSet
 		if gtids, err = mysql.ParseGTIDSet(source.getFlavor(), start.GTIDs); err == nil {
 			s.events, err = s.syncer.StartSyncGTID(gtids)

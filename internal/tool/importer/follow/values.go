@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/go-mysql-org/go-mysql/replication"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/jsondoc"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -52,6 +54,8 @@ func decodeBinlogField(column *rowcodec.Column, field any) (rowcodec.Value, erro
 		return rowcodec.NewDouble(field), nil
 	case string:
 		return decodeString(column, rowcodec.NewString(field).Bytes()), nil
+	case replication.JSONBinary:
+		return DecodeJSON(field.String()), nil
 	case []byte:
 		return decodeString(column, field), nil
 	}
@@ -74,6 +78,8 @@ func decodeInteger(column *rowcodec.Column, number int64) rowcodec.Value {
 // decodeString takes the bytes of a string column to be in the column's character set.
 func decodeString(column *rowcodec.Column, data []byte) rowcodec.Value {
 	switch {
+	case column.Kind == protocol.TypeKind_TYPE_JSON && len(data) == 0: // ADD COLUMN ... JSON NOT NULL leaves that in the existing rows.
+		return DecodeJSON("null")
 	case column.Kind == protocol.TypeKind_TYPE_JSON:
 		return DecodeJSON(string(data))
 	case column.ValueKind.IsString():

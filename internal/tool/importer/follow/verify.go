@@ -82,7 +82,7 @@ func (v *verifier) reportDifference(format string, arguments ...any) {
 	}
 }
 
-// matchTables returns, for each table that has the same columns everywhere, its part in each source. It reports the others.
+// matchTables returns, for each table that has the same columns everywhere, its part in each source. It reports the definitions that differ.
 func (v *verifier) matchTables(ctx context.Context) (tables [][]sourceTable, err error) {
 	catalog, err := v.Target.Watcher.Refresh(ctx)
 	if err != nil {
@@ -90,6 +90,17 @@ func (v *verifier) matchTables(ctx context.Context) (tables [][]sourceTable, err
 	}
 	shardsByTable := map[*rowcodec.Schema][]sourceTable{}
 	for _, source := range v.Sources {
+		owned, err := v.Target.ReadOwnedTables(ctx, source)
+		if err != nil {
+			return nil, err
+		}
+		differences, err := v.listDefinitionDifferences(ctx, source, owned)
+		if err != nil {
+			return nil, err
+		}
+		for _, difference := range differences {
+			v.reportDifference("%s", difference)
+		}
 		names, err := source.listTables(ctx)
 		if err != nil {
 			return nil, err
@@ -97,7 +108,6 @@ func (v *verifier) matchTables(ctx context.Context) (tables [][]sourceTable, err
 		for _, name := range names {
 			schema := catalog.GetTable(v.Target.Database, name)
 			if schema == nil {
-				v.reportDifference("table %s of %s is missing in the cluster", name, source.Name)
 				continue
 			}
 			table := sourceTable{source: source, schema: schema, name: ast.QuoteName(source.Database) + "." + ast.QuoteName(name)}
@@ -106,7 +116,6 @@ func (v *verifier) matchTables(ctx context.Context) (tables [][]sourceTable, err
 				return nil, err
 			}
 			if !slices.EqualFunc(columns, schema.GetVisibleColumns(), func(row []string, column *rowcodec.Column) bool { return strings.EqualFold(row[0], column.Name) }) {
-				v.reportDifference("table %s has other columns in %s than in the cluster", name, source.Name)
 				continue
 			}
 			shardsByTable[schema] = append(shardsByTable[schema], table)
