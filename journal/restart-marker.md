@@ -63,8 +63,8 @@ Once the simulated operator ran `forget` only after a reboot, 4 of 6,237 seeds n
 | 1009129 | The log held a move, and the only other live voter of its target had never met the restarted store | That voter cannot confirm a lineage that it has not recorded |
 | 1009137 | Two of five voters were lost, and the rest restarted together | One of the three may be a second old disk |
 
-By reading, and not reproduced: the claim of a log without a replica stays unconfirmed until that log is dropped, after 10 minutes. Meanwhile no new
-peer records the store's lineage, which can only make a restart wait as after a reboot. Deleting the claim sooner would do that to the replica that a snapshot restores.
+By reading, and not reproduced: the claim of a log without a replica stays unconfirmed. Meanwhile no new
+peer records the store's lineage, which can only make a restart wait as after a reboot. Deleting the claim would do that to the replica that a snapshot restores, so it is deleted, within 20 s, only if the directory does not list the store for that partition.
 
 ## The time of a start
 

@@ -112,6 +112,16 @@ func (n *Node) ClaimUnusedReplica(partitionID, replicaID uint64) {
 	}
 }
 
+// DeleteOrphanClaim deletes the claim of a partition without a group. Nothing can confirm
+// one from an earlier process, and until then no new peer records the store's lineage.
+func (n *Node) DeleteOrphanClaim(partitionID uint64) {
+	n.mu.Lock()
+	defer n.unlock()
+	if !n.halted && n.groups[partitionID] == nil {
+		n.lineage.deleteClaim(partitionID)
+	}
+}
+
 // ListUnusedClaims returns the partitions that have a claim but no log. DropLog deletes such a claim.
 func (n *Node) ListUnusedClaims() []uint64 {
 	return slices.DeleteFunc(n.config.Marker.ListPartitionIDs(), func(partitionID uint64) bool {

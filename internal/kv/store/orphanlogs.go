@@ -49,6 +49,7 @@ func (s *Store) findOrphanLogs(previous map[uint64]time.Time) map[uint64]time.Ti
 }
 
 // listEndedOrphans asks the controller which of orphanSince's replicas were removed, merged away or dropped.
+// It deletes the claims that no snapshot is likely to use, which is always safe.
 func (s *Store) listEndedOrphans(orphanSince map[uint64]time.Time) []uint64 {
 	if len(orphanSince) == 0 {
 		return nil
@@ -62,6 +63,13 @@ func (s *Store) listEndedOrphans(orphanSince map[uint64]time.Time) []uint64 {
 	partitions := map[uint64]*protocol.Descriptor{}
 	for _, partition := range response.OrphanPartitions {
 		partitions[partition.PartitionId] = partition
+	}
+	for _, partitionID := range partitionIDs {
+		partition := partitions[partitionID]
+		isMember := partition != nil && partition.FindReplicaOnStore(s.config.Identity.StoreId) != nil
+		if !isMember && time.Since(orphanSince[partitionID]) >= orphanCheckInterval {
+			s.node.DeleteOrphanClaim(partitionID)
+		}
 	}
 	return slices.DeleteFunc(partitionIDs, func(partitionID uint64) bool {
 		stored, hasLog := s.log.GetState(partitionID)

@@ -42,3 +42,19 @@ func TestOrphanLogEndsOnlyOnEvidence(t *testing.T) {
 		})
 	}
 }
+
+func TestClaimEndsUnlessTheStoreIsAMember(t *testing.T) {
+	member := &protocol.Descriptor{PartitionId: 2, Replicas: []*protocol.Replica{{ReplicaId: 1, StoreId: 1}}}
+	c := startTestCluster(t, 1, 0, func(config *Config) {
+		config.GetWitnesses = func(context.Context, *protocol.WitnessRequest) (*protocol.WitnessResponse, error) {
+			return &protocol.WitnessResponse{NextPartitionId: 1, OrphanPartitions: []*protocol.Descriptor{member, {PartitionId: 3}}}, nil
+		}
+	})
+	s, orphanSince := c.stores[0], map[uint64]time.Time{}
+	for _, partitionID := range []uint64{2, 3, 4} {
+		s.node.ClaimUnusedReplica(partitionID, 1)
+		orphanSince[partitionID] = time.Now().Add(-orphanCheckInterval)
+	}
+	s.listEndedOrphans(orphanSince)
+	require.Equal(t, []uint64{2}, s.node.ListUnusedClaims())
+}
