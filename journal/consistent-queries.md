@@ -79,6 +79,8 @@ means the applied index, so replicas and versions that disagree only report a ch
 
 ## Lists without commits or locks
 
+From cluster version 5, [lists read at a timestamp](list-snapshots.md) instead.
+
 The choice above collapsed once updates hit the newest orders. A list ran again after any change to its rows, chased the newer rows, which
 change most, and then committed and locked on every piece. With 10% lists at 30,000 requests/s, 29 to 38% of the hot seller's requests failed.
 

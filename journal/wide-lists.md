@@ -36,7 +36,7 @@ on a less loaded machine on which the first version failed 3 of 18. The run on 1
 | One store answers after 0.9 s, and nearly all lists fail in both builds | 4,900; 4,800 | 380; 500 |
 | The next second | 9,800; 11,400 | 1,100; 1,300 |
 
-A list still needs every piece, so one unavailable piece stops all of the seller's lists.
+A relay now [waits for slow pieces](bugs/wide_list_fails_beside_slow_pieces.md). A list still needs every piece, so one unavailable piece stops all of the seller's lists.
 
 ## The second relay
 

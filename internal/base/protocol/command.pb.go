@@ -834,8 +834,10 @@ type TransactionStep struct {
 	// For RESOLVE_COMMITTED: an increment without is_applied_in_place is applied in place if the schema refuses
 	// its result. Requires cluster version 4.
 	SkipsNoIncrement bool `protobuf:"varint,8,opt,name=skips_no_increment,json=skipsNoIncrement,proto3" json:"skips_no_increment,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For RESOLVE_COMMITTED: TransactionRecord.apply_timestamp. It has no effect on evaluation, and requires cluster version 5.
+	ApplyTimestamp uint64 `protobuf:"fixed64,20,opt,name=apply_timestamp,json=applyTimestamp,proto3" json:"apply_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TransactionStep) Reset() {
@@ -922,6 +924,13 @@ func (x *TransactionStep) GetSkipsNoIncrement() bool {
 		return x.SkipsNoIncrement
 	}
 	return false
+}
+
+func (x *TransactionStep) GetApplyTimestamp() uint64 {
+	if x != nil {
+		return x.ApplyTimestamp
+	}
+	return 0
 }
 
 // IndexStep processes one page of an index backfill or a purge, from the
@@ -1787,8 +1796,10 @@ type TransactionRecord struct {
 	PreparedSpans []*KeySpan             `protobuf:"bytes,3,rep,name=prepared_spans,json=preparedSpans,proto3" json:"prepared_spans,omitempty"`
 	// The hlc.Timestamp of the COMMIT step, which all of the transaction's writes get. Zero before cluster version 4.
 	CommitTimestamp uint64 `protobuf:"fixed64,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// WriteResponse.apply_timestamp of the COMMIT step. Only the coordinator knows it.
+	ApplyTimestamp uint64 `protobuf:"fixed64,20,opt,name=apply_timestamp,json=applyTimestamp,proto3" json:"apply_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TransactionRecord) Reset() {
@@ -1849,6 +1860,13 @@ func (x *TransactionRecord) GetCommitTimestamp() uint64 {
 	return 0
 }
 
+func (x *TransactionRecord) GetApplyTimestamp() uint64 {
+	if x != nil {
+		return x.ApplyTimestamp
+	}
+	return 0
+}
+
 type WriteResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Failure *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
@@ -1862,6 +1880,8 @@ type WriteResponse struct {
 	Committed bool `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
 	// For COMMIT, and with committed: TransactionRecord.commit_timestamp.
 	CommitTimestamp uint64 `protobuf:"fixed64,11,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	// For COMMIT: the leader's hlc.Timestamp when it applied the step, or zero if that is unknown. It is never stored.
+	ApplyTimestamp uint64 `protobuf:"fixed64,20,opt,name=apply_timestamp,json=applyTimestamp,proto3" json:"apply_timestamp,omitempty"`
 	// For a request that covers a span: the key at which to continue.
 	ResumeKey []byte `protobuf:"bytes,7,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	// Commit records and locks whose coordinators seem to have died. The
@@ -1952,6 +1972,13 @@ func (x *WriteResponse) GetCommitted() bool {
 func (x *WriteResponse) GetCommitTimestamp() uint64 {
 	if x != nil {
 		return x.CommitTimestamp
+	}
+	return 0
+}
+
+func (x *WriteResponse) GetApplyTimestamp() uint64 {
+	if x != nil {
+		return x.ApplyTimestamp
 	}
 	return 0
 }
@@ -3616,7 +3643,7 @@ const file_command_proto_rawDesc = "" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x03 \x01(\x10R\tstartedAt\"\xa1\x04\n" +
+	"started_at\x18\x03 \x01(\x10R\tstartedAt\"\xca\x04\n" +
 	"\x0fTransactionStep\x128\n" +
 	"\x06action\x18\x01 \x01(\x0e2 .hotsplit.TransactionStep.ActionR\x06action\x12:\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x128\n" +
@@ -3625,7 +3652,8 @@ const file_command_proto_rawDesc = "" +
 	"\x11only_locks_ranges\x18\x05 \x01(\bR\x0fonlyLocksRanges\x12/\n" +
 	"\x13checks_reservations\x18\x06 \x01(\bR\x12checksReservations\x12)\n" +
 	"\x10commit_timestamp\x18\a \x01(\x06R\x0fcommitTimestamp\x12,\n" +
-	"\x12skips_no_increment\x18\b \x01(\bR\x10skipsNoIncrement\"\x8c\x01\n" +
+	"\x12skips_no_increment\x18\b \x01(\bR\x10skipsNoIncrement\x12'\n" +
+	"\x0fapply_timestamp\x18\x14 \x01(\x06R\x0eapplyTimestamp\"\x8c\x01\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPREPARE\x10\x01\x12\n" +
@@ -3712,12 +3740,13 @@ const file_command_proto_rawDesc = "" +
 	"\ahorizon\x18\x06 \x01(\v2\x15.hotsplit.LockHorizonR\ahorizon\x12%\n" +
 	"\x0epartition_time\x18\x05 \x01(\x10R\rpartitionTime\x12%\n" +
 	"\x0eexceeds_budget\x18\x0f \x01(\bR\rexceedsBudget\x12$\n" +
-	"\x0etable_lock_ids\x18F \x03(\x06R\ftableLockIds\"\xd2\x01\n" +
+	"\x0etable_lock_ids\x18F \x03(\x06R\ftableLockIds\"\xfb\x01\n" +
 	"\x11TransactionRecord\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x128\n" +
 	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\x12)\n" +
-	"\x10commit_timestamp\x18\x04 \x01(\x06R\x0fcommitTimestamp\"\xcf\x04\n" +
+	"\x10commit_timestamp\x18\x04 \x01(\x06R\x0fcommitTimestamp\x12'\n" +
+	"\x0fapply_timestamp\x18\x14 \x01(\x06R\x0eapplyTimestamp\"\xf8\x04\n" +
 	"\rWriteResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12#\n" +
@@ -3726,7 +3755,8 @@ const file_command_proto_rawDesc = "" +
 	"found_rows\x18\x04 \x01(\x04R\tfoundRows\x125\n" +
 	"\rrange_digests\x18\x05 \x03(\v2\x10.hotsplit.DigestR\frangeDigests\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x12)\n" +
-	"\x10commit_timestamp\x18\v \x01(\x06R\x0fcommitTimestamp\x12\x1d\n" +
+	"\x10commit_timestamp\x18\v \x01(\x06R\x0fcommitTimestamp\x12'\n" +
+	"\x0fapply_timestamp\x18\x14 \x01(\x06R\x0eapplyTimestamp\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\a \x01(\fR\tresumeKey\x12H\n" +
 	"\x11abandoned_records\x18\b \x03(\v2\x1b.hotsplit.TransactionRecordR\x10abandonedRecords\x12=\n" +

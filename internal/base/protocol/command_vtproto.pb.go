@@ -240,6 +240,7 @@ func (m *TransactionStep) CloneVT() *TransactionStep {
 	r.ChecksReservations = m.ChecksReservations
 	r.CommitTimestamp = m.CommitTimestamp
 	r.SkipsNoIncrement = m.SkipsNoIncrement
+	r.ApplyTimestamp = m.ApplyTimestamp
 	if rhs := m.PreparedSpans; rhs != nil {
 		tmpContainer := make([]*KeySpan, len(rhs))
 		for k, v := range rhs {
@@ -569,6 +570,7 @@ func (m *TransactionRecord) CloneVT() *TransactionRecord {
 	r.Transaction = m.Transaction.CloneVT()
 	r.Committed = m.Committed
 	r.CommitTimestamp = m.CommitTimestamp
+	r.ApplyTimestamp = m.ApplyTimestamp
 	if rhs := m.PreparedSpans; rhs != nil {
 		tmpContainer := make([]*KeySpan, len(rhs))
 		for k, v := range rhs {
@@ -598,6 +600,7 @@ func (m *WriteResponse) CloneVT() *WriteResponse {
 	r.FoundRows = m.FoundRows
 	r.Committed = m.Committed
 	r.CommitTimestamp = m.CommitTimestamp
+	r.ApplyTimestamp = m.ApplyTimestamp
 	r.Barrier = m.Barrier.CloneVT()
 	r.Cost = m.Cost.CloneVT()
 	r.Ceiling = m.Ceiling
@@ -1438,6 +1441,9 @@ func (this *TransactionStep) EqualVT(that *TransactionStep) bool {
 	if this.SkipsNoIncrement != that.SkipsNoIncrement {
 		return false
 	}
+	if this.ApplyTimestamp != that.ApplyTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2065,6 +2071,9 @@ func (this *TransactionRecord) EqualVT(that *TransactionRecord) bool {
 	if this.CommitTimestamp != that.CommitTimestamp {
 		return false
 	}
+	if this.ApplyTimestamp != that.ApplyTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2157,6 +2166,9 @@ func (this *WriteResponse) EqualVT(that *WriteResponse) bool {
 		return false
 	}
 	if !this.Cost.EqualVT(that.Cost) {
+		return false
+	}
+	if this.ApplyTimestamp != that.ApplyTimestamp {
 		return false
 	}
 	if this.Ceiling != that.Ceiling {
@@ -3444,6 +3456,14 @@ func (m *TransactionStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ApplyTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ApplyTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.SkipsNoIncrement {
 		i--
 		if m.SkipsNoIncrement {
@@ -4405,6 +4425,14 @@ func (m *TransactionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ApplyTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ApplyTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.CommitTimestamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommitTimestamp))
@@ -4482,6 +4510,14 @@ func (m *WriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.ApplyTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ApplyTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.Cost != nil {
 		size, err := m.Cost.MarshalToSizedBufferVT(dAtA[:i])
@@ -6411,6 +6447,9 @@ func (m *TransactionStep) SizeVT() (n int) {
 	if m.SkipsNoIncrement {
 		n += 2
 	}
+	if m.ApplyTimestamp != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6808,6 +6847,9 @@ func (m *TransactionRecord) SizeVT() (n int) {
 	if m.CommitTimestamp != 0 {
 		n += 9
 	}
+	if m.ApplyTimestamp != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6867,6 +6909,9 @@ func (m *WriteResponse) SizeVT() (n int) {
 	if m.Cost != nil {
 		l = m.Cost.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ApplyTimestamp != 0 {
+		n += 10
 	}
 	if m.Ceiling != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Ceiling))
@@ -8894,6 +8939,16 @@ func (m *TransactionStep) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SkipsNoIncrement = bool(v != 0)
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyTimestamp", wireType)
+			}
+			m.ApplyTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ApplyTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10792,6 +10847,16 @@ func (m *TransactionRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CommitTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyTimestamp", wireType)
+			}
+			m.ApplyTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ApplyTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11191,6 +11256,16 @@ func (m *WriteResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyTimestamp", wireType)
+			}
+			m.ApplyTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ApplyTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ceiling", wireType)
@@ -16583,6 +16658,16 @@ func (m *TransactionStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SkipsNoIncrement = bool(v != 0)
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyTimestamp", wireType)
+			}
+			m.ApplyTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ApplyTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18475,6 +18560,16 @@ func (m *TransactionRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CommitTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyTimestamp", wireType)
+			}
+			m.ApplyTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ApplyTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18871,6 +18966,16 @@ func (m *WriteResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyTimestamp", wireType)
+			}
+			m.ApplyTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ApplyTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ceiling", wireType)

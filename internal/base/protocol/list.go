@@ -14,6 +14,8 @@ const (
 	// KeyHasValue marks a row whose value is in ListResult.Rows. A response that is
 	// full leaves it unset also for new and changed rows.
 	KeyHasValue
+	// KeyIsAmbiguous marks a row whose value at ListStep.Timestamp is unknown, or may lack an acknowledged write.
+	KeyIsAmbiguous
 )
 
 // SkippedVectorCost is what a hash vector with keys outside a scan's bounds adds to its ValidationCost.

@@ -120,6 +120,14 @@ type ListStep struct {
 	IsHolding bool   `protobuf:"varint,8,opt,name=is_holding,json=isHolding,proto3" json:"is_holding,omitempty"`
 	// Asks for ListResult.shared_writes and two_phase_writer_ids.
 	ReportsWriters bool `protobuf:"varint,9,opt,name=reports_writers,json=reportsWriters,proto3" json:"reports_writers,omitempty"`
+	// The fields below require cluster version 5.
+	// Makes the partition's log of changes keep the values that a later step with a timestamp needs.
+	KeepsValues bool `protobuf:"varint,10,opt,name=keeps_values,json=keepsValues,proto3" json:"keeps_values,omitempty"`
+	// If nonzero, keys and phantom_checks are answered as of this hlc.Timestamp, in the order of apply timestamps.
+	// It is at least the sender's clock after the response that had the cursor.
+	Timestamp uint64 `protobuf:"fixed64,11,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// A transaction that was prepared at or before this hlc.Timestamp may have been acknowledged before the lists began.
+	StartTimestamp uint64 `protobuf:"fixed64,12,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -217,7 +225,29 @@ func (x *ListStep) GetReportsWriters() bool {
 	return false
 }
 
-// ListKeys answers one ListRange with packed rows. The value of a phantom is its WriterID; other rows have none.
+func (x *ListStep) GetKeepsValues() bool {
+	if x != nil {
+		return x.KeepsValues
+	}
+	return false
+}
+
+func (x *ListStep) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *ListStep) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+// ListKeys answers one ListRange with packed rows. The value of a phantom is its WriterID or, with a timestamp,
+// optionally its row; other rows have none.
 type ListKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  []byte                 `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`
@@ -304,11 +334,14 @@ type ListResult struct {
 	// writer may have written another row of the span, in any partition.
 	SharedWrites []byte `protobuf:"bytes,7,opt,name=shared_writes,json=sharedWrites,proto3" json:"shared_writes,omitempty"`
 	// If the step has scans: the two-phase commits with an applied write since the cursor, in any table.
+	// If it has a timestamp: those with a write of the table between the cursor and that.
 	TwoPhaseWriterIds []uint64 `protobuf:"fixed64,8,rep,packed,name=two_phase_writer_ids,json=twoPhaseWriterIds,proto3" json:"two_phase_writer_ids,omitempty"`
 	// Some writes of other tables since the cursor are unknown, so two_phase_writer_ids is incomplete.
 	LacksWriterIds bool `protobuf:"varint,9,opt,name=lacks_writer_ids,json=lacksWriterIds,proto3" json:"lacks_writer_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The two-phase commits whose writes of the table are omitted because of their apply timestamps.
+	OmittedWriterIds []uint64 `protobuf:"fixed64,10,rep,packed,name=omitted_writer_ids,json=omittedWriterIds,proto3" json:"omitted_writer_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListResult) Reset() {
@@ -404,6 +437,13 @@ func (x *ListResult) GetLacksWriterIds() bool {
 	return false
 }
 
+func (x *ListResult) GetOmittedWriterIds() []uint64 {
+	if x != nil {
+		return x.OmittedWriterIds
+	}
+	return nil
+}
+
 var File_list_proto protoreflect.FileDescriptor
 
 const file_list_proto_rawDesc = "" +
@@ -415,7 +455,7 @@ const file_list_proto_rawDesc = "" +
 	"\x05upper\x18\x02 \x01(\fR\x05upper\x12\x16\n" +
 	"\x06filter\x18\x03 \x01(\fR\x06filter\x12\x1b\n" +
 	"\trow_limit\x18\x04 \x01(\rR\browLimit\x12.\n" +
-	"\x13omits_single_writes\x18\x05 \x01(\bR\x11omitsSingleWrites\"\xc1\x02\n" +
+	"\x13omits_single_writes\x18\x05 \x01(\bR\x11omitsSingleWrites\"\xab\x03\n" +
 	"\bListStep\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12)\n" +
@@ -426,14 +466,18 @@ const file_list_proto_rawDesc = "" +
 	"\ahold_id\x18\a \x01(\x06R\x06holdId\x12\x1d\n" +
 	"\n" +
 	"is_holding\x18\b \x01(\bR\tisHolding\x12'\n" +
-	"\x0freports_writers\x18\t \x01(\bR\x0ereportsWriters\"\x85\x01\n" +
+	"\x0freports_writers\x18\t \x01(\bR\x0ereportsWriters\x12!\n" +
+	"\fkeeps_values\x18\n" +
+	" \x01(\bR\vkeepsValues\x12\x1c\n" +
+	"\ttimestamp\x18\v \x01(\x06R\ttimestamp\x12'\n" +
+	"\x0fstart_timestamp\x18\f \x01(\x06R\x0estartTimestamp\"\x85\x01\n" +
 	"\bListKeys\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x1f\n" +
 	"\vlast_suffix\x18\x02 \x01(\fR\n" +
 	"lastSuffix\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\x03 \x01(\bR\tisRefused\x12%\n" +
-	"\x0eexamined_count\x18\x04 \x01(\rR\rexaminedCount\"\xd8\x02\n" +
+	"\x0eexamined_count\x18\x04 \x01(\rR\rexaminedCount\"\x86\x03\n" +
 	"\n" +
 	"ListResult\x12(\n" +
 	"\x05scans\x18\x01 \x03(\v2\x12.hotsplit.ListKeysR\x05scans\x12.\n" +
@@ -445,7 +489,9 @@ const file_list_proto_rawDesc = "" +
 	"\ais_busy\x18\x06 \x01(\bR\x06isBusy\x12#\n" +
 	"\rshared_writes\x18\a \x01(\fR\fsharedWrites\x12/\n" +
 	"\x14two_phase_writer_ids\x18\b \x03(\x06R\x11twoPhaseWriterIds\x12(\n" +
-	"\x10lacks_writer_ids\x18\t \x01(\bR\x0elacksWriterIdsB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\x10lacks_writer_ids\x18\t \x01(\bR\x0elacksWriterIds\x12,\n" +
+	"\x12omitted_writer_ids\x18\n" +
+	" \x03(\x06R\x10omittedWriterIdsB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_list_proto_rawDescOnce sync.Once

@@ -64,6 +64,9 @@ func (m *ListStep) CloneVT() *ListStep {
 	r.HoldId = m.HoldId
 	r.IsHolding = m.IsHolding
 	r.ReportsWriters = m.ReportsWriters
+	r.KeepsValues = m.KeepsValues
+	r.Timestamp = m.Timestamp
+	r.StartTimestamp = m.StartTimestamp
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*ListRange, len(rhs))
 		for k, v := range rhs {
@@ -167,6 +170,11 @@ func (m *ListResult) CloneVT() *ListResult {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.TwoPhaseWriterIds = tmpContainer
+	}
+	if rhs := m.OmittedWriterIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OmittedWriterIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -277,6 +285,15 @@ func (this *ListStep) EqualVT(that *ListStep) bool {
 	if this.ReportsWriters != that.ReportsWriters {
 		return false
 	}
+	if this.KeepsValues != that.KeepsValues {
+		return false
+	}
+	if this.Timestamp != that.Timestamp {
+		return false
+	}
+	if this.StartTimestamp != that.StartTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -381,6 +398,15 @@ func (this *ListResult) EqualVT(that *ListResult) bool {
 	}
 	if this.LacksWriterIds != that.LacksWriterIds {
 		return false
+	}
+	if len(this.OmittedWriterIds) != len(that.OmittedWriterIds) {
+		return false
+	}
+	for i, vx := range this.OmittedWriterIds {
+		vy := that.OmittedWriterIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -490,6 +516,28 @@ func (m *ListStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StartTimestamp))
+		i--
+		dAtA[i] = 0x61
+	}
+	if m.Timestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timestamp))
+		i--
+		dAtA[i] = 0x59
+	}
+	if m.KeepsValues {
+		i--
+		if m.KeepsValues {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.ReportsWriters {
 		i--
@@ -661,6 +709,15 @@ func (m *ListResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OmittedWriterIds) > 0 {
+		for iNdEx := len(m.OmittedWriterIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OmittedWriterIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OmittedWriterIds)*8))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.LacksWriterIds {
 		i--
 		if m.LacksWriterIds {
@@ -818,6 +875,15 @@ func (m *ListStep) SizeVT() (n int) {
 	if m.ReportsWriters {
 		n += 2
 	}
+	if m.KeepsValues {
+		n += 2
+	}
+	if m.Timestamp != 0 {
+		n += 9
+	}
+	if m.StartTimestamp != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -887,6 +953,9 @@ func (m *ListResult) SizeVT() (n int) {
 	}
 	if m.LacksWriterIds {
 		n += 2
+	}
+	if len(m.OmittedWriterIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.OmittedWriterIds)*8)) + len(m.OmittedWriterIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1311,6 +1380,46 @@ func (m *ListStep) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReportsWriters = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsValues", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsValues = bool(v != 0)
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
+			}
+			m.Timestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Timestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTimestamp", wireType)
+			}
+			m.StartTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StartTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1802,6 +1911,58 @@ func (m *ListResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksWriterIds = bool(v != 0)
+		case 10:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.OmittedWriterIds = append(m.OmittedWriterIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.OmittedWriterIds) == 0 {
+					m.OmittedWriterIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.OmittedWriterIds = append(m.OmittedWriterIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedWriterIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2233,6 +2394,46 @@ func (m *ListStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReportsWriters = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsValues", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsValues = bool(v != 0)
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
+			}
+			m.Timestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Timestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTimestamp", wireType)
+			}
+			m.StartTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StartTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2709,6 +2910,58 @@ func (m *ListResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksWriterIds = bool(v != 0)
+		case 10:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.OmittedWriterIds = append(m.OmittedWriterIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.OmittedWriterIds) == 0 {
+					m.OmittedWriterIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.OmittedWriterIds = append(m.OmittedWriterIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedWriterIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -27,8 +27,10 @@ type RelayListRequest struct {
 	Selection *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
 	RowLimit  uint32                 `protobuf:"varint,2,opt,name=row_limit,json=rowLimit,proto3" json:"row_limit,omitempty"`
 	// Sent only after needs_routes. The routes cover the selection's span.
-	Table         *Table   `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
-	Routes        []*Route `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`
+	Table  *Table   `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
+	Routes []*Route `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`
+	// The list reads at a timestamp. Requires cluster version 5.
+	UsesTimestamp bool `protobuf:"varint,5,opt,name=uses_timestamp,json=usesTimestamp,proto3" json:"uses_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +93,13 @@ func (x *RelayListRequest) GetRoutes() []*Route {
 	return nil
 }
 
+func (x *RelayListRequest) GetUsesTimestamp() bool {
+	if x != nil {
+		return x.UsesTimestamp
+	}
+	return false
+}
+
 type RelayListResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The list has not run.
@@ -107,8 +116,10 @@ type RelayListResponse struct {
 	LastPositions []uint64 `protobuf:"varint,7,rep,packed,name=last_positions,json=lastPositions,proto3" json:"last_positions,omitempty"`
 	// There is no result: the pieces answered in time, but the rows kept changing until the timeout.
 	IsDelayedByChanges bool `protobuf:"varint,8,opt,name=is_delayed_by_changes,json=isDelayedByChanges,proto3" json:"is_delayed_by_changes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// There is no result: the sender should resolve these transactions, to whose primaries a relay has no routes.
+	ExpiredLocks  []*LockHolder `protobuf:"bytes,9,rep,name=expired_locks,json=expiredLocks,proto3" json:"expired_locks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayListResponse) Reset() {
@@ -197,16 +208,24 @@ func (x *RelayListResponse) GetIsDelayedByChanges() bool {
 	return false
 }
 
+func (x *RelayListResponse) GetExpiredLocks() []*LockHolder {
+	if x != nil {
+		return x.ExpiredLocks
+	}
+	return nil
+}
+
 var File_listrelay_proto protoreflect.FileDescriptor
 
 const file_listrelay_proto_rawDesc = "" +
 	"\n" +
-	"\x0flistrelay.proto\x12\bhotsplit\x1a\rcatalog.proto\x1a\rcommand.proto\x1a\x0fpartition.proto\"\xb2\x01\n" +
+	"\x0flistrelay.proto\x12\bhotsplit\x1a\rcatalog.proto\x1a\rcommand.proto\x1a\x0fpartition.proto\"\xd9\x01\n" +
 	"\x10RelayListRequest\x121\n" +
 	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12\x1b\n" +
 	"\trow_limit\x18\x02 \x01(\rR\browLimit\x12%\n" +
 	"\x05table\x18\x03 \x01(\v2\x0f.hotsplit.TableR\x05table\x12'\n" +
-	"\x06routes\x18\x04 \x03(\v2\x0f.hotsplit.RouteR\x06routes\"\x97\x02\n" +
+	"\x06routes\x18\x04 \x03(\v2\x0f.hotsplit.RouteR\x06routes\x12%\n" +
+	"\x0euses_timestamp\x18\x05 \x01(\bR\rusesTimestamp\"\xd2\x02\n" +
 	"\x11RelayListResponse\x12!\n" +
 	"\fneeds_routes\x18\x01 \x01(\bR\vneedsRoutes\x12\x1b\n" +
 	"\tis_shared\x18\x02 \x01(\bR\bisShared\x12\x12\n" +
@@ -216,7 +235,8 @@ const file_listrelay_proto_rawDesc = "" +
 	"\alog_ids\x18\x05 \x03(\x06R\x06logIds\x12\x1c\n" +
 	"\tpositions\x18\x06 \x03(\x04R\tpositions\x12%\n" +
 	"\x0elast_positions\x18\a \x03(\x04R\rlastPositions\x121\n" +
-	"\x15is_delayed_by_changes\x18\b \x01(\bR\x12isDelayedByChangesB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\x15is_delayed_by_changes\x18\b \x01(\bR\x12isDelayedByChanges\x129\n" +
+	"\rexpired_locks\x18\t \x03(\v2\x14.hotsplit.LockHolderR\fexpiredLocksB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_listrelay_proto_rawDescOnce sync.Once
@@ -237,16 +257,18 @@ var file_listrelay_proto_goTypes = []any{
 	(*Selection)(nil),         // 2: hotsplit.Selection
 	(*Table)(nil),             // 3: hotsplit.Table
 	(*Route)(nil),             // 4: hotsplit.Route
+	(*LockHolder)(nil),        // 5: hotsplit.LockHolder
 }
 var file_listrelay_proto_depIdxs = []int32{
 	2, // 0: hotsplit.RelayListRequest.selection:type_name -> hotsplit.Selection
 	3, // 1: hotsplit.RelayListRequest.table:type_name -> hotsplit.Table
 	4, // 2: hotsplit.RelayListRequest.routes:type_name -> hotsplit.Route
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 3: hotsplit.RelayListResponse.expired_locks:type_name -> hotsplit.LockHolder
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_listrelay_proto_init() }

@@ -28,6 +28,7 @@ func (m *RelayListRequest) CloneVT() *RelayListRequest {
 	r.Selection = m.Selection.CloneVT()
 	r.RowLimit = m.RowLimit
 	r.Table = m.Table.CloneVT()
+	r.UsesTimestamp = m.UsesTimestamp
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*Route, len(rhs))
 		for k, v := range rhs {
@@ -83,6 +84,13 @@ func (m *RelayListResponse) CloneVT() *RelayListResponse {
 		copy(tmpContainer, rhs)
 		r.LastPositions = tmpContainer
 	}
+	if rhs := m.ExpiredLocks; rhs != nil {
+		tmpContainer := make([]*LockHolder, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ExpiredLocks = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -125,6 +133,9 @@ func (this *RelayListRequest) EqualVT(that *RelayListRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.UsesTimestamp != that.UsesTimestamp {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -190,6 +201,23 @@ func (this *RelayListResponse) EqualVT(that *RelayListResponse) bool {
 	if this.IsDelayedByChanges != that.IsDelayedByChanges {
 		return false
 	}
+	if len(this.ExpiredLocks) != len(that.ExpiredLocks) {
+		return false
+	}
+	for i, vx := range this.ExpiredLocks {
+		vy := that.ExpiredLocks[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LockHolder{}
+			}
+			if q == nil {
+				q = &LockHolder{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -229,6 +257,16 @@ func (m *RelayListRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UsesTimestamp {
+		i--
+		if m.UsesTimestamp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Routes) > 0 {
 		for iNdEx := len(m.Routes) - 1; iNdEx >= 0; iNdEx-- {
@@ -299,6 +337,18 @@ func (m *RelayListResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ExpiredLocks) > 0 {
+		for iNdEx := len(m.ExpiredLocks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ExpiredLocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4a
+		}
 	}
 	if m.IsDelayedByChanges {
 		i--
@@ -421,6 +471,9 @@ func (m *RelayListRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.UsesTimestamp {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -466,6 +519,12 @@ func (m *RelayListResponse) SizeVT() (n int) {
 	}
 	if m.IsDelayedByChanges {
 		n += 2
+	}
+	if len(m.ExpiredLocks) > 0 {
+		for _, e := range m.ExpiredLocks {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -625,6 +684,26 @@ func (m *RelayListRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesTimestamp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesTimestamp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1006,6 +1085,40 @@ func (m *RelayListResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDelayedByChanges = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredLocks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpiredLocks = append(m.ExpiredLocks, &LockHolder{})
+			if err := m.ExpiredLocks[len(m.ExpiredLocks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1182,6 +1295,26 @@ func (m *RelayListRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesTimestamp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesTimestamp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1559,6 +1692,40 @@ func (m *RelayListResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDelayedByChanges = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredLocks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpiredLocks = append(m.ExpiredLocks, &LockHolder{})
+			if err := m.ExpiredLocks[len(m.ExpiredLocks)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -70,7 +70,9 @@ func (c *Client) abortUnlessCommitted(op *Operation, record *protocol.Transactio
 
 func (c *Client) newResolutionRequest(resolution protocol.TransactionStep_Action, record *protocol.TransactionRecord, key []byte) *protocol.WriteRequest {
 	request := NewStepRequest(resolution, record.Transaction, key)
-	request.GetStep().CommitTimestamp = record.CommitTimestamp
+	if request.GetStep().CommitTimestamp = record.CommitTimestamp; c.GetClusterVersion() >= clusterversion.V5 {
+		request.GetStep().ApplyTimestamp = record.ApplyTimestamp
+	}
 	// A commit with a timestamp has no increment of cluster version 2.
 	request.GetStep().SkipsNoIncrement = record.CommitTimestamp == 0 && resolution == protocol.TransactionStep_RESOLVE_COMMITTED &&
 		c.GetClusterVersion() >= clusterversion.V4

@@ -26,13 +26,13 @@ type storeClock struct {
 	// The clock restarts there. Otherwise a restarted voter could elect a leader that commits below a finished read.
 	ceiling atomic.Uint64
 	jumpEnd hlc.Clock // See GetClockJumpEnd. It is raised under Node.mu.
+	// medianOrigin is the median of the wall times of the Node's start, as the store's and its
+	// peers' clocks imply them, in Unix nanoseconds. It is zero while no peer has reported a time. It is written under Node.mu.
+	medianOrigin atomic.Int64
 
 	// The remaining fields are guarded by Node.mu.
 	waiters      []ceilingWaiter
 	savedJumpEnd hlc.Timestamp // That of the last log write.
-	// medianOrigin is the median of the wall times of the Node's start, as the store's and its
-	// peers' clocks imply them, in Unix nanoseconds. It is zero while no peer has reported a time.
-	medianOrigin int64
 }
 
 type ceilingWaiter struct {
@@ -61,10 +61,23 @@ func (n *Node) advanceClock(count int, physicalTime hlc.Timestamp) hlc.Timestamp
 	return n.clock.Advance(physicalTime, count)
 }
 
+// AdvanceClock returns a new timestamp for an event that is not logged, or zero before cluster version 4. It takes no lock.
+func (n *Node) AdvanceClock() hlc.Timestamp {
+	if n.clock.medianOrigin.Load() == 0 {
+		return n.clock.Advance(0, 1)
+	}
+	return n.clock.Advance(n.getProposalTime(), 1)
+}
+
+// IsLeadingIn reports whether the replica leads in term, and has seen no later one.
+func (g *Group) IsLeadingIn(term uint64) bool {
+	return g.status.Load().Leading && g.term.Load() == term
+}
+
 // getPhysicalTime returns the wall time that the clock follows, or zero while no peer has reported one. One wrong
 // clock in the future would otherwise stop every clock of the cluster until that time.
 func (n *Node) getPhysicalTime() hlc.Timestamp {
-	if n.clock.medianOrigin == 0 && (len(n.peers) > 0 || len(n.groups) == 0) {
+	if n.clock.medianOrigin.Load() == 0 && (len(n.peers) > 0 || len(n.groups) == 0) {
 		return 0
 	}
 	return n.getProposalTime()
@@ -72,13 +85,13 @@ func (n *Node) getPhysicalTime() hlc.Timestamp {
 
 // getProposalTime is getPhysicalTime for a leader. Only a sole voter leads before a peer has reported a time, and it trusts its own.
 func (n *Node) getProposalTime() hlc.Timestamp {
-	now := n.config.Now()
+	now, medianOrigin := n.config.Now(), n.clock.medianOrigin.Load()
 	if n.config.IgnoresPhysicalTime {
 		return 0
-	} else if n.clock.medianOrigin == 0 {
+	} else if medianOrigin == 0 {
 		return hlc.FromTime(now)
 	}
-	median := time.Unix(0, n.clock.medianOrigin).Add(time.Since(n.ticks.startTime))
+	median := time.Unix(0, medianOrigin).Add(time.Since(n.ticks.startTime))
 	return hlc.FromTime(median.Add(max(-maxClockOffset, min(now.Sub(median), maxClockOffset))))
 }
 
@@ -112,9 +125,10 @@ func (n *Node) updateMedianOrigin() {
 			origins = append(origins, p.clockOrigin)
 		}
 	}
-	if n.clock.medianOrigin = 0; len(origins) > 1 {
-		slices.Sort(origins)
-		n.clock.medianOrigin = origins[(len(origins)-1)/2]
+	if slices.Sort(origins); len(origins) > 1 {
+		n.clock.medianOrigin.Store(origins[(len(origins)-1)/2])
+	} else {
+		n.clock.medianOrigin.Store(0)
 	}
 }
 

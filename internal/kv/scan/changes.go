@@ -70,7 +70,7 @@ func (c *Reader) sendGroupRequests(
 	for index, group := range groups {
 		requests[index] = newRequest(group)
 	}
-	responses, err := c.readAll(ctx, requests, nil, func(op kvclient.Operation, index int) (*protocol.ReadResponse, error) {
+	responses, err := c.readAll(ctx, requests, 0, nil, func(op kvclient.Operation, index int) (*protocol.ReadResponse, error) {
 		return c.ReadInto(op, groups[index][0].Schema, requests[index], &protocol.ReadResponse{})
 	})
 	return requests, responses, err

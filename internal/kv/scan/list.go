@@ -19,21 +19,24 @@ const maxShortScans = 2
 // ErrNeedsPages ends a list whose keys or rows are too many for a round.
 var ErrNeedsPages = errors.New("the list must be read in pages")
 
-// list is a descending scan with a limit. It returns rows that were all current at one instant
-// of its run, and every row that was among the first in its range from its start to that instant.
+// list is a descending scan with a limit. One round finds its keys, and the next reads the rows
+// as of a timestamp; see listSnapshot and docs/queries.md.
 //
-// One round finds its keys. The list then watches those rows, and no newer ones, until a round
-// reports that none has changed since the previous round: they were current between the two.
-// A change replaces only that row, and adds the other rows of its transaction. See docs/queries.md.
+// Below cluster version 5 it watches those rows, and no newer ones, until a round reports that none has changed
+// since the previous round. A change replaces only that row, and adds the other rows of its transaction.
 //
 // Its listGroup owns it until done has a value.
 type list struct {
-	selection  *protocol.Selection
-	limit      int
-	byteLimit  int // Of the watched rows; 0 selects maxQueryBytes.
-	done       chan error
+	selection *protocol.Selection
+	limit     int
+	byteLimit int // Of the watched rows; 0 selects maxQueryBytes.
+	done      chan error
+	// usesTimestamp requires cluster version 5.
+	usesTimestamp bool
+	// isRelayed marks a list on a store. Its expired locks end it with a lockError.
+	isRelayed  bool
 	isCanceled atomic.Bool
-	roundCount atomic.Int64 // Of the rounds that have ended.
+	roundCount atomic.Int64 // Of the rounds that have ended since it was submitted.
 	// hasSeenChanges tells the caller, after a timeout, that writes have delayed the list.
 	hasSeenChanges atomic.Bool
 	hasLostCursor  atomic.Bool
@@ -46,6 +49,7 @@ type list struct {
 	isShared, hasBusyPiece bool // In any round; see listDemand.
 
 	needsScan                 bool
+	needsLaterTimestamp       bool     // A watched row is ambiguous, and none is locked.
 	scan                      *keyScan // Of the current round. It may be nil unless needsScan.
 	scanCount, shortScanCount int
 	isRarelyMatched           bool
@@ -87,8 +91,8 @@ const listTimeoutReason = "the partitions of a list did not answer in time"
 // waitForResult returns nil once l has its result, or errRelayed once relayed, which may be nil, is closed.
 // After an error the group may still own l.
 //
-// A list that has lost a cursor gets twice its time. The snapshot that replaces it needs stable leaders
-// too, and those of many routers would wait seconds for each other's holds.
+// A list that has lost a cursor, or whose pieces answer slowly, gets twice its time. The snapshot that
+// replaces it needs the same pieces, and those of many routers would wait seconds for each other's holds.
 func (l *list) waitForResult(op *kvclient.Operation, relayed <-chan struct{}) error {
 	timer := time.NewTimer(time.Until(op.Deadline))
 	defer timer.Stop()
@@ -102,7 +106,7 @@ func (l *list) waitForResult(op *kvclient.Operation, relayed <-chan struct{}) er
 		case <-timer.C:
 		case <-op.Ctx.Done():
 		}
-		if isExtended || !l.hasLostCursor.Load() {
+		if isExtended || !l.hasLostCursor.Load() && (!l.isRelayed && !l.usesTimestamp || l.roundCount.Load() == 0) {
 			l.isCanceled.Store(true)
 			return op.CheckDeadline(listTimeoutReason)
 		}
@@ -123,7 +127,7 @@ func (l *list) getWatchLimit() int { return l.limit + (l.limit/16+1)<<min(l.scan
 func (l *list) startScan() {
 	l.needsScan, l.checksPhantoms, l.mayLackMovedRows, l.changingPiece = true, false, false, nil
 	l.spare, l.frontier, l.watched = nil, nil, l.watched[:0]
-	l.writers = writerTracker{}
+	l.writers, l.needsLaterTimestamp = writerTracker{}, false
 }
 
 // finishScan takes the keys of l.scan, or asks for more.

@@ -99,7 +99,7 @@ func (s *listSource) runSharedList(l *list) (_ *list, err error) {
 }
 
 // runWideList asks a second relay if the first fails or is late. It returns the call that has succeeded, or
-// the zero value if both relays refuse the list in time. A relay answers after two timeouts if it has lost a cursor.
+// the zero value if both relays refuse the list in time. A relay can answer after two timeouts.
 func (s *listSource) runWideList(l *list, pieces []*partitionmap.Entry) (*relayCall, error) {
 	calls, firstRelay := [...]*relayCall{{}, {}}, s.chooseRelay(pieces, nil)
 	defer s.startRelayCall(calls[0], pieces, firstRelay)()
@@ -209,10 +209,16 @@ func (s *listSource) forwardList(ctx context.Context, entries []*partitionmap.En
 	if relay == nil {
 		return nil
 	}
-	request := &protocol.RelayListRequest{Selection: s.selection, RowLimit: uint32(s.limit)}
+	request := &protocol.RelayListRequest{Selection: s.selection, RowLimit: uint32(s.limit), UsesTimestamp: s.client.hasApplyTimestamps()}
 	for {
 		response := &protocol.RelayListResponse{}
 		err := s.client.Config.Pool.Call(ctx, relay.GetTarget(), protocol.MethodRelayList, request, response)
+		if err == nil && len(response.ExpiredLocks) > 0 {
+			if s.client.resolveLocks(ctx, response.ExpiredLocks) != nil {
+				return nil
+			}
+			continue
+		}
 		if err == nil && !response.NeedsRoutes {
 			return response
 		}

@@ -43,10 +43,12 @@ type listGroupID struct {
 	tableID      uint32
 	tableVersion uint64
 	prefix       string
+	// usesTimestamp is set only in the keys of listScheduler.groups.
+	usesTimestamp bool
 }
 
 func getListGroupID(selection *protocol.Selection) listGroupID {
-	return listGroupID{selection.TableId, selection.TableVersion, string(selection.Start)}
+	return listGroupID{tableID: selection.TableId, tableVersion: selection.TableVersion, prefix: string(selection.Start)}
 }
 
 // listScheduler holds a Client's running listGroups.
@@ -90,6 +92,7 @@ type listGroup struct {
 
 	memory         backgroundMemory // Has no limit in a private group, whose rows its Scanner has charged.
 	lists          []*list
+	snapshot       *listSnapshot // Nil below cluster version 5.
 	pieces         []*listPiece
 	scans          []*keyScan                 // Of the current round.
 	checks         []*phantomCheck            // Of the current round.
@@ -102,28 +105,39 @@ type listGroup struct {
 }
 
 // newListGroup retains selection.
-func (c *Reader) newListGroup(schema *rowcodec.Schema, selection *protocol.Selection) *listGroup {
-	return &listGroup{
+func (c *Reader) newListGroup(schema *rowcodec.Schema, selection *protocol.Selection, usesTimestamp bool) *listGroup {
+	g := &listGroup{
 		rowTable: rowTable{schema: schema, rows: map[string]*watchedRow{}, writes: map[string][]rowWrite{}, round: 1},
 		client:   c, span: selection, spanEnd: string(selection.End),
 	}
+	if usesTimestamp {
+		g.snapshot = &listSnapshot{}
+	}
+	return g
 }
 
 // submitList adds l to the group of its span.
 func (c *Reader) submitList(schema *rowcodec.Schema, l *list) {
 	id := getListGroupID(l.selection)
+	id.usesTimestamp = l.usesTimestamp
 	c.lists.mu.Lock()
 	defer c.lists.mu.Unlock()
 	g := c.lists.groups[id]
 	if g == nil {
-		g = c.newListGroup(schema, l.selection)
-		g.id, c.lists.groups[id] = id, g
-		if g.memory.initialize(c.Config.Memory); c.Config.ListMemory != nil {
-			g.memory.allowance = c.Config.ListMemory.NewAccount()
-		}
-		go g.run()
+		g = c.newListGroup(schema, l.selection, l.usesTimestamp)
+		g.startShared(id)
 	}
 	g.waiting = append(g.waiting, l)
+}
+
+// startShared makes g the group of id. The caller holds listScheduler.mu.
+func (g *listGroup) startShared(id listGroupID) {
+	c := g.client
+	g.id, c.lists.groups[id] = id, g
+	if g.memory.initialize(c.Config.Memory); c.Config.ListMemory != nil {
+		g.memory.allowance = c.Config.ListMemory.NewAccount()
+	}
+	go g.run()
 }
 
 // admitLists returns false, and ends the group, if it has no list.
@@ -133,8 +147,23 @@ func (g *listGroup) admitLists() bool {
 	defer scheduler.mu.Unlock()
 	if g.lists, g.waiting = append(g.lists, g.waiting...), nil; len(g.lists) == 0 {
 		delete(scheduler.groups, g.id)
+	} else if g.id.usesTimestamp {
+		g.detachDelayedLists()
 	}
 	return len(g.lists) > 0
+}
+
+// countRound follows a round that all pieces have answered.
+func (g *listGroup) countRound() {
+	g.client.lists.roundCount.Inc()
+	for _, l := range g.lists {
+		l.roundCount.Add(1)
+	}
+	g.client.lists.mu.Lock()
+	defer g.client.lists.mu.Unlock()
+	for _, l := range g.waiting {
+		l.roundCount.Add(1)
+	}
 }
 
 func (g *listGroup) hasWaitingLists() bool {

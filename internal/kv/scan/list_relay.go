@@ -85,12 +85,14 @@ func (r *ListRelay) ServeList(
 	}
 	l := &list{
 		selection: request.Selection, limit: int(request.RowLimit), byteLimit: maxRelayedListBytes, done: make(chan error, 1),
-		startTime: time.Now(),
+		startTime: time.Now(), usesTimestamp: request.UsesTimestamp, isRelayed: true,
 	}
 	l.startScan()
 	r.client.submitList(schema, l)
 	if err := l.waitForResult(new(r.client.NewOperation(ctx)), nil); err != nil {
-		if sqlerror.HasCode(err, sqlerror.Retryable) && l.isDelayedByChanges() {
+		if locked, isLocked := errors.AsType[*lockError](err); isLocked {
+			return &protocol.RelayListResponse{ExpiredLocks: locked.holders}, nil
+		} else if sqlerror.HasCode(err, sqlerror.Retryable) && l.isDelayedByChanges() {
 			return &protocol.RelayListResponse{IsDelayedByChanges: true}, nil
 		}
 		return nil, err

@@ -3,6 +3,7 @@ package scan
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -26,11 +27,13 @@ var (
 //
 // Invariant: unless valueRound is zero, Value is the row as of its piece's cursor. A round that
 // advances the cursor checks the row or drops it. Otherwise a list would return an old row.
+// Once its piece isChecked, Value is the row as of listSnapshot.timestamp instead.
 type watchedRow struct {
 	Row
 	valueRound  int // The round that returned Value.
 	changeRound int // The last round that reported a change.
 	isLocked    bool
+	isAmbiguous bool
 	piece       *listPiece
 	sentRound   int
 	mark        int // Set to rowTable.markCount, to find duplicates.
@@ -80,6 +83,10 @@ type listPiece struct {
 	// The rows of the current round.
 	knownRows, newRows []*watchedRow
 	holdID             uint64 // Nonzero while the piece may be holding writes.
+	isSlow             bool   // Its last response took kvclient.FanOutTimeout.
+	// isChecked says that the piece has reported its changes up to listSnapshot.timestamp.
+	isChecked bool
+	latest    pieceCursor // Of its last response, in a group with a listSnapshot.
 }
 
 // updatePieces divides the span by the cached routes.
@@ -132,24 +139,28 @@ func (g *listGroup) runRound() error {
 	g.forgetWriters()
 	g.planScans()
 	g.planChecks()
-	if g.isCursorLost, g.scanWriters = false, nil; len(g.scans) > 0 {
+	if g.isCursorLost, g.scanWriters = false, nil; len(g.scans) > 0 && g.snapshot == nil {
 		g.scanWriters = map[protocol.WriterID]bool{}
 	}
-	var pieces []*listPiece
-	var requests []*protocol.ReadRequest
+	var pieces, slowPieces []*listPiece
+	var requests, slowRequests []*protocol.ReadRequest
 	for _, piece := range g.pieces {
-		if request := g.newRequest(piece); request != nil {
+		if request := g.newRequest(piece); request != nil && piece.isSlow {
+			slowPieces, slowRequests = append(slowPieces, piece), append(slowRequests, request)
+		} else if request != nil {
 			pieces, requests = append(pieces, piece), append(requests, request)
 		}
 	}
+	pieces, requests = append(pieces, slowPieces...), append(requests, slowRequests...)
 	retry := func(op kvclient.Operation, index int) (*protocol.ReadResponse, error) {
+		defer func(start time.Time) { pieces[index].isSlow = time.Since(start) >= kvclient.FanOutTimeout }(time.Now())
 		return g.readPiece(op, pieces[index], requests[index])
 	}
-	responses, err := g.client.readAll(g.client.Background, requests, &g.memory, retry)
+	responses, err := g.client.readAll(g.client.Background, requests, len(slowRequests), &g.memory, retry)
 	if err != nil {
 		return err
 	}
-	g.client.lists.roundCount.Inc()
+	g.countRound()
 	var holders []*protocol.LockHolder
 	for index, piece := range pieces {
 		response := responses[index]
@@ -157,7 +168,11 @@ func (g *listGroup) runRound() error {
 		if err := cmp.Or(g.takeRows(piece, response.List), g.takeKeys(piece, response.List)); err != nil {
 			return err
 		}
-		piece.cursor, piece.version = response.ChangeCursor, getVersion(requests[index], response)
+		if g.snapshot != nil {
+			g.snapshot.takeResponse(piece, requests[index], response)
+		} else {
+			piece.cursor, piece.version = response.ChangeCursor, getVersion(requests[index], response)
+		}
 		piece.holdID = g.holdID
 		holders = append(holders, response.Detail.GetHolders()...)
 	}
@@ -210,8 +225,11 @@ func newListRequest(span *protocol.Selection, start, end []byte) *protocol.ReadR
 
 // newRequest returns nil if the round needs nothing from piece.
 func (g *listGroup) newRequest(piece *listPiece) *protocol.ReadRequest {
+	if piece.isChecked && g.holdID == 0 {
+		piece.knownRows = piece.knownRows[:0]
+	}
 	rowCount := len(piece.knownRows) + len(piece.newRows)
-	if len(g.lists) == 0 && piece.holdID == 0 {
+	if piece.holdID == 0 && (len(g.lists) == 0 || piece.isChecked && rowCount+len(g.scans) == 0 && g.holdID == 0) {
 		return nil
 	}
 	request := newListRequest(g.span, piece.start, piece.end)
@@ -222,7 +240,9 @@ func (g *listGroup) newRequest(piece *listPiece) *protocol.ReadRequest {
 		rowLimit := estimatePieceRows(scan.selection, scan.rowCount, piece.share, scan.shortScanCount)
 		step.Scans = append(step.Scans, newListRange(scan.selection, rowLimit))
 	}
-	step.ReportsWriters = len(g.lists) > 0
+	if step.ReportsWriters = len(g.lists) > 0 && g.snapshot == nil; g.snapshot != nil {
+		g.snapshot.completeStep(step)
+	}
 	for _, check := range g.checks {
 		step.PhantomChecks = append(step.PhantomChecks, check.listRange)
 	}
@@ -279,6 +299,7 @@ func (g *listGroup) takeRows(piece *listPiece, result *protocol.ListResult) (err
 		if row.isLocked = state&protocol.KeyIsLocked != 0; state&protocol.KeyIsChanged != 0 {
 			row.changeRound, row.valueRound = g.round, 0
 		}
+		row.isAmbiguous = state&protocol.KeyIsAmbiguous != 0
 		if state&protocol.KeyHasValue != 0 {
 			var decoded protocol.PackedRow
 			if decoded, packed, err = protocol.ReadPackedRow(packed); err != nil {
@@ -299,7 +320,9 @@ func (g *listGroup) takeKeys(piece *listPiece, result *protocol.ListResult) erro
 		scan.addKeys(result.Scans[index])
 	}
 	for index, check := range g.checks {
-		if err := check.addPhantoms(piece, result.Phantoms[index], g.round); err != nil {
+		if piece.isChecked {
+			break
+		} else if err := check.addPhantoms(piece, result.Phantoms[index], g.round, g.snapshot != nil); err != nil {
 			return err
 		}
 	}
@@ -318,15 +341,20 @@ func (g *listGroup) advanceLists() {
 	for _, scan := range g.scans {
 		scan.sortKeys()
 	}
-	cursors := g.listCursors()
-	g.lists = slices.DeleteFunc(g.lists, func(l *list) (isDone bool) {
-		var err error
+	for _, l := range g.lists {
 		if g.isCursorLost && !l.needsScan {
 			l.recordChangedKeys()
 			l.startScan()
 			l.hasLostCursor.Store(true)
 			g.cursorLossTime = time.Now()
 		}
+	}
+	if g.snapshot != nil {
+		g.advanceSnapshot()
+		return
+	}
+	cursors := g.listCursors()
+	g.endLists(func(l *list) (isDone bool, err error) {
 		switch {
 		case l.needsScan && l.scan != nil:
 			l.writers = writerTracker{scanRound: g.round, scanWriters: g.scanWriters}
@@ -336,8 +364,15 @@ func (g *listGroup) advanceLists() {
 				l.lastPieces = cursors
 			}
 		}
+		return isDone, err
+	})
+}
+
+// endLists calls advance for each list, and removes those that are done, have failed or are canceled.
+func (g *listGroup) endLists(advance func(*list) (isDone bool, err error)) {
+	g.lists = slices.DeleteFunc(g.lists, func(l *list) bool {
+		isDone, err := advance(l)
 		l.hasSeenChanges.Store(l.changeCount > 0)
-		l.roundCount.Add(1)
 		if isDone = isDone || err != nil || l.isCanceled.Load(); isDone {
 			l.done <- err
 		}
@@ -361,7 +396,25 @@ func (g *listGroup) resolveExpiredLocks(holders []*protocol.LockHolder) error {
 		return time.Since(lockTimes[string(holder.Transaction.GetId())]) < kvclient.LockTimeout &&
 			g.client.Config.Now().UnixNano()-holder.PreparedAt < int64(kvclient.LockTimeout)
 	})
-	return kvclient.RunUntilError(len(expired), func(index int) error {
-		return g.client.ResolveLock(new(g.client.NewOperation(g.client.Background)), expired[index])
+	if len(expired) == 0 || !g.lists[0].isRelayed {
+		return g.client.resolveLocks(g.client.Background, expired)
+	}
+	g.endLists(func(l *list) (bool, error) {
+		if slices.ContainsFunc(l.watched, func(entry listEntry) bool { return entry.row.isLocked }) {
+			return true, &lockError{expired}
+		}
+		return false, nil
+	})
+	return nil
+}
+
+// lockError ends a relayed list. Its router resolves the transactions, because a relay has no routes to their primaries.
+type lockError struct{ holders []*protocol.LockHolder }
+
+func (*lockError) Error() string { return "a prepared transaction has blocked the list" }
+
+func (c *Reader) resolveLocks(ctx context.Context, holders []*protocol.LockHolder) error {
+	return kvclient.RunUntilError(len(holders), func(index int) error {
+		return c.ResolveLock(new(c.NewOperation(ctx)), holders[index])
 	})
 }

@@ -14,6 +14,7 @@ type phantom struct {
 	sortKey []byte // As written, or the highest of the range if the store does not know it.
 	piece   *listPiece
 	writer  protocol.WriterID
+	value   []byte // The row as of listSnapshot.timestamp, if the store has sent it.
 }
 
 // phantomCheck finds the rows that enter one range in one round, for all lists of that range.
@@ -147,8 +148,12 @@ func (g *listGroup) planChecks() {
 
 // addPhantoms takes one piece's answer. Before cluster version 3 that may name
 // no writers, and all its rows then count as those of one request of the round.
-func (c *phantomCheck) addPhantoms(piece *listPiece, answer *protocol.ListKeys, round int) error {
+func (c *phantomCheck) addPhantoms(piece *listPiece, answer *protocol.ListKeys, round int, hasTimestamp bool) error {
 	return protocol.VisitPackedRows(answer.GetRows(), func(row protocol.PackedRow) {
+		if hasTimestamp {
+			c.phantoms = append(c.phantoms, phantom{key: row.Key, sortKey: newScannedRow(c.selection, Descending, row).sortKey, value: row.Value})
+			return
+		}
 		writer, _ := protocol.ReadWriterID(row.Value)
 		entered := phantom{
 			key: row.Key, sortKey: newScannedRow(c.selection, Descending, row).sortKey, piece: piece,

@@ -86,11 +86,13 @@ func (c *Reader) markIfBulk(statement *cpushare.Statement, op *kvclient.Operatio
 	}
 }
 
-// readAll returns a response to each request. It calls retry for each whose first attempt fails.
+// readAll returns a response to each request. It calls retry for each whose first attempt fails,
+// and for the last slowCount, whose first attempts would time out.
 // It charges the rows of ListResults to memory, which may be nil, as they arrive.
 func (c *Reader) readAll(
 	ctx context.Context,
 	requests []*protocol.ReadRequest,
+	slowCount int,
 	memory *backgroundMemory,
 	retry func(op kvclient.Operation, index int) (*protocol.ReadResponse, error),
 ) ([]*protocol.ReadResponse, error) {
@@ -103,7 +105,7 @@ func (c *Reader) readAll(
 		responses[index] = response
 		return nil
 	}
-	if err := c.tryCurrentReads(ctx, requests, addResponse); err != nil {
+	if err := c.tryCurrentReads(ctx, requests[:len(requests)-slowCount], addResponse); err != nil {
 		return nil, err
 	}
 	spent := time.Since(start)

@@ -94,7 +94,7 @@ func (s *listSource) runList() (*list, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &list{selection: s.selection, limit: s.limit, startTime: time.Now()}
+	l := &list{selection: s.selection, limit: s.limit, startTime: time.Now(), usesTimestamp: s.client.hasApplyTimestamps()}
 	if entry.End < string(s.selection.End) && len(s.selection.Start) > hashvector.GroupPrefixLength {
 		if l, err = s.runSharedList(l); !errors.Is(err, ErrNeedsPages) {
 			return l, err
@@ -183,7 +183,7 @@ func (s *listSource) readPages(l *list, isFirst bool) (*listGroup, error) {
 
 // newPrivateGroup returns a group in which l watches l.rows from the cursors of pages on.
 func (s *listSource) newPrivateGroup(l *list, pages []RecordedRead, isWholeRange bool) (*listGroup, error) {
-	g := s.client.newListGroup(s.schema, s.selection.CloneVT())
+	g := s.client.newListGroup(s.schema, s.selection.CloneVT(), l.usesTimestamp)
 	if err := g.updatePieces(); err != nil {
 		return nil, err
 	}
@@ -208,7 +208,9 @@ func (s *listSource) newPrivateGroup(l *list, pages []RecordedRead, isWholeRange
 		frontier = l.rows[len(l.rows)-1].sortKey
 	}
 	l.startWatching(&g.rowTable, l.rows, frontier)
-	l.rows = nil
+	if l.rows = nil; l.usesTimestamp {
+		g.startSnapshot()
+	}
 	for index := range l.spare {
 		l.spare[index].Value = nil // No round checks a spare row.
 	}

@@ -30,6 +30,10 @@ type Applier struct {
 	// Timestamp is that of the commit whose rows are being written. The store sets it to that of the
 	// request before each Apply. A resolution replaces it with its transaction's, which is lower.
 	Timestamp hlc.Timestamp
+	// AdvanceClock, if set, returns a new timestamp of the store's clock; see applyTime.
+	AdvanceClock func() hlc.Timestamp
+	// IsLeading says that the replica has proposed the request and still leads, so no read has shown its writes.
+	IsLeading bool
 	// RecordsHistory makes Apply call StartHistory. The store sets it to that of the request's entry.
 	RecordsHistory bool
 	// IsFileLinked says that the database already has the keys of an IngestStep that passes State.MayLinkFile.
@@ -77,8 +81,14 @@ type evaluation struct {
 
 	sharedKeys [][]byte // The readKeys that a successful prepare does not write.
 
+	applyTimestamp hlc.Timestamp              // Zero until getApplyTimestamp has advanced the clock.
+	resolved       *protocol.PreparedFragment // The fragment that the request resolves.
+	// primaryApplyTimestamp is protocol.TransactionStep.ApplyTimestamp.
+	primaryApplyTimestamp hlc.Timestamp
+
 	transactionID     []byte // Its own locks do not block the request.
 	isPreparing       bool
+	isDecision        bool                      // The request has committed a two-phase commit.
 	commitPartitionID uint64                    // See ChangeSet.PartitionID.
 	skipsNoIncrement  bool                      // See protocol.TransactionStep.
 	isInserting       bool                      // Set while an insert is evaluated.

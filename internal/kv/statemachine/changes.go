@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
@@ -18,8 +19,8 @@ const (
 	maxChangeSegmentAge      = 5 * time.Second
 )
 
-// An entry of a changeLog is: key length | key | writer | tag | value. A tag from firstValueTag
-// up is that plus the length of the value.
+// An entry of a changeLog is: key length | key | writer | applyTime | tag | value | tag | old value.
+// A tag from firstValueTag up is that plus the length of the value.
 const (
 	deletionTag = iota
 	omittedValueTag
@@ -34,6 +35,10 @@ type change struct {
 	// isIncremented says that columns without an index may yet differ from value.
 	isIncremented bool
 	writer        protocol.WriterID
+
+	applyTime
+	oldValue    []byte // Nil if the key was absent, or if the value is unknown.
+	isInsertion bool
 }
 
 // changeLog holds the keys that a replica has written lately, so that a query can
@@ -63,22 +68,25 @@ type changeLog struct {
 }
 
 // logChanges consumes a ChangeSet for the change log and the key cache.
-func (s *State) logChanges(set *ChangeSet, leaderTime int64) {
+func (a *Applier) logChanges(s *State, set *ChangeSet, leaderTime int64) {
 	versions := s.keys.versions.Load()
 	for _, changed := range set.Changes {
 		if changed.OldValue != nil || changed.LacksOldValue {
 			versions.recordUpdate(changed.Key)
 		}
-		s.logChange(change{key: changed.Key, value: changed.NewValue, isDeleted: changed.NewValue == nil}, set.TransactionID, leaderTime)
+		a.logChange(s, change{
+			key: changed.Key, value: changed.NewValue, isDeleted: changed.NewValue == nil,
+			oldValue: changed.OldValue, isInsertion: changed.OldValue == nil && !changed.LacksOldValue,
+		}, set.TransactionID, leaderTime)
 	}
 }
 
 // logBatchedIncrement logs a commit that joins the batch of the row at key. Its ChangeSet follows when the batch ends.
-func (s *State) logBatchedIncrement(key, transactionID []byte, leaderTime int64) {
-	s.logChange(change{key: key}, transactionID, leaderTime)
+func (a *Applier) logBatchedIncrement(key []byte) {
+	a.logChange(a.current.state, change{key: key}, a.current.transactionID, a.current.timestamp)
 }
 
-func (s *State) logChange(changed change, transactionID []byte, leaderTime int64) {
+func (a *Applier) logChange(s *State, changed change, transactionID []byte, leaderTime int64) {
 	changes := s.changes
 	switch logID := changes.id.Load(); {
 	case logID == 0:
@@ -88,6 +96,7 @@ func (s *State) logChange(changed change, transactionID []byte, leaderTime int64
 	default:
 		changed.writer = protocol.NewLocalWriterID(logID, changes.requestStart)
 	}
+	changed.applyTime = a.getApplyTime(changed.key)
 	changes.mu.Lock()
 	defer changes.mu.Unlock()
 	s.keys.recordChange(changed)
@@ -109,13 +118,14 @@ func (s *State) visitPreparedWrites(visit func(change)) {
 			visit(change{
 				key: prepared.Key, value: prepared.Value, isDeleted: prepared.Deleted,
 				isIncremented: prepared.Increment != nil, writer: writer,
+				applyTime: applyTime{earliest: hlc.Timestamp(fragment.PrepareTimestamp)},
 			})
 		}
 	}
 }
 
 func (l *changeLog) addChange(changed change, timestamp int64) {
-	key, value := changed.key, changed.value
+	key := changed.key
 	isFull := l.segmentKeyBytes > maxChangeSegmentKeyBytes || len(l.current) > maxChangeSegmentBytes
 	if isFull || timestamp-l.segmentTime > int64(maxChangeSegmentAge) {
 		l.start += uint64(len(l.previous))
@@ -127,14 +137,9 @@ func (l *changeLog) addChange(changed change, timestamp int64) {
 	}
 	l.segmentKeyBytes += len(key)
 	l.current = changed.writer.AppendTo(append(binary.AppendUvarint(l.current, uint64(len(key))), key...))
-	switch {
-	case changed.isDeleted:
-		l.current = append(l.current, deletionTag)
-	case value == nil, len(value) > len(key) && (l.valueSegmentCount.Load() == 0 || len(value) > maxChangeSegmentKeyBytes):
-		l.current = append(l.current, omittedValueTag)
-	default:
-		l.current = append(binary.AppendUvarint(l.current, uint64(firstValueTag+len(value))), value...)
-	}
+	l.current = changed.appendTo(l.current)
+	l.appendValue(key, changed.value, changed.isDeleted)
+	l.appendValue(key, changed.oldValue, changed.isInsertion)
 	l.end.Store(l.start + uint64(len(l.previous)+len(l.current)))
 	for index := range l.listedTables {
 		if listed := &l.listedTables[index]; isRowKey(listed.table, key) {
@@ -142,6 +147,19 @@ func (l *changeLog) addChange(changed change, timestamp int64) {
 		}
 	}
 }
+
+func (l *changeLog) appendValue(key, value []byte, isAbsent bool) {
+	switch {
+	case isAbsent:
+		l.current = append(l.current, deletionTag)
+	case value == nil, len(value) > len(key) && (!l.keepsValues() || len(value) > maxChangeSegmentKeyBytes):
+		l.current = append(l.current, omittedValueTag)
+	default:
+		l.current = append(binary.AppendUvarint(l.current, uint64(firstValueTag+len(value))), value...)
+	}
+}
+
+func (l *changeLog) keepsValues() bool { return l.valueSegmentCount.Load() > 0 }
 
 // requestValues makes the log hold the values of the next writes.
 func (l *changeLog) requestValues() { l.valueSegmentCount.Store(2) }
@@ -186,12 +204,22 @@ func decodeChange(segment []byte) (changed change, rest []byte, isValid bool) {
 	}
 	changed.key, rest = segment[size:size+int(length)], segment[size+int(length):]
 	changed.writer, rest = protocol.ReadWriterID(rest)
-	tag, size := binary.Uvarint(rest)
-	if size <= 0 || tag > uint64(len(rest)-size+firstValueTag) {
-		return changed, nil, false
+	if changed.applyTime, rest, isValid = decodeApplyTime(rest); isValid {
+		changed.value, changed.isDeleted, rest, isValid = decodeValue(rest)
 	}
-	if changed.isDeleted, rest = tag == deletionTag, rest[size:]; tag >= firstValueTag {
-		changed.value, rest = rest[:tag-firstValueTag], rest[tag-firstValueTag:]
+	if isValid {
+		changed.oldValue, changed.isInsertion, rest, isValid = decodeValue(rest)
 	}
-	return changed, rest, true
+	return changed, rest, isValid
+}
+
+func decodeValue(encoded []byte) (value []byte, isAbsent bool, rest []byte, isValid bool) {
+	tag, size := binary.Uvarint(encoded)
+	if size <= 0 || tag > uint64(len(encoded)-size+firstValueTag) {
+		return nil, false, nil, false
+	}
+	if rest = encoded[size:]; tag >= firstValueTag {
+		value, rest = rest[:tag-firstValueTag], rest[tag-firstValueTag:]
+	}
+	return value, tag == deletionTag, rest, true
 }

@@ -27,7 +27,7 @@ type ChangeSet struct {
 type Change struct {
 	Key, OldValue, NewValue []byte
 	// LacksOldValue is set if the key exists, and its old value is not in memory: past maxRetainedOldBytes, and for a
-	// resolved write unless the partition records history or changes, because a read could wait for the disk.
+	// resolved write unless the partition records history or changes or has lists, because a read could wait for the disk.
 	LacksOldValue bool
 }
 
@@ -67,7 +67,8 @@ func (a *Applier) addResolvedWrite(prepared *protocol.PreparedWrite) (err error)
 	origin := writeOrigin{sizeDelta: prepared.SizeDelta, timestamp: a.Timestamp, transactionID: a.current.transactionID}
 	switch state, oldSize := a.current.state, getStoredSize(prepared.Key, value)-prepared.SizeDelta; {
 	case oldSize == 0: // The key was absent.
-	case state.history == nil && !state.recording.GetIsRecording() || !a.mayRetainOldValue(prepared.Key, int(oldSize)):
+	case state.history == nil && !state.recording.GetIsRecording() && !state.changes.keepsValues(),
+		!a.mayRetainOldValue(prepared.Key, int(oldSize)):
 		origin.lacksOldValue = true
 	default:
 		origin.oldValue, err = a.writeSet.get(state, prepared.Key)
@@ -116,7 +117,7 @@ func (a *Applier) publishChangeSets(state *State, leaderTime int64) error {
 		if a.OnChanges != nil {
 			a.OnChanges(set)
 		}
-		state.logChanges(set, leaderTime)
+		a.logChanges(state, set, leaderTime)
 		state.watches.notifyWatches(set, leaderTime)
 		for _, changed := range set.Changes {
 			word, bit := state.getRunKeyBit(changed.Key)

@@ -212,7 +212,7 @@ func (a *Applier) finishIncrement(write *protocol.PreparedWrite, isCommitted boo
 		return err
 	}
 	if isCommitted { // The write of the stored row will name only the last member.
-		state.logBatchedIncrement(write.Key, a.current.transactionID, a.current.timestamp)
+		a.logBatchedIncrement(write.Key)
 	}
 	carrier := state.locks.findBatch(write.Key).findCarrier().Increment
 	carrier.CommittedRow, carrier.Commits = row, commits

@@ -3,6 +3,7 @@ package statemachine
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -23,6 +24,8 @@ type listPlan struct {
 	scans    []*orderedScan // Nil for one that is refused.
 	missing  []missingRow
 	response *protocol.ReadResponse
+	// changedRows has the rows that were written after the cursor, by key, if the step has a timestamp.
+	changedRows map[string]changedRow
 }
 
 // missingRow is a requested row that the row cache missed.
@@ -51,7 +54,10 @@ func (s *State) planList(
 	}
 	s.visitPreparedWrites(addChange)
 	preparedCount := len(changes)
-	if len(step.Keys)+len(step.PhantomChecks) > 0 || step.ReportsWriters {
+	if step.KeepsValues {
+		s.changes.requestValues()
+	}
+	if len(step.Keys)+len(step.PhantomChecks) > 0 || step.ReportsWriters || step.KeepsValues {
 		position := s.skipDiscardedChanges(schema.Table, step.Position)
 		result.LacksWriterIds = position != step.Position
 		result.IsCursorLost = !s.changes.visitChanges(step.LogId, position, func(changed change) {
@@ -66,7 +72,7 @@ func (s *State) planList(
 
 	for _, listRange := range step.Scans {
 		// A prepared row may have been acknowledged before the list began.
-		entering := p.findEnteringRows(span.WithRange(listRange), changes[:preparedCount], false)
+		entering := p.findEnteringRows(span.WithRange(listRange), changes[:preparedCount], nil)
 		result.Scans = append(result.Scans, entering)
 		request := &protocol.ScanRequest{Order: protocol.ScanOrder_ORDER_DESCENDING, RowLimit: listRange.RowLimit}
 		scan := newOrderedScan(schema, span.WithRange(listRange), request)
@@ -74,6 +80,14 @@ func (s *State) planList(
 			scan = nil
 		}
 		p.scans = append(p.scans, scan)
+	}
+	if step.Timestamp != 0 {
+		p.planSnapshot(s, span, changes[:preparedCount], changes[preparedCount:])
+		return p, nil
+	}
+	var encodeWriter func(change) []byte
+	if step.ReportsWriters {
+		encodeWriter = func(changed change) []byte { return changed.writer.AppendTo(nil) }
 	}
 	for _, listRange := range step.PhantomChecks {
 		selection, checked := span.WithRange(listRange), changes
@@ -83,7 +97,7 @@ func (s *State) planList(
 		if len(selection.Filter) > 0 || getScannedID(selection) != span.TableId {
 			s.changes.requestValues()
 		}
-		result.Phantoms = append(result.Phantoms, p.findEnteringRows(selection, checked, step.ReportsWriters))
+		result.Phantoms = append(result.Phantoms, p.findEnteringRows(selection, checked, encodeWriter))
 	}
 	p.checkKeys(s, changes[preparedCount:])
 	return p, nil
@@ -91,10 +105,8 @@ func (s *State) planList(
 
 // addTwoPhaseWriter must be called for each applied change, in order.
 func (p *listPlan) addTwoPhaseWriter(writer protocol.WriterID) {
-	ids := &p.response.List.TwoPhaseWriterIds
-	isRepeated := len(*ids) > 0 && (*ids)[len(*ids)-1] == uint64(writer)
-	if p.step.ReportsWriters && len(p.step.Scans) > 0 && writer.IsTwoPhase() && !isRepeated {
-		*ids = append(*ids, uint64(writer))
+	if result := p.response.List; p.step.ReportsWriters && len(p.step.Scans) > 0 {
+		result.TwoPhaseWriterIds = appendTwoPhaseWriter(result.TwoPhaseWriterIds, writer)
 	}
 }
 
@@ -138,8 +150,8 @@ func (s *State) checkListStep(partition *protocol.Descriptor, span *protocol.Sel
 }
 
 // findEnteringRows returns the keys of the changes whose rows may be in selection. If the
-// value of one is unknown, its index key is the highest of the selection.
-func (p *listPlan) findEnteringRows(selection *protocol.Selection, changes []change, namesWriters bool) *protocol.ListKeys {
+// value of one is unknown, its index key is the highest of the selection. getValue may be nil.
+func (p *listPlan) findEnteringRows(selection *protocol.Selection, changes []change, getValue func(change) []byte) *protocol.ListKeys {
 	found := &protocol.ListKeys{}
 	if len(changes) == 0 {
 		return found
@@ -168,8 +180,8 @@ func (p *listPlan) findEnteringRows(selection *protocol.Selection, changes []cha
 			}
 		}
 		if isInRange {
-			if namesWriters {
-				row.Value = changed.writer.AppendTo(nil)
+			if getValue != nil {
+				row.Value = getValue(changed)
 			}
 			found.Rows = protocol.AppendPackedRow(found.Rows, row)
 		}
@@ -185,14 +197,9 @@ func (p *listPlan) checkKeys(s *State, changes []change) {
 	}
 	slices.Sort(hashes)
 	result := p.response.List
-	result.KeyStates = make([]byte, len(p.step.Keys))
-	toucher := rowToucher{rows: &s.rows}
-	for _, key := range p.step.Keys[min(int(p.step.KnownKeyCount), len(p.step.Keys)):] {
-		toucher.addKey(key)
-	}
-	toucher.flush()
+	p.prepareKeys(s)
 	for index, key := range p.step.Keys {
-		if holder := s.findWriteLock(key); holder != nil {
+		if holder := s.findWriteLock(key, math.MaxUint64); holder != nil {
 			result.KeyStates[index] |= protocol.KeyIsLocked
 			p.addHolder(holder)
 		}
@@ -201,17 +208,30 @@ func (p *listPlan) checkKeys(s *State, changes []change) {
 		} else if index < int(p.step.KnownKeyCount) {
 			continue
 		}
-		if miss, isHit := s.rows.get(key, func(value []byte) { p.addValue(index, value) }); !isHit {
-			p.missing = append(p.missing, missingRow{keyIndex: index, offset: len(result.Rows), miss: miss})
-		}
+		p.addCurrentValue(s, index)
 	}
 }
 
-// findWriteLock returns the transaction that has prepared a write of key, or nil.
-func (s *State) findWriteLock(key []byte) *protocol.LockHolder {
+func (p *listPlan) prepareKeys(s *State) {
+	p.response.List.KeyStates = make([]byte, len(p.step.Keys))
+	toucher := rowToucher{rows: &s.rows}
+	for _, key := range p.step.Keys[min(int(p.step.KnownKeyCount), len(p.step.Keys)):] {
+		toucher.addKey(key)
+	}
+	toucher.flush()
+}
+
+func (p *listPlan) addCurrentValue(s *State, keyIndex int) {
+	if miss, isHit := s.rows.get(p.step.Keys[keyIndex], func(value []byte) { p.addValue(keyIndex, value) }); !isHit {
+		p.missing = append(p.missing, missingRow{keyIndex: keyIndex, offset: len(p.response.List.Rows), miss: miss})
+	}
+}
+
+// findWriteLock returns the transaction that has prepared a write of key at or before timestamp, or nil.
+func (s *State) findWriteLock(key []byte, timestamp uint64) *protocol.LockHolder {
 	if s.locks.mayLock(key) {
 		for _, fragment := range s.prepared {
-			if writesKey(fragment, key) {
+			if fragment.PrepareTimestamp <= timestamp && writesKey(fragment, key) {
 				return newLockHolder(fragment, key)
 			}
 		}

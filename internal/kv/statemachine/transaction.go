@@ -125,7 +125,7 @@ func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protoco
 			return err
 		}
 		if isDecision {
-			response.CommitTimestamp = uint64(a.Timestamp)
+			response.CommitTimestamp, a.current.isDecision = uint64(a.Timestamp), true
 			a.putRecord(state, (&protocol.TransactionRecord{
 				Transaction: transaction, Committed: true, PreparedSpans: request.GetStep().PreparedSpans, CommitTimestamp: response.CommitTimestamp,
 			}).CloneVT())
@@ -145,6 +145,7 @@ func (a *Applier) evaluateStep(request *protocol.WriteRequest, response *protoco
 		isCommitted := action == protocol.TransactionStep_RESOLVE_COMMITTED
 		if isCommitted {
 			a.Timestamp, a.current.skipsNoIncrement = hlc.Timestamp(request.GetStep().CommitTimestamp), request.GetStep().SkipsNoIncrement
+			a.current.primaryApplyTimestamp = hlc.Timestamp(request.GetStep().ApplyTimestamp)
 		}
 		if action == protocol.TransactionStep_RESOLVE_ABORTED {
 			if err := state.checkDiscardedKeys(request.GetStep()); err != nil {
@@ -212,6 +213,7 @@ func (a *Applier) resolveFragment(transactionID []byte, isCommitted bool) (err e
 	} else if fragment, err = a.takeFragment(a.current.state, transactionID); err != nil {
 		return err
 	}
+	a.current.resolved = fragment
 	for _, prepared := range fragment.GetWrites() {
 		if isCommitted || prepared.Increment != nil {
 			a.memory.addBytes(len(prepared.Key) + len(prepared.Value) + writeMemoryBytes)

@@ -30,7 +30,9 @@ func newWriteRun(database *storage.Database, gate *statemachine.MemoryGate, onCh
 
 // apply applies the first entries, answers their proposals, and returns their count.
 func (run *writeRun) apply(r *replica, entries []multiraft.Entry) (count int) {
-	run.replica = r
+	if run.replica = r; run.applier.AdvanceClock == nil {
+		run.applier.AdvanceClock = r.store.node.AdvanceClock
+	}
 	r.store.cpu.RecordRequest()
 	count, err := run.prepare(entries)
 	var paths []string
@@ -112,6 +114,7 @@ func (run *writeRun) evaluateEntry(entry *multiraft.Entry, requests []*protocol.
 	firstIndex := r.partialWriteCount
 	applier.SkipsChecks, applier.HasFailedCheck = r.canSkipChecks(entry), firstIndex > 0
 	applier.RecordsHistory = entry.RecordsHistory
+	applier.IsLeading = entry.Proposals != nil && r.group.IsLeadingIn(entry.Term)
 	for index := firstIndex; index < len(requests); index++ {
 		if applier.IsRunFull() {
 			if err := run.commitPart(entry, index); err != nil {
@@ -162,6 +165,9 @@ func (run *writeRun) evaluateWrite(entry *multiraft.Entry, request *protocol.Wri
 		return &protocol.WriteResponse{Failure: failure}, nil
 	}
 	response, sizeDelta, err := run.applier.Apply(r.machine, r.getPartition(), entry.Timestamp, request)
+	if err == nil {
+		response.ApplyTimestamp = uint64(run.applier.GetDecisionTimestamp())
+	}
 	r.sizeBytes.Add(sizeDelta)
 	if sizeDelta < 0 {
 		r.deletedBytes.Add(-sizeDelta)

@@ -108,14 +108,14 @@ func (r *refusedPart) isBlocked() bool {
 
 // commitAttempt is one try at a commit, under one transaction id.
 type commitAttempt struct {
-	client          *Client
-	buffers         *commitBuffers // For the primary's request and response. Only run needs it.
-	locks           *lockSet       // May be nil.
-	schemas         kvclient.SchemaSet
-	work            workload
-	result          kvclient.Result
-	commitTimestamp uint64 // Of a two-phase commit.
-	onlyLocksRanges bool   // See protocol.TransactionStep.
+	client                          *Client
+	buffers                         *commitBuffers // For the primary's request and response. Only run needs it.
+	locks                           *lockSet       // May be nil.
+	schemas                         kvclient.SchemaSet
+	work                            workload
+	result                          kvclient.Result
+	commitTimestamp, applyTimestamp uint64 // Of a two-phase commit.
+	onlyLocksRanges                 bool   // See protocol.TransactionStep.
 	// A part whose mutation fails returns no digests. hasUncomparedRanges then says that the error may come
 	// from a stale scan, and the next attempt has confirmsError.
 	hasUncomparedRanges, confirmsError bool
@@ -146,7 +146,7 @@ func (a *commitAttempt) run(op *kvclient.Operation) (err error) {
 		case err != nil:
 			return err
 		case response.Failure == nil:
-			a.commitTimestamp = response.CommitTimestamp
+			a.commitTimestamp, a.applyTimestamp = response.CommitTimestamp, response.ApplyTimestamp
 			a.result.Add(kvclient.Result{AffectedRows: response.AffectedRows, FoundRows: response.FoundRows})
 			return nil
 		case response.Detail.GetExceedsBudget():
@@ -456,7 +456,9 @@ func (a *commitAttempt) finish(err error) {
 		locks.Finish()
 		return
 	}
-	client, record := a.client, &protocol.TransactionRecord{Transaction: a.transaction, PreparedSpans: a.preparedSpans, CommitTimestamp: a.commitTimestamp}
+	client, record := a.client, &protocol.TransactionRecord{
+		Transaction: a.transaction, PreparedSpans: a.preparedSpans, CommitTimestamp: a.commitTimestamp, ApplyTimestamp: a.applyTimestamp,
+	}
 	resolution := protocol.TransactionStep_RESOLVE_ABORTED
 	switch {
 	case err == nil:

@@ -61,6 +61,7 @@ type fakeStore struct {
 	repartitionPeriod int
 	readDelay         time.Duration
 	maxDelayedReads   int64
+	clock             *fakeClock // Nil unless useApplyTimestamps was called.
 
 	clockOffset, delayedReads          atomic.Int64
 	writeCount, readCount, lookupCount atomic.Int64
@@ -196,6 +197,9 @@ func (f *fakeStore) applyWrite(request *protocol.WriteRequest) *protocol.WriteRe
 	partition, timestamp := f.partitions[f.findPartition(request.Key)], time.Now().UnixNano()+f.clockOffset.Load()
 	f.pins.writeCounts[partition.PartitionId]++
 	var responses [2]*protocol.WriteResponse
+	if f.clock != nil {
+		defer f.clock.startWrite(f.replicas, request)()
+	}
 	for index, replica := range f.replicas {
 		response, sizeDelta, err := replica.applier.Apply(replica.states[partition.PartitionId], partition, timestamp, request)
 		responses[index] = must(response, err)

@@ -69,6 +69,7 @@ func (t *Transaction) RunSnapshotQuery(ctx context.Context, known *catalog.Snaps
 			if t.forgetReads(mark); t.size.hasUnrecordedReads || t.size.hasUnrecordedRanges {
 				return scan.Checks{}, t.size.check()
 			}
+			t.uncachePartlyCheckedRows()
 			return scan.Checks{Rows: t.rowChecks, Ranges: t.rangeChecks, Schemas: t.schemas}, nil
 		}
 	}
@@ -83,6 +84,16 @@ func (t *Transaction) RunSnapshotQuery(ctx context.Context, known *catalog.Snaps
 	}
 	t.retained.hasQueriedWrite = true // A query that follows a write must agree with these reads, which no set has.
 	return err
+}
+
+// uncachePartlyCheckedRows precedes a replacement of the snapshot, on which their other columns may differ.
+func (t *Transaction) uncachePartlyCheckedRows() {
+	for key, read := range t.reads {
+		if read.isCached && read.check.UnusedColumns != 0 {
+			read.value, read.isCached = nil, false
+			t.reads[key] = read
+		}
+	}
 }
 
 // readMark is a position in all reads that a transaction has recorded.

@@ -123,6 +123,14 @@ func checkReadOnlyWidening(c, other *client) {
 		c.expect("SELECT n FROM t WHERE seller = 2 AND id = 1", expected)
 		c.mustRun("ROLLBACK")
 	}
+	// The first query has cached a column that it did not read.
+	c.createBalances()
+	c.mustRunAll("START TRANSACTION READ ONLY", "SELECT code FROM t WHERE seller = 1 AND id = 1")
+	other.mustRun("UPDATE t SET n = n + 1 WHERE id = 1")
+	c.expect("SELECT n FROM t WHERE seller = 2 AND id = 1", "31")
+	c.expect("SELECT n FROM t WHERE seller = 1 AND id = 1", "11")
+	c.mustRun("COMMIT")
+
 	c.mustRunAll("CREATE TABLE notes (seller INT, id INT, PRIMARY KEY (seller, id))", "INSERT INTO notes VALUES (3, 1)",
 		"START TRANSACTION READ ONLY", "SELECT n FROM t WHERE seller = 3")
 	other.mustRunAll("UPDATE t SET n = 0 WHERE seller = 3", "DELETE FROM notes")

@@ -89,7 +89,7 @@ func (d *dataset) iterateGap(query *ListQuery, start, end int64) iter.Seq[uint32
 }
 
 // recordList records a list as one read for each own row that it returned, and
-// one read of "no row" for each matching sequence below end that it omitted.
+// one read of "no row" for each matching sequence below end or its first row that it omitted.
 func (w *worker) recordList(operation history.Operation, query *ListQuery, end int64) {
 	if !w.checkListRows(operation, query) {
 		return
@@ -97,6 +97,9 @@ func (w *worker) recordList(operation history.Operation, query *ListQuery, end i
 	data := w.run.dataset
 	if query.Offset > 0 {
 		end = min(end, w.recordOffset(operation, query))
+	} else if len(w.orders) > 0 {
+		issuedCount := int64(w.run.generator.sellers[operation.Key.Seller].issuedCount.Load())
+		end = max(end, min(data.toSequence(w.orders[0].OrderID), issuedCount))
 	}
 	operation.Kind = history.Read
 	recordGap := func(start int64) {

@@ -27,6 +27,7 @@ func (h *Orders) Check() Report {
 			}
 		})
 	}
+	h.checkLists(&report, index)
 	group.Wait()
 	for _, workerReport := range workerReports {
 		report.Merge(workerReport)

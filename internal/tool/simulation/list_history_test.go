@@ -113,28 +113,46 @@ func (h *listHistory) checkResult(result listResult) {
 			isVisible[version.write] = index <= versionIndex
 		}
 	}
-	if len(result.listed) == result.limit { // It may lack a row that entered its range after it began.
-		instants.start, isVisible = result.startTime, nil
-	}
+	candidates := []interval{instants}
 	for id := range h.rows {
-		if _, isListed := versionIndexes[id]; !isListed && !h.mayBeOutside(result, id, instants, isVisible) {
-			failf("list %+v lacks row %d", result, id)
+		if _, isListed := versionIndexes[id]; !isListed {
+			var remaining []interval
+			for _, candidate := range candidates {
+				remaining = h.appendOutsideIntervals(remaining, result, id, candidate, isVisible)
+			}
+			if candidates = uniteIntervals(remaining); len(candidates) == 0 {
+				failf("list %+v lacks row %d", result, id)
+			}
 		}
 	}
 }
 
-// mayBeOutside reports whether row id can have been outside the listed range at one of instants.
-func (h *listHistory) mayBeOutside(result listResult, id int, instants interval, isVisible map[*listedWrite]bool) bool {
+func uniteIntervals(intervals []interval) (united []interval) {
+	slices.SortFunc(intervals, func(left, right interval) int { return left.start.Compare(right.start) })
+	for _, next := range intervals {
+		if last := len(united) - 1; last < 0 || united[last].end.Before(next.start) {
+			united = append(united, next)
+		} else if united[last].end.Before(next.end) {
+			united[last].end = next.end
+		}
+	}
+	return united
+}
+
+// appendOutsideIntervals adds the parts of instants in which row id can have been outside the listed range.
+func (h *listHistory) appendOutsideIntervals(
+	intervals []interval, result listResult, id int, instants interval, isVisible map[*listedWrite]bool,
+) []interval {
 	for index, version := range slices.Backward(h.rows[id]) {
 		if wasVisible, isKnown := isVisible[version.write]; isKnown && !wasVisible {
 			continue
 		}
-		if !result.coversRow(listedRow{id, version.value}) && !h.narrowInterval(instants, id, index).isEmpty() {
-			return true
+		if part := h.narrowInterval(instants, id, index); !result.coversRow(listedRow{id, version.value}) && !part.isEmpty() {
+			intervals = append(intervals, part)
 		}
 		if isVisible[version.write] {
 			break
 		}
 	}
-	return false
+	return intervals
 }

@@ -106,6 +106,30 @@ func TestListsBesideASlowPieceLeader(t *testing.T) {
 	runSeeds(t, 1, func() { runSlowLists(400*time.Millisecond, 0, failoverLimit) })
 }
 
+// A list waits for the round in progress, and then for two of its own.
+func TestWideListsOutlastSlowPieces(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		options := newDefaultOptions()
+		options.storeCount = 6
+		c := startCluster(options)
+		requireSuccess("split the seller", c.changePartitions(c.newHotSplitRequest(saleSeller, 40), stepTimeout))
+		time.Sleep(3 * time.Second)
+		c.runListsBesideInserts(50, func() { time.Sleep(time.Second) })
+		for _, n := range c.controllers {
+			n.kill() // A move would restart the lists.
+		}
+		c.intercept = func(frame simnet.Frame) bool {
+			if isResponse(frame, protocol.MethodRead) && frame.From == "store5" {
+				frame.StallConnection(900 * time.Millisecond)
+			}
+			return false
+		}
+		latencies := c.runListsBesideInserts(50, func() { time.Sleep(3 * time.Second) })
+		logf("longest-list-ms=%d", slices.Max(latencies).Milliseconds())
+	})
+}
+
 // Most rounds lose the cursor of some piece.
 func TestListsDuringWavesOfTransfers(t *testing.T) {
 	t.Parallel()

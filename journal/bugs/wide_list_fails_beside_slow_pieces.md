@@ -1,0 +1,9 @@
+# Lists of over 32 pieces got 1213 beside a slow store
+
+- **Found by:** A model that did not write the code, reading the changelog.
+- **Symptom:** While one store answered after 0.9 s, nearly all such lists failed. 088bac11 answered them from a snapshot, seconds later.
+- **Cause:** A list waits for the round in progress, and then for two of its own. Each round also gave up on the slow store after 600 ms and asked it again, so it took 1.5 s.
+- **Fix:** A list gets a second timeout if a round has ended during its first. A piece whose last answer took 600 ms is asked only once in the next round.
+- **Failed attempt:** The second timeout alone. All three seeds still failed.
+- **Cost:** On slow stores a list can take 4 s to fail, instead of 2 s. One that changes of leaders also restart can still fail.
+- **Test:** `TestWideListsOutlastSlowPieces`.
