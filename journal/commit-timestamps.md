@@ -22,7 +22,7 @@ and its end. That failed in the first run without any fault. There were four cau
 |---|---|
 | Wall times travelled only in heartbeats, and a store used none until the heartbeat after the first report: up to 400 ms after a start or a first table | Every batch carries one, and the first takes effect at once. A leader has received a vote, so it has a report |
 | A sole voter with a silent learner had peers but no report | It trusts its own clock, as it does without peers |
-| A delayed report lowered the median, and with it the store's cap | The highest report of the last 10 s counts. A delay above 250 ms from most peers for longer still causes a lag |
+| A delayed report lowered the median, and with it the store's cap | The highest report counts, [less the possible drift](bugs/delayed_report_delays_timestamps.md) |
 | A restart raised all clocks to a ceiling up to 1 s ahead, so `AS OF` missed acknowledged writes | The ceiling is 250 ms ahead, and a start waits for it |
 
 A table from before cluster version 4 had no version timestamp, so `AS OF` any earlier time returned its current rows. The upgrade now stamps all tables.
@@ -44,7 +44,7 @@ Once real time had caught up, a time within that interval showed the state befor
 The start of a jump is unknown, so all earlier times are refused too. Clocks that are wrong at a commit, and are corrected only while their stores are stopped until the lead has passed, leave no evidence
 for any method. A time is therefore defined by the stores' clocks.
 
-A step back of under 750 ms leaves no record. See [small clock steps](bugs/as_of_repeated_time_misses_writes.md).
+Stores find smaller steps with their monotonic clocks. See [small clock steps](bugs/as_of_repeated_time_misses_writes.md).
 
 ## The upgrade
 

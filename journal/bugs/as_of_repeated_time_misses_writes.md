@@ -5,8 +5,9 @@
 - **Cause:** A store kept each peer's highest report for 10 s, because a lower one may only be delayed. So the median stayed high, and timestamps led the wall clocks by the step less 250 ms.
   That is below the 750 ms from which a jump is recorded.
 - **Fix:** A batch already has its sender's monotonic time. The difference from its wall time changes with a step and not with a delay, so such a report now counts at once.
-- **Still open:** The repeated times themselves. They give the state of their first occurrence.
-- **Rejected by reasoning:** Recording every step as a jump refuses all earlier times, so one correction of 200 ms would end the restores by time of a whole week.
-  A list of refused intervals avoids that, but changes the log, the batches and the archive, and any threshold leaves smaller steps. Delaying commits until the wall clock has caught up
-  would let a clock stop writes.
-- **Tests:** `TestPastQueryIsExactAfterSmallClockStep`, and `TestPastQueryInsideSmallClockStepIsExactOrRefused`, which is expected to fail.
+- **The repeated times themselves** still gave the state of their first occurrence. Each store now compares its wall clock with its monotonic one, and reports a drop of over 5 ms.
+  Steps of most live stores within an hour are recorded as a jump. For 800 ms after its own step, a store refuses reads without waiting for the others. A start far below the saved ceiling counts as a step.
+- **Cost:** Like any jump, such a step refuses all earlier wall times, so a restore of those needs a commit timestamp. Each Raft batch reads the clocks three more times.
+- **Rejected by reasoning:** A list of refused intervals keeps the earlier times, but changes the log, the batches and the archive. Delaying commits until the wall clock has caught up would let a clock stop writes.
+- **What remains:** Steps of up to 5 ms, and those of a minority, are errors of the clocks that define a time.
+- **Tests:** `TestPastQueryIsExactAfterSmallClockStep`, `TestPastQueryInsideSmallClockStepIsExactOrRefused`.

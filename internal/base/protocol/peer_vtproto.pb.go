@@ -43,6 +43,7 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.WallTime = m.WallTime
 	r.IsWallClockBehind = m.IsWallClockBehind
 	r.ClockJumpEnd = m.ClockJumpEnd
+	r.ClockStepEnd = m.ClockStepEnd
 	r.HistoryLeaseVersion = m.HistoryLeaseVersion
 	r.HistoryLeaseNanoseconds = m.HistoryLeaseNanoseconds
 	if rhs := m.Messages; rhs != nil {
@@ -378,6 +379,9 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 		return false
 	}
 	if this.ClockJumpEnd != that.ClockJumpEnd {
+		return false
+	}
+	if this.ClockStepEnd != that.ClockStepEnd {
 		return false
 	}
 	if this.HistoryLeaseVersion != that.HistoryLeaseVersion {
@@ -795,6 +799,14 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x91
+	}
+	if m.ClockStepEnd != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClockStepEnd))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd9
 	}
 	if m.ClockJumpEnd != 0 {
 		i -= 8
@@ -1703,6 +1715,9 @@ func (m *RaftBatch) SizeVT() (n int) {
 	if m.ClockJumpEnd != 0 {
 		n += 10
 	}
+	if m.ClockStepEnd != 0 {
+		n += 10
+	}
 	if m.HistoryLeaseVersion != 0 {
 		n += 10
 	}
@@ -2371,6 +2386,16 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ClockJumpEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 43:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockStepEnd", wireType)
+			}
+			m.ClockStepEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockStepEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 50:
 			if wireType != 1 {
@@ -4565,6 +4590,16 @@ func (m *RaftBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ClockJumpEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 43:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockStepEnd", wireType)
+			}
+			m.ClockStepEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockStepEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 50:
 			if wireType != 1 {

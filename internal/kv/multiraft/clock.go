@@ -13,8 +13,8 @@ import (
 const (
 	// maxClockOffset is how far a store's physical time may be from the median of its own and its peers'.
 	maxClockOffset = 250 * time.Millisecond
-	// originLifetime is how long a peer's wall time outweighs its later reports that imply a slower clock.
-	originLifetime = 10 * time.Second
+	// Two monotonic clocks drift apart by at most the elapsed time divided by driftDivisor.
+	driftDivisor = 1000
 	// ceilingMargin is how far above the clock a new ceiling is, and so how long a restart can wait.
 	ceilingMargin = hlc.Timestamp(250 * time.Millisecond)
 )
@@ -29,10 +29,12 @@ type storeClock struct {
 	// medianOrigin is the median of the wall times of the Node's start, as the store's and its
 	// peers' clocks imply them, in Unix nanoseconds. It is zero while no peer has reported a time. It is written under Node.mu.
 	medianOrigin atomic.Int64
+	steps        stepDetector
 
 	// The remaining fields are guarded by Node.mu.
 	waiters      []ceilingWaiter
-	savedJumpEnd hlc.Timestamp // That of the last log write.
+	savedJumpEnd hlc.Timestamp            // That of the last log write.
+	peerStepEnds map[uint64]hlc.Timestamp // RaftBatch.ClockStepEnd, by store id.
 }
 
 type ceilingWaiter struct {
@@ -46,6 +48,8 @@ func (n *Node) restoreClock() {
 	ceiling, jumpEnd := n.config.Log.GetClockCeiling()
 	if lead := ceiling.ToTime().Sub(n.config.Now()); lead > 0 && lead <= time.Duration(ceilingMargin)+maxClockOffset {
 		time.Sleep(lead)
+	} else if lead > 0 && !n.config.IgnoresPhysicalTime { // The wall clock has stepped back while the store was stopped.
+		n.clock.steps.end = ceiling
 	}
 	n.clock.Raise(ceiling)
 	n.clock.ceiling.Store(uint64(ceiling))
@@ -100,19 +104,19 @@ func (n *Node) getOrigin(wallTime int64) int64 {
 	return wallTime - int64(time.Since(n.ticks.startTime))
 }
 
-// recordWallTime takes the wall time of a batch from p. A delay only lowers the origin that it implies, so the highest
-// recent one counts, unless the wall clock of p has stepped back against its monotonic clock or p has restarted.
+// recordWallTime takes the wall time of a batch from p. A delay only lowers the origin that it implies, so that
+// falls only as fast as clocks drift, unless the wall clock of p has stepped back against its monotonic clock or p has restarted.
 func (n *Node) recordWallTime(p *peer, batch *protocol.RaftBatch, now time.Time) {
 	if batch.WallTime == 0 {
 		return
 	}
 	origin, startWallTime := n.getOrigin(batch.WallTime), batch.WallTime-batch.Timestamp
-	isChanged := time.Duration(startWallTime-p.startWallTime).Abs() > maxClockOffset/2
+	isChanged := time.Duration(startWallTime-p.startWallTime).Abs() > maxClockOffset/2 || hlc.Timestamp(batch.ClockStepEnd) != n.clock.peerStepEnds[p.storeID]
 	p.startWallTime = startWallTime
-	rise := time.Duration(origin - p.clockOrigin)
-	if rise < 0 && !isChanged && now.Sub(p.clockOriginTime) < originLifetime {
-		return
+	if !isChanged {
+		origin = max(origin, p.clockOrigin-int64(now.Sub(p.clockOriginTime)/driftDivisor))
 	}
+	rise := time.Duration(origin - p.clockOrigin)
 	if p.clockOrigin, p.clockOriginTime = origin, now; isChanged || rise > maxClockOffset/2 {
 		n.updateMedianOrigin()
 	}

@@ -28,6 +28,7 @@ func (n *Node) isWallClockBehind(wallTime int64) bool {
 // detectClockJump records a jump if the clock leads the wall clocks of this store and of most live ones.
 // Each peer reports its own comparison, so a delayed batch cannot resemble a jump.
 func (n *Node) detectClockJump() {
+	n.recordMajorityStep()
 	clock := n.clock.Get()
 	if clock+jumpEndMargin/2 <= n.clock.jumpEnd.Get() || len(n.groups) == 0 || !n.isWallClockBehind(n.config.Now().UnixNano()) {
 		return
@@ -55,11 +56,20 @@ func (n *Node) raiseClockJumpEnd(jumpEnd hlc.Timestamp) {
 func (n *Node) completeClockReport(batch *protocol.RaftBatch) {
 	batch.WallTime = n.config.Now().UnixNano()
 	batch.IsWallClockBehind, batch.ClockJumpEnd = n.isWallClockBehind(batch.WallTime), uint64(n.clock.jumpEnd.Get())
+	stepEnd, _ := n.detectOwnStep()
+	batch.ClockStepEnd = uint64(stepEnd)
 }
 
 func (n *Node) receiveClockReport(p *peer, batch *protocol.RaftBatch, now time.Time) {
 	n.recordWallTime(p, batch, now)
 	n.raiseClockJumpEnd(hlc.Timestamp(batch.ClockJumpEnd))
+	if stepEnd := hlc.Timestamp(batch.ClockStepEnd); stepEnd != n.clock.peerStepEnds[p.storeID] {
+		if n.clock.peerStepEnds == nil {
+			n.clock.peerStepEnds = map[uint64]hlc.Timestamp{}
+		}
+		n.clock.peerStepEnds[p.storeID] = stepEnd
+		n.recordMajorityStep()
+	}
 	wasBehind := p.isWallClockBehind
 	if p.isWallClockBehind = batch.IsWallClockBehind; p.isWallClockBehind && !wasBehind {
 		n.detectClockJump()

@@ -11,7 +11,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 var datedRow = rowID{table: "shifts", seller: hotSeller}
@@ -161,19 +160,20 @@ func TestPastQueryIsExactAfterSmallClockStep(t *testing.T) {
 }
 
 func TestPastQueryInsideSmallClockStepIsExactOrRefused(t *testing.T) {
-	const symptom = "the read lacks an acknowledged write"
 	t.Parallel()
-	output, err := runSeed(t, *firstSeed, func() {
-		c := startClusterWithCorrectedClocks(500*time.Millisecond, 0)
-		c.replaceDatedRow(1)
-		if value, refusal := c.readDatedRow(time.Now()); refusal == nil && value != 1 {
-			failf(symptom)
-		}
-	})
-	knownissue.Expect(t, "as_of_repeated_time_misses_writes", func() error {
-		if strings.Contains(output, symptom) {
-			return knownissue.NewViolation(symptom)
-		}
-		return err
-	})
+	for _, offset := range []time.Duration{20 * time.Millisecond, 500 * time.Millisecond} {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			runSeeds(t, 2, func() {
+				c := startClusterWithCorrectedClocks(offset, chooseOne(0, 700*time.Millisecond))
+				c.replaceDatedRow(1)
+				wallTime := time.Now()
+				for range 2 { // The second read follows the stores' own reports of their steps.
+					if value, refusal := c.readDatedRow(wallTime); refusal == nil && value != 1 {
+						failf("the read as of %v returned %d after the write of 1", wallTime, value)
+					}
+					time.Sleep(3 * time.Second)
+				}
+			})
+		})
+	}
 }
