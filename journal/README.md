@@ -122,6 +122,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Commit timestamps](commit-timestamps.md)
 - [The CPU time of a request](request-cost.md)
 - [Foreign keys, CHECK constraints, generated columns and views](constraints.md)
+- [Schema jobs that end, and the three definitions of an ALTER](schema-jobs.md)
 - [Continuous backup](continuous-backup.md)
 - [What the archive takes for evidence](archive-evidence.md)
 - [Several streams of the change feed](feed-streams.md)
