@@ -12,7 +12,7 @@ and the tools exited with 0 and an empty or mixed dump. A test fails each statem
 | Answer from the cached catalog | It may omit a table, or show one to a revoked account |
 | Close the connection | It releases mydumper's lock while its workers start, and a tool that sends nothing more still exits with 0 |
 | Fail every later statement of any session | Applications retry after 1213. It is done only for the tables of an aborted consistent snapshot, until `ROLLBACK` |
-| Fail every later statement of a recognized tool | Chosen. A tool is recognized by `program_name` or by one of its first statements. Errors with which it probes for features do not count |
+| Fail every later statement of a recognized tool | Chosen. A tool is recognized by `program_name` or by its first statements. mydumper needs two, because applications send its first too. Errors with which it probes for features do not count |
 
 That alone failed the test in mysqldump's last pass, over the views, where nothing that it checks need follow an error. So a failed session has three exceptions:
 

@@ -25,12 +25,17 @@ const (
 	toolMydumper
 )
 
-// dumpToolStatements holds a statement that each tool sends before it reads. mydumper has no program_name.
+// dumpToolStatements holds a statement that each mysqldump sends before it reads.
 var dumpToolStatements = [...]string{
 	toolMysqldump:  "/*!40100 SET @@SQL_MODE='' */",
 	toolMysqldump8: "/*!80000 SET SESSION information_schema_stats_expiry=0 */",
-	toolMydumper:   "SET SESSION wait_timeout = 2147483",
 }
+
+// mydumper has no program_name. It sends mydumperFirstStatement, as applications may do too, and before it reads
+// one of mydumperLaterStatements: the first on its first connection, and the second on those of its workers.
+const mydumperFirstStatement = "SET SESSION wait_timeout = 2147483"
+
+var mydumperLaterStatements = []string{"SET SESSION net_write_timeout = 2147483", "START TRANSACTION /*!40108 WITH CONSISTENT SNAPSHOT */"}
 
 // dumpFailureCodes omits the errors with which a tool learns that a feature or a privilege is missing.
 var dumpFailureCodes = []sqlerror.Code{
@@ -49,6 +54,8 @@ const (
 
 type dumpState struct {
 	tool dumpTool
+	// mayBeMydumper is set by mydumperFirstStatement.
+	mayBeMydumper bool
 	// err, once set, fails the later statements.
 	err error
 	// catalogLockName is the named lock of registerDumpLock, or empty.
@@ -60,12 +67,17 @@ func (s *Session) recognizeDumpTool(text string) {
 	if s.dump.tool == noDumpTool && s.options.ProgramName == dumpProgramName {
 		s.dump.tool = toolMysqldump
 	}
-	if index := slices.IndexFunc(dumpToolStatements[:], func(known string) bool { return strings.EqualFold(text, known) }); index > 0 {
+	equalsText := func(known string) bool { return strings.EqualFold(text, known) }
+	if index := slices.IndexFunc(dumpToolStatements[:], equalsText); index > 0 {
 		s.dump.tool = dumpTool(index)
+	} else if equalsText(mydumperFirstStatement) {
+		s.dump.mayBeMydumper = true
+	} else if s.dump.mayBeMydumper && slices.ContainsFunc(mydumperLaterStatements, equalsText) {
+		s.dump.tool = toolMydumper
 	}
 }
 
-// recordDumpError follows each failed statement. myloader begins like mydumper, but may retry.
+// recordDumpError follows each failed statement. A session that loads a dump may retry.
 func (s *Session) recordDumpError(err *sqlerror.Error) {
 	if s.dump.tool != noDumpTool && !s.isLoadingDump() && slices.Contains(dumpFailureCodes, err.Code) {
 		s.failDump(err)

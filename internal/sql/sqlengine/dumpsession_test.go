@@ -38,6 +38,23 @@ func TestFailedDumpListsPlaceholder(t *testing.T) {
 	root.expect("SELECT 1", "error 1213")
 }
 
+func TestWaitTimeoutAloneMarksNoDump(t *testing.T) {
+	t.Parallel()
+	f, _ := createClerk(t)
+	for _, current := range []struct{ statement, expected string }{
+		{"START TRANSACTION", "1"},
+		{"START TRANSACTION WITH CONSISTENT SNAPSHOT", "1"},
+		{"SET SESSION net_write_timeout = 600", "1"},
+		{"START TRANSACTION /*!40108 WITH CONSISTENT SNAPSHOT */", "error 1213"},
+		{"SET SESSION net_write_timeout = 2147483", "error 1213"},
+	} {
+		c := f.connect(t, 0, "root")
+		c.mustRunAll("SET SESSION wait_timeout = 2147483", current.statement)
+		require.Error(t, c.FailStatement(sqlerror.New(sqlerror.LockWaitTimeout, "Lock wait timeout exceeded")))
+		c.expect("SELECT 1", current.expected)
+	}
+}
+
 func TestGlobalLockIsBrokenByRecreatedTable(t *testing.T) {
 	t.Parallel()
 	f, holder := createClerk(t)
