@@ -62,8 +62,12 @@ func (s *scope) isComputedFromGroups(item *scalar.Expression) bool {
 		s.windows != nil && slices.Contains(item.Sources, s.windows.results)
 }
 
-// getItemName returns the label of item, whose value is value. As in MySQL, a column of a merged table has that table's spelling.
+// getItemName returns the label of item, whose value is value. As in MySQL, a column of a merged table has that table's spelling,
+// except in the definition of a view.
 func (s *scope) getItemName(item ast.SelectItem, value *scalar.Expression) string {
+	if s.view != nil {
+		return item.Name
+	}
 	relation := s.derivedRelations[value.Source]
 	if _, isColumn := ast.StripParentheses(item.Expr).(*ast.Column); isColumn && !item.HasAlias && relation != nil && (relation.IsMergeable || relation.IsSystemView) {
 		if index := findField(relation.Fields, item.Name); index >= 0 {
