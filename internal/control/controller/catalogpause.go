@@ -21,6 +21,17 @@ const (
 // isCatalogPaused requires mu.
 func (s *clusterState) isCatalogPaused() bool { return time.Now().Before(s.catalogPauseEnd) }
 
+// waitForCatalogPause returns at the end of the current pause, if any. It does not wait for a later one.
+func (s *clusterState) waitForCatalogPause(ctx context.Context) error {
+	s.mu.Lock()
+	remaining := time.Until(s.catalogPauseEnd)
+	s.mu.Unlock()
+	if remaining > 0 && wait.Sleep(ctx, remaining) != nil {
+		return errNotLeader
+	}
+	return nil
+}
+
 // pauseCatalog returns once the catalog will probably not change for duration.
 func (s *clusterState) pauseCatalog(ctx context.Context, duration time.Duration) error {
 	for {

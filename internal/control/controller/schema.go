@@ -199,6 +199,9 @@ func (s *service) getCatalog(ctx context.Context, request *protocol.GetCatalogRe
 }
 
 func (r *jobRunner) swapPrivileges(ctx context.Context, request *protocol.SetPrivilegesRequest) (*protocol.SetPrivilegesResponse, error) {
+	if err := r.state.waitForCatalogPause(ctx); err != nil {
+		return nil, err
+	}
 	response, err := r.submitJob(ctx, request.RequestId, func(u *update, record *protocol.JobRecord) error {
 		if r.state.catalog.Catalog.PrivilegesVersion != request.ExpectedVersion {
 			return sqlerror.New(sqlerror.Retryable, "the privileges changed meanwhile")

@@ -117,3 +117,13 @@ func TestBackupBesideSchemaChanges(t *testing.T) {
 		require.EqualValues(c.t, sellerCount*ordersPerSeller, summary.RowCount)
 	})
 }
+
+func TestCatalogPauseDelaysChangeOfAccounts(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.replacePrivileges("old")
+		startTime := time.Now()
+		c.newBackupConfig().Controller.PauseCatalog(c.ctx, c.watcher.Get().Catalog, time.Second)
+		c.replacePrivileges("new")
+		require.GreaterOrEqual(c.t, time.Since(startTime), time.Second)
+	})
+}
