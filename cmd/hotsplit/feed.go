@@ -21,6 +21,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/binlog"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/tool/backup"
 )
 
@@ -59,7 +60,7 @@ func runCollector(ctx context.Context, f *nodeFlags) error {
 	name := fmt.Sprintf("pid %d on %s", os.Getpid(), hostname)
 	running := collector.New(collector.Config{
 		Name: name, Controller: control, Stores: stores, OpenBucket: archive.OpenBucket, FormatChange: ddl.FormatCatalogChange,
-		MaxSegmentBytes: collector.DefaultSegmentBytes, Logger: n.logger,
+		NewZoneFinder: query.NewZoneFinder, MaxSegmentBytes: collector.DefaultSegmentBytes, Logger: n.logger,
 	})
 	n.metrics.MustRegister(
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "hotsplit_feed_transactions_total", Help: "Transactions that this collector has archived, once for each stream with rows of them."},

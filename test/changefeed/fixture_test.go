@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -259,7 +261,8 @@ func (r *replica) waitForGTIDs(gtids string) {
 		getField := func(name string) string { return values[0][slices.Index(names, name)].String }
 		status := fmt.Errorf("the replica has %s, expected %s; errors: %s %s", getField("Executed_Gtid_Set"), gtids, getField("Last_IO_Error"), getField("Last_SQL_Error"))
 		if getField("Replica_IO_Running") == "No" || getField("Replica_SQL_Running") == "No" {
-			r.t.Fatal(status, listRows(r.t, r.DB, "SELECT @@log_error"))
+			log, _ := os.ReadFile(listRows(r.t, r.DB, "SELECT @@log_error")[0])
+			r.t.Fatalf("%v\n%s", status, bytes.Join(regexp.MustCompile(`\[ERROR\].*(\n[^2].*)*`).FindAll(log, 1), nil))
 		} else if listRows(r.t, r.DB, fmt.Sprintf("SELECT GTID_SUBSET('%s', @@gtid_executed)", gtids))[0] == "1" {
 			return nil
 		}

@@ -836,7 +836,10 @@ type SegmentBlock struct {
 	TableIds     []uint32 `protobuf:"varint,3,rep,packed,name=table_ids,json=tableIds,proto3" json:"table_ids,omitempty"`
 	PrefixFilter []byte   `protobuf:"bytes,4,opt,name=prefix_filter,json=prefixFilter,proto3" json:"prefix_filter,omitempty"`
 	// The blocks of a segment are in the order of their streams.
-	StreamIndex   uint32 `protobuf:"varint,5,opt,name=stream_index,json=streamIndex,proto3" json:"stream_index,omitempty"`
+	StreamIndex uint32 `protobuf:"varint,5,opt,name=stream_index,json=streamIndex,proto3" json:"stream_index,omitempty"`
+	// From cluster version 5: the block's changes in runs, and how the binary log sends each run. See ChangeForm in package archive.
+	RunLengths    []uint32 `protobuf:"varint,6,rep,packed,name=run_lengths,json=runLengths,proto3" json:"run_lengths,omitempty"`
+	RunForms      []int32  `protobuf:"zigzag32,7,rep,packed,name=run_forms,json=runForms,proto3" json:"run_forms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,13 +909,29 @@ func (x *SegmentBlock) GetStreamIndex() uint32 {
 	return 0
 }
 
+func (x *SegmentBlock) GetRunLengths() []uint32 {
+	if x != nil {
+		return x.RunLengths
+	}
+	return nil
+}
+
+func (x *SegmentBlock) GetRunForms() []int32 {
+	if x != nil {
+		return x.RunForms
+	}
+	return nil
+}
+
 type SchemaStatement struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Database string                 `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
 	// Empty in the first transaction of an epoch, which changes nothing.
 	Text string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
 	// The session's zone. Empty means UTC. Requires cluster version 5.
-	TimeZone      string `protobuf:"bytes,3,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	TimeZone string `protobuf:"bytes,3,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	// The connection's collation. Empty means utf8mb4_general_ci. Requires cluster version 5.
+	Collation     string `protobuf:"bytes,4,opt,name=collation,proto3" json:"collation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +983,13 @@ func (x *SchemaStatement) GetText() string {
 func (x *SchemaStatement) GetTimeZone() string {
 	if x != nil {
 		return x.TimeZone
+	}
+	return ""
+}
+
+func (x *SchemaStatement) GetCollation() string {
+	if x != nil {
+		return x.Collation
 	}
 	return ""
 }
@@ -1050,18 +1076,22 @@ const file_feed_proto_rawDesc = "" +
 	"statements\x18\x05 \x03(\v2\x19.hotsplit.SchemaStatementR\n" +
 	"statements\x12.\n" +
 	"\x06blocks\x18\x06 \x03(\v2\x16.hotsplit.SegmentBlockR\x06blocks\x126\n" +
-	"\x17change_unix_nanoseconds\x18\b \x01(\x06R\x15changeUnixNanoseconds\"\xae\x01\n" +
+	"\x17change_unix_nanoseconds\x18\b \x01(\x06R\x15changeUnixNanoseconds\"\xec\x01\n" +
 	"\fSegmentBlock\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\rR\tsizeBytes\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x1b\n" +
 	"\ttable_ids\x18\x03 \x03(\rR\btableIds\x12#\n" +
 	"\rprefix_filter\x18\x04 \x01(\fR\fprefixFilter\x12!\n" +
-	"\fstream_index\x18\x05 \x01(\rR\vstreamIndex\"^\n" +
+	"\fstream_index\x18\x05 \x01(\rR\vstreamIndex\x12\x1f\n" +
+	"\vrun_lengths\x18\x06 \x03(\rR\n" +
+	"runLengths\x12\x1b\n" +
+	"\trun_forms\x18\a \x03(\x11R\brunForms\"|\n" +
 	"\x0fSchemaStatement\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x1b\n" +
-	"\ttime_zone\x18\x03 \x01(\tR\btimeZoneB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\ttime_zone\x18\x03 \x01(\tR\btimeZone\x12\x1c\n" +
+	"\tcollation\x18\x04 \x01(\tR\tcollationB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once

@@ -46,12 +46,13 @@ const (
 
 // The errors of views.
 const (
-	ViewNotExplainable  Code = 1345
-	WrongObjectType     Code = 1347
-	IntoInView          Code = 1350
-	VariableInView      Code = 1351
-	InvalidView         Code = 1356
-	UnknownDefiner      Code = 1449
-	ViewChangesDatabase Code = 1450
-	RecursiveView       Code = 1462
+	ViewNotExplainable      Code = 1345
+	WrongObjectType         Code = 1347
+	IntoInView              Code = 1350
+	VariableInView          Code = 1351
+	InvalidView             Code = 1356
+	CheckOptionNotUpdatable Code = 1368
+	UnknownDefiner          Code = 1449
+	ViewChangesDatabase     Code = 1450
+	RecursiveView           Code = 1462
 )

@@ -50,7 +50,8 @@ type Config struct {
 	Stores     *kvclient.Client
 	OpenBucket func(location string) (archive.Bucket, error)
 	// FormatChange returns the statements that turn one catalog into the next.
-	FormatChange func(previous, next *catalog.Snapshot) []*protocol.SchemaStatement
+	FormatChange  func(previous, next *catalog.Snapshot) []*protocol.SchemaStatement
+	NewZoneFinder func() archive.ZoneFinder
 	// MaxSegmentBytes times the streams, up to maxSegmentScale, limits a segment before compression, unless
 	// its commits have one timestamp. The Collector needs up to eight times the size of a segment in memory.
 	MaxSegmentBytes int
@@ -217,13 +218,17 @@ func (s *session) startEpoch(ctx context.Context, highestEpoch uint64) (*protoco
 	} else if read.hasOtherEpoch {
 		return nil, errSuperseded
 	}
-	if highestEpoch != 0 && highestEpoch < s.feed.Epoch && clusterversion.Decode(definition.ClusterVersion) >= clusterversion.V5 {
+	if highestEpoch != 0 && highestEpoch < s.feed.Epoch && hasVersion5(definition) {
 		if err := (archive.Feed{Bucket: s.feed.Bucket, ClusterID: s.feed.ClusterID, Epoch: highestEpoch}).MarkEnded(ctx); err != nil {
 			return nil, err
 		}
 	}
 	response, err = s.syncFeed(ctx, &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Starts: true, HighestArchivedEpoch: highestEpoch})
 	return response.GetStatus(), err
+}
+
+func hasVersion5(definition *protocol.Catalog) bool {
+	return clusterversion.Decode(definition.ClusterVersion) >= clusterversion.V5
 }
 
 func (s *session) getClock() hlc.Timestamp { return s.config.Stores.Config.Pool.GetClock().Get() }
@@ -311,7 +316,11 @@ func (s *session) publish(ctx context.Context, read *intervalRead, change *proto
 	if err != nil {
 		return err
 	}
-	builders, err := archive.BuildStreams(s.catalog, batches, s.streamCount)
+	newZoneFinder := s.config.NewZoneFinder
+	if !hasVersion5(s.catalog.Catalog) { // A router of an earlier release would compute other positions.
+		newZoneFinder = nil
+	}
+	builders, err := archive.BuildStreams(s.catalog, batches, s.streamCount, newZoneFinder)
 	if err != nil {
 		return err
 	}
@@ -389,6 +398,9 @@ func (s *session) addChange(header *protocol.SegmentHeader, change *protocol.Cat
 	header.End.Timestamp, header.End.CatalogVersion, header.ChangeUnixNanoseconds = change.Timestamp, next.GetVersion(), change.UnixNanoseconds
 	if s.position.CatalogVersion != 0 {
 		header.Statements = s.config.FormatChange(s.catalog, next)
+		for index := 0; index < len(header.Statements) && !hasVersion5(next.Catalog); index++ {
+			header.Statements[index].Collation = ""
+		}
 	} else { // With this empty transaction, every consumer's GTID set names its epoch.
 		header.Statements = []*protocol.SchemaStatement{{}}
 	}

@@ -88,15 +88,21 @@ func GenerateCheckNames(table *protocol.Table, unnamedChecks []*protocol.ColumnC
 	}
 }
 
-// RenameTable changes the name of table and, as in MySQL, the generated names of its constraints.
+// RenameTable changes the name of table and, as in MySQL, the names of its constraints that start like the generated ones.
 func RenameTable(table *protocol.Table, database, name string) {
 	previousName := table.Name
 	table.Database, table.Name = database, name
 	renameForeignKeys(table, previousName)
-	namer := newCheckNamer(table)
-	for _, check := range ListChecks(table) {
+	namer, checks := newCheckNamer(table), ListChecks(table)
+	for _, check := range checks {
 		if number := parseCheckNumber(check.Name, previousName); number > 0 {
 			namer.assignName(check, number)
+		} else if suffix, hasPrefix := strings.CutPrefix(check.Name, previousName+"_chk_"); hasPrefix && suffix != "" {
+			renamed := name + "_chk_" + suffix
+			isUsed := slices.ContainsFunc(checks, func(other *protocol.ColumnCheck) bool { return strings.EqualFold(other.Name, renamed) })
+			if !isUsed && utf8.RuneCountInString(renamed) <= MaxNameLength {
+				check.Name = renamed
+			}
 		}
 	}
 }

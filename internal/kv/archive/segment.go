@@ -28,7 +28,7 @@ const (
 // SegmentBuilder compresses consecutive commits of one stream into blocks. The zero value is empty.
 type SegmentBuilder struct {
 	StreamIndex int
-	// CommitCount is the number of added commits.
+	// CommitCount is the number of added commits that the binary log sends.
 	CommitCount uint64
 	// Catalog, if it is set, has the tables of the commits, so that a KeyFilter can skip blocks.
 	Catalog *catalog.Snapshot
@@ -36,16 +36,26 @@ type SegmentBuilder struct {
 	blocks  []*protocol.SegmentBlock
 	body    []byte
 	pending []byte
+	// The runs of the pending block.
+	runLengths []uint32
+	runForms   []int32
 }
 
-// AddCommit adds the next commit of the serial order.
-func (b *SegmentBuilder) AddCommit(timestamp hlc.Timestamp, id []byte, changes []changefeed.Change) {
-	for b.CommitCount++; len(changes) > 0; {
+// AddCommit adds the next commit of the serial order. Either all changes of a segment have forms, or none.
+func (b *SegmentBuilder) AddCommit(timestamp hlc.Timestamp, id []byte, changes []changefeed.Change, forms ...ChangeForm) {
+	if isSent(forms) {
+		b.CommitCount++
+	}
+	for len(changes) > 0 {
 		b.pending = changefeed.BeginCommit(b.pending, timestamp, id)
 		changesOffset := len(b.pending)
 		for isFull := false; !isFull && len(changes) > 0; changes = changes[1:] {
 			b.pending = changefeed.AppendChange(b.pending, changes[0])
 			b.summary.addKey(b.Catalog, changes[0].Key)
+			if len(forms) > 0 {
+				b.addForm(forms[0])
+				forms = forms[1:]
+			}
 			isFull = len(b.pending) >= fullBlockBytes
 		}
 		if changefeed.EndCommit(b.pending, changesOffset); len(b.pending) >= fullBlockBytes {
@@ -57,7 +67,10 @@ func (b *SegmentBuilder) AddCommit(timestamp hlc.Timestamp, id []byte, changes [
 func (b *SegmentBuilder) endBlock() {
 	if start := len(b.body); len(b.pending) > 0 {
 		b.body, b.pending = getEncoder().EncodeAll(b.pending, b.body), b.pending[:0]
-		b.blocks = append(b.blocks, &protocol.SegmentBlock{SizeBytes: uint32(len(b.body) - start), Checksum: xxh3.Hash(b.body[start:]), StreamIndex: uint32(b.StreamIndex)})
+		b.blocks = append(b.blocks, &protocol.SegmentBlock{
+			SizeBytes: uint32(len(b.body) - start), Checksum: xxh3.Hash(b.body[start:]), StreamIndex: uint32(b.StreamIndex), RunLengths: b.runLengths, RunForms: b.runForms,
+		})
+		b.runLengths, b.runForms = nil, nil
 		b.summary.moveTo(b.blocks[len(b.blocks)-1])
 	}
 }

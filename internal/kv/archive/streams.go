@@ -29,7 +29,8 @@ func GetStreamIndex(known *catalog.Snapshot, key []byte, streamCount int) int {
 
 // BuildStreams joins the commits of batches, which are a result of changefeed.DivideParts, and divides them
 // among streamCount streams. It builds the batches in parallel. The result is in the order of CreateSegment.
-func BuildStreams(known *catalog.Snapshot, batches [][]changefeed.Commit, streamCount int) ([]*SegmentBuilder, error) {
+// Without newZoneFinder, the changes get no ChangeForm.
+func BuildStreams(known *catalog.Snapshot, batches [][]changefeed.Commit, streamCount int, newZoneFinder func() ZoneFinder) ([]*SegmentBuilder, error) {
 	var builders []*SegmentBuilder
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
@@ -39,20 +40,30 @@ func BuildStreams(known *catalog.Snapshot, batches [][]changefeed.Commit, stream
 			streams[index] = &SegmentBuilder{Catalog: known, StreamIndex: index}
 		}
 		builders = append(builders, streams...)
-		workers.Go(func() error { return buildBatch(known, parts, streams) })
+		workers.Go(func() error {
+			chooser := &formChooser{catalog: known}
+			if newZoneFinder != nil {
+				chooser.findZone = newZoneFinder()
+			}
+			return buildBatch(known, parts, streams, chooser)
+		})
 	}
 	slices.SortStableFunc(builders, func(left, right *SegmentBuilder) int { return cmp.Compare(left.StreamIndex, right.StreamIndex) })
 	return builders, workers.Wait()
 }
 
-func buildBatch(known *catalog.Snapshot, parts []changefeed.Commit, streams []*SegmentBuilder) error {
+func buildBatch(known *catalog.Snapshot, parts []changefeed.Commit, streams []*SegmentBuilder, chooser *formChooser) error {
 	sorter, streamChanges := changefeed.Sorter{Catalog: known}, make([][]changefeed.Change, len(streams))
+	streamForms := make([][]ChangeForm, len(streams))
 	var usedIndexes []int
 	var idAndCount []byte
 	err := changefeed.JoinParts(parts, func(timestamp hlc.Timestamp, id []byte, changes []changefeed.Change) error {
 		changes, err := sorter.SortChanges(changes)
-		if len(streams) == 1 {
-			streams[0].AddCommit(timestamp, id, changes)
+		if err != nil {
+			return err
+		} else if len(streams) == 1 {
+			changes, streamForms[0], err = chooser.chooseForms(changes, streamForms[0][:0])
+			streams[0].AddCommit(timestamp, id, changes, streamForms[0]...)
 			return err
 		}
 		usedIndexes = usedIndexes[:0]
@@ -62,12 +73,20 @@ func buildBatch(known *catalog.Snapshot, parts []changefeed.Commit, streams []*S
 				usedIndexes = append(usedIndexes, index)
 			}
 		}
-		idAndCount = append(append(idAndCount[:0], id...), byte(len(usedIndexes))) // See Segment.CutStreamCount.
+		var sentCount byte
 		for _, index := range usedIndexes {
-			streams[index].AddCommit(timestamp, idAndCount, streamChanges[index])
+			if streamChanges[index], streamForms[index], err = chooser.chooseForms(streamChanges[index], streamForms[index][:0]); err != nil {
+				return err
+			} else if isSent(streamForms[index]) {
+				sentCount++
+			}
+		}
+		idAndCount = append(append(idAndCount[:0], id...), sentCount) // See Segment.CutStreamCount.
+		for _, index := range usedIndexes {
+			streams[index].AddCommit(timestamp, idAndCount, streamChanges[index], streamForms[index]...)
 			streamChanges[index] = streamChanges[index][:0]
 		}
-		return err
+		return nil
 	})
 	for _, stream := range streams {
 		stream.endBlock()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
@@ -181,7 +182,7 @@ func (d *dump) newOffsetError() error {
 // setSkipping tells the consumer its position after skipped events.
 func (d *dump) setSkipping(isSkipping bool) error {
 	wasSkipping := d.isSkipping
-	if d.isSkipping = isSkipping; wasSkipping && !isSkipping {
+	if d.isSkipping = isSkipping; wasSkipping && !isSkipping && d.offset <= math.MaxUint32 {
 		return d.WriteEvent(d.encodeHeartbeat())
 	}
 	return nil
@@ -204,7 +205,7 @@ func (d *dump) writeFile(ctx context.Context) error {
 		}
 		return d.setSkipping(number < d.nextNumber)
 	})
-	if d.changes, d.row = nil, nil; err == nil {
+	if d.changes, d.forms, d.row = nil, nil, nil; err == nil {
 		err = d.setSkipping(false)
 	}
 	if err == nil {

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/archive"
 )
 
 type eventType byte
@@ -50,19 +53,32 @@ var postHeaderLengths = []byte{
 	0, 13, 0, 8, 0, 0, 0, 0, 4, 0, 4, 0, 0, 0, 98, 0, 4, 26, 8, 0, 0, 0, 8, 8, 8, 2, 0, 0, 0, 10, 10, 10, 42, 42, 0, 18, 52, 0, 10, 40, 0,
 }
 
-// queryVariables sets the session of a statement on a replica, apart from its time zone.
-const queryVariables = "" +
-	"\x00\x00\x00\x00\x04" + // foreign_key_checks = 0.
-	"\x01\x00\x00\x08\x00\x00\x00\x00\x00" + // sql_mode NO_AUTO_VALUE_ON_ZERO, so a column that gains AUTO_INCREMENT keeps its zeros.
-	"\x06\x03std" + // The catalog.
-	"\x04\x2d\x00\x2d\x00\x2d\x00" + // utf8mb4_general_ci for the client, the connection and the server.
-	"\x0c\xfe" + // The statement may use any database.
-	"\x10\x01" // explicit_defaults_for_timestamp.
+// formatQueryVariables sets the session of statement on a replica.
+func formatQueryVariables(statement *protocol.SchemaStatement) (string, error) {
+	collation, err := rowcodec.LookupCollation(statement.Collation)
+	if err != nil {
+		return "", newFatalError("%v", err)
+	}
+	return "\x00\x00\x00\x00\x04" + // foreign_key_checks = 0.
+		"\x01\x00\x00\x08\x00\x00\x00\x00\x00" + // sql_mode NO_AUTO_VALUE_ON_ZERO, so a column that gains AUTO_INCREMENT keeps its zeros.
+		"\x06\x03std" + // The catalog.
+		"\x04\x2d\x00" + string(binary.LittleEndian.AppendUint16(nil, collation.ID)) + "\x2d\x00" + // utf8mb4_general_ci for the client and the server.
+		"\x0c\xfe" + // The statement may use any database.
+		"\x10\x01" + // explicit_defaults_for_timestamp.
+		formatZoneVariable(cmp.Or(statement.TimeZone, "+00:00")), nil
+}
 
-// formatQueryVariables completes queryVariables with timeZone, which is empty for UTC.
-func formatQueryVariables(timeZone string) string {
-	timeZone = cmp.Or(timeZone, "+00:00")
-	return queryVariables + string([]byte{5, byte(len(timeZone))}) + timeZone
+func formatZoneVariable(timeZone string) string {
+	return string([]byte{5, byte(len(timeZone))}) + timeZone
+}
+
+// formatOffsetVariable sets the time zone of the following rows, whose changes have form.
+func formatOffsetVariable(form archive.ChangeForm) string {
+	const utcVariable = "\x05\x06+00:00"
+	if form == 0 {
+		return utcVariable
+	}
+	return formatZoneVariable(time.Time{}.In(time.FixedZone("", 60*int(form))).Format("-07:00"))
 }
 
 // eventWriter encodes the events of one file at a time.
@@ -79,11 +95,10 @@ type eventWriter struct {
 // beginEvent returns a buffer to which the caller appends the body of an event.
 func (w *eventWriter) beginEvent() []byte { return append(w.buffer[:0], make([]byte, headerLength)...) }
 
-// endEvent adds event to the file.
+// endEvent adds event to the file. Those past 4 GiB all report the highest position, from which no consumer can continue.
+// MySQL's positions wrap around instead, so they could name an earlier event.
 func (w *eventWriter) endEvent(kind eventType, flags uint16, event []byte) error {
-	if w.offset += uint64(len(event) + checksumLength); w.offset > math.MaxUint32 {
-		return newFatalError("the events of file %s exceed 4 GiB", w.formatFileName(w.sequence))
-	}
+	w.offset += uint64(len(event) + checksumLength)
 	return w.send(w.completeEvent(kind, flags, event, uint32(w.timestamp/hlc.Timestamp(time.Second)), w.offset))
 }
 
@@ -92,7 +107,7 @@ func (w *eventWriter) completeEvent(kind eventType, flags uint16, event []byte, 
 	event[4] = byte(kind)
 	binary.LittleEndian.PutUint32(event[5:], w.GetServerID())
 	binary.LittleEndian.PutUint32(event[9:], uint32(len(event)+checksumLength))
-	binary.LittleEndian.PutUint32(event[13:], uint32(offset))
+	binary.LittleEndian.PutUint32(event[13:], uint32(min(offset, math.MaxUint32)))
 	binary.LittleEndian.PutUint16(event[17:], flags)
 	w.buffer = binary.LittleEndian.AppendUint32(event, crc32.ChecksumIEEE(event))
 	return w.buffer

@@ -292,9 +292,14 @@ func (w *transactionWriter) writeCommits(ctx context.Context, segment archive.Se
 		}
 		return w.endCommit(number)
 	}
+	forms := segment.NewFormReader()
 	for part, err := range segment.ListParts(ctx) {
 		if err != nil {
 			return 0, convertArchiveError(err)
+		} else if err := w.readPart(part, forms); err != nil {
+			return 0, err
+		} else if len(w.changes) == 0 {
+			continue
 		}
 		if changefeed.Compare(current, part) != 0 {
 			if err = endCurrent(); err == nil {
@@ -309,7 +314,7 @@ func (w *transactionWriter) writeCommits(ctx context.Context, segment archive.Se
 			}
 		}
 		if err == nil {
-			err = w.writePart(part)
+			err = w.writeChanges()
 		}
 		if err != nil {
 			return 0, err

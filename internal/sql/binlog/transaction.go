@@ -7,6 +7,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/archive"
 	"github.com/hotsplit/hotsplit/internal/kv/changefeed"
 )
 
@@ -21,8 +22,12 @@ type transactionWriter struct {
 	catalog *catalog.Snapshot
 	tables  map[uint32]*tableFormat // Those of catalog that have had a row.
 
+	// changes are those of the current part that are sent. forms is empty for a segment without them.
 	changes []changefeed.Change
-	row     []rowcodec.Value
+	forms   []archive.ChangeForm
+	// form has the time zone that the current transaction has last set.
+	form archive.ChangeForm
+	row  []rowcodec.Value
 }
 
 func (w *transactionWriter) setCatalog(definition *protocol.Catalog) (err error) {
@@ -43,18 +48,45 @@ func (w *transactionWriter) writeStatement(number uint64, statement *protocol.Sc
 	if err := w.writeGTID(number, true); err != nil {
 		return err
 	} else if statement.Text != "" {
-		return w.writeQuery(statement.Database, statement.Text, formatQueryVariables(statement.TimeZone))
+		variables, err := formatQueryVariables(statement)
+		if err != nil {
+			return err
+		}
+		return w.writeQuery(statement.Database, statement.Text, variables)
 	} else if err := w.writeQuery("", "BEGIN", ""); err != nil {
 		return err
 	}
 	return w.writeQuery("", "COMMIT", "")
 }
 
+// readPart sets w.changes and w.forms. reader may be nil.
+func (w *transactionWriter) readPart(part changefeed.Commit, reader *archive.FormReader) (err error) {
+	if w.changes, err = part.AppendDecodedChanges(w.changes[:0]); err != nil || reader == nil {
+		w.forms = nil
+		return err
+	}
+	w.forms = w.forms[:0]
+	for _, change := range w.changes {
+		if form, err := reader.ReadForm(); err != nil {
+			return convertArchiveError(err)
+		} else if form != archive.Hidden {
+			w.changes[len(w.forms)] = change
+			w.forms = append(w.forms, form)
+		}
+	}
+	w.changes = w.changes[:len(w.forms)]
+	return nil
+}
+
+// beginCommit follows readPart.
 func (w *transactionWriter) beginCommit(number uint64) error {
 	if err := w.writeGTID(number, false); err != nil {
 		return err
+	} else if len(w.forms) == 0 {
+		return w.writeQuery("", "BEGIN", "")
 	}
-	return w.writeQuery("", "BEGIN", "")
+	w.form = w.forms[0]
+	return w.writeQuery("", "BEGIN", formatOffsetVariable(w.form))
 }
 
 // writePartComment lets a consumer join the parts of a transaction that has rows in several streams.
@@ -67,20 +99,21 @@ func (w *transactionWriter) endCommit(number uint64) error {
 	return w.endEvent(xidEvent, 0, binary.LittleEndian.AppendUint64(w.beginEvent(), number))
 }
 
-// writePart writes each run of changes with one table and kind as a statement.
-func (w *transactionWriter) writePart(part changefeed.Commit) (err error) {
-	if w.changes, err = part.AppendDecodedChanges(w.changes[:0]); err != nil {
-		return err
-	}
+// writeChanges writes each run of w.changes with one table, kind and form as a statement.
+func (w *transactionWriter) writeChanges() (err error) {
 	var runSchema, schema *rowcodec.Schema
 	for start, index := 0, 0; index <= len(w.changes) && err == nil; index++ {
 		if schema = nil; index < len(w.changes) {
 			schema, err = changefeed.FindTable(w.catalog, w.changes[index].Key)
 		}
-		if err == nil && index > 0 && (schema != runSchema || w.changes[index].GetKind() != w.changes[start].GetKind()) {
+		changesZone := index < len(w.forms) && w.forms[index] != w.form
+		if err == nil && index > 0 && (schema != runSchema || changesZone || w.changes[index].GetKind() != w.changes[start].GetKind()) {
 			err, start = w.writeRows(runSchema, w.changes[start:index]), index
 		}
-		runSchema = schema
+		if runSchema = schema; err == nil && changesZone { // Consumers ignore this statement, whose session a replica keeps.
+			w.form = w.forms[index]
+			err = w.writeQuery("", "SAVEPOINT `time_zone`", formatOffsetVariable(w.form))
+		}
 	}
 	return err
 }

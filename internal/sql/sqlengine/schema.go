@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -91,10 +92,11 @@ func (x *execution) checkDatabaseChange(name string, privilege Privilege) error 
 }
 
 func (x *execution) createDatabase(node *syntax.CreateDatabase) error {
-	if node.IfNotExists && strings.EqualFold(node.Name, accounts.DatabaseName) { // As in a dump of all databases.
-		return x.tolerateError(sqlerror.New(sqlerror.DatabaseExists, "Can't create database '%s'; database exists", node.Name), true)
+	// A dump of all databases creates the first, and a replica has the second.
+	if node.IfNotExists && strings.EqualFold(node.Name, accounts.DatabaseName) || strings.EqualFold(node.Name, "sys") {
+		return x.tolerateError(sqlerror.New(sqlerror.DatabaseExists, "Can't create database '%s'; database exists", node.Name), node.IfNotExists)
 	}
-	if err := x.checkDatabaseChange(node.Name, accounts.PrivilegeCreate); err != nil {
+	if err := cmp.Or(x.checkDatabaseChange(node.Name, accounts.PrivilegeCreate), ddl.CheckPortableName(node.Name)); err != nil {
 		return err
 	}
 	collation, err := ddl.ResolveCollation(node.Options.CharacterSet, node.Options.Collation, "")
@@ -321,6 +323,9 @@ func (x *execution) checkRenamedNames(from, to ast.TableName) error {
 }
 
 func (x *execution) renameTable(from, to ast.TableName) error {
+	if err := ddl.CheckPortableName(to.Name); err != nil {
+		return err
+	}
 	if x.findView(from) != nil {
 		if err := x.checkRenamedNames(from, to); err != nil {
 			return err

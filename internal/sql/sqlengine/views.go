@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
@@ -14,7 +13,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
@@ -24,7 +22,7 @@ func (x *execution) createView(node *syntax.CreateView) error {
 	if node.MayExist {
 		privilege |= accounts.PrivilegeDrop
 	}
-	if err := cmp.Or(x.requireVersion4("views"), x.checkTableAccess(node.Name, privilege)); err != nil {
+	if err := cmp.Or(x.requireVersion4("views"), ddl.CheckPortableName(node.Name.Name), x.checkTableAccess(node.Name, privilege)); err != nil {
 		return err
 	}
 	if x.isSessionTable(node.Name) {
@@ -99,6 +97,8 @@ func (x *execution) defineView(node *syntax.CreateView, database string, previou
 	fields, err := describe(view)
 	if err != nil {
 		return nil, err
+	} else if view.CheckOption != "" && ddl.IsNeverUpdatable(view) {
+		return nil, sqlerror.New(sqlerror.CheckOptionNotUpdatable, "CHECK OPTION on non-updatable view '%s.%s'", database, view.Name)
 	}
 	// In a dump too, the stars must keep their columns when a table gets more. That needs unique names.
 	if selected, err := describe(&protocol.View{Sql: view.Sql, Collation: view.Collation}); err == nil && node.HasStar {
@@ -238,14 +238,8 @@ func (x *execution) showView(kind string, name ast.TableName) (*scalar.Relation,
 }
 
 // restrictViewInputs returns view with a query that keeps its meaning if a dump creates it on the current tables.
-func (x *execution) restrictViewInputs(database string, view *protocol.View) (_ *protocol.View, err error) {
-	restricted := view.CloneVT()
-	restricted.Sql, err = syntax.RestrictTableColumns(view.Sql, func(name ast.TableName) (visible, current []string) {
-		index := slices.IndexFunc(view.Inputs, func(input *protocol.View_Input) bool { return input.Name == query.FormatViewInputName(name) })
-		if index < 0 { // It is a common table expression.
-			return nil, nil
-		}
-		name.Database = cmp.Or(name.Database, database)
+func (x *execution) restrictViewInputs(database string, view *protocol.View) (*protocol.View, error) {
+	return ddl.RestrictViewInputs(database, view, func(name ast.TableName) (current []string) {
 		if schema := x.snapshot.GetTable(name.Database, name.Name); schema != nil {
 			for _, column := range schema.GetVisibleColumns() {
 				current = append(current, column.Name)
@@ -254,7 +248,6 @@ func (x *execution) restrictViewInputs(database string, view *protocol.View) (_ 
 			fields, _, _ := x.describeView(name.Database, inner) // An invalid view fails when the dump is loaded.
 			current = scalar.ListFieldNames(fields)
 		}
-		return view.Inputs[index].ColumnNames, current
+		return current
 	})
-	return restricted, err
 }

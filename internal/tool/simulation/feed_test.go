@@ -128,9 +128,10 @@ func (c *cluster) startFeed(collectorCount int) *feedRun {
 		}
 		collector.New(collector.Config{
 			Name: i.name, Controller: control, Logger: i.logger, MaxSegmentBytes: segmentBytes,
-			Stores:       kvclient.New(kvclient.Config{Pool: pool, Directory: controlclient.NewDirectory(control), Now: i.getTime, Logger: i.logger}),
-			OpenBucket:   func(string) (archive.Bucket, error) { return f.bucket, nil },
-			FormatChange: func(_, _ *catalog.Snapshot) []*protocol.SchemaStatement { return make([]*protocol.SchemaStatement, 2) },
+			Stores:        kvclient.New(kvclient.Config{Pool: pool, Directory: controlclient.NewDirectory(control), Now: i.getTime, Logger: i.logger}),
+			OpenBucket:    func(string) (archive.Bucket, error) { return f.bucket, nil },
+			FormatChange:  func(_, _ *catalog.Snapshot) []*protocol.SchemaStatement { return []*protocol.SchemaStatement{{}, {}} },
+			NewZoneFinder: func() archive.ZoneFinder { return func(*rowcodec.Schema, []byte, int) int { return 0 } },
 		}).Run(i.stopped)
 		return nil
 	})

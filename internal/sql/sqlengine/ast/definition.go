@@ -10,19 +10,26 @@ import (
 
 // FormatForDefinition is Format in the style of MySQL's SHOW CREATE TABLE: each operation is in parentheses,
 // each string has an introducer, and no column is qualified.
-func FormatForDefinition(node Expr) string {
+func FormatForDefinition(node Expr) string { return FormatWithReplacements(node, nil) }
+
+// FormatWithReplacements is FormatForDefinition with another text for some of its strings.
+func FormatWithReplacements(node Expr, replacements map[*Unary]string) string {
 	var text strings.Builder
-	writeDefinitionParts(&text, parts{node})
+	writeDefinitionParts(&text, parts{node}, replacements)
 	return text.String()
 }
 
-func writeDefinitionParts(text *strings.Builder, elements parts) {
+func writeDefinitionParts(text *strings.Builder, elements parts, replacements map[*Unary]string) {
 	for _, element := range elements {
 		switch element := element.(type) {
 		case Expr:
-			writeDefinitionParts(text, listDefinitionParts(StripParentheses(element)))
+			if unary, _ := StripParentheses(element).(*Unary); replacements[unary] != "" {
+				text.WriteString(replacements[unary])
+			} else {
+				writeDefinitionParts(text, listDefinitionParts(StripParentheses(element)), replacements)
+			}
 		case parts:
-			writeDefinitionParts(text, element)
+			writeDefinitionParts(text, element, replacements)
 		default:
 			fmt.Fprint(text, respellPart(element))
 		}

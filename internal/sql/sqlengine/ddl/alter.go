@@ -41,7 +41,7 @@ func AlterTable(current *protocol.Table, clauses []any, evaluate Evaluator) (*pr
 		setAutoIDCache(a.final, options.AutoIDCache)
 	}
 	sortUniqueIndexes(a.final)
-	if err := cmp.Or(catalog.ValidateAlteration(current, a.final), checkReferentialActions(a.final)); err != nil {
+	if err := cmp.Or(catalog.ValidateAlteration(current, a.final), checkReferentialActions(a.final), checkPortability(current, a.final)); err != nil {
 		return a.final, err
 	}
 	return a.final, a.checkAlgorithm()

@@ -183,8 +183,7 @@ func checkWrittenByAction(table *protocol.Table, key *protocol.ForeignKey, colum
 	}
 	for _, check := range table.Checks {
 		if slices.Contains(check.ColumnIds, column.Id) {
-			return sqlerror.New(sqlerror.ReferentialActionUnderCheck,
-				"Column '%s' cannot be used in a check constraint '%s': needed in a foreign key constraint '%s' referential action.", column.Name, check.Name, key.Name)
+			return newActionUnderCheckError(column, check, key)
 		}
 	}
 	for _, other := range table.Columns {
@@ -194,6 +193,11 @@ func checkWrittenByAction(table *protocol.Table, key *protocol.ForeignKey, colum
 		}
 	}
 	return nil
+}
+
+func newActionUnderCheckError(column *protocol.Column, check *protocol.ColumnCheck, key *protocol.ForeignKey) error {
+	return sqlerror.New(sqlerror.ReferentialActionUnderCheck,
+		"Column '%s' cannot be used in a check constraint '%s': needed in a foreign key constraint '%s' referential action.", column.Name, check.Name, key.Name)
 }
 
 func findForeignKey(table *protocol.Table, name string) int {

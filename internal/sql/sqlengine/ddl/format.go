@@ -73,7 +73,7 @@ func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, next
 	characterSet, collation := splitCollation(table.Collation)
 	var lines []string
 	for _, column := range schema.GetVisibleColumns() {
-		lines = append(lines, formatColumn(column, collation, location))
+		lines = append(lines, formatColumn(table, column, collation, location))
 	}
 	if table.PromotedKeyName != "" {
 		lines = append(lines, "UNIQUE KEY "+ast.QuoteName(table.PromotedKeyName)+" "+formatColumnList(schema, schema.Primary.Columns))
@@ -88,7 +88,7 @@ func FormatCreateTable(schema *rowcodec.Schema, group *protocol.TableGroup, next
 	for _, key := range ListForeignKeys(table) {
 		lines = append(lines, catalog.FormatForeignKey(table, key))
 	}
-	for _, check := range ListChecks(table) {
+	for _, check := range listPortableChecks(table) {
 		lines = append(lines, check.format())
 	}
 	text := fmt.Sprintf("CREATE TABLE %s (\n  %s\n) ENGINE=InnoDB", ast.QuoteName(table.Name), strings.Join(lines, ",\n  "))
@@ -142,7 +142,9 @@ func hasPortablePartitioning(schema *rowcodec.Schema) bool {
 			byteCount += column.Length * uint64(column.Collation.MaxCharacterBytes)
 		}
 	}
-	return schema.ForeignKeyColumns == 0 && byteCount <= rowcodec.MaxDeclaredKeyBytes && !slices.ContainsFunc(schema.AllIndexes, func(index *rowcodec.Index) bool {
+	isShown := func(key *rowcodec.ForeignKey) bool { return !key.Definition.IsPending }
+	isLinked := slices.ContainsFunc(schema.ForeignKeys, isShown) || slices.ContainsFunc(schema.References, isShown)
+	return !isLinked && byteCount <= rowcodec.MaxDeclaredKeyBytes && !slices.ContainsFunc(schema.AllIndexes, func(index *rowcodec.Index) bool {
 		isMissing := func(columnIndex int) bool { return !slices.Contains(index.Columns, columnIndex) }
 		return index.Unique && schema.IsDefined(index) && slices.ContainsFunc(schema.PartitionColumns, isMissing)
 	})
@@ -156,14 +158,14 @@ func formatColumnList(schema *rowcodec.Schema, columnIndexes []int) string {
 	return "(" + strings.Join(names, ",") + ")"
 }
 
-func formatColumn(column *rowcodec.Column, tableCollation string, location *time.Location) string {
+func formatColumn(table *protocol.Table, column *rowcodec.Column, tableCollation string, location *time.Location) string {
 	definition := column.Definition
 	text := ast.QuoteName(column.Name) + " " + FormatType(column.Type)
 	if definition.Type.Collation != "" && column.Collation.Name != tableCollation {
 		text += " CHARACTER SET " + column.Collation.CharacterSet + " COLLATE " + column.Collation.Name
 	}
 	if generation := definition.Generation; generation != nil {
-		text += " GENERATED ALWAYS AS (" + generation.Sql + ") " + FormatStorage(generation)
+		text += " GENERATED ALWAYS AS (" + formatPortableRule(table, generation.Sql) + ") " + FormatStorage(generation)
 	}
 	switch {
 	case !column.Nullable:

@@ -60,7 +60,7 @@ func defineQueryColumn(field scalar.Field, isNullable bool, location *time.Locat
 		if original.AutoIncrement {
 			column.Definition.DefaultSql = "0"
 		}
-		text = formatColumn(&column, "", location)
+		text = formatColumn(&protocol.Table{}, &column, "", location)
 	}
 	parsed, err := syntax.Parse("CREATE TABLE t ("+text+")", syntax.Options{})
 	if err != nil {

@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -51,6 +52,12 @@ func FormatCatalogChange(previous, next *catalog.Snapshot) []*protocol.SchemaSta
 			statements.add(database.Name, "DROP DATABASE "+ast.QuoteName(database.Name))
 		}
 	}
+	previousKeys, nextKeys := previous.IndexForeignKeys(), next.IndexForeignKeys()
+	for _, key := range listChangedForeignKeys(previous, nextKeys) {
+		if next.GetTableByID(key.Child.Table.Id) != nil {
+			statements.addAlter(key.Child.Table, "DROP FOREIGN KEY "+ast.QuoteName(key.Definition.Name))
+		}
+	}
 	for _, table := range sortByReferences(previous, next) {
 		switch old, schema := previous.GetTableByID(table.Id), next.GetTableByID(table.Id); {
 		case old == schema, catalog.IsTemporaryName(table.Name):
@@ -63,8 +70,46 @@ func FormatCatalogChange(previous, next *catalog.Snapshot) []*protocol.SchemaSta
 			statements.add(table.Database, strings.Replace(text, ast.QuoteName(table.Name), quoteTableName(table), 1))
 		}
 	}
+	for _, key := range listChangedForeignKeys(next, previousKeys) {
+		if table := key.Child.Table; previous.GetTableByID(table.Id) != nil {
+			statements.addAlter(table, "ADD "+catalog.FormatForeignKey(table, key.Definition))
+		}
+	}
 	statements.addViewChanges(previous, next)
 	return statements
+}
+
+// listChangedForeignKeys returns the keys of known that otherKeys lacks, or has with other names, columns or indexes. MySQL refuses
+// many changes under a foreign key, and renames it by its own rules. A replica drops and adds one without reading a row.
+func listChangedForeignKeys(known *catalog.Snapshot, otherKeys map[uint32]*rowcodec.ForeignKey) (keys []*rowcodec.ForeignKey) {
+	for _, table := range known.Catalog.Tables {
+		for _, key := range known.GetTableByID(table.Id).ForeignKeys {
+			other := otherKeys[key.Definition.Id]
+			if other == nil || other != key && (describeChild(key) != describeChild(other) ||
+				key.Parent != nil && other.Parent != nil && describeParent(key) != describeParent(other)) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys
+}
+
+func describeChild(key *rowcodec.ForeignKey) string {
+	return quoteTableName(key.Child.Table) + catalog.FormatForeignKey(key.Child.Table, key.Definition) + describeKeyColumns(key.Child, key.Columns, key.ChildIndex)
+}
+
+func describeParent(key *rowcodec.ForeignKey) string {
+	return describeKeyColumns(key.Parent, key.ParentColumns, key.ParentIndex)
+}
+
+func describeKeyColumns(schema *rowcodec.Schema, columnIndexes []int, index *rowcodec.Index) (text string) {
+	for _, columnIndex := range columnIndexes {
+		text += formatColumn(schema.Table, schema.Columns[columnIndex], "", time.UTC)
+	}
+	if index != nil {
+		text += ast.QuoteName(index.Name)
+	}
+	return text
 }
 
 // sortByReferences returns the tables of next. MySQL partitions no parent of a foreign key, so those that become one
@@ -83,46 +128,87 @@ func sortByReferences(previous, next *catalog.Snapshot) []*protocol.Table {
 func withPortableAutoIncrement(schema *rowcodec.Schema) *rowcodec.Schema {
 	columnIndex := slices.IndexFunc(schema.Table.Columns, (*protocol.Column).GetAutoIncrement)
 	startsWithColumn := func(index *rowcodec.Index) bool { return index.Columns[0] == columnIndex }
-	if columnIndex < 0 || startsWithColumn(schema.Primary) || slices.ContainsFunc(schema.AllIndexes, startsWithColumn) {
+	if columnIndex < 0 || startsWithColumn(schema.Primary) && !schema.Table.HasRowID() || slices.ContainsFunc(schema.AllIndexes, startsWithColumn) {
 		return schema
 	}
-	table := schema.Table.CloneVT()
-	table.Columns[columnIndex].AutoIncrement = false
-	portable, _ := rowcodec.NewSchema(table) // It has accepted the rest of table.
-	portable.ForeignKeyColumns = schema.ForeignKeyColumns
-	return portable
+	return editSchema(schema, func(table *protocol.Table) { table.Columns[columnIndex].AutoIncrement = false })
 }
 
+// editSchema returns a copy of schema that is only for formatting. edit may remove attributes.
+func editSchema(schema *rowcodec.Schema, edit func(*protocol.Table)) *rowcodec.Schema {
+	table := schema.Table.CloneVT()
+	edit(table)
+	edited, _ := rowcodec.NewSchema(table) // It has accepted the rest of table.
+	edited.ForeignKeys, edited.References = schema.ForeignKeys, schema.References
+	return edited
+}
+
+// addAlteration follows the removal of the foreign keys that the change concerns.
 func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {
-	table, location := schema.Table, findRuleZone(old.Table, schema.Table)
-	defer func(firstIndex int) {
-		for index := firstIndex; index < len(*l) && location != time.UTC; index++ {
-			(*l)[index].TimeZone = location.String()
+	location, firstIndex := findRuleZone(old.Table, schema.Table), len(*l)
+	l.addTableChanges(old, schema, location)
+	if slices.ContainsFunc((*l)[firstIndex:], mayCopyTable) {
+		*l = (*l)[:firstIndex]
+		old, schema = l.detachZoneRules(old, schema)
+		l.addTableChanges(old, schema, location)
+	}
+	for index := firstIndex; index < len(*l) && location != time.UTC; index++ {
+		(*l)[index].TimeZone = location.String()
+	}
+}
+
+var copyingClausePattern = regexp.MustCompile(`CHANGE COLUMN|PARTITION| CHECK \(|GENERATED ALWAYS|AUTO_INCREMENT`)
+
+func mayCopyTable(statement *protocol.SchemaStatement) bool {
+	return copyingClausePattern.MatchString(statement.Text)
+}
+
+// detachZoneRules turns off the rules of old that depend on the time zone, and returns both schemas without them. When MySQL copies
+// a table, it evaluates them again in one zone, whereas each row has that of its writer. The rows still get their values from the feed.
+func (l *statementList) detachZoneRules(old, schema *rowcodec.Schema) (_, _ *rowcodec.Schema) {
+	isDetached := func(column *protocol.Column) bool {
+		column = old.Table.FindColumnByID(column.Id)
+		return column != nil && !column.Generation.GetIsVirtual() && ColumnDependsOnZone(old.Table, column)
+	}
+	var conditions, checkClauses, columnClauses []string
+	for _, check := range old.Table.Checks {
+		if !check.IsNotEnforced && RuleDependsOnZone(old.Table, check.Sql, check.ColumnIds) {
+			conditions, checkClauses = append(conditions, check.Sql), append(checkClauses, "ALTER CHECK "+ast.QuoteName(check.Name)+" NOT ENFORCED")
 		}
-	}(len(*l))
+	}
+	detach := func(table *protocol.Table) {
+		for _, check := range table.Checks {
+			check.IsNotEnforced = check.IsNotEnforced || slices.Contains(conditions, check.Sql)
+		}
+		for _, column := range table.Columns {
+			if isDetached(column) {
+				column.Generation = nil
+			}
+		}
+	}
+	detached := editSchema(old, detach)
+	_, collation := splitCollation(old.Table.Collation)
+	for _, column := range detached.GetVisibleColumns() {
+		if isDetached(column.Definition) {
+			columnClauses = append(columnClauses, "MODIFY COLUMN "+formatColumn(detached.Table, column, collation, time.UTC))
+		}
+	}
+	l.addAlter(old.Table, checkClauses...)
+	l.addAlter(old.Table, columnClauses...)
+	return detached, editSchema(schema, detach)
+}
+
+func (l *statementList) addTableChanges(old, schema *rowcodec.Schema, location *time.Location) {
+	table := schema.Table
 	oldPartitioning, partitioning := formatPortablePartitioning(old), formatPortablePartitioning(schema)
 	if oldPartitioning != partitioning && oldPartitioning != "" {
 		l.addAlter(old.Table, "REMOVE PARTITIONING")
 	}
-	oldChecks, checks := ListChecks(old.Table), ListChecks(table)
-	var droppedChecks []string
-	for _, key := range catalog.ListAddedForeignKeys(table, old.Table) {
-		l.addAlter(old.Table, "DROP FOREIGN KEY "+ast.QuoteName(key.Name))
-	}
-	for _, check := range oldChecks {
-		if !slices.Contains(checks, check) {
-			droppedChecks = append(droppedChecks, "DROP CHECK "+ast.QuoteName(check.Name))
-		}
-	}
+	droppedChecks, addedChecks := listCheckClauses(old.Table, table)
 	l.addAlter(old.Table, droppedChecks...)
 	earlierClauses, clauses, laterClauses := listColumnClauses(old, schema, location)
 	l.addAlter(old.Table, earlierClauses...)
 	clauses = append(clauses, listIndexClauses(old, schema)...)
-	for _, check := range checks {
-		if !slices.Contains(oldChecks, check) {
-			laterClauses = append(laterClauses, "ADD "+check.format()) // MySQL copies the table, and then renames no column of a foreign key.
-		}
-	}
 	if old.Table.Comment != table.Comment {
 		clauses = append(clauses, "COMMENT = "+ast.QuoteString(table.Comment))
 	}
@@ -134,9 +220,29 @@ func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {
 	if quoteTableName(old.Table) != quoteTableName(table) {
 		l.add(table.Database, "RENAME TABLE "+quoteTableName(old.Table)+" TO "+quoteTableName(table))
 	}
-	for _, key := range catalog.ListAddedForeignKeys(old.Table, table) {
-		l.addAlter(table, "ADD "+catalog.FormatForeignKey(table, key))
+	l.addAlter(table, addedChecks...)
+}
+
+// listCheckClauses returns the clauses that precede and follow the other changes of old, including that of its name.
+func listCheckClauses(old, table *protocol.Table) (drops, additions []string) {
+	added := listPortableChecks(table)
+	for _, check := range listPortableChecks(old) {
+		renamed, isPredictable := check, true
+		if prefix := old.Name + "_chk_"; old.Name != table.Name && len(check.Name) > len(prefix) && strings.EqualFold(check.Name[:len(prefix)], prefix) {
+			renamed.Name = table.Name + "_chk_" + check.Name[len(prefix):]
+			names := prefix + table.Name + check.Name[:len(prefix)] // MySQL's choice depends on lower_case_table_names.
+			isPredictable = names == strings.ToLower(names)
+		}
+		if index := slices.Index(added, renamed); index >= 0 && isPredictable {
+			added = slices.Delete(added, index, index+1)
+		} else {
+			drops = append(drops, "DROP CHECK "+ast.QuoteName(check.Name))
+		}
 	}
+	for _, check := range added {
+		additions = append(additions, "ADD "+check.format())
+	}
+	return drops, additions
 }
 
 // findRuleZone returns the zone in which a replica must evaluate the rules that table adds to old.
@@ -146,18 +252,13 @@ func findRuleZone(old, table *protocol.Table) *time.Location {
 	if !isKnown || location == time.UTC {
 		return time.UTC
 	}
-	dependsOnZone := func(sql string, columnIDs ...uint32) bool {
-		return strings.Contains(sql, "from_unixtime(") ||
-			slices.ContainsFunc(columnIDs, func(id uint32) bool { return table.FindColumnByID(id).Type.Kind == protocol.TypeKind_TYPE_TIMESTAMP })
-	}
 	for _, check := range catalog.ListAddedChecks(old, table) {
-		if dependsOnZone(check.Sql, check.ColumnIds...) {
+		if RuleDependsOnZone(table, check.Sql, check.ColumnIds) {
 			return location
 		}
 	}
 	for _, column := range table.Columns {
-		if generation := column.Generation; generation != nil && old.FindColumnByID(column.Id) == nil &&
-			dependsOnZone(generation.Sql, append([]uint32{column.Id}, generation.ColumnIds...)...) {
+		if old.FindColumnByID(column.Id) == nil && ColumnDependsOnZone(table, column) {
 			return location
 		}
 	}
@@ -180,7 +281,7 @@ func listColumnClauses(old, schema *rowcodec.Schema, location *time.Location) (e
 	}
 	position, isReordered := " FIRST", false
 	for _, column := range schema.GetVisibleColumns() {
-		text, oldColumn := formatColumn(column, collation, location), oldColumns[column.Definition.Id]
+		text, oldColumn := formatColumn(schema.Table, column, collation, location), oldColumns[column.Definition.Id]
 		if oldColumn != nil {
 			isReordered, keptIDs = isReordered || keptIDs[0] != column.Definition.Id, keptIDs[1:]
 		}
@@ -189,7 +290,7 @@ func listColumnClauses(old, schema *rowcodec.Schema, location *time.Location) (e
 		}
 		switch {
 		case oldColumn == nil:
-			initialText := formatColumn(withMissingValueAsDefault(column), collation, location)
+			initialText := formatColumn(schema.Table, withMissingValueAsDefault(column), collation, location)
 			if clauses = append(clauses, "ADD COLUMN "+initialText+position); initialText != text {
 				laterClauses = append(laterClauses, "MODIFY COLUMN "+text)
 			}
@@ -199,7 +300,7 @@ func listColumnClauses(old, schema *rowcodec.Schema, location *time.Location) (e
 			clauses = append(clauses, "CHANGE COLUMN "+temporaryName+" "+text+position)
 		case isReordered:
 			clauses = append(clauses, "CHANGE COLUMN "+ast.QuoteName(oldColumn.Name)+" "+text+position)
-		case text != formatColumn(oldColumn, collation, location):
+		case text != formatColumn(old.Table, oldColumn, collation, location):
 			clauses = append(clauses, "CHANGE COLUMN "+ast.QuoteName(oldColumn.Name)+" "+text)
 		}
 		position = " AFTER " + ast.QuoteName(column.Name)

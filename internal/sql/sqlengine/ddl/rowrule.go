@@ -159,7 +159,7 @@ func newExpressionCheck(table *protocol.Table, node *syntax.Check) (*protocol.Co
 	subject := "check constraint '" + cmp.Or(node.Name, ast.Format(node.Condition)) + "'"
 	if err := checkDeterminism(node.Condition, subject, checkErrors); err != nil {
 		return nil, err
-	} else if !mayBeBoolean(node.Condition) {
+	} else if !isBoolean(node.Condition) {
 		return nil, sqlerror.New(sqlerror.NonBooleanCheck, "An expression of non-boolean type specified to a %s.", subject)
 	}
 	check := &protocol.ColumnCheck{Kind: protocol.ColumnCheck_EXPRESSION, Sql: ast.FormatForDefinition(node.Condition), IsNotEnforced: node.IsNotEnforced}
@@ -181,10 +181,16 @@ func newExpressionCheck(table *protocol.Table, node *syntax.Check) (*protocol.Co
 	return check, nil
 }
 
-func mayBeBoolean(condition ast.Expr) bool {
+// booleanFunctions are those that MySQL accepts as a whole CHECK.
+var booleanFunctions = strings.Fields(`isnull strcmp regexp_like json_valid json_contains json_contains_path json_overlaps json_schema_valid
+	is_uuid is_ipv4 is_ipv6 is_ipv4_compat is_ipv4_mapped`)
+
+func isBoolean(condition ast.Expr) bool {
 	switch node := ast.StripParentheses(condition).(type) {
-	case *ast.Column, *ast.Cast, ast.Tuple:
+	case *ast.Column, *ast.Cast, ast.Tuple, *ast.Case, *ast.Collate:
 		return false
+	case *ast.Call:
+		return slices.Contains(booleanFunctions, node.Name)
 	case *ast.Literal:
 		return node.IsBoolean
 	case *ast.Binary:

@@ -134,6 +134,7 @@ func (s *scope) compileTableName(reference *ast.Table, privilege accounts.Privil
 		return fromClause{}
 	}
 	stored := s.newStoredTable(alias, schema)
+	stored.compileVirtualColumns()
 	stored.hasAlias, stored.baseTables = reference.HasAlias, []*table{stored}
 	s.storedTables = append(s.storedTables, stored)
 	return s.bindViewColumns(name, newSingleTableClause(stored))

@@ -100,7 +100,7 @@ func (t *table) lockIfUnchanged(rows [][]rowcodec.Value) (isUnchanged bool, err 
 		if encoded == nil {
 			return false, nil
 		}
-		if current, err = t.schema.DecodeRow(current[:0], encoded); err != nil || !slices.Equal(current, rows[index]) {
+		if current, err = t.decodeRow(current[:0], encoded); err != nil || !slices.Equal(current, rows[index]) {
 			return false, err
 		}
 	}

@@ -13,7 +13,7 @@ func (t *table) buildOrderBound(order []sortKey, last []rowcodec.Value) *scalar.
 		return scalar.NewConstant(rowcodec.NewBoolean(false))
 	}
 	key := order[0]
-	if key.Source != t.source || key.IsJSON || t.schema.Columns[key.ColumnIndex].ValueKind == rowcodec.KindEnum {
+	if key.Source != t.source || t.virtualRules != nil || key.IsJSON || t.schema.Columns[key.ColumnIndex].ValueKind == rowcodec.KindEnum {
 		return scalar.NewConstant(rowcodec.NewBoolean(true))
 	}
 	newCall := func(operator expression.Operator, operands ...*scalar.Expression) *scalar.Expression {

@@ -144,7 +144,7 @@ func (t *table) newConsumer(conditions []*scalar.Expression, emit func() error) 
 		if err := t.CheckContext(); err != nil {
 			return err
 		}
-		if row, err = t.schema.DecodeRow(row[:0], encoded); err != nil {
+		if row, err = t.decodeRow(row[:0], encoded); err != nil {
 			return err
 		}
 		t.source.Row = row

@@ -22,6 +22,14 @@ type ruleSession struct{ scalar.Session }
 func (ruleSession) GetInformation(string) (rowcodec.Value, bool) { return rowcodec.Value{}, false }
 func (ruleSession) AddWarnings(int, *sqlerror.Error)             {}
 
+func newRuleStatement(ctx context.Context, location *time.Location, now time.Time, memoryBytes int) *Statement {
+	collation, _ := rowcodec.LookupCollation(rowcodec.DefaultCollationName)
+	return &Statement{Environment: &scalar.Environment{
+		Context: ctx, Session: ruleSession{}, Location: location, Now: now, Collation: collation, IsWrite: true,
+		Memory: &scalar.MemoryBudget{StatementBytes: memoryBytes, Account: (*memorybudget.Budget)(nil).NewAccount()},
+	}}
+}
+
 // PendingRules evaluates, outside a statement, the rules that an ALTER TABLE adds to Schema. Location and Now are those of that statement.
 // Each method takes the memory that its expressions may use, and returns error 3170 beyond it.
 type PendingRules struct {
@@ -32,11 +40,7 @@ type PendingRules struct {
 
 // run calls run with the rules of the schema, which must have some.
 func (p PendingRules) run(ctx context.Context, memoryBytes int, run func(*rowRules) error) error {
-	collation, _ := rowcodec.LookupCollation(rowcodec.DefaultCollationName)
-	s := &Statement{Environment: &scalar.Environment{
-		Context: ctx, Session: ruleSession{}, Location: p.Location, Now: p.Now, Collation: collation, IsWrite: true,
-		Memory: &scalar.MemoryBudget{StatementBytes: memoryBytes, Account: (*memorybudget.Budget)(nil).NewAccount()},
-	}}
+	s := newRuleStatement(ctx, p.Location, p.Now, memoryBytes)
 	defer s.ReleaseMemory()
 	rules := s.compileRules(p.Schema)
 	if err := s.Err(); err != nil {

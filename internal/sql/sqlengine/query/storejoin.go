@@ -43,7 +43,7 @@ type storeJoinStep struct {
 func matchStoreJoin(node plan.Node) *storeJoin {
 	switch node := node.(type) {
 	case *plan.Scan:
-		if first := node.Table.(*table); first.schema != nil && !hasVolatileCondition(node.Conditions) {
+		if first := node.Table.(*table); first.schema != nil && first.virtualRules == nil && !hasVolatileCondition(node.Conditions) {
 			return &storeJoin{tables: []*table{first}}
 		}
 	case *plan.Filter:
@@ -70,7 +70,8 @@ func hasVolatileCondition(conditions []*scalar.Expression) bool {
 // columns, with earlier columns, and each partition column with the same one of an earlier table.
 func (j *storeJoin) addStep(kind plan.JoinKind, inner *table, conditions []*scalar.Expression) bool {
 	schema := inner.schema
-	if schema == nil || schema.Table.GroupId != j.tables[0].schema.Table.GroupId || schema.Primary.HasPrefixes() || len(j.steps) == protocol.MaxJoinSteps {
+	if schema == nil || inner.virtualRules != nil ||
+		schema.Table.GroupId != j.tables[0].schema.Table.GroupId || schema.Primary.HasPrefixes() || len(j.steps) == protocol.MaxJoinSteps {
 		return false
 	}
 	step, earlier, partitionColumnCount := storeJoinStep{kind: kind, matchConditions: slices.Clone(conditions)}, j.listSources(), 0

@@ -14,8 +14,10 @@ import (
 // table produces the rows of one stored or derived table in a FROM clause.
 type table struct {
 	*Statement
-	source *scalar.Source
-	fields []scalar.Field
+	// virtualRules, if set, computes columns of each row that is read.
+	virtualRules *rowRules
+	source       *scalar.Source
+	fields       []scalar.Field
 	// viewFields, unless nil, are those that the enclosing view sees; see bindViewColumns.
 	viewFields []scalar.Field
 	// Exactly one of schema and relation is set.

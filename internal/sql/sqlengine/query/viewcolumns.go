@@ -6,23 +6,19 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
 // Invariant: the names, stars and natural joins of a view see the columns that its tables had when it
 // was created. So a schema change can make a view invalid, but cannot make it read another column.
 
-// FormatViewInputName returns the Name of the protocol.View_Input for a table reference.
-func FormatViewInputName(name ast.TableName) string {
-	return strings.ToLower(ast.QuoteName(name.Database) + "." + ast.QuoteName(name.Name))
-}
-
 // bindViewColumns returns clause, which is the table or view with name, as the view that is being compiled sees it.
 func (s *scope) bindViewColumns(name ast.TableName, clause fromClause) fromClause {
 	if s.view == nil || s.Err() != nil {
 		return clause
 	}
-	key := FormatViewInputName(name)
+	key := ddl.FormatViewInputName(name)
 	index := slices.IndexFunc(s.view.Inputs, func(input *protocol.View_Input) bool { return input.Name == key })
 	if index < 0 {
 		if s.view == s.newView {

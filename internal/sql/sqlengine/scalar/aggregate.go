@@ -72,7 +72,8 @@ type accumulator struct {
 var aggregateNames = strings.Fields("count sum avg min max bit_and bit_or bit_xor std stddev stddev_pop stddev_samp variance var_pop var_samp " +
 	"json_arrayagg json_objectagg")
 
-func isAggregate(name string) bool { return slices.Contains(aggregateNames, name) }
+// IsAggregate reports whether name is that of an aggregate function other than GROUP_CONCAT.
+func IsAggregate(name string) bool { return slices.Contains(aggregateNames, name) }
 
 // NewAggregate compiles a call of an aggregate function.
 func (c Compiler) NewAggregate(node *ast.Call) *Aggregate {
@@ -93,7 +94,7 @@ func (c Compiler) NewAggregate(node *ast.Call) *Aggregate {
 
 func (c Compiler) compileAggregateCall(a *Aggregate, node *ast.Call) {
 	name, maxArgumentCount := node.Name, 1
-	if !isAggregate(name) {
+	if !IsAggregate(name) {
 		c.Fail(syntax.NewUnsupportedError("the window function %.64s", name))
 		return
 	}

@@ -206,7 +206,7 @@ func (c Compiler) toStoredTimestamp(operand *Expression) *Expression {
 		})
 	}
 	stored := NewColumn(operand.Source, operand.ColumnIndex, operand.Type)
-	stored.location = nil
+	stored.location, stored.isComputed = nil, operand.isComputed
 	return stored
 }
 

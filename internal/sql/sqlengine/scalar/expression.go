@@ -80,6 +80,8 @@ type Expression struct {
 	ColumnIndex int
 	// isConverted marks a TIMESTAMP column read in a time zone other than UTC.
 	isConverted bool
+	// isComputed marks a column whose stored value the router replaces.
+	isComputed bool
 	// isMaterializedColumn marks a column of a derived table that MySQL reads from a temporary table.
 	isMaterializedColumn bool
 	// unrounded keeps the extra digits of a division, as MySQL does internally.
@@ -331,8 +333,11 @@ func (e *Expression) ReadsOnly(source *Source) bool {
 
 // IsStoredColumnOf reports whether e is a column of source, exactly as stored.
 func (e *Expression) IsStoredColumnOf(source *Source) bool {
-	return e.Source != nil && e.Source == source && !e.isConverted
+	return e.Source != nil && e.Source == source && !e.isConverted && !e.isComputed
 }
+
+// MarkComputed keeps the stores from evaluating e, a column whose stored value the router replaces.
+func (e *Expression) MarkComputed() { e.isComputed = true }
 
 // isColumn reports whether e is a column of a stored table, possibly read through a derived table.
 func (e *Expression) isColumn() bool { return e.Source != nil && e.Schema != nil }

@@ -95,7 +95,7 @@ func (c Compiler) compileFunction(node *ast.Call) *Expression {
 	switch {
 	case node.Over != nil:
 		return c.Scope.CompileWindowFunction(node)
-	case isAggregate(name) || name == "group_concat":
+	case IsAggregate(name) || name == "group_concat":
 		return c.Scope.CompileAggregate(node)
 	case name == "grouping": // A block with ROLLUP has substituted it.
 		return c.Fail(sqlerror.New(sqlerror.InvalidGroupFunction, "Invalid use of group function"))

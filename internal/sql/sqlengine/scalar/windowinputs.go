@@ -42,7 +42,7 @@ func (f *windowInputFinder) visit(node ast.Expr) (isComputed bool) {
 		return false
 	} else if call, isCall := node.(*ast.Call); isCall && call.Over != nil {
 		f.hasWindow, isComputed = true, true
-	} else if isCall && isAggregate(call.Name) {
+	} else if isCall && IsAggregate(call.Name) {
 		return true
 	}
 	var plainOperands []ast.Expr

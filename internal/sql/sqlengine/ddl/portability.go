@@ -1,0 +1,107 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
+)
+
+// listPortabilityErrors returns the reasons for which MySQL refuses table although the stores could keep it.
+// Such a table would stop a replica. Earlier releases accepted it.
+func listPortabilityErrors(table *protocol.Table) []error {
+	errs := []error{CheckPortableName(table.Name)}
+	for position, column := range table.Columns[:table.CountVisibleColumns()] {
+		errs = append(errs, checkColumnName(column))
+		for _, check := range column.Checks {
+			errs = append(errs, checkTypeConstraint(table, column, check))
+		}
+		for _, id := range column.Generation.GetColumnIds() {
+			if input := table.FindColumnByID(id); strings.HasPrefix(input.DefaultSql, "(") && slices.Index(table.Columns, input) > position {
+				errs = append(errs, sqlerror.New(sqlerror.LaterGeneratedColumn,
+					"Generated column '%s' must follow column '%s', whose default is an expression.", column.Name, input.Name))
+			}
+		}
+	}
+	for _, index := range table.Indexes {
+		if errs = append(errs, CheckPortableName(index.Name)); strings.EqualFold(index.Name, "GEN_CLUST_INDEX") {
+			errs = append(errs, sqlerror.New(sqlerror.WrongIndexName, "Incorrect index name '%s'", index.Name))
+		}
+	}
+	for _, check := range catalog.ListChecks(table) {
+		errs = append(errs, CheckPortableName(check.Name))
+	}
+	for _, key := range table.ForeignKeys {
+		errs = append(errs, CheckPortableName(key.Name), checkSelfReference(table, key), checkCascadedInputs(table, key))
+	}
+	return slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+}
+
+// checkPortability returns the first of listPortabilityErrors that final has and current, which may be nil, does not.
+func checkPortability(current, final *protocol.Table) error {
+	isTolerated := map[string]bool{}
+	if current != nil {
+		for _, err := range listPortabilityErrors(current) {
+			isTolerated[err.Error()] = true
+		}
+	}
+	return cmp.Or(slices.DeleteFunc(listPortabilityErrors(final), func(err error) bool { return isTolerated[err.Error()] })...)
+}
+
+// CheckPortableName refuses an identifier that MySQL, which stores them as utf8mb3, would change or refuse.
+func CheckPortableName(name string) error {
+	if strings.ContainsFunc(name, func(character rune) bool { return character > 0xffff && character <= unicode.MaxRune }) {
+		return sqlerror.New(sqlerror.InvalidCharacterString, "Invalid utf8mb3 character string: %+q; a name cannot have a character above U+FFFF", name)
+	}
+	return nil
+}
+
+func checkColumnName(column *protocol.Column) error {
+	isReserved := slices.Contains([]string{rowIDName, "DB_TRX_ID", "DB_ROLL_PTR"}, strings.ToUpper(column.Name))
+	isDocumentID := column.Name == "FTS_DOC_ID" && column.Type.Kind == protocol.TypeKind_TYPE_BIGINT && !column.Nullable
+	if isReserved || strings.EqualFold(column.Name, "FTS_DOC_ID") && !isDocumentID {
+		return sqlerror.New(sqlerror.WrongColumnName, "Incorrect column name '%s', which InnoDB reserves", column.Name)
+	}
+	return CheckPortableName(column.Name)
+}
+
+// checkTypeConstraint applies the restrictions of any CHECK to one that is part of the type of column.
+func checkTypeConstraint(table *protocol.Table, column *protocol.Column, check *protocol.ColumnCheck) error {
+	if column.AutoIncrement {
+		return sqlerror.New(sqlerror.AutoIncrementInCheck, "Check constraint '%s' cannot refer to an auto-increment column.", check.Name)
+	}
+	for _, key := range table.ForeignKeys {
+		if slices.Contains(key.ColumnIds, column.Id) && (key.OnDelete == protocol.ForeignKey_SET_NULL || catalog.ChangesChildren(key.OnUpdate)) {
+			return newActionUnderCheckError(column, check, key)
+		}
+	}
+	return nil
+}
+
+func checkSelfReference(table *protocol.Table, key *protocol.ForeignKey) error {
+	isOwnName := func(id uint32, name string) bool { return strings.EqualFold(table.FindColumnByID(id).Name, name) }
+	if catalog.IsParent(key, table) && slices.EqualFunc(key.ColumnIds, key.ParentColumns, isOwnName) {
+		return sqlerror.New(sqlerror.MissingParentKey, "Failed to add the foreign key constraint '%s': its columns reference themselves", key.Name)
+	}
+	return nil
+}
+
+// checkCascadedInputs refuses ON DELETE CASCADE on an input of a stored column. checkReferentialActions has the other actions.
+func checkCascadedInputs(table *protocol.Table, key *protocol.ForeignKey) error {
+	dependentIDs := slices.Clone(key.ColumnIds)
+	for _, column := range table.Columns {
+		if key.OnDelete != protocol.ForeignKey_CASCADE ||
+			!slices.ContainsFunc(column.Generation.GetColumnIds(), func(id uint32) bool { return slices.Contains(dependentIDs, id) }) {
+			continue
+		} else if !column.Generation.IsVirtual {
+			return sqlerror.New(sqlerror.CannotAddForeignKey,
+				"Cannot add foreign key constraint '%s': ON DELETE CASCADE on a column from which the stored column '%s' is generated", key.Name, column.Name)
+		}
+		dependentIDs = append(dependentIDs, column.Id)
+	}
+	return nil
+}

@@ -1,0 +1,159 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
+)
+
+// In a row rule, MySQL gives a literal the reader's default collation of utf8mb4, and the text that a function
+// produces the table's collation. It cannot open a table whose rule compares the two, unless the literal has a COLLATE.
+var (
+	// textFunctions ignore the collations of their arguments.
+	textFunctions = strings.Fields(`dayname monthname date_format time_format from_unixtime hex md5 sha sha1 sha2 format conv bin oct
+		space to_base64 inet_ntoa inet6_ntoa bin_to_uuid`)
+	// stringFunctions produce text only from arguments that have none.
+	stringFunctions = strings.Fields(`concat concat_ws left right substring substr mid lower upper lcase ucase trim ltrim rtrim reverse repeat
+		lpad rpad insert replace substring_index quote elt`)
+	comparingFunctions = strings.Fields("strcmp locate instr position find_in_set field nullif least greatest regexp_like regexp_instr")
+)
+
+// textSources is what determines the collation of an expression in MySQL.
+type textSources struct {
+	literals        []*ast.Unary
+	columnCollation string
+	hasProducedText bool
+}
+
+func isStringLiteral(node *ast.Unary) bool {
+	literal, isLiteral := node.Operand.(*ast.Literal)
+	return isLiteral && node.Operator == "_utf8mb4" && literal.Value.Kind() == rowcodec.KindString
+}
+
+// collateLiterals returns the sources of node, and adds the literals that need a COLLATE to collations.
+func collateLiterals(table *protocol.Table, node ast.Expr, collations map[*ast.Unary]string) (sources textSources) {
+	for _, operand := range ast.ListOperands(node) {
+		if operand == nil {
+			continue
+		}
+		inner := collateLiterals(table, operand, collations)
+		sources.literals, sources.hasProducedText = append(sources.literals, inner.literals...), sources.hasProducedText || inner.hasProducedText
+		if inner.columnCollation != "" {
+			sources.columnCollation = inner.columnCollation
+		}
+	}
+	compares := false
+	switch node := node.(type) {
+	case *ast.Column:
+		if columnType := findColumn(table, node.Name).GetType(); columnType.GetKind() == protocol.TypeKind_TYPE_JSON {
+			sources.columnCollation = "utf8mb4_bin"
+		} else if compiled, err := rowcodec.NewType(columnType); err == nil && compiled.Collation != nil {
+			sources.columnCollation = compiled.Collation.Name
+		}
+	case *ast.Collate:
+		return textSources{columnCollation: node.Collation}
+	case *ast.Unary:
+		if isStringLiteral(node) {
+			sources.literals = []*ast.Unary{node}
+		}
+	case *ast.Call:
+		if slices.Contains(textFunctions, node.Name) || slices.Contains(stringFunctions, node.Name) && sources.literals == nil && sources.columnCollation == "" {
+			return textSources{hasProducedText: true}
+		}
+		compares = slices.Contains(comparingFunctions, node.Name)
+	case *ast.Case:
+		compares = node.Subject != nil
+	case *ast.Comparison, *ast.Between:
+		compares = true
+	}
+	if !compares {
+		return sources
+	} else if sources.hasProducedText && sources.columnCollation == "" {
+		for _, literal := range sources.literals {
+			collations[literal] = rowcodec.DefaultCollationName
+		}
+	} else if sources.hasProducedText && strings.HasPrefix(sources.columnCollation, "utf8mb4_") {
+		for _, literal := range sources.literals {
+			collations[literal] = sources.columnCollation
+		}
+	}
+	return textSources{}
+}
+
+// formatPortableRule returns the stored text of a rule of table in a form that means the same to MySQL and MariaDB.
+func formatPortableRule(table *protocol.Table, sql string) string {
+	if !strings.Contains(sql, "_utf8mb4'") {
+		return sql
+	}
+	root, err := syntax.ParseExpression(sql)
+	if err != nil {
+		return sql
+	}
+	collations, replacements := map[*ast.Unary]string{}, map[*ast.Unary]string{}
+	collateLiterals(table, root, collations)
+	ast.Walk(root, func(node ast.Expr) {
+		literal, isUnary := node.(*ast.Unary)
+		if !isUnary || !isStringLiteral(literal) {
+			return
+		}
+		text := ast.Format(literal.Operand)
+		hasEscape := strings.ContainsAny(text[1:len(text)-1], `'\`)
+		if !hasEscape { // MariaDB stores a string after an introducer without its escapes.
+			text = literal.Operator + text
+		}
+		if collation := collations[literal]; collation != "" {
+			replacements[literal] = "(" + text + " collate " + collation + ")"
+		} else if hasEscape {
+			replacements[literal] = text
+		}
+	})
+	if len(replacements) == 0 {
+		return sql
+	}
+	return ast.FormatWithReplacements(root, replacements)
+}
+
+// listPortableChecks is ListChecks for a dump or a replica. Earlier releases accepted some constraints that MySQL refuses.
+func listPortableChecks(table *protocol.Table) []CheckText {
+	checks := ListChecks(table)
+	for _, column := range table.Columns {
+		for _, check := range column.Checks {
+			if check.Kind == protocol.ColumnCheck_NOT_NEGATIVE && checkTypeConstraint(table, column, check) != nil { // The type implies it.
+				checks = slices.DeleteFunc(checks, func(other CheckText) bool { return other.Name == check.Name })
+			}
+		}
+	}
+	for index, check := range checks {
+		checks[index].Condition = formatPortableRule(table, check.Condition)
+		if node, err := syntax.ParseExpression(check.Condition); err == nil && !isBoolean(node) {
+			checks[index].Condition = "(" + checks[index].Condition + " <> 0)"
+		}
+	}
+	return checks
+}
+
+// RuleDependsOnZone reports whether the session's time zone can affect the rule of table with sql and columnIDs.
+func RuleDependsOnZone(table *protocol.Table, sql string, columnIDs []uint32) bool {
+	isVisited := map[uint32]bool{}
+	var dependsOnZone func(sql string, columnIDs []uint32) bool
+	dependsOnZone = func(sql string, columnIDs []uint32) bool {
+		return strings.Contains(sql, "from_unixtime(") || slices.ContainsFunc(columnIDs, func(id uint32) bool {
+			if isVisited[id] {
+				return false
+			}
+			column := table.FindColumnByID(id)
+			isVisited[id] = true
+			return column.GetType().GetKind() == protocol.TypeKind_TYPE_TIMESTAMP || dependsOnZone(column.GetGeneration().GetSql(), column.GetGeneration().GetColumnIds())
+		})
+	}
+	return dependsOnZone(sql, columnIDs)
+}
+
+// ColumnDependsOnZone reports whether column, one of table, is generated and its value can depend on the session's time zone.
+func ColumnDependsOnZone(table *protocol.Table, column *protocol.Column) bool {
+	return column.Generation != nil && RuleDependsOnZone(table, "", []uint32{column.Id})
+}

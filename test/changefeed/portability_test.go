@@ -1,0 +1,203 @@
+package changefeed
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
+)
+
+// startFollowedFixture returns a cluster whose f.db is one session, and its replica, which has the definer of the views and another time zone.
+func startFollowedFixture(t *testing.T) (*fixture, *replica) {
+	f, r := startSmallFixture(t), startReplica(t)
+	f.db.SetMaxOpenConns(1)
+	r.SetMaxOpenConns(1)
+	testmysql.Execute(t, r.DB, "SET GLOBAL time_zone = '-03:00'", "SET time_zone = '+00:00'",
+		"CREATE USER root@'%', root@'127.0.0.1'", "GRANT ALL ON *.* TO root@'%', root@'127.0.0.1'")
+	r.follow(f, 0, "SOURCE_AUTO_POSITION=1")
+	return f, r
+}
+
+// requireReplicated waits for the replica, and compares the tables and views in UTC.
+func (r *replica) requireReplicated(f *fixture) {
+	r.t.Helper()
+	f.Execute(f.db, "SET time_zone = '+00:00'")
+	r.waitForGTIDs(f.readStatus(f.db).gtids)
+	testmysql.Execute(r.t, r.DB, "FLUSH TABLES") // The reader's session then compiles the rules.
+	const condition = " WHERE table_schema = 'shop'"
+	queries := []string{
+		"SELECT LOWER(table_name), table_type FROM information_schema.tables" + condition,
+		"SELECT LOWER(table_name), LOWER(constraint_name), constraint_type FROM information_schema.table_constraints" + condition,
+		"SELECT LOWER(table_name), index_name, non_unique, seq_in_index, column_name FROM information_schema.statistics" + condition,
+		"SELECT LOWER(table_name), ordinal_position, column_name, column_type, is_nullable, collation_name FROM information_schema.columns" + condition +
+			" AND table_name IN (SELECT table_name FROM information_schema.tables" + condition + " AND table_type = 'BASE TABLE')",
+	}
+	for _, name := range listRows(r.t, f.db, "SELECT table_name FROM information_schema.tables"+condition) {
+		query := "SELECT * FROM shop.`" + name + "`"
+		if _, err := f.db.Exec(query); err == nil {
+			queries = append(queries, query)
+		} else {
+			_, replicaErr := r.Exec(query)
+			require.Error(r.t, replicaErr, "%s fails only on the cluster: %v", query, err)
+		}
+	}
+	for _, query := range queries {
+		_, err := r.Exec(query)
+		require.NoError(r.t, err, query)
+		require.Equal(r.t, listRows(r.t, f.db, query), listRows(r.t, r.DB, query), query)
+	}
+}
+
+var portabilityCases = map[string][]string{
+	"rules in the writer's zone": {
+		`CREATE TABLE orders (id INT PRIMARY KEY, note INT, created_at TIMESTAMP NULL, created_on DATE AS (DATE(created_at)) STORED,
+			local_time TIME AS (TIME(created_at)) STORED, CHECK (created_at >= '2024-01-01'))`,
+		"INSERT INTO orders (id, created_at) VALUES (1, '2024-01-01 00:00:00')",
+		"SET time_zone = '+09:00'", "INSERT INTO orders (id, created_at) VALUES (2, '2024-01-01 03:00:00')",
+		"BEGIN", "SET time_zone = 'America/New_York'", "INSERT INTO orders (id, created_at) VALUES (3, '2024-01-01 23:00:00'), (4, '2024-07-01 23:00:00')",
+		"SET time_zone = '+01:23'", "INSERT INTO orders (id, created_at) VALUES (5, '2024-01-01 00:00:00')", "COMMIT",
+		"SET time_zone = '+13:00'", "UPDATE orders SET note = 1", "ALTER TABLE orders MODIFY note BIGINT", "INSERT INTO orders (id, created_at) VALUES (6, '2024-01-01')",
+	},
+	"mixed zones without ALTER": {
+		"CREATE TABLE orders (id INT PRIMARY KEY, seconds INT, created_at DATETIME AS (FROM_UNIXTIME(seconds)) STORED)",
+		"BEGIN", "SET time_zone = '+05:45'", "INSERT INTO orders (id, seconds) VALUES (1, 1000000), (3, 1000000)",
+		"SET time_zone = '-08:00'", "INSERT INTO orders (id, seconds) VALUES (2, 1000000)", "COMMIT", "DELETE FROM orders WHERE id = 3",
+	},
+	"update across zones without a key": {
+		"CREATE TABLE events (created_at TIMESTAMP NULL, hour INT AS (HOUR(created_at)) STORED, KEY (hour))", "SET time_zone = 'Europe/Berlin'",
+		"INSERT INTO events (created_at) VALUES ('2024-01-01 01:00:00')", "UPDATE events SET created_at = '2024-07-01 01:30:00'",
+	},
+	"renamed view": {
+		"CREATE TABLE sellers (seller_id INT PRIMARY KEY, note VARCHAR(9))", "CREATE TABLE orders (order_id INT PRIMARY KEY, seller_id INT)",
+		"INSERT INTO sellers VALUES (1, 'new')", "INSERT INTO orders VALUES (10, 1)",
+		"CREATE VIEW report AS SELECT order_id, seller_id FROM orders NATURAL JOIN sellers", "ALTER TABLE orders ADD note VARCHAR(9)",
+		"RENAME TABLE report TO summary", "RENAME TABLE orders TO sales", "RENAME TABLE summary TO digest", "RENAME TABLE sales TO orders",
+	},
+	"collation of a view": {
+		"CREATE TABLE orders (id INT PRIMARY KEY)", "INSERT INTO orders VALUES (1)", "SET NAMES utf8mb4 COLLATE utf8mb4_bin",
+		"CREATE VIEW matches AS SELECT id FROM orders WHERE IF(id = 1, 'paid', 'open') <> 'PAID'", "SET NAMES utf8mb4",
+	},
+	"check option": {
+		"CREATE TABLE orders (id INT PRIMARY KEY)", "CREATE VIEW plain AS SELECT id FROM orders WITH CHECK OPTION",
+		"CREATE VIEW totals AS SELECT MAX(id) AS id FROM orders", "CREATE VIEW nested AS SELECT id FROM totals WITH CHECK OPTION",
+		"CREATE VIEW repeated AS SELECT id FROM orders WHERE id IN (SELECT id FROM orders) WITH CHECK OPTION",
+	},
+	"text of functions": {
+		`CREATE TABLE deliveries (id INT PRIMARY KEY, day DATE, is_first INT AS (DATE_FORMAT(day, '%d') = '01') STORED,
+			CHECK (DAYNAME(day) NOT IN ('sunday', 'it''s', 'a\\b')), CHECK (CONCAT(id) LIKE '1%'))`,
+		"CREATE TABLE visits (id INT PRIMARY KEY, day DATE, kind INT AS (CASE MONTHNAME(day) WHEN 'MAY' THEN 1 END) STORED) COLLATE utf8mb4_bin",
+		"CREATE TABLE trips (id INT PRIMARY KEY, day DATE, CHECK (DAYNAME(day) <> 'Sunday')) COLLATE utf8mb4_0900_ai_ci",
+		"INSERT INTO deliveries (id, day) VALUES (1, '2030-01-01')", "INSERT INTO visits (id, day) VALUES (1, '2030-05-01')", "INSERT INTO trips VALUES (1, '2030-01-01')",
+	},
+	"columns of a foreign key": {
+		"CREATE TABLE sellers (id INT PRIMARY KEY, rating INT)", "CREATE TABLE orders (id INT PRIMARY KEY, seller INT, amount INT, FOREIGN KEY (seller) REFERENCES sellers (id))",
+		"ALTER TABLE orders RENAME COLUMN seller TO seller_id, MODIFY amount BIGINT", "ALTER TABLE sellers RENAME COLUMN id TO seller_id, MODIFY rating BIGINT",
+	},
+	"AUTO_INCREMENT without a key": {
+		"CREATE TABLE events (id INT NOT NULL, amount INT) PARTITION BY KEY (id)", "ALTER TABLE events MODIFY id INT NOT NULL AUTO_INCREMENT", "INSERT INTO events (amount) VALUES (1)",
+	},
+	"names of constraints": {
+		"CREATE TABLE orders (id INT PRIMARY KEY, parent INT CHECK (parent > 0), CONSTRAINT orders_chk_id CHECK (id > 0), FOREIGN KEY (parent) REFERENCES orders (id))",
+		"RENAME TABLE orders TO sales", "ALTER TABLE sales RENAME TO Deals", "RENAME TABLE Deals TO trades", "ALTER TABLE trades DROP CHECK trades_chk_id",
+	},
+}
+
+func TestReplicaAppliesStatementsAlike(t *testing.T) {
+	t.Parallel()
+	f, r := startFollowedFixture(t)
+	for name, statements := range portabilityCases {
+		t.Log(name)
+		f.Execute(f.db, "DROP DATABASE shop", "CREATE DATABASE shop", "USE shop")
+		f.Execute(f.db, statements...)
+		r.requireReplicated(f)
+	}
+}
+
+func TestClusterRefusesDefinitionsThatMySQLRefuses(t *testing.T) {
+	t.Parallel()
+	f, r := startFollowedFixture(t)
+	f.Execute(f.db, "CREATE TABLE p (id INT PRIMARY KEY, u INT UNSIGNED UNIQUE)")
+	r.requireReplicated(f)
+	testmysql.Execute(t, r.DB, "USE shop")
+	for statement, code := range map[string]string{
+		"CREATE TABLE t (a INT, CHECK (CASE WHEN a > 0 THEN TRUE END))":                                        "3812",
+		"ALTER TABLE p ADD CHECK (IF(u > 0, TRUE, FALSE))":                                                     "3812",
+		"CREATE TABLE t (id INT UNSIGNED AUTO_INCREMENT PRIMARY KEY CHECK (id >= 0))":                          "3818",
+		"CREATE TABLE t (a INT UNSIGNED CHECK (a >= 0), FOREIGN KEY (a) REFERENCES p (u) ON DELETE SET NULL)":  "3823",
+		"CREATE TABLE t (a INT, g INT AS (a + 1) STORED, FOREIGN KEY (a) REFERENCES p (id) ON DELETE CASCADE)": "1215",
+		"CREATE TABLE t (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES t (id))":                              "6125",
+		"CREATE TABLE t (g INT AS (b + 1) STORED, b INT DEFAULT (1 + 1))":                                      "3107",
+		"ALTER TABLE p ADD db_trx_id INT":                                                                      "1166",
+		"ALTER TABLE p ADD KEY GEN_CLUST_INDEX (u, id)":                                                        "1280",
+		"CREATE TABLE t (`😀` INT, `😁` INT)":                                                                    "Error 1",
+		"CREATE DATABASE sys": "1007",
+		"CREATE VIEW v AS SELECT u, COUNT(*) AS n FROM p GROUP BY u WITH CHECK OPTION":         "1368",
+		"CREATE VIEW v AS SELECT p.id FROM p LEFT JOIN p AS q ON q.id = p.u WITH CHECK OPTION": "1368",
+	} {
+		_, err := f.db.Exec(statement)
+		require.ErrorContains(t, err, code, statement)
+		_, err = r.Exec(statement)
+		require.ErrorContains(t, err, code, statement)
+	}
+}
+
+func TestReplicaFollowsRestoreOfViews(t *testing.T) {
+	t.Parallel()
+	f, r := startFollowedFixture(t)
+	f.Execute(f.db, "CREATE TABLE orders (id INT PRIMARY KEY, amount INT)", "CREATE TABLE sellers (id INT PRIMARY KEY)", "CREATE TABLE dropped (id INT)",
+		"INSERT INTO orders VALUES (1, 2)", "INSERT INTO sellers VALUES (1)", "CREATE VIEW report AS SELECT 1 AS id",
+		"CREATE VIEW outer_report AS SELECT id FROM report", "ALTER VIEW report AS SELECT id FROM orders NATURAL JOIN sellers",
+		"ALTER TABLE sellers ADD amount INT", "CREATE VIEW invalid AS SELECT id FROM dropped", "DROP TABLE dropped")
+	backup := filepath.Join(t.TempDir(), "backup")
+	output, err := clustertest.RunCommand(t, "backup", "--dir", f.Directory, backup)
+	require.NoError(t, err, output)
+	f.Execute(f.db, "DROP DATABASE shop")
+	output, err = clustertest.RunCommand(t, "restore", "--dir", f.Directory, backup)
+	require.NoError(t, err, output)
+	f.Execute(f.db, "USE shop", "RENAME TABLE invalid TO valid", "CREATE TABLE dropped (id INT)")
+	r.requireReplicated(f)
+	require.Equal(t, []string{"1"}, listRows(t, r.DB, "SELECT * FROM shop.outer_report"))
+}
+
+func TestFeedOmitsUpdatesWithEqualImages(t *testing.T) {
+	t.Parallel()
+	f := startSmallFixture(t)
+	f.db.SetMaxOpenConns(1)
+	f.Execute(f.db, "CREATE TABLE orders (id INT PRIMARY KEY, amount INT)", "INSERT INTO orders VALUES (1, 1), (2, 2), (3, 3)")
+	start := f.readStatus(f.db)
+	f.Execute(f.db, "ALTER TABLE orders ADD total INT AS (amount * 2)", "ALTER TABLE orders ADD note INT", "REPLACE INTO orders (id, amount) VALUES (1, 1)",
+		"BEGIN", "UPDATE orders SET amount = amount + 1 WHERE id > 1", "UPDATE orders SET amount = amount - 1 WHERE id = 2", "COMMIT")
+	require.Equal(t, countTransactions(start)+3, countTransactions(f.readStatus(f.db)))
+	host, port := f.getHostAndPort(0)
+	script := runClient(t, "mysqlbinlog", nil, "--host", host, "--port", port, "--read-from-remote-server", "--to-last-log", "--verbose",
+		fmt.Sprint("--start-position=", start.offset), start.file)
+	require.Equal(t, 1, strings.Count(string(script), "### UPDATE"))
+}
+
+func TestVirtualColumnTakesTheZoneOfItsReader(t *testing.T) {
+	t.Parallel()
+	f, r := startFollowedFixture(t)
+	f.Execute(f.db, "CREATE TABLE events (id INT PRIMARY KEY, note INT, created_at TIMESTAMP NULL, hour INT AS (IFNULL(HOUR(created_at), -1)), next INT AS (hour + 1))",
+		"CREATE VIEW hours AS SELECT id, next FROM events", "INSERT INTO events (id, created_at) VALUES (1, '2024-01-01 20:00:00'), (2, '2024-01-01 03:00:00'), (3, NULL)",
+		"SET time_zone = '-05:00'", "INSERT INTO events (id, created_at) VALUES (4, '2024-01-01 15:00:00')",
+		"SET time_zone = '+09:00'", "UPDATE events SET note = hour WHERE hour = 5 LIMIT 9")
+	r.requireReplicated(f)
+	require.Equal(t, []string{"1 5", "4 5"}, listRows(t, f.db, "SELECT id, note FROM events WHERE note IS NOT NULL"))
+	testmysql.Execute(t, r.DB, "USE shop")
+	for _, zone := range []string{"+09:00", "+00:00"} {
+		f.Execute(f.db, "SET time_zone = '"+zone+"'")
+		testmysql.Execute(t, r.DB, "SET time_zone = '"+zone+"'")
+		for _, query := range []string{
+			"SELECT * FROM events WHERE id = 4", "SELECT next FROM events WHERE id = 4", "SELECT id FROM events WHERE hour IN (5, 20)", "SELECT * FROM hours",
+			"SELECT hour, COUNT(*), MAX(next) FROM events GROUP BY hour", "SELECT SUM(hour) FROM events", "SELECT id FROM events ORDER BY hour DESC, id LIMIT 1",
+			"SELECT a.id, b.hour FROM events a LEFT JOIN events b ON b.id = a.id AND b.next > 6", "SELECT COUNT(*) FROM events a JOIN events b ON a.hour = b.hour",
+		} {
+			require.Equal(t, listRows(t, r.DB, query), listRows(t, f.db, query), "%s in %s", query, zone)
+		}
+	}
+}
