@@ -9,8 +9,7 @@ import (
 )
 
 const (
-	// A move is cancelled after stallTimeout without progress, plus a second for
-	// each installBytesPerSecond that it has copied and may be installing.
+	// See getStallTimeout.
 	stallTimeout          = 15 * time.Second
 	installBytesPerSecond = 100 << 20
 	// queueTimeout applies while other copies to the target store advance.
@@ -23,6 +22,13 @@ const (
 	// maxCopyRestartCount is how often a copy may start over and still count.
 	maxCopyRestartCount = 2
 )
+
+// getStallTimeout returns how long a move that has copiedBytes may make no progress. It covers the installation
+// of the copy, and outlasts the target's wait for its source.
+func getStallTimeout(copiedBytes uint64) time.Duration {
+	installTime := time.Duration(copiedBytes/installBytesPerSecond) * time.Second
+	return max(stallTimeout+installTime, protocol.GetCopyResumeTimeout(copiedBytes)+stallTimeout/2)
+}
 
 // stallDetector follows one move. Its zero value is ready to use.
 type stallDetector struct {
@@ -56,7 +62,7 @@ func (r *operatorRunner) recordProgress(running *operator, stall *stallDetector,
 	defer r.state.mu.Unlock()
 	now := time.Now()
 	stallDuration := stall.measureStall(now, generation, progress)
-	timeout := stallTimeout + time.Duration(stall.copiedBytes/installBytesPerSecond)*time.Second
+	timeout := getStallTimeout(stall.copiedBytes)
 	for _, copied := range progress {
 		target := r.state.stores.byID[copied.StoreId]
 		if target == nil {

@@ -48,3 +48,9 @@ func TestLargeMoveOutlastsLongCatchUpAndSilence(t *testing.T) {
 	move.progress[0].CopiedBytes = 4 << 30
 	require.Greater(t, move.getMaxSilence(), 30*time.Second)
 }
+
+func TestMoveWaitsAsLongAsItsTargetWaitsForTheSource(t *testing.T) {
+	for _, copiedBytes := range []uint64{0, 100 << 20, 300 << 20, 1 << 30, 200 << 30} {
+		require.Greater(t, getStallTimeout(copiedBytes), protocol.GetCopyResumeTimeout(copiedBytes))
+	}
+}

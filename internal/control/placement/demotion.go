@@ -18,12 +18,23 @@ func (p *partition) listDemotableVoters() []*store {
 	return demotable
 }
 
-// demoteVoters makes the demotable voters learners, and reports whether there are any.
-// That copies nothing, so it precedes all repairs.
-func (r *round) demoteVoters(p *partition) bool {
+// demoteAbsentVoters copies nothing, and precedes all other steps.
+//
+// Invariant: a partition whose operator cancelForDemotion has cancelled gets its demotion next.
+// Otherwise the step that planned that operator would take the partition again, for ever.
+func (r *round) demoteAbsentVoters() {
+	for index := range r.partitions {
+		if p := &r.partitions[index]; !p.isStable && r.canStartOperator(p, repairClass) && !r.isAtOperatorLimit() {
+			r.demoteVoters(p)
+		}
+	}
+}
+
+// demoteVoters makes the demotable voters learners, if there are any.
+func (r *round) demoteVoters(p *partition) {
 	demotable := p.listDemotableVoters()
-	if len(demotable) == 0 || r.isAtOperatorLimit() {
-		return len(demotable) > 0
+	if len(demotable) == 0 {
+		return
 	}
 	var target placement
 	var learnerIDs []uint64
@@ -39,14 +50,13 @@ func (r *round) demoteVoters(p *partition) bool {
 		target.leader = p.leader
 	}
 	r.addRepair(p, target, Operator{Learners: learnerIDs, Reason: r.describeDamage(p, false)})
-	return true
 }
 
 // cancelForDemotion cancels the copy or the scan that a demotion would wait for. That counts as no failure.
 func (r *round) cancelForDemotion(p *partition) {
 	isSlow := p.operator.Kind == Move || p.operator.Kind == Split && len(p.operator.SplitKeys) == 0
 	keepsVoting := func(s *store) bool { return !slices.Contains(p.operator.Learners, s.ID) }
-	if isSlow && slices.ContainsFunc(p.listDemotableVoters(), keepsVoting) {
+	if isSlow && r.now >= p.history.retryTimes[repairClass] && slices.ContainsFunc(p.listDemotableVoters(), keepsVoting) {
 		p.history.hasPendingResult, p.history.repairTargetIDs = false, nil
 		r.cancelOperator(p)
 	}

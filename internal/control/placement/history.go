@@ -50,6 +50,7 @@ type partitionHistory struct {
 	hasPendingResult                   bool
 	pendingClass                       operatorClass
 	pendingGeneration, pendingLeaderID uint64
+	isRoutineSpread                    bool // The last operator spreads a set that was not urgent.
 	failureCounts                      [classCount]uint8
 	retryTimes                         [classCount]time.Duration
 

@@ -75,7 +75,8 @@ func (r *round) splitHotValues() {
 		}
 	}
 	for _, p := range partitions {
-		if p.operator != nil && !p.operator.IsUrgent {
+		isDemotion := p.history.pendingClass == repairClass && len(p.history.repairTargetIDs) == 0 // It copies nothing.
+		if p.operator != nil && !p.operator.IsUrgent && !isDemotion {
 			r.cancelMove(p)
 		}
 		if r.canSplit(p, urgentClass) {

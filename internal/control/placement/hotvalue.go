@@ -145,6 +145,10 @@ func (r *round) classifyValue(v *value) {
 		if isWarm {
 			p.history.lastWarmTime = r.now
 		}
+		// The stores' loads count running moves as complete, but those of a routine spread can take an hour.
+		if history.isHot && p.set != nil && p.operator != nil && p.history.isRoutineSpread {
+			p.set.isUrgent, p.history.urgentEndTime = true, r.now+urgentDuration
+		}
 		// The moves after its split may have failed, or another controller may have planned that split.
 		if history.isHot && overloadsStore && p.set != nil {
 			p.set.isHot, p.set.isUrgent = true, p.set.isUrgent || v.isUrgent

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -145,4 +146,17 @@ func TestSpreadBudgetTakesTheLargestValues(t *testing.T) {
 	for seller := range m.sellerBytes {
 		require.Equal(t, seller < admittedCount, len(m.listValuePartitions(uint64(seller))) > 1, "seller %d", seller)
 	}
+}
+
+func TestSaleOvertakesTheRoutineSpreadOfItsSeller(t *testing.T) {
+	w := &workload{writesPerSecond: 4000}
+	m := startSteadyModel(t, modelOptions{storeCount: 12, zoneCount: 3, config: spreadingConfig}, w)
+	m.copyBytesPerSecond = 1 << 20
+	m.setSaleSellerBytes(900 << 20)
+	isRoutineSpread := func(operator Operator) bool {
+		return !operator.IsUrgent && strings.Contains(operator.Reason, "pieces of a value")
+	}
+	m.runUntil(time.Minute, "a routine spread", func() bool { return slices.ContainsFunc(m.cluster.Operators, isRoutineSpread) })
+	startSale(m, w)
+	m.runUntil(10*time.Second, "only urgent spreads", func() bool { return !slices.ContainsFunc(m.cluster.Operators, isRoutineSpread) })
 }

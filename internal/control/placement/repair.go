@@ -34,7 +34,7 @@ func (r *round) repairPartitions() {
 	var damaged, conflicting []*partition
 	for index := range r.partitions {
 		p := &r.partitions[index]
-		if !r.canStartOperator(p, repairClass) || !p.isStable && r.demoteVoters(p) || r.now < p.history.nextRepairTime {
+		if !r.canStartOperator(p, repairClass) || r.now < p.history.nextRepairTime {
 			continue
 		}
 		if !p.isStable {

@@ -341,3 +341,35 @@ func TestStoreRunsFewMergesAtOnce(t *testing.T) {
 		return len(m.partitions) == partitionCount
 	})
 }
+
+func TestOversizedPartitionIsRepairedDespiteItsScan(t *testing.T) {
+	m := newModel(t, modelOptions{storeCount: 6, partitionCount: 1})
+	m.shouldFail = func(operator Operator) bool { return operator.Kind == Split } // Its scan outlasts a round.
+	p := &m.cluster.Partitions[0]
+	p.SizeBytes = 2 * DefaultMaxPartitionBytes
+	failedID := p.Route.Partition.Replicas[1].StoreId
+	m.getStore(failedID).State = StoreDead
+	if operators := m.planner.PlanRound(&m.cluster).Operators; len(operators) != 1 || !slices.Contains(operators[0].Learners, failedID) {
+		t.Fatalf("expected the demotion of store %d, got:%s", failedID, formatOperators(operators))
+	}
+	m.runUntil(5*time.Minute, "the repair", func() bool {
+		return m.cluster.Partitions[0].Route.Partition.FindReplicaOnStore(failedID) == nil
+	})
+}
+
+func TestRoutineCopyOutlastsAPauseOfItsTarget(t *testing.T) {
+	m := newModel(t, modelOptions{storeCount: 6, partitionCount: 1})
+	m.cluster.Partitions[0].SizeBytes, m.copyBytesPerSecond = 200<<20, 8<<20
+	source := m.cluster.Partitions[0].Route.Partition
+	m.getStore(source.Replicas[1].StoreId).IsDraining = true
+	m.runFor(5 * time.Second)
+	voters := m.cluster.Operators[0].Voters
+	target := m.getStore(voters[slices.IndexFunc(voters, func(storeID uint64) bool { return source.FindReplicaOnStore(storeID) == nil })])
+	target.State = StoreUnavailable
+	m.runFor(5 * time.Second)
+	target.State = StoreUp
+	m.runFor(time.Minute)
+	if m.copiedBytes != 200<<20 {
+		t.Errorf("copied %.0f bytes, expected one copy:%s", m.copiedBytes, formatOperators(m.takeOperators()))
+	}
+}

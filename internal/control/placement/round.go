@@ -185,8 +185,8 @@ func (r *round) addRunningOperators() {
 				if storeID == p.operator.LeaderStoreID || (p.operator.LeaderStoreID == 0 && s == p.leader) {
 					target.leader = s
 				}
-				// A copy to a store that has gone would run until its timeout.
-				if s.State != StoreUp && !slices.Contains(p.voters, s) {
+				// The controller decides how long a routine copy waits for a silent store, by the bytes that it would discard.
+				if (s.State >= StoreDead || s.State != StoreUp && p.operator.IsUrgent) && !slices.Contains(p.voters, s) {
 					r.cancelMove(p)
 				}
 			}
@@ -278,7 +278,7 @@ func (r *round) addOperator(p *partition, operator Operator) {
 	if p.set != nil && len(operator.SplitKeys) > 0 {
 		p.set.isSplitting = true
 	}
-	p.history.hasPendingResult, p.history.pendingClass = true, getOperatorClass(&operator)
+	p.history.hasPendingResult, p.history.pendingClass, p.history.isRoutineSpread = true, getOperatorClass(&operator), false
 	p.history.pendingGeneration, p.history.pendingLeaderID = p.descriptor.Generation, p.Route.LeaderStoreId
 	r.plan.Operators = append(r.plan.Operators, operator)
 	if operator.IsUrgent {

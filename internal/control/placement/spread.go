@@ -45,6 +45,10 @@ func (r *round) spreadPieces(set *pieceSet, class operatorClass) (isPending bool
 	var origins []placement
 	for index := range set.partitions {
 		p := &set.partitions[index]
+		if class == urgentClass && p.operator != nil && p.history.isRoutineSpread { // A later round moves it without --copy-rate.
+			r.cancelMove(p)
+			r.plan.NeedsNextRound = true
+		}
 		if !r.canStartOperator(p, class) || r.isManuallyPlaced(p) || len(p.voters) != p.getVoterCount() ||
 			(class != urgentClass && (!p.isStable || len(p.awaitedLearners) > 0 && !set.isHot)) {
 			isPending = isPending || p.operator != nil
@@ -70,7 +74,7 @@ func (r *round) spreadPieces(set *pieceSet, class operatorClass) (isPending bool
 	for index, p := range pieces {
 		if p.leader != origins[index].leader || countNewVoters(origins[index], p.placement) > 0 {
 			r.addMove(p, p.placement, Operator{IsUrgent: class == urgentClass, Reason: reason})
-			isPending = true
+			p.history.isRoutineSpread, isPending = class != urgentClass, true
 		}
 	}
 	return isPending

@@ -90,6 +90,7 @@ type member struct {
 	responseTime time.Time
 	// hasStartedPull is set by the first progress report, which precedes the first chunk.
 	hasStartedPull bool
+	isExpedited    bool // See ExpediteCatchUp.
 	// isWaiting is set from a probe that says so until the member's next Raft message. It acknowledges nothing meanwhile.
 	isWaiting bool
 	// These are maintained only beside a log-only member.

@@ -85,11 +85,23 @@ func (g *Group) queuePages() {
 func (g *Group) choosePageQueue(follower *member) *pageQueue {
 	isCommitting := g.hardState.Commit+1 >= g.storage.getCacheStart() &&
 		hasQuorum(g.members, func(m *member) bool { return m != follower && m.isLive() })
-	isMoveTarget := follower.hasStartedPull && !follower.IsOldVoter()
+	isMoveTarget := (follower.hasStartedPull || follower.isExpedited) && !follower.IsOldVoter()
 	if isCommitting && !isMoveTarget && g.raw.BasicStatus().LeadTransferee != follower.ReplicaId {
 		return &follower.peer.pacedPages
 	}
 	return &follower.peer.pages
+}
+
+// ExpediteCatchUp ends the pacing of the log that a learner gets, and reports whether it was paced.
+func (g *Group) ExpediteCatchUp(replicaID uint64) (wasPaced bool) {
+	g.node.mu.Lock()
+	defer g.node.unlock()
+	for _, m := range g.members {
+		if m.ReplicaId == replicaID && m.peer != nil && !m.IsOldVoter() && !g.removed {
+			wasPaced, m.isExpedited = g.choosePageQueue(m) == &m.peer.pacedPages, true
+		}
+	}
+	return wasPaced
 }
 
 func (r *logReader) addGroup(queue *pageQueue, g *Group) {

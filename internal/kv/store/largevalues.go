@@ -33,6 +33,13 @@ type valueSurvey struct {
 	end                            []byte
 	minBytes, sizeBytes, diskBytes uint64
 	values                         []*protocol.LargeValue
+	checks                         map[uint64]sizeCheck // By first hash.
+}
+
+// sizeCheck says whether a value had minBytes when its estimate was estimatedBytes.
+type sizeCheck struct {
+	estimatedBytes uint64
+	isLarge        bool
 }
 
 // isSimilarTo reports whether the partition has changed by too little of minBytes for a new search.
@@ -111,8 +118,8 @@ func (v *valueSurveys) surveyValues(partition *protocol.Descriptor, sizeBytes, m
 	// An estimate counts whole blocks, which is too coarse for a small partition.
 	if sizeBytes <= maxImmediateRecountBytes {
 		sizes, err = v.scanValueSizes(partition)
-	} else {
-		sizes, err = v.estimateValueSizes(partition, survey)
+	} else if sizes, err = v.estimateValueSizes(partition, survey); err == nil {
+		sizes, err = v.confirmEstimates(partition, survey, sizes)
 	}
 	if err != nil {
 		return nil, err
@@ -179,6 +186,34 @@ func (v *valueSurveys) estimateValueSizes(partition *protocol.Descriptor, survey
 		ranges = selectLargest(halves, survey.minBytes)
 	}
 	return ranges, nil
+}
+
+// confirmEstimates omits the values that only compress worse than their neighbours. Those would be spread, counted
+// and merged for ever. It reads at most survey.minBytes of a value, and again only once its estimate has changed by an eighth.
+func (v *valueSurveys) confirmEstimates(partition *protocol.Descriptor, survey *valueSurvey, estimates []valueSize) (sizes []valueSize, err error) {
+	var previousChecks map[uint64]sizeCheck
+	if previous := v.find(partition); previous != nil && previous.minBytes == survey.minBytes {
+		previousChecks = previous.checks
+	}
+	survey.checks = map[uint64]sizeCheck{}
+	for _, estimate := range estimates {
+		check := previousChecks[estimate.hash]
+		if check.isLarge && 8*estimate.byteCount < 7*check.estimatedBytes || !check.isLarge && 8*estimate.byteCount > 9*check.estimatedBytes {
+			byteCount := uint64(0)
+			err := v.engine.scanSpan(v.engine.ctx, v.engine.db, getHashSpan(partition, estimate.hash, 0), func(key, value []byte) bool {
+				byteCount += uint64(len(key) + len(value))
+				return byteCount < survey.minBytes
+			})
+			if err != nil {
+				return nil, err
+			}
+			check = sizeCheck{estimate.byteCount, byteCount >= survey.minBytes}
+		}
+		if survey.checks[estimate.hash] = check; check.isLarge {
+			sizes = append(sizes, estimate)
+		}
+	}
+	return sizes, nil
 }
 
 // getHashSpan returns the partition's keys whose first hash equals hash in all but the

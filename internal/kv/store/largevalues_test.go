@@ -52,3 +52,27 @@ func TestSurveyFindsLargeValues(t *testing.T) {
 		})
 	}
 }
+
+func TestSurveyOmitsSmallValueThatCompressesWorse(t *testing.T) {
+	const rowBytes, minBytes = 4096, 4 << 20
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, db.Close()) }()
+	start, end := hashvector.GetGroupSpan(hashvector.FirstUserGroupID)
+	source := rand.NewChaCha8([32]byte{})
+	const rowCount, randomRowCount = 8000, 256
+	for index := range uint64(rowCount) {
+		hash, row := source.Uint64(), make([]byte, rowBytes)
+		if index < randomRowCount {
+			hash = 88 << 40
+			_, _ = source.Read(row)
+		}
+		require.NoError(t, db.Set(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(start[:4:4], hash), index), row, pebble.NoSync))
+	}
+	require.NoError(t, db.Flush())
+	surveys := &valueSurveys{engine: &engine{db: db, lifecycle: newLifecycle(Config{Yield: func() {}})}}
+	survey, err := surveys.surveyValues(&protocol.Descriptor{Start: start, End: end, Layout: hashvector.NewLayout(2)}, rowCount*rowBytes, minBytes)
+	require.NoError(t, err)
+	require.Greater(t, survey.checks[88<<40].estimatedBytes, uint64(minBytes))
+	require.Empty(t, survey.values)
+}

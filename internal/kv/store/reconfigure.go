@@ -333,7 +333,9 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 		s.catchUp[member.ReplicaId] = state
 	}
 	if now.Sub(state.lagTime) >= throttlePeriod {
-		if now.Sub(state.lagTime) < 2*throttlePeriod && state.isLagComplete {
+		// A lag that the leader's own pacing keeps from shrinking says nothing about the member.
+		wasPaced := lagBytes >= state.lagBytes && s.group.ExpediteCatchUp(member.ReplicaId)
+		if now.Sub(state.lagTime) < 2*throttlePeriod && state.isLagComplete && !wasPaced {
 			gainedBytes, writtenBytes := state.lagBytes-min(lagBytes, state.lagBytes), s.store.log.GetBytesAfter(s.id, state.lagIndex)
 			isNearEnd := lagBytes <= finalPeriodCount*gainedBytes
 			// The writes take 60% to 86% of the member's apply rate.

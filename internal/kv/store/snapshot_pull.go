@@ -42,12 +42,11 @@ const (
 	childClaimDelay = 250 * time.Millisecond
 	// pullAbandonTimeout cancels a copy that no member has asked for lately.
 	pullAbandonTimeout = 30 * time.Second
-	// A full store repeats a copy that did not fit after one to two times fullDiskBackoff.
-	// The jitter separates copies that fit only one at a time.
+	// A store repeats a copy that did not fit after one to two times fullDiskBackoff.
 	fullDiskBackoff = 5 * time.Second
 )
 
-var errSnapshotTooLarge = errors.New("the disk is full")
+var errSnapshotTooLarge = errors.New("the disk has no space for the copy")
 
 // snapshotPulls holds the snapshots that this store is copying. The receiver
 // drives a copy, so it can choose a follower as source, set the pace, and resume.
@@ -77,7 +76,7 @@ type snapshotPull struct {
 	notice      atomic.Pointer[protocol.RaftNotice]
 	noticeTime  atomic.Int64
 	copiedBytes atomic.Uint64
-	totalBytes  atomic.Uint64
+	totalBytes  atomic.Uint64         // Set by reserveSpace.
 	relay       atomic.Pointer[relay] // Set once other learners can copy from this pull.
 }
 
@@ -126,7 +125,7 @@ func (p *snapshotPulls) pullSnapshot(notice *protocol.RaftNotice) (copiedBytes, 
 	}
 	pull.notice.Store(notice)
 	pull.noticeTime.Store(int64(time.Since(p.store.start)))
-	isInBackoff := p.store.diskFull.Load() && time.Now().Before(p.retryTimes[notice.PartitionId])
+	isInBackoff := (p.store.diskFull.Load() || len(p.active) > 0) && time.Now().Before(p.retryTimes[notice.PartitionId])
 	if isNew && !isInBackoff && len(p.active) < maxWaitingPulls && p.store.hasSpaceForSnapshot(notice, 0) {
 		ctx, cancel := context.WithCancelCause(p.store.ctx)
 		pull.cancel, p.active[notice.PartitionId] = cancel, pull
@@ -186,7 +185,6 @@ func (p *snapshotPull) run(ctx context.Context) error {
 	}
 	s.node.RecordSnapshotSource(source.StoreId)
 	start := time.Now()
-	p.totalBytes.Store(uint64(max(header.Applied.SizeBytes, 0)))
 	spool := s.newSpool(header.State.Partition)
 	defer spool.discard()
 	if isFromVoter && p.notice.Load().Urgent && len(listLearners(header.State.Partition)) > 1 {
@@ -194,7 +192,9 @@ func (p *snapshotPull) run(ctx context.Context) error {
 		defer spool.relay.endPull()
 		p.relay.Store(spool.relay)
 	}
-	err = p.copyChunks(ctx, source, header, spool)
+	if err = p.reserveSpace(uint64(max(header.Applied.SizeBytes, 0))); err == nil {
+		err = p.copyChunks(ctx, source, header, spool)
+	}
 	s.pulls.pool.CallAsync(transport.NewTarget(source), protocol.MethodSnapshot,
 		&protocol.SnapshotRequest{ClusterId: s.config.Identity.ClusterId, SessionId: header.SessionId, Close: true}, func([]byte, error) {})
 	if err != nil {
@@ -217,6 +217,32 @@ func (p *snapshotPull) run(ctx context.Context) error {
 	s.logger.Info("installed snapshot", "partition", notice.PartitionId, "source", source.StoreId, "index", applied.Index,
 		"bytes", spool.rowBytes, "copy", copyDuration, "install", time.Since(start)-copyDuration)
 	return nil
+}
+
+// reserveSpace sets totalBytes, unless the copy may not fit beside the running ones, which would all fail.
+// totalBytes ignores compression, so a sole copy always starts.
+func (p *snapshotPull) reserveSpace(totalBytes uint64) error {
+	s := p.store
+	usage, err := s.config.FS.GetDiskUsage(s.config.Directory)
+	if err != nil {
+		return err
+	}
+	s.pulls.mu.Lock()
+	defer s.pulls.mu.Unlock()
+	var reservedBytes uint64
+	for _, other := range s.pulls.active {
+		reservedBytes += other.countRemainingBytes()
+	}
+	if reservedBytes > 0 && s.config.DiskReserveBytes+reservedBytes+totalBytes > usage.AvailBytes && !p.notice.Load().IsNeededForQuorum {
+		return errSnapshotTooLarge
+	}
+	p.totalBytes.Store(totalBytes)
+	return nil
+}
+
+func (p *snapshotPull) countRemainingBytes() uint64 {
+	totalBytes := p.totalBytes.Load()
+	return totalBytes - min(p.copiedBytes.Load(), totalBytes)
 }
 
 // copyDescriptor is run for a log-only replica. It does not queue behind copies of rows.
@@ -248,7 +274,7 @@ func (p *snapshotPull) checkRequired(index uint64) error {
 	if time.Since(p.store.start)-time.Duration(p.noticeTime.Load()) > pullAbandonTimeout {
 		return fmt.Errorf("no member has asked for the snapshot for %v", pullAbandonTimeout)
 	}
-	if totalBytes := p.totalBytes.Load(); !p.store.hasSpaceForSnapshot(p.notice.Load(), totalBytes-min(p.copiedBytes.Load(), totalBytes)) {
+	if !p.store.hasSpaceForSnapshot(p.notice.Load(), p.countRemainingBytes()) {
 		return errSnapshotTooLarge
 	}
 	return nil
@@ -293,9 +319,7 @@ func (p *snapshotPull) fetchChunks(ctx context.Context, source *protocol.Replica
 		if errors.Is(err, syscall.ECONNREFUSED) {
 			return err // The session ended with its process.
 		} else if err != nil {
-			// Starting over elsewhere is cheaper than waiting, unless much was copied.
-			timeout := min(snapshotOpenTimeout+time.Duration(p.copiedBytes.Load()>>20)*100*time.Millisecond, snapshotIdleTimeout)
-			if time.Since(lastProgress) > timeout || wait.Sleep(ctx, chunkRetryDelay) != nil {
+			if time.Since(lastProgress) > protocol.GetCopyResumeTimeout(p.copiedBytes.Load()) || wait.Sleep(ctx, chunkRetryDelay) != nil {
 				return err
 			}
 			continue

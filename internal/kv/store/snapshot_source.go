@@ -20,7 +20,7 @@ const (
 	// maxSnapshotSessions lets all pieces of a hot split be copied at once.
 	maxSnapshotSessions = 256
 	// snapshotIdleTimeout is how long a copy can be resumed after its last request.
-	snapshotIdleTimeout = time.Minute
+	snapshotIdleTimeout = protocol.MaxCopyResumeTimeout
 	// A copy that asks for its next chunk later than maxChunkRequestGap is limited by its receiver or the network.
 	maxChunkRequestGap = 8 * time.Millisecond
 	// compressionSegmentBytes take about 0.2 ms.
