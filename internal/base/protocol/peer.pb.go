@@ -536,7 +536,9 @@ type SnapshotCopy struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// The most that one attempt has copied, or 0 once the backlog needs no further retention.
-	CopiedBytes   uint64 `protobuf:"varint,2,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	CopiedBytes uint64 `protobuf:"varint,2,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	// The leader has the entries after this index.
+	BaseIndex     uint64 `protobuf:"varint,3,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +583,13 @@ func (x *SnapshotCopy) GetReplicaId() uint64 {
 func (x *SnapshotCopy) GetCopiedBytes() uint64 {
 	if x != nil {
 		return x.CopiedBytes
+	}
+	return 0
+}
+
+func (x *SnapshotCopy) GetBaseIndex() uint64 {
+	if x != nil {
+		return x.BaseIndex
 	}
 	return 0
 }
@@ -1118,11 +1127,13 @@ const file_peer_proto_rawDesc = "" +
 	"\fapplied_term\x18\x11 \x01(\x04R\vappliedTerm\x12\x1b\n" +
 	"\tis_urgent\x18\x12 \x01(\bR\bisUrgent\x12.\n" +
 	"\x06copies\x18\x13 \x03(\v2\x16.hotsplit.SnapshotCopyR\x06copies\x12#\n" +
-	"\ris_deferrable\x18\x14 \x01(\bR\fisDeferrable\"P\n" +
+	"\ris_deferrable\x18\x14 \x01(\bR\fisDeferrable\"o\n" +
 	"\fSnapshotCopy\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"]\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\x12\x1d\n" +
+	"\n" +
+	"base_index\x18\x03 \x01(\x04R\tbaseIndex\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

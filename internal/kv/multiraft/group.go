@@ -169,6 +169,7 @@ type Group struct {
 
 	// liveMatch and allMatch are the lowest acknowledged indexes; see protocol.RaftMessage.
 	liveMatch, allMatch uint64
+	copyBaseIndex       uint64 // The leader's last protocol.SnapshotCopy.BaseIndex, or zero.
 	urgentIndex         uint64 // The last entry with an urgent proposal.
 	immediateIndex      uint64 // The last entry that is known not to be deferrable.
 	// announceIndex is the last index whose commit followers must learn at once.

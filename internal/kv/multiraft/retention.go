@@ -32,6 +32,10 @@ func (g *Group) TruncateLog(durableIndex uint64, retention Retention) {
 	if backlogBytes <= g.getLiveRetentionBytes(retention) {
 		index = min(index, g.liveMatch)
 	}
+	// A follower hears of a copy's progress late, so its own limit could drop entries that the leader keeps.
+	if g.state != raft.StateLeader && g.copyBaseIndex != 0 && retention.SnapshotFactor > 0 {
+		index = min(index, g.copyBaseIndex)
+	}
 	for _, m := range g.members {
 		if g.state == raft.StateLeader && !m.lag.needsSnapshot && backlogBytes <= retention.LiveBytes {
 			m.lag.snapshotBytes = 0
@@ -71,8 +75,8 @@ func (g *Group) getLiveRetentionBytes(retention Retention) uint64 {
 func (g *Group) listCopies() []*protocol.SnapshotCopy {
 	var copies []*protocol.SnapshotCopy
 	for _, m := range g.members {
-		if m.lag.snapshotBytes > 0 || m.hasStartedPull && m.Role == protocol.ReplicaRole_ROLE_LEARNER {
-			copies = append(copies, &protocol.SnapshotCopy{ReplicaId: m.ReplicaId, CopiedBytes: m.lag.snapshotBytes})
+		if m.lag.snapshotBytes > 0 || (m.hasStartedPull || m.lag.needsSnapshot) && m.Role == protocol.ReplicaRole_ROLE_LEARNER {
+			copies = append(copies, &protocol.SnapshotCopy{ReplicaId: m.ReplicaId, CopiedBytes: m.lag.snapshotBytes, BaseIndex: g.storage.baseIndex})
 		}
 	}
 	return copies
@@ -81,11 +85,12 @@ func (g *Group) listCopies() []*protocol.SnapshotCopy {
 // recordCopies makes a follower retain the same log as its leader. Otherwise a change
 // of leader would restart a copy, or hide from the new leader how far a learner lags.
 func (g *Group) recordCopies(copies []*protocol.SnapshotCopy) {
+	g.copyBaseIndex = 0
 	for _, m := range g.members {
 		m.lag.snapshotBytes = 0
 		for _, snapshot := range copies {
 			if snapshot.ReplicaId == m.ReplicaId && m.ReplicaId != g.replicaID {
-				m.lag.snapshotBytes, m.hasStartedPull = snapshot.CopiedBytes, true
+				m.lag.snapshotBytes, m.hasStartedPull, g.copyBaseIndex = snapshot.CopiedBytes, true, snapshot.BaseIndex
 			}
 		}
 	}
