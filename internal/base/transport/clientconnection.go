@@ -46,18 +46,20 @@ type clientConnection struct {
 	backoff time.Duration
 
 	// Guarded by mu.
-	calls           map[uint64]pendingCall
-	lastCallID      uint64
-	answeredCount   uint64
-	dialDuration    time.Duration
-	segments        segmentCounter
-	accountsVersion uint64 // The latest that was reported.
-	isConnected     bool
-	hasSent         bool   // A message was queued since the last probe.
-	probedReadCount uint64 // readCount at the last probe.
-	silentProbes    int
-	idleProbes      int
-	redialTime      time.Time // Set after a failure to connect.
+	calls               map[uint64]pendingCall
+	lastCallID          uint64
+	answeredCount       uint64
+	abandonedCount      int
+	abandonedAnswerTime time.Time
+	dialDuration        time.Duration
+	segments            segmentCounter
+	accountsVersion     uint64 // The latest that was reported.
+	isConnected         bool
+	hasSent             bool   // A message was queued since the last probe.
+	probedReadCount     uint64 // readCount at the last probe.
+	silentProbes        int
+	idleProbes          int
+	redialTime          time.Time // Set after a failure to connect.
 }
 
 type pendingCall struct {
@@ -165,7 +167,10 @@ func (c *clientConnection) cancelCall(callID uint64) (wasPending, wasSent bool) 
 	delete(c.calls, callID)
 	if wasPending && call.writeCount == c.writeCount {
 		cancelFrame(c.queue[call.queueOffset:])
+		c.hasCanceledFrames = true
 		return true, false
+	} else if wasPending {
+		c.abandonedCount++
 	}
 	return wasPending, true
 }
@@ -201,7 +206,9 @@ func (c *clientConnection) handleFrame(header Header, payload []byte) {
 	c.mu.Lock()
 	call, isPending := c.calls[header.CallID]
 	delete(c.calls, header.CallID)
-	c.answeredCount++
+	if c.answeredCount++; !isPending && c.abandonedCount > 0 {
+		c.abandonedCount, c.abandonedAnswerTime = c.abandonedCount-1, time.Now()
+	}
 	c.mu.Unlock()
 	if isPending {
 		call.done(payload, err)

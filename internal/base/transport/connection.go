@@ -54,6 +54,7 @@ type connection struct {
 	raw               *rawSocket // Not nil if the connection is established and can write inline.
 	unwritten         []byte     // The rest of an inline write, which precedes queue.
 	spare             []byte     // An empty buffer for the next queue.
+	hasCanceledFrames bool       // In queue.
 	queuedFrameCount  int
 	singleFrameWrites int           // Consecutive writes of one frame.
 	drained           chan struct{} // Nil until the first backlog; see Call.GetBacklogSignal.
@@ -112,6 +113,9 @@ func (c *connection) unlockAndFlush() {
 
 func (c *connection) takeQueueLocked() []byte {
 	frames := c.queue
+	if c.hasCanceledFrames {
+		frames, c.hasCanceledFrames = removePingPayloads(frames), false
+	}
 	c.queue, c.spare = c.spare, nil
 	c.writeCount++
 	c.signalDrainedLocked()

@@ -125,11 +125,23 @@ func appendFrame(buffer []byte, header Header, message Message, size int) ([]byt
 	return buffer[:start+len(frame)], nil
 }
 
-// cancelFrame turns the frame at the start of buffer into a ping.
-func cancelFrame(buffer []byte) {
-	frame := buffer[:HeaderBytes+int(DecodeHeader(buffer).PayloadBytes)]
-	frame[kindOffset] = byte(KindPing)
-	SetChecksum(frame)
+// cancelFrame turns the frame at the start of buffer into a ping. It is valid only after removePingPayloads.
+func cancelFrame(buffer []byte) { buffer[kindOffset] = byte(KindPing) }
+
+// removePingPayloads shortens frames in place, so that a canceled request costs no bandwidth.
+func removePingPayloads(frames []byte) []byte {
+	kept := frames[:0]
+	for len(frames) > 0 {
+		header := DecodeHeader(frames)
+		frameBytes := HeaderBytes + int(header.PayloadBytes)
+		if header.Kind == KindPing {
+			kept, _ = appendFrame(kept, Header{Kind: KindPing}, Bytes(nil), 0) // An empty message cannot fail.
+		} else {
+			kept = append(kept, frames[:frameBytes]...)
+		}
+		frames = frames[frameBytes:]
+	}
+	return kept
 }
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)

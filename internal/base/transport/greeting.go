@@ -37,6 +37,8 @@ type Target struct {
 	// NodeID is zero for whichever node of the cluster has the address.
 	NodeID  uint64
 	Address string
+	// IsBulk selects a second connection, on which a large request delays no small one.
+	IsBulk bool
 }
 
 // NewTarget returns the Target of a replica's store, or of another message that names a node.

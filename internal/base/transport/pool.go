@@ -147,7 +147,11 @@ func (p *Pool) Send(target Target, method protocol.Method, message Message) bool
 // CallCounts describes the calls of one connection.
 type CallCounts struct {
 	UnansweredCount int
-	AnsweredCount   uint64
+	// AbandonedCount counts the canceled calls that were sent and are not yet answered.
+	AbandonedCount int
+	// AbandonedAnswerTime is when the last such answer arrived.
+	AbandonedAnswerTime time.Time
+	AnsweredCount       uint64
 	// DialDuration is an upper bound on a round trip that waits in no queue of the peer.
 	DialDuration time.Duration
 }
@@ -162,7 +166,10 @@ func (p *Pool) GetCallCounts(target Target) CallCounts {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return CallCounts{UnansweredCount: len(c.calls), AnsweredCount: c.answeredCount, DialDuration: c.dialDuration}
+	return CallCounts{
+		UnansweredCount: len(c.calls), AnsweredCount: c.answeredCount, DialDuration: c.dialDuration,
+		AbandonedCount: c.abandonedCount, AbandonedAnswerTime: c.abandonedAnswerTime,
+	}
 }
 
 // Reset closes the connection to target and fails its calls. The next request

@@ -65,7 +65,10 @@ type serverConnection struct {
 	server *Server
 	clock  atomic.Pointer[hlc.Clock] // Nil until the server's identity has admitted a request.
 
+	partialFrameTime atomic.Pointer[time.Time] // See Sender.
+
 	// Used only by the reader goroutine.
+	reader          frameReader
 	greeting        *nodeName // The node that the client means. Nil if it has named none.
 	hasRequest      bool      // The current read contained a request.
 	hasTurn         bool      // The current read has passed server.clientReads.
@@ -87,7 +90,8 @@ func (c *serverConnection) serve(socket net.Conn) {
 		isConnected = err == nil
 		return err
 	}
-	c.run(socket, &frameReader{handle: c.handleFrame}, connect, c.acknowledgeRead)
+	c.reader.handle = c.handleFrame
+	c.run(socket, &c.reader, connect, c.acknowledgeRead)
 
 	err := context.Cause(c.ctx)
 	isRejected := !isConnected && !errors.Is(err, io.EOF) && !errors.Is(err, ErrClosed)
@@ -155,6 +159,9 @@ func (c *serverConnection) acknowledgeRead() {
 	if !c.hasRequest && c.upstream == nil && time.Since(c.lastPongTime) >= probeInterval/2 {
 		c.lastPongTime = time.Now()
 		_ = c.send(Header{Kind: KindPong}, Bytes(nil)) // Queued replies serve the same purpose.
+	}
+	if len(c.reader.buffer) > 0 {
+		c.partialFrameTime.Store(new(time.Now()))
 	}
 	c.hasRequest, c.hasTurn = false, false
 }

@@ -43,7 +43,8 @@ type peer struct {
 	unreachable  bool      // The last send failed.
 	// live requires traffic in both directions, so that a one-way cut looks the
 	// same from both sides.
-	live bool
+	live   bool
+	sender transport.Sender // Of its last batch.
 
 	// clockOrigin is Node.getOrigin of the wall time that it reported at clockOriginTime, or zero.
 	clockOrigin       int64
@@ -229,6 +230,16 @@ func (n *Node) hearPeer(p *peer, batch *protocol.RaftBatch) {
 	}
 }
 
+// hearPartialBatch counts the bytes of an incomplete batch as a repetition of the last one. The heartbeats wait behind it.
+func (p *peer) hearPartialBatch() {
+	if arrivalTime := p.sender.GetPartialFrameTime(); arrivalTime.After(p.lastHeard) {
+		if !p.lastHeard.After(p.lastHealthy) {
+			p.lastHealthy = arrivalTime
+		}
+		p.lastHeard = arrivalTime
+	}
+}
+
 func (n *Node) tickPeers(now time.Time) {
 	// After a pause of this process, the peers' heartbeats are still unread.
 	paused := now.Sub(n.lastTick) > peerTimeout/2
@@ -250,6 +261,7 @@ func (n *Node) tickPeers(now time.Time) {
 			delete(n.peers, storeID)
 			continue
 		}
+		p.hearPartialBatch()
 		timeout := peerTimeout
 		if p.unreachable || p.lastHeard.After(p.lastHealthy) {
 			timeout = unreachableTimeout

@@ -47,6 +47,7 @@ func (n *Node) handleBatch(call transport.Call) {
 	if p == nil {
 		p = n.getPeer(batch.FromStoreId, strings.Clone(batch.FromAddress))
 	}
+	p.sender = call.GetSender()
 	n.hearPeer(p, &batch)
 	for _, wire := range batch.Messages {
 		n.receiveMessage(p, wire)
