@@ -14,9 +14,10 @@ const (
 	// By Little's law a request then waits about that long, wherever its queue is.
 	limiterDelay = 40 * time.Millisecond
 	// The delay doubles up to this bound while the limit leaves the store's CPUs idle, as with a slow disk.
-	maxLimiterDelay = 8 * limiterDelay
-	samplePeriod    = 25 * time.Millisecond
-	averagingPeriod = 200 * time.Millisecond
+	maxLimiterDelay     = 8 * limiterDelay
+	samplePeriod        = 25 * time.Millisecond
+	averagingPeriod     = 200 * time.Millisecond
+	longAveragingPeriod = time.Second
 	// A store is asked for its load once the limit has been exceeded for inquiryDelay, and then after each inquiryPeriod.
 	inquiryDelay  = 50 * time.Millisecond
 	inquiryPeriod = 250 * time.Millisecond
@@ -42,21 +43,25 @@ type LimitedStore interface {
 //
 // It is safe for concurrent use. Its times count from start.
 type Limiter struct {
-	start      time.Time
-	nextSample atomic.Int64
-	isShedding atomic.Bool
+	start       time.Time
+	nextSample  atomic.Int64
+	isShedding  atomic.Bool
+	isCongested atomic.Bool
 
 	mu            sync.Mutex // Guards the fields below.
 	sampleTime    time.Duration
 	answeredCount uint64
 	answerRate    float64 // Per second.
 	peakRate      float64 // Of answerRate, decaying over loadLifetime.
+	meanRate      float64 // Over longAveragingPeriod, in which a router with few requests has several answers.
 	limit         float64
 	peakCount     float64 // Of the unanswered requests, decaying.
 	extraDelay    time.Duration
 	standingSince time.Duration // Zero unless peakCount has since exceeded the limit.
 	refusalTime   time.Duration
 	isInquiring   bool
+	isHolding     bool // See AllowsAttempt.
+	inquiryTime   time.Duration
 	load          *protocol.CpuLoad
 	loadTime      time.Duration
 }
@@ -77,18 +82,23 @@ func (l *Limiter) Admits(store LimitedStore, window *Window) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Since(l.start)
-	if int64(now) >= l.nextSample.Load() {
-		l.takeSample(now, counts)
-		if l.needsLoad(now) {
-			l.isInquiring = true
-			store.RequestLoad()
-		}
-	}
+	l.sampleIfDue(now, store, counts)
 	if !l.isShedding.Load() || float64(counts.UnansweredCount+1)+float64(window.unansweredCount.Load())/2 <= l.limit {
 		return true
 	}
 	l.refusalTime = now
 	return false
+}
+
+func (l *Limiter) sampleIfDue(now time.Duration, store LimitedStore, counts transport.CallCounts) {
+	if int64(now) < l.nextSample.Load() {
+		return
+	}
+	l.takeSample(now, counts)
+	if l.updateCongestion(now); l.needsLoad(now) {
+		l.isInquiring, l.inquiryTime = true, now
+		store.RequestLoad()
+	}
 }
 
 // RecordLoad takes the result of LimitedStore.RequestLoad, which is nil after an error.
@@ -104,7 +114,7 @@ func (l *Limiter) RecordLoad(load *protocol.CpuLoad) {
 }
 
 func (l *Limiter) needsLoad(now time.Duration) bool {
-	isSlow := l.isShedding.Load() || l.standingSince != 0 && now-l.standingSince >= inquiryDelay
+	isSlow := l.isShedding.Load() || l.isCongested.Load() || l.standingSince != 0 && now-l.standingSince >= inquiryDelay
 	return isSlow && !l.isInquiring && now-l.loadTime >= inquiryPeriod
 }
 
@@ -114,6 +124,7 @@ func (l *Limiter) takeSample(now time.Duration, counts transport.CallCounts) {
 	rate := float64(counts.AnsweredCount-min(l.answeredCount, counts.AnsweredCount)) / max(elapsed, samplePeriod).Seconds()
 	l.answerRate += (rate - l.answerRate) * min(float64(elapsed)/float64(averagingPeriod), 1)
 	l.peakRate = max(l.answerRate, l.peakRate*(1-min(float64(elapsed)/float64(loadLifetime), 1)))
+	l.meanRate += (rate - l.meanRate) * min(float64(elapsed)/float64(longAveragingPeriod), 1)
 	l.sampleTime, l.answeredCount = now, counts.AnsweredCount
 	l.limit = 1 + l.answerRate*(limiterDelay+l.extraDelay+2*counts.DialDuration).Seconds()
 	// Answers arrive in batches, so a single sample below the limit does not end a standing queue.

@@ -98,6 +98,9 @@ type Client struct {
 	routerTime  hlc.Clock                        // The highest protocol.ReadResponse.RouterTime.
 	slotIDPools [256]slotIDPool
 
+	// repeatedReads limits the reads that are repeated for a follower's late report.
+	repeatedReads retryBudget
+
 	lastAccountsProbe atomic.Pointer[accountsProbe] // The latest one that has succeeded, or nil.
 
 	// missCalls and refreshCalls are semaphores; see maxLookupCalls.

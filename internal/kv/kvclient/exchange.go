@@ -26,6 +26,9 @@ const (
 	// bulkAttemptTimeout replaces AttemptTimeout for a bulk read, which may well be the router's only request to
 	// its store. It covers the transport's ping, whose answer shows that the store is responsive.
 	bulkAttemptTimeout = 1100 * time.Millisecond
+	// From largeWriteBytes, a write has a connection of its own, and goes to the followers only after bulkAttemptTimeout
+	// without a byte from the leader. Its copies would fill the links over which the leader replicates it.
+	largeWriteBytes = 1 << 20
 	// minOverloadRetryTime keeps a last retry from being unanswered at the deadline, which is error 1180.
 	minOverloadRetryTime = 3 * MaxBackoff
 	// refreshDelay is how long replicas may answer "not leader", as they do
@@ -77,6 +80,8 @@ type exchange struct {
 	isLeaderLive     bool                  // The latest reply names a live leader that has not failed in this round.
 	ownsRound        bool                  // This round is the one that a paced partition gets.
 	refusalRoundTrip time.Duration         // That of the latest reply, unless the leader sent it.
+	isLargeWrite     bool
+	activityTime     time.Time // When the store of a large write was last seen to send.
 	refresh          *lookup
 	window           *admission.Window // Counts the request until the exchange ends. May be nil.
 	reason           string            // Why the last attempt failed.
@@ -90,6 +95,7 @@ func (e *exchange) run(op *Operation) error {
 	if err := e.enterWindow(op); err != nil {
 		return err
 	}
+	e.isLargeWrite = e.method == protocol.MethodWrite && op.Started == nil && e.request.SizeVT() >= largeWriteBytes
 	err := e.sendUntilAnswered(op)
 	e.slot.timer.Stop()
 	e.leaveWindow(err)
@@ -101,6 +107,9 @@ func (e *exchange) run(op *Operation) error {
 	}
 	if e.pendingCount > 0 {
 		for index := range e.pendingCount {
+			if sqlerror.HasCode(err, sqlerror.Retryable) {
+				e.pending[index].Limiter.RecordTimeout()
+			}
 			if e.pendingCalls[index].Cancel() {
 				e.markAmbiguous(fmt.Sprintf("store %s did not answer", e.pending[index].Address))
 			}
@@ -148,7 +157,7 @@ func (e *exchange) sendUntilAnswered(op *Operation) error {
 		store, delay := busyStore, e.getAttemptTimeout()
 		if store != nil {
 			busyStore = nil
-		} else if store = e.chooseStore(entry); store != nil {
+		} else if store = e.chooseStore(op, entry); store != nil {
 			e.sendAttempt(store, op.Deadline.Add(-remaining), remaining)
 			delay = max(delay, op.pollTimeout+AttemptTimeout/2)
 		} else {
@@ -188,7 +197,7 @@ func (e *exchange) getAttemptTimeout() time.Duration {
 
 // chooseStore returns the next store of this round, or nil. News of the
 // partition starts a new round at once.
-func (e *exchange) chooseStore(entry *partitionmap.Entry) *partitionmap.Store {
+func (e *exchange) chooseStore(op *Operation, entry *partitionmap.Entry) *partitionmap.Store {
 	leader, term := entry.GetLeader()
 	if entry != e.entry || term != e.leaderTerm {
 		e.entry, e.leaderTerm, e.tried, e.refusalRoundTrip = entry, term, e.tried[:0], 0
@@ -198,12 +207,21 @@ func (e *exchange) chooseStore(entry *partitionmap.Entry) *partitionmap.Store {
 			return nil
 		}
 	}
-	isEligible := func(store *partitionmap.Store) bool {
+	isUntried := func(store *partitionmap.Store) bool {
 		return e.pendingCount < maxPendingAttempts && !slices.Contains(e.tried, store) && !slices.Contains(e.pending[:e.pendingCount], store)
 	}
+	// The other operations release locks, or have finished work to lose.
+	mayWait := op.IsSheddable || e.method == protocol.MethodRead
+	isEligible := func(store *partitionmap.Store) bool {
+		return isUntried(store) && (!mayWait || e.client.allowsAttempt(store, op.Deadline))
+	}
 	// A follower knows the new leader sooner than a silent store times out.
-	if isEligible(leader) && !leader.IsSilent() {
-		return leader
+	if isUntried(leader) && !leader.IsSilent() {
+		if isEligible(leader) {
+			return leader
+		}
+		e.hasReplica, e.reason = true, "the connection to the leader is congested"
+		return nil
 	}
 	if index := slices.IndexFunc(entry.Stores, func(store *partitionmap.Store) bool { return isEligible(store) && !store.IsSilent() }); index >= 0 {
 		return entry.Stores[index]
@@ -229,7 +247,9 @@ func (e *exchange) sendAttempt(store *partitionmap.Store, now time.Time, remaini
 		callback = e.slot.newCallback(store)
 	}
 	e.pending[e.pendingCount], e.sendTimes[e.pendingCount] = store, now
-	e.pendingCalls[e.pendingCount] = e.client.Config.Pool.CallAsync(store.GetTarget(), e.method, e.request, callback)
+	target := store.GetTarget()
+	target.IsBulk, e.activityTime = e.isLargeWrite && !store.HasTunnel.Load(), now
+	e.pendingCalls[e.pendingCount] = e.client.Config.Pool.CallAsync(target, e.method, e.request, callback)
 	e.pendingCount++
 }
 
@@ -275,7 +295,8 @@ func (e *exchange) handleReply(op *Operation, received reply) bool {
 		return false
 	}
 	failure := e.response.GetFailure()
-	if roundTrip >= AttemptTimeout {
+	// A lock request may have waited in the leader's queue, which says nothing of the network.
+	if roundTrip = max(0, roundTrip-op.pollTimeout); roundTrip >= AttemptTimeout {
 		store.RecordLateAnswer()
 	}
 	e.updatePacing(failure, roundTrip)
@@ -331,12 +352,24 @@ func (e *exchange) updatePacing(failure *protocol.Failure, roundTrip time.Durati
 
 // handleTimeout reports whether store, which has the latest attempt, is only busy.
 func (e *exchange) handleTimeout(store *partitionmap.Store, elapsed time.Duration) (isBusy bool) {
+	if e.isLargeWrite {
+		if e.pendingCalls[e.pendingCount-1].CheckPeerActivity() {
+			e.activityTime = time.Now()
+		}
+		if time.Since(e.activityTime) < bulkAttemptTimeout {
+			return true
+		}
+	}
 	store.RecordResponse(true)
-	if elapsed < busyStoreTimeout && (e.pendingCalls[e.pendingCount-1].CheckPeerActivity() || store.HasAnsweredLate(lateAnswerPeriod)) {
+	isActive := e.pendingCalls[e.pendingCount-1].CheckPeerActivity() || e.client.hasAnsweredLate(store, lateAnswerPeriod)
+	// The reply may be in the queue of a congested connection, and the followers' redirects would make the store seem unreachable.
+	if isActive && (elapsed < busyStoreTimeout || store.Limiter.IsCongested()) {
 		return true
 	}
-	store.SetSilent(true)
-	e.client.probeStore(store)
+	if !isActive {
+		store.SetSilent(true)
+		e.client.probeStore(store)
+	}
 	e.reason = fmt.Sprintf("store %s did not answer", store.Address)
 	e.client.retries.WithLabelValues("TIMEOUT").Inc()
 	return false
@@ -344,14 +377,15 @@ func (e *exchange) handleTimeout(store *partitionmap.Store, elapsed time.Duratio
 
 // skipFollowers leaves only the presumed leader in this round if the follower that sent
 // failure still hears from it. The next round then waits for AttemptTimeout. After
-// busyStoreTimeout all are asked, because that follower may be cut off with its leader.
+// busyStoreTimeout without an answer of the leader all are asked, because that follower may be cut off with its leader.
 func (e *exchange) skipFollowers(follower *partitionmap.Store, failure *protocol.Failure) {
 	leader, _ := e.entry.GetLeader()
 	hearsLeader := len(failure.Routes) > 0 && failure.Routes[0].LeaderStoreId == leader.ID
-	if hearsLeader && e.elapsed >= busyStoreTimeout && leader.IsSilent() && follower != leader {
+	isOverdue := e.elapsed >= busyStoreTimeout && !e.client.hasAnsweredLate(leader, busyStoreTimeout)
+	if hearsLeader && isOverdue && leader.IsSilent() && follower != leader {
 		e.client.startTunnel(leader, follower)
 	}
-	e.isLeaderLive = e.elapsed < busyStoreTimeout && hearsLeader && !slices.Contains(e.tried, leader)
+	e.isLeaderLive = !isOverdue && hearsLeader && !slices.Contains(e.tried, leader)
 	for _, store := range e.entry.Stores {
 		if e.isLeaderLive && store != leader {
 			e.tried = append(e.tried, store)

@@ -22,7 +22,7 @@ func (c *Client) NewRetryOperation(ctx context.Context, spent time.Duration) Ope
 	return op
 }
 
-// TryReads makes one attempt at each request, at its presumed leader unless that is silent or the partition is paced.
+// TryReads makes one attempt at each request, at its presumed leader unless that is silent or congested, or the partition is paced.
 // It needs no goroutines, and the requests for one store share a write. It passes each successful
 // response to handle on arrival, and returns only an error of handle. The caller repeats the
 // other requests under NewRetryOperation.
@@ -57,7 +57,7 @@ func (c *Client) TryReads(
 				return nil //nolint:nilerr // The caller's retry reports it.
 			}
 			leader, _ := entry.GetLeader()
-			if leader.IsSilent() || entry.IsPaced() {
+			if leader.IsSilent() || entry.IsPaced() || !c.allowsAttempt(leader, op.Deadline) {
 				replies <- indexedReply{index, reply{err: transport.ErrNotSent}}
 				continue
 			}

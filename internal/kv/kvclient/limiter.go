@@ -1,6 +1,8 @@
 package kvclient
 
 import (
+	"time"
+
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -27,6 +29,19 @@ func (c *Client) admitsNewWork(entry *partitionmap.Entry, window *admission.Wind
 	return c.GetClusterVersion() < clusterversion.V4 || leader.Limiter.Admits(limitedStore{c, leader}, window)
 }
 
+// allowsAttempt reports whether the connection to store has room for a request that expires at deadline.
+func (c *Client) allowsAttempt(store *partitionmap.Store, deadline time.Time) bool {
+	if limiter := store.Limiter; !limiter.IsCongested() && !limiter.IsSampleDue() || c.GetClusterVersion() < clusterversion.V4 {
+		return true
+	}
+	return store.Limiter.AllowsAttempt(limitedStore{c, store}, time.Until(deadline))
+}
+
+// hasAnsweredLate reports whether store has answered a request within period, after that request's first timeout or its end.
+func (c *Client) hasAnsweredLate(store *partitionmap.Store, period time.Duration) bool {
+	return store.HasAnsweredLate(period) || time.Since(c.Config.Pool.GetCallCounts(store.GetTarget()).AbandonedAnswerTime) < period
+}
+
 func (s limitedStore) GetCallCounts() transport.CallCounts {
 	return s.client.Config.Pool.GetCallCounts(s.store.GetTarget())
 }
@@ -36,6 +51,8 @@ func (s limitedStore) RequestLoad() {
 		load := &protocol.CpuLoad{}
 		if err != nil || load.UnmarshalVT(payload) != nil {
 			load = nil
+		} else if s.store.Limiter.IsCongested() {
+			s.store.RecordLateAnswer()
 		}
 		s.store.Limiter.RecordLoad(load)
 	})

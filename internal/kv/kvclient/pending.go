@@ -99,7 +99,7 @@ func (p *PendingCall) FindLeader(key []byte) *partitionmap.Entry {
 	if p.entry = p.client.Routes.Find(key); p.entry == nil {
 		return nil
 	}
-	if p.leader, p.leaderTerm = p.entry.GetLeader(); p.leader.IsSilent() || p.entry.IsPaced() {
+	if p.leader, p.leaderTerm = p.entry.GetLeader(); p.leader.IsSilent() || p.leader.Limiter.IsCongested() || p.entry.IsPaced() {
 		return nil
 	}
 	return p.entry
@@ -180,6 +180,7 @@ func (p *PendingCall) TakeSuccess(response *protocol.ReadResponse) bool {
 	p.received = reply{}
 	p.leader.SetBusy(response.IsStoreBusy)
 	p.window.Leave(admission.Answered)
+	p.client.repeatedReads.recordSuccess()
 	return true
 }
 

@@ -19,6 +19,7 @@ func (c *Client) SendRead(op Operation, schema *rowcodec.Schema, request *protoc
 		switch {
 		case err != nil:
 		case response.RequiredReport != nil: // Only TakeSuccess has the report. The next attempt needs none.
+			c.repeatedReads.recordRetry()
 		case response.Failure == nil:
 			c.recordRouterTime(response.RouterTime)
 			CountVisitedKeys(op.Ctx, response)

@@ -28,6 +28,9 @@ type reportCall struct {
 
 // startReportCall returns the id of the follower that it asks, or zero if the leader must ask.
 func (p *PendingCall) startReportCall() uint64 {
+	if !p.client.repeatedReads.allowsRetry() {
+		return 0
+	}
 	now := time.Now()
 	follower := p.entry.ChooseFollower(p.leader, now)
 	if follower == nil {
