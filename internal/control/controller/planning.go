@@ -94,7 +94,7 @@ func (t *storeTable) isAwaitingFirstReports() bool {
 
 // fillView overwrites view with the planner's input. The caller holds mu.
 func (s *clusterState) fillView(view *placement.Cluster) {
-	view.Now = time.Now()
+	view.Now, view.LacksCapacity = time.Now(), s.stores.lacksCapacity
 	view.Stores, view.Partitions, view.Operators, view.Pins = view.Stores[:0], view.Partitions[:0], view.Operators[:0], view.Pins[:0]
 	for _, state := range s.stores.listStores() {
 		view.Stores = append(view.Stores, placement.Store{

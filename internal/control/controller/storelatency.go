@@ -8,6 +8,9 @@ import (
 	"github.com/hotsplit/hotsplit/internal/kv/slowness"
 )
 
+// overdueHeartbeatAge exceeds the interval between the heartbeats of an idle store.
+const overdueHeartbeatAge = 1250 * time.Millisecond
+
 // isSaturated reports whether requests queue for the store's CPU time. Its load would saturate the
 // next leader too, and only the planner's splits and moves help.
 func (s *storeState) isSaturated() bool {
@@ -59,15 +62,15 @@ func (s *clusterState) judgeStoreLatencies() {
 		}
 		running = append(running, state)
 		judged = append(judged, slowness.Store{
-			View: &state.routerView, IsSaturated: state.isSaturated(),
+			View: &state.routerView, Zone: state.record.Zone, IsSilent: now.Sub(state.heartbeatTime) > overdueHeartbeatAge, IsSaturated: state.isSaturated(),
 			IsSlow: state.statistics.GetSlowReason() != "", HasOwnSymptom: state.statistics.GetHasOwnSlowSymptom(),
 		})
 	}
-	t.lateBaseline = slowness.JudgeStores(now, judged)
+	t.lateBaseline, t.lacksCapacity = slowness.JudgeStores(now, judged)
 	t.probeRequest = &protocol.RouterReportResponse{}
 	t.probeRequest.ProbeCount, t.probeShare = slowness.DivideProbes(s.watchers.getRouterCount())
 	for index, state := range running {
-		if state.slownessVerdict = judged[index].Verdict; state.routerView.NeedsProbes(now) {
+		if state.slownessVerdict = judged[index].Verdict; judged[index].NeedsProbes {
 			node := &protocol.NodeAddress{StoreId: state.record.StoreId, Address: state.record.Address}
 			t.probeRequest.ProbedStores = append(t.probeRequest.ProbedStores, node)
 		}

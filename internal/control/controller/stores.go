@@ -71,9 +71,10 @@ type storeTable struct {
 	lastReturnTime    time.Time             // Of the last heartbeat, refused or not, from a store that was down.
 	zoneOutages       map[string]zoneOutage // By zone.
 	// See judgeStoreLatencies.
-	lateBaseline float64
-	probeRequest *protocol.RouterReportResponse
-	probeShare   float64 // The fraction of the routers' reports that receive probeRequest.
+	lateBaseline  float64
+	lacksCapacity bool
+	probeRequest  *protocol.RouterReportResponse
+	probeShare    float64 // The fraction of the routers' reports that receive probeRequest.
 }
 
 // getLiveness returns the state of a store, ignoring a drain.

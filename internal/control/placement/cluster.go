@@ -84,8 +84,10 @@ type Pin struct {
 // Cluster is the input of one round. The planner modifies none of it and
 // retains no slice of it, so the caller may reuse the slices.
 type Cluster struct {
-	Now    time.Time
-	Stores []Store
+	// LacksCapacity is set while many of the stores that lead have a queue or are saturated.
+	LacksCapacity bool
+	Now           time.Time
+	Stores        []Store
 	// Partitions is sorted by start key and has no overlaps. Gaps are allowed.
 	// Partitions of groups that are missing from Groups are left alone.
 	Partitions []Partition

@@ -12,13 +12,15 @@ const (
 	leaderShareTolerance = 0.25
 	leaderShareGoal      = 0.1
 	// A slow store has no share, and regains it over leaderReturnDuration. So a relapse, which often
-	// follows within seconds, has few leaderships to hand over. See journal/slow-store-limit.md.
+	// follows within seconds, has few leaderships to hand over. Overloaded peers cannot wait for that. See journal/slow-store-limit.md.
 	leaderReturnDuration = 30 * time.Second
 )
 
 func (r *round) setLeaderWeight(s *store) {
 	if s.isSlow() {
 		s.history.fullWeightTime = r.now + leaderReturnDuration
+	} else if r.cluster.LacksCapacity {
+		s.history.fullWeightTime = 0
 	}
 	s.leaderWeight = min(1, 1-float64(s.history.fullWeightTime-r.now)/float64(leaderReturnDuration))
 }
@@ -53,18 +55,23 @@ func (r *round) restoreLeaderCounts() {
 	for _, s := range r.activeStores {
 		distance := math.Abs(s.getLeaderSurplus(0))
 		s.history.hasUnevenLeaders = s.canLead() && s.leaderShare >= s.leaderWeight*minBalancedLeaderCount &&
-			(distance > leaderShareTolerance || s.history.hasUnevenLeaders && distance > leaderShareGoal)
+			(distance > leaderShareTolerance || (s.history.hasUnevenLeaders || r.isLeaderReturnUrgent(s)) && distance > leaderShareGoal)
 		hasDeficit = hasDeficit || s.lacksLeaders()
 	}
 	for _, source := range r.activeStores {
 		if source.getLeaderSurplus(0) <= 0 || !hasDeficit && !source.history.hasUnevenLeaders ||
-			r.now < source.history.nextLeaderSearchTime {
+			r.now < source.history.nextLeaderSearchTime && !r.isLeaderReturnUrgent(source) {
 			continue
 		}
 		if r.transferSurplusLeaders(source) == 0 {
 			source.history.nextLeaderSearchTime = r.now + balanceSearchInterval
 		}
 	}
+}
+
+// isLeaderReturnUrgent reports whether the requests of s queue while it leads more than its share.
+func (r *round) isLeaderReturnUrgent(s *store) bool {
+	return (r.cluster.LacksCapacity || s.HasRouterQueue) && s.getLeaderSurplus(0) > 0
 }
 
 func (s *store) lacksLeaders() bool { return s.history.hasUnevenLeaders && s.getLeaderSurplus(0) < 0 }

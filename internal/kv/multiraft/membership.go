@@ -212,7 +212,7 @@ func (g *Group) PollProgress(urgent bool) (commitIndex uint64, members []MemberP
 		g.wake() // Its ticks send heartbeats too, in one frame for all groups.
 	}
 	for _, m := range g.members {
-		isSlow := m.peer != nil && m.peer.live && m.peer.performance.isSlow
+		isSlow := m.peer != nil && m.peer.live && m.peer.performance.IsSlow
 		progress := MemberProgress{m.Replica, m.isLive(), m.applied, m.copiedBytes, m.totalBytes, isSlow, m.responseTime}
 		if m.peer == nil && m.ReplicaId != g.replicaID {
 			progress.Live = false

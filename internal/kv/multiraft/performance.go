@@ -40,10 +40,10 @@ type performanceMonitor struct {
 // peerPerformance holds the measurements of one peer. It is guarded by Node.mu.
 type peerPerformance struct {
 	slowness.Peer
-	isSlow, hasHandedOver, hasRecovered bool
-	disk                                DiskState
-	latestRoundTrip                     time.Duration
-	previousRoundTrip                   time.Duration // The longest of the previous period.
+	hasHandedOver, hasRecovered bool
+	disk                        DiskState
+	latestRoundTrip             time.Duration
+	previousRoundTrip           time.Duration // The longest of the previous period.
 	// Each batch echoes timestamp, which arrived at arrivalTime. It is replaced only once it has
 	// been echoed, because the first batch that is read after a pause has waited longest.
 	timestamp   int64
@@ -84,7 +84,7 @@ func (n *Node) measureBatch(p *peer, batch *protocol.RaftBatch, now time.Time) {
 			RoundTrip: time.Duration(report.RoundTripNanoseconds), LogWrite: time.Duration(report.LogWriteNanoseconds),
 			CPUCores: report.CpuCores,
 		}
-		state.isSlow, state.hasHandedOver, state.hasRecovered = report.IsSlow, report.HasHandedOver, report.HasRecovered
+		state.IsSlow, state.hasHandedOver, state.hasRecovered = report.IsSlow, report.HasHandedOver, report.HasRecovered
 		state.disk = DiskState{IsFull: report.IsDiskFull, IsExhausted: report.IsDiskExhausted}
 		state.receivedRedirects += report.RedirectCount
 	}
@@ -158,7 +158,7 @@ func (n *Node) endPerformancePeriod(peers []*peer) {
 			IsDiskFull:    disk.IsFull, IsDiskExhausted: disk.IsExhausted,
 		}
 		// A read that chose a silent voter while the other is late too would wait for the next tick.
-		if p.performance.isSlow || !p.live {
+		if p.performance.IsSlow || !p.live {
 			n.reads.avoidPeer(p, now.Add(2*heartbeatInterval))
 		}
 	}
@@ -217,7 +217,7 @@ func (g *Group) handOverFromSlowStore() {
 func selectSuccessors(voters []*member, local *slowness.Detector) []*member {
 	var fast, recovered []*member
 	for _, m := range voters {
-		if !m.peer.performance.isSlow {
+		if !m.peer.performance.IsSlow {
 			fast = append(fast, m)
 		} else if m.peer.performance.hasRecovered {
 			recovered = append(recovered, m)

@@ -47,6 +47,8 @@ const (
 	minHoldTime    = 10 * time.Second
 	maxHoldTime    = 10 * time.Minute
 	relapseTimeout = 10 * time.Minute
+	// While too many stores are slow, only one part in urgentHoldDivisor of the hold time applies, up to minHoldTime.
+	urgentHoldDivisor = 5
 )
 
 // Report is what a store tells its peers about itself. A zero delay was not measured.
@@ -61,6 +63,7 @@ type Peer struct {
 	// RoundTrip is the longest one, including the waits for a CPU at both ends.
 	RoundTrip    time.Duration
 	MinRoundTrip time.Duration
+	IsSlow       bool
 }
 
 // Observation holds the measurements of one period.
@@ -102,7 +105,7 @@ func (d *Detector) IsUnreachable() bool { return d.awaitsRequest }
 
 // HasOwnSymptom reports whether the store's own measurements keep it slow, whatever the limit on slow stores.
 func (d *Detector) HasOwnSymptom() bool {
-	return d.reason != "" && (d.awaitsRequest || d.observationTime.Sub(d.ownSymptomTime) <= minHoldTime)
+	return d.reason != "" && (d.awaitsRequest || d.observationTime.Sub(d.ownSymptomTime) <= min(d.holdTime/urgentHoldDivisor, minHoldTime))
 }
 
 // HasRecovered reports whether the store would not be slow but for earlier relapses. It then
@@ -127,8 +130,9 @@ func (d *Detector) Observe(o Observation) {
 	roundTrip, _ := findMedians(o.Peers, func(p Peer) time.Duration { return p.RoundTrip })
 	roundTrip = max(roundTrip, o.TimerDelay) // Sparse messages can miss the pauses of a CPU quota.
 	d.previous, d.current = d.current, Report{RoundTrip: roundTrip, LogWrite: o.LogWrite, CPUCores: o.CPUCores}
-	_, peerRoundTrip := findMedians(o.Peers, func(p Peer) time.Duration { return p.Report.RoundTrip })
-	_, peerLogWrite := findMedians(o.Peers, func(p Peer) time.Duration { return p.Report.LogWrite })
+	leadingPeers := slices.DeleteFunc(slices.Clone(o.Peers), func(p Peer) bool { return p.IsSlow })
+	peerRoundTrip := findPeerDelay(o.Peers, leadingPeers, func(p Peer) time.Duration { return p.Report.RoundTrip })
+	peerLogWrite := findPeerDelay(o.Peers, leadingPeers, func(p Peer) time.Duration { return p.Report.LogWrite })
 	_, peerCores := findMedians(o.Peers, func(p Peer) float64 { return p.Report.CPUCores })
 	// A saturated store that gets more CPU time than its peers is hot, not starved. Its load
 	// would saturate the next leader too; only the planner's splits and moves help.
@@ -160,9 +164,11 @@ func (d *Detector) Observe(o Observation) {
 	} else if o.RequestCount > 0 {
 		d.awaitsRequest = false
 	}
+	// The peers' reports enforce the limit while no controller judges.
+	hasManySlowPeers := len(o.Peers) > 0 && (len(o.Peers)-len(leadingPeers))*slowStoreDivisor >= len(o.Peers)
 	if o.Verdict.Reason != "" {
 		d.markSlow(o.Now, o.Verdict.Reason)
-	} else if o.Verdict.IsOverLimit && !d.HasOwnSymptom() {
+	} else if (o.Verdict.IsOverLimit || hasManySlowPeers && o.Now.Sub(d.symptomTime) > minHoldTime/urgentHoldDivisor) && !d.HasOwnSymptom() {
 		d.reason = ""
 	}
 	if quietTime := o.Now.Sub(d.symptomTime); quietTime > d.holdTime && (!d.awaitsRequest || quietTime > maxHoldTime) {
@@ -207,6 +213,13 @@ func isOutlier(delay, peerDelay time.Duration) bool {
 func describeDelay(operations string, delay, peerDelay time.Duration) string {
 	const precision = 100 * time.Microsecond
 	return fmt.Sprintf("its %s take %v, and its peers' %v", operations, delay.Round(precision), peerDelay.Round(precision))
+}
+
+// findPeerDelay returns the upper median delay of peers, or that of leadingPeers if it is higher. Those that lead nothing answer at once.
+func findPeerDelay(peers, leadingPeers []Peer, getDelay func(Peer) time.Duration) time.Duration {
+	_, delay := findMedians(peers, getDelay)
+	_, leadingDelay := findMedians(leadingPeers, getDelay)
+	return max(delay, leadingDelay)
 }
 
 // findMedians returns the lower and the upper median of the nonzero values, or zeros.

@@ -74,7 +74,7 @@ func TestVerdicts(t *testing.T) {
 		"all are slow": {false, func(o *Observation) {
 			o.LogWrite = longDelay
 			for index := range o.Peers {
-				o.Peers[index] = Peer{Report{longDelay / 2, longDelay / 2, 1}, longDelay, longDelay}
+				o.Peers[index] = Peer{Report{longDelay / 2, longDelay / 2, 1}, longDelay, longDelay, false}
 			}
 		}},
 		"the peers that write are as slow": {false, func(o *Observation) {

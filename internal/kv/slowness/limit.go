@@ -22,23 +22,28 @@ const (
 type Verdict struct {
 	// Reason is nonempty if the store should hand over its leaderships.
 	Reason string
-	// IsOverLimit ends the store's hold time, unless it has a symptom that it measures itself.
+	// IsOverLimit ends the store's hold time, unless it has a symptom that it measures itself. Too many
+	// stores are slow, or more than the others have the capacity for.
 	IsOverLimit bool
 }
 
 // Store is the input and the output of JudgeStores for one running store.
 type Store struct {
 	View *RouterView
+	Zone string
+	// IsSilent is set if its heartbeat is overdue.
+	IsSilent bool
 	// IsSlow and HasOwnSymptom are the last reported results of its Detector.
 	IsSlow, HasOwnSymptom bool
 	// IsSaturated is set while requests queue for its CPU time. Its load would saturate the next leader too.
 	IsSaturated bool
 	Verdict     Verdict
+	NeedsProbes bool
 }
 
-// JudgeStores sets each store's Verdict, and returns the baseline of late responses. It admits the worst stores
-// first, up to the limit, because each handover adds load to the others. See journal/slow-store-limit.md.
-func JudgeStores(now time.Time, stores []Store) (baseline float64) {
+// JudgeStores sets each store's Verdict and NeedsProbes, and returns the baseline of late responses and the result of reviewCapacity. It admits
+// the worst stores first, up to the limit, because each handover adds load to the others. See journal/slow-store-limit.md.
+func JudgeStores(now time.Time, stores []Store) (baseline float64, isStrained bool) {
 	// A store that leads nothing answers at once, and a saturated one has no measurements.
 	var leaders []*RouterView
 	var handoverCost float64
@@ -50,18 +55,22 @@ func JudgeStores(now time.Time, stores []Store) (baseline float64) {
 		}
 	}
 	baseline, lossBaseline := getBaseline(now, leaders), getLossBaseline(now, leaders)
+	isStrained = reviewCapacity(now, stores)
 	for index, store := range stores {
 		if store.IsSaturated {
-			*store.View = RouterView{}
+			*store.View = RouterView{wasSlow: store.IsSlow}
+		} else if isStrained && store.IsSlow {
+			store.View.discardPastSymptom(now)
 		}
 		store.View.loss.baseline = lossBaseline
 		stores[index].Verdict = Verdict{Reason: store.View.findSymptom(now, baseline+handoverCost)}
 	}
-	admitStores(now, stores)
-	return baseline
+	admitStores(now, stores, isStrained)
+	selectProbedStores(now, stores)
+	return baseline, isStrained
 }
 
-func admitStores(now time.Time, stores []Store) {
+func admitStores(now time.Time, stores []Store, isStrained bool) {
 	type candidate struct {
 		*Store
 		priority float64
@@ -85,7 +94,7 @@ func admitStores(now time.Time, stores []Store) {
 	}
 	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(right.priority, left.priority) })
 	for rank, c := range candidates {
-		if view := c.View; rank*slowStoreDivisor >= len(stores) {
+		if view := c.View; rank*slowStoreDivisor >= len(stores) || isStrained && c.IsSlow && c.Verdict.Reason == "" {
 			c.Verdict, view.admissionTime = Verdict{IsOverLimit: true}, time.Time{}
 		} else if c.Verdict.Reason != "" {
 			view.admissionTime, view.admittedShare = now, max(view.admittedShare, view.lateShare)

@@ -50,7 +50,7 @@ func (m *fleetModel) runPeriods(duration time.Duration, getLateShare func(index 
 			m.views[index].Record(m.now, Responses{}, probes, m.baseline)
 			stores = append(stores, Store{View: &m.views[index], IsSlow: m.isSlow(index), HasOwnSymptom: m.detectors[index].HasOwnSymptom()})
 		}
-		m.baseline = JudgeStores(m.now, stores)
+		m.baseline, _ = JudgeStores(m.now, stores)
 		for index, store := range stores {
 			m.detectors[index].Observe(Observation{Now: m.now, Verdict: store.Verdict})
 			if !store.IsSlow && m.isSlow(index) {

@@ -102,6 +102,10 @@ type RouterView struct {
 	outlierTime      time.Time
 	slowTime         time.Time
 	overloadTime     time.Time
+	referenceTime    time.Time // See selectProbedStores.
+	// See reviewCapacity.
+	takeoverTime, strainTime time.Time
+	wasSlow                  bool
 	// The probes have been late from lateStartTime to lateEndTime, without a gap of a whole window.
 	lateStartTime, lateEndTime time.Time
 	lateShare                  float64 // Of the symptom at lateEndTime.
@@ -151,7 +155,8 @@ func (v *RouterView) findSymptom(now time.Time, baseline float64) string {
 		v.lateStartTime = now
 	}
 	v.lateEndTime, v.lateShare = now, max(lateShare, lostShare)
-	if now.Sub(v.overloadTime) < overloadDuration && now.Sub(v.lateStartTime) < reliefTimeout {
+	hasLoss := lostShare > 0 && lateShare < maxFaultyLateShare
+	if !hasLoss && v.awaitsCapacity(now) || now.Sub(v.overloadTime) < overloadDuration && now.Sub(v.lateStartTime) < reliefTimeout {
 		return ""
 	}
 	v.slowTime = now
@@ -160,9 +165,13 @@ func (v *RouterView) findSymptom(now time.Time, baseline float64) string {
 
 // HasQueue reports whether the routers' requests wait, in the store or on the way to it.
 func (v *RouterView) HasQueue(now time.Time, baseline float64) bool {
-	total, latePeriodCount := v.requests.sum(now)
 	awaitsRelief := now.Sub(v.lateEndTime) < ProbePeriod && v.slowTime.Before(v.lateEndTime)
-	return awaitsRelief || latePeriodCount >= minQueuedPeriods && total.getLateShare() > minQueuedShare+lateShareFactor*baseline
+	return awaitsRelief || v.hasLateRequests(now, baseline)
+}
+
+func (v *RouterView) hasLateRequests(now time.Time, baseline float64) bool {
+	total, latePeriodCount := v.requests.sum(now)
+	return latePeriodCount >= minQueuedPeriods && total.getLateShare() > minQueuedShare+lateShareFactor*baseline
 }
 
 // getBaseline returns the median store's share of late responses. Routers that are slow themselves
@@ -171,18 +180,21 @@ func getBaseline(now time.Time, views []*RouterView) float64 {
 	return getMedianShare(now, views, func(v *RouterView) (_, _ *responseWindow) { return &v.requests, &v.probes })
 }
 
-// getMedianShare takes a store's share from the second of its windows, unless that is empty.
-func getMedianShare(now time.Time, views []*RouterView, getWindows func(*RouterView) (requests, probes *responseWindow)) float64 {
+type windowSelector func(*RouterView) (requests, probes *responseWindow)
+
+// getMedianShare takes a store's share from the second of its windows, unless that is empty. The requests
+// that a store lacks for minBaselineCount count with the result of getReferenceShare.
+func getMedianShare(now time.Time, views []*RouterView, getWindows windowSelector) float64 {
 	if len(views) == 0 {
 		return 0
 	}
-	shares := make([]float64, len(views))
+	shares, referenceShare := make([]float64, len(views)), getReferenceShare(now, views, getWindows)
 	for index, view := range views {
 		requestWindow, probeWindow := getWindows(view)
 		requests, _ := requestWindow.sum(now)
 		probes, _ := probeWindow.sum(now)
-		requests.Count = max(requests.Count, minBaselineCount)
-		if shares[index] = requests.getLateShare(); probes.Count > 0 {
+		measuredFraction := min(1, float64(requests.Count)/minBaselineCount)
+		if shares[index] = measuredFraction*requests.getLateShare() + (1-measuredFraction)*referenceShare; probes.Count > 0 {
 			shares[index] = probes.getLateShare()
 		}
 	}
