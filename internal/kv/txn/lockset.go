@@ -34,6 +34,8 @@ type lockSet struct {
 	scanStart time.Time
 	// waitCount counts the locks that were granted after a wait.
 	waitCount int
+	// waitDuration is the sum of those waits.
+	waitDuration time.Duration
 	// isUrgent is set once an exclusive lock had a queue. The stores then delay none of the owner's requests to
 	// collect others, because each delay would add to the wait of the whole queue. See journal/lock-handoff.md.
 	isUrgent       bool

@@ -89,7 +89,7 @@ func (s *lockSet) recordOutcome(request *protocol.LockRequest, key []byte, outco
 func (s *lockSet) acquireKey(
 	ctx context.Context, request *protocol.LockRequest, timeout time.Duration,
 ) (outcome *protocol.LockOutcome, err error) {
-	key, deadline := request.Keys[0], time.Now().Add(timeout)
+	key, deadline, waitCount := request.Keys[0], time.Now().Add(timeout), s.waitCount
 	previous := s.findLock(key)
 	if previous.mode == rowlock.Increment {
 		s.setLock(key, heldLock{}) // An upgrade gives it up, so a renewal must not restore it.
@@ -113,7 +113,9 @@ func (s *lockSet) acquireKey(
 		request.ConfirmsLeadership, request.KnownAwaitedOwners, request.IsRepeatedPoll = false, awaited, true
 		request.PollTimeoutMs = toPollTimeout(min(remaining, renewalInterval))
 	}
-	s.publishWait(nil)
+	if s.publishWait(nil); s.waitCount != waitCount {
+		s.waitDuration += timeout - time.Until(deadline)
+	}
 	if s.recordOutcome(request, key, outcome); err != nil && !sqlerror.HasCode(err, sqlerror.Retryable) {
 		withdrawal := &protocol.LockRequest{Action: protocol.LockRequest_WITHDRAW, Keys: [][]byte{key}}
 		if previous.mode == rowlock.Increment {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -97,28 +98,34 @@ func (c *Client) Begin() *Transaction {
 // it repeats both, until the timeout has passed.
 func (c *Client) RunTransaction(ctx context.Context, body func(*Transaction) error) error {
 	op := c.NewOperation(ctx)
-	for {
-		err := c.runAttempt(ctx, body)
+	for waitAllowance := getLockWaitTimeout(ctx); ; {
+		waitDuration, err := c.runAttempt(ctx, body)
 		if !errors.Is(err, kvclient.ErrConflict) {
 			return err
 		}
+		// Waits for row locks do not count against the timeout. The allowance ends a starved transaction.
+		waitDuration = min(waitDuration, waitAllowance)
+		op.Deadline, waitAllowance = op.Deadline.Add(waitDuration), waitAllowance-waitDuration
 		if err := op.WaitToRetry("other transactions kept changing the rows"); err != nil {
 			return err
 		}
 	}
 }
 
-func (c *Client) runAttempt(ctx context.Context, body func(*Transaction) error) error {
+// runAttempt also returns how long body has waited for row locks.
+func (c *Client) runAttempt(ctx context.Context, body func(*Transaction) error) (waitDuration time.Duration, err error) {
 	transaction := c.Begin()
 	defer transaction.Rollback()
 	transaction.SetOptions(TransactionOptions{LocksRows: true})
-	err := body(transaction)
+	if err = body(transaction); transaction.locks != nil {
+		waitDuration = transaction.locks.waitDuration
+	}
 	if err != nil && !kvclient.MayDependOnRows(err) {
-		return err
+		return waitDuration, err
 	} else if err != nil {
 		transaction.RollbackTo(0) // The error stands only if the reads show one state.
 	}
-	return cmp.Or(transaction.Commit(ctx), err)
+	return waitDuration, cmp.Or(transaction.Commit(ctx), err)
 }
 
 // GetSavepoint returns the current position.
