@@ -151,17 +151,23 @@ func (s *packetStream) fail(err error) error {
 // readPacket returns the next payload, which is valid until the next read. If the memory budget
 // does not cover the packet, it returns its first bytes with the refusal, and the stream stays usable.
 func (s *packetStream) readPacket() (joined []byte, refusal error) {
-	for totalLength := 0; ; {
+	for totalLength, initialCharge := 0, s.inputCharge; ; {
 		length, err := s.readHeader(totalLength)
 		if err != nil {
 			return nil, err
 		}
+		remainingLength := length
 		if totalLength += length; totalLength > maxIdleBufferBytes && refusal == nil {
-			// The buffer is copied as it grows.
-			refusal = s.memory.TrySet(&s.inputCharge, 2*totalLength)
+			if refusal = s.receiveFrame(totalLength-length, length); s.err != nil {
+				return nil, s.err
+			} else if refusal != nil {
+				// The packets that arrive beside this one need its memory now, or all of them could be refused.
+				joined, remainingLength = s.discardReceivedPart(joined, length)
+				_ = s.memory.Set(&s.inputCharge, int(initialCharge))
+			}
 		}
 		if refusal != nil {
-			joined, err = s.skipFrame(joined, length)
+			joined, err = s.skipFrame(joined, remainingLength)
 		} else if err = s.fillInput(length); err == nil {
 			frame := s.input[s.inputOffset:][:length:length]
 			if s.inputOffset += length; length == totalLength && length < maxFrameLength {
@@ -175,6 +181,37 @@ func (s *packetStream) readPacket() (joined []byte, refusal error) {
 			return joined, refusal
 		}
 	}
+}
+
+// receiveFrame buffers a frame of length bytes that follows previousLength bytes of its packet. It charges
+// for at most twice the bytes that have arrived, so that a header alone takes no memory from other connections.
+func (s *packetStream) receiveFrame(previousLength, length int) error {
+	for partLength := 0; partLength < length; {
+		partLength = min(length, max(maxIdleBufferBytes/2, 2*partLength))
+		// The buffer is copied as it grows.
+		if err := s.memory.TrySet(&s.inputCharge, max(int(s.inputCharge), 2*(previousLength+partLength))); err != nil {
+			return err
+		} else if err := s.fillInput(partLength); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// discardReceivedPart frees the buffered part of a refused packet, whose earlier frames are joined and whose
+// current frame has length bytes. It returns the start that skipFrame would keep, and the frame's unread length.
+func (s *packetStream) discardReceivedPart(joined []byte, length int) (start []byte, remainingLength int) {
+	bufferedLength := min(length, len(s.input)-s.inputOffset)
+	if start = joined; len(start) == 0 {
+		start = s.input[s.inputOffset:][:bufferedLength]
+	}
+	if len(start) > maxIdleBufferBytes {
+		start = start[:min(len(start), max(maxIdleBufferBytes, s.getKeptLength(start)))]
+	} else if len(joined) == 0 {
+		return nil, length
+	}
+	s.input, s.inputOffset = slices.Clone(s.input[s.inputOffset+bufferedLength:]), 0
+	return slices.Clone(start), length - bufferedLength
 }
 
 // readHeader consumes the header of a frame that follows previousLength bytes of its packet.

@@ -1,6 +1,9 @@
 package mysqlserver
 
 import (
+	"bytes"
+	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,4 +51,41 @@ func TestStalledPacketReleasesItsMemory(t *testing.T) {
 	requireNoError(t, err)
 	client.requireClosed()
 	requireEqual(t, budget.GetReservedBytes(), 0)
+}
+
+// probeSocket calls onRead with the number of bytes that it has delivered, before each read.
+type probeSocket struct {
+	net.Conn
+	input  *bytes.Reader
+	onRead func(deliveredBytes int)
+}
+
+func (s probeSocket) Read(buffer []byte) (int, error) {
+	s.onRead(int(s.input.Size()) - s.input.Len())
+	return s.input.Read(buffer[:min(len(buffer), 5000)])
+}
+
+func TestPacketIsChargedAsItArrives(t *testing.T) {
+	const packetBytes = 8 << 20
+	for _, budgetBytes := range []int64{4 * packetBytes, packetBytes} {
+		budget, isCovered := memorybudget.New(budgetBytes), budgetBytes > 2*packetBytes
+		input := slices.Concat([]byte{0, 0, 0x80, 0, 'a'}, make([]byte, packetBytes-1), []byte{1, 0, 0, 1, 'b'})
+		stream := &packetStream{memory: budget.NewAccount(), maxPacketBytes: packetBytes, getKeptLength: func([]byte) int { return 1 }}
+		stream.socket = probeSocket{input: bytes.NewReader(input), onRead: func(deliveredBytes int) {
+			limit := 4 * deliveredBytes
+			if !isCovered && deliveredBytes > packetBytes/2 {
+				limit = 0
+			}
+			if reservedBytes := budget.GetReservedBytes(); reservedBytes > int64(limit) {
+				t.Fatalf("%d bytes are reserved after %d have arrived", reservedBytes, deliveredBytes)
+			}
+		}}
+		packet, err := stream.readPacket()
+		requireEqual(t, sqlerror.HasCode(err, sqlerror.CapacityExceeded), !isCovered)
+		requireEqual(t, len(packet) == packetBytes, isCovered)
+		requireEqual(t, packet[0], 'a')
+		packet, err = stream.readPacket()
+		requireNoError(t, err)
+		requireEqual(t, string(packet), "b")
+	}
 }
