@@ -36,9 +36,9 @@ func TestLoadSavedFiles(t *testing.T) {
 		{"products", crlf, "A,a\r\nB,\"b\"\n\n", expectedRows, 0},
 		{"products", crlf, "A,a\r\nB,b\\\n", "A | a\nB | b\n", 0},
 		{"products", crlf, "A,a\nx\r\n", "A | a\nx", 1},
-		{"items", crlf + "(sku, name)", records + ",\r\n , \r\n", expectedRows, 2},
-		{"products", crlf + "(@sku, name) SET sku = TRIM(@sku)", records + ",\r\n\"\",\"\"\r\n", expectedRows, 2},
-		{"products", crlf, records + "\"\",\"\"\r\n", expectedRows, 1},
+		{"items", crlf, "1,A,a\r\n2,B,b\r\n,,\r\n , ,\r\n\"\",\"\",\"\"\r\n", expectedRows, 3},
+		{"items", crlf + "(@id, sku, name) SET id = @id", "1,A,a\r\n2,B,b\r\n,,\r\n", expectedRows, 1},
+		{"items", " (sku, name)", "\t\nA\ta\n", "'' | ''\nA | a", 1},
 		{"items", crlf + "(sku, name)", "\"\",\"\"\r\n", "'' | ''", 1},
 	} {
 		c.mustRun("DELETE FROM " + test.table)
@@ -53,6 +53,20 @@ func TestLoadSavedFiles(t *testing.T) {
 		c.fileContent = content
 		_, err := c.run("LOAD DATA LOCAL INFILE 'f' INTO TABLE products" + crlf + columns)
 		assert.ErrorContains(t, err, `LINES TERMINATED BY '\n'`, "%q", content)
+	}
+
+	// The last record can be an empty row or a row of empty values.
+	for clauses, content := range map[string]string{
+		"items" + crlf + "(sku, name)": records + ",\r\n",
+		"items" + lf + "(sku, name)":   "A,a\n , \n",
+		"items (sku, name)":            "A\ta\r\n\t\r\n",
+		"products":                     "A\ta\n\t\n",
+		"products" + crlf:              records + "\"\",\"\"\r\n",
+		"products" + crlf + "(@sku, name) SET sku = TRIM(@sku)": records + ",\r\n",
+	} {
+		c.fileContent = content
+		_, err := c.run("LOAD DATA LOCAL INFILE 'f' INTO TABLE " + clauses)
+		assert.ErrorContains(t, err, "only empty fields; if it is an empty row", clauses)
 	}
 
 	// The lines up to the closing quote can be records or a heading.
@@ -87,7 +101,7 @@ func TestLoadCarriageReturnBeforeLineFeed(t *testing.T) {
 		{"CHARACTER SET binary (id, @token) SET token = @token", exported, "410D,42,0D,43,44", 0},
 		{"(id, label)", exported, "41,42,,43,44", 2},
 		{"(id, token)", "1\tA\n2\t" + strings.Repeat("B", 70_000) + "\r\n", "41,420D", 0},
-		{"(id, token)", "1\t\xff\r\n", "FF", 1},
+		{"CHARACTER SET binary (id, token)", "1\t\xff\r\n", "FF0D", 0},
 		{`FIELDS ENCLOSED BY '"' (id, token)`, "1\tA\n2\tNULL\r\n", "41,4C0D", 0},
 		{`FIELDS ENCLOSED BY '"' (id, token)`, "1\tA\n2\tB\n3\t\"C\"\r\n4\t\\N\r\n", "41,42,43,4E0D", 0},
 		{"(id, label)", "1\tA\n2\t\\N\r\n", "41", 1},
@@ -97,12 +111,8 @@ func TestLoadCarriageReturnBeforeLineFeed(t *testing.T) {
 		{"(id, @token) SET token = IF(@token = '', NULL, UNHEX(@token))", "1\t41\n2\t\\N\r\n", "41", 1},
 		// These files have CRLF line ends, or are too short to tell.
 		{"(id, label)", "1\tA\r\n2\tB\r\n", "41,42", 0},
-		{"CHARACTER SET binary (id, token)", "1\tA\r\n2\tB\r\n", "41,42", 2},
-		{"(id, token)", "1\tA\r\n\n\n2\tB\n", "41,42", 1},
-		{`FIELDS ENCLOSED BY '"' (id, token)`, "1\tA\r\n2\t\"\n\n\nB\"\r\n", "41,0A42", 1},
-		{"(id, @token) SET token = @token", "1\tA\r\n2\tB\r\n", "41,42", 2},
+		{`LINES TERMINATED BY '\r\n' (id, token)`, "1\tA\r\n2\tB\r\n", "41,42", 0},
 		{"(id, @token) SET token = UNHEX(@token)", "1\t41\r\n2\t42\r\n", "41,42", 0},
-		{"(id, token)", "1\tA\r\n2\t\\N\r\n", "41", 2},
 		{"(id, label)", "1\tA\r\n2\t\\N\r\n", "41", 0},
 	} {
 		c.mustRun("DELETE FROM tokens")
@@ -111,6 +121,18 @@ func TestLoadCarriageReturnBeforeLineFeed(t *testing.T) {
 		assert.Equal(t, strconv.Itoa(test.warningCount), c.mustRun("SHOW COUNT(*) WARNINGS"), "%s: %.40q", test.clauses, test.content)
 		assert.Equal(t, test.expectedSuffixes, c.mustRun("SELECT GROUP_CONCAT(HEX(RIGHT(COALESCE(token, label), 2)) ORDER BY id) FROM tokens"),
 			"%s: %.40q", test.clauses, test.content)
+	}
+	for _, test := range []struct{ clauses, content string }{
+		{"(id, token)", "1\t\xff\r\n"},
+		{"(id, token)", "1\tA\r\n\n\n2\tB\n"},
+		{"(id, token)", "1\t\\N\r\n"},
+		{"CHARACTER SET binary (id, label)", "1\tA\r\n2\tB\r\n"},
+		{`FIELDS ENCLOSED BY '"' (id, token)`, "1\tA\r\n2\t\"\n\n\nB\"\r\n"},
+		{"(id, @token) SET token = @token", "1\tA\r\n2\tB\r\n"},
+	} {
+		c.fileContent = test.content
+		_, err := c.run("LOAD DATA LOCAL INFILE 'f' INTO TABLE tokens " + test.clauses)
+		assert.ErrorContains(t, err, "can be data or part of the line end", "%s: %q", test.clauses, test.content)
 	}
 }
 

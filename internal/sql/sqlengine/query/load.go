@@ -210,17 +210,37 @@ func (l *Load) explainError(err error) error {
 	return err
 }
 
-// isEmptyRow reports whether fields are an empty row of a spreadsheet: they are only separators, or they
-// are quoted but empty, and the file supplies the primary key or a column that cannot store an empty field.
-func (l *Load) isEmptyRow(fields []loaddata.Field) bool {
-	if !slices.ContainsFunc(fields, func(field loaddata.Field) bool { return !field.IsBlank() }) {
-		return true
+func areBlank(fields []loaddata.Field) bool {
+	return !slices.ContainsFunc(fields, func(field loaddata.Field) bool { return !field.IsBlank() })
+}
+
+// requiresValue reports whether the primary key or a NOT NULL column needs a field with text.
+func (l *Load) requiresValue() bool {
+	return slices.ContainsFunc(l.schema.Primary.Columns, func(index int) bool {
+		return l.current.assigns(index) && !holdsEmptyString(l.schema.Columns[index])
+	}) || slices.ContainsFunc(l.columnIndexes, func(index int) bool {
+		return index >= 0 && !l.schema.Columns[index].Nullable && !holdsEmptyString(l.schema.Columns[index])
+	})
+}
+
+// checkEmptyRecord decides a record without text, which is either an empty row of a spreadsheet or a row of empty values.
+// It is skipped only if it cannot be the latter, and loaded only in a form in which MySQL exports that.
+func (l *Load) checkEmptyRecord(fields []loaddata.Field) (isSkipped bool, err error) {
+	if l.requiresValue() || !loaddata.HasFieldCount(fields, len(l.names)) {
+		l.recordWarning(skippedEmptyRecord)
+		return true, nil
 	}
-	return areEmpty(fields) && (slices.ContainsFunc(l.schema.Primary.Columns, l.current.assigns) ||
-		slices.ContainsFunc(l.columnIndexes, func(index int) bool {
-			return index >= 0 && (slices.Contains(l.schema.Primary.Columns, index) ||
-				!l.schema.Columns[index].Nullable && !holdsEmptyString(l.schema.Columns[index]))
-		}))
+	isExported := l.format.Enclosure == "" && !fields[len(fields)-1].PrecedesCRLF && l.format.LineTerminator != "\r\n"
+	if areBlank(fields) && !isExported || slices.ContainsFunc(l.schema.Primary.Columns, l.suppliesColumn) {
+		return false, sqlerror.New(sqlerror.IncorrectValue, "the record has only empty fields; if it is an empty row of a spreadsheet, delete it. "+
+			"To load a row of empty values, quote them with ENCLOSED BY, or use INSERT if its primary key is empty")
+	}
+	l.recordWarning(storedEmptyRecord)
+	return false, nil
+}
+
+func (l *Load) suppliesColumn(columnIndex int) bool {
+	return slices.Contains(l.columnIndexes, columnIndex) || l.current.assigns(columnIndex)
 }
 
 func areEmpty(fields []loaddata.Field) bool {
@@ -232,9 +252,10 @@ func (l *Load) addRecord(fields []loaddata.Field, hasLFLineEnds bool) (err error
 	switch {
 	case len(l.names) > 1 && len(fields) == 1 && fields[0].IsBlank():
 		return nil
-	case len(l.names) > 1 && l.isEmptyRow(fields):
-		l.recordWarning(skippedEmptyRecord)
-		return nil
+	case len(l.names) > 1 && (areBlank(fields) || areEmpty(fields)):
+		if isSkipped, err := l.checkEmptyRecord(fields); isSkipped || err != nil {
+			return err
+		}
 	case !loaddata.HasFieldCount(fields, len(l.names)):
 		return l.newFieldCountError(fields)
 	case l.rowCount == 0 && l.isHeader(fields):
@@ -245,11 +266,11 @@ func (l *Load) addRecord(fields []loaddata.Field, hasLFLineEnds bool) (err error
 			`use LINES TERMINATED BY '\n' to accept both, or quote or escape an LF that is text`, fields[0].Text)
 	case hasLineFeed:
 		l.recordWarning(storedLineFeed)
-	case len(l.names) > 1 && areEmpty(fields):
-		l.recordWarning(storedEmptyRecord)
 	}
 	if fields[len(l.names)-1].PrecedesCRLF {
-		l.restoreCarriageReturn(fields[:len(l.names)], hasLFLineEnds)
+		if err := l.restoreCarriageReturn(fields[:len(l.names)], hasLFLineEnds); err != nil {
+			return err
+		}
 	}
 	if err := l.setFields(fields); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/loaddata"
@@ -109,17 +110,21 @@ func (l *Load) removesCarriageReturn(fields []loaddata.Field) bool {
 }
 
 // restoreCarriageReturn appends the CR of a CRLF to the last of fields if that is binary in a file with LF
-// line ends, or if the SET clause removes it. It records a warning if the other reading may be meant.
-func (l *Load) restoreCarriageReturn(fields []loaddata.Field, hasLFLineEnds bool) {
+// line ends, or if the SET clause removes it. It never drops that CR from a binary field, and records a warning if text may lose one.
+func (l *Load) restoreCarriageReturn(fields []loaddata.Field, hasLFLineEnds bool) error {
 	field, columnIndex := &fields[len(fields)-1], l.columnIndexes[len(fields)-1]
 	switch {
 	case columnIndex >= 0 && !isStringColumn(l.schema.Columns[columnIndex]):
-	case l.isLastFieldBinary && hasLFLineEnds:
+	case l.isLastFieldBinary && (hasLFLineEnds || l.isBinaryFile() && columnIndex >= 0 && isBinaryColumn(l.schema.Columns[columnIndex])):
 		field.Text, field.IsNull = field.Text+"\r", false
 	case l.removesCarriageReturn(fields):
 		field.Text += "\r"
 		l.recordWarning(keptCarriageReturn)
-	case l.isLastFieldBinary || hasLFLineEnds || !utf8.ValidString(field.Text):
+	case l.isLastFieldBinary:
+		return sqlerror.New(sqlerror.DataTruncated, `the CR after the binary field %.40q can be data or part of the line end; `+
+			`use LINES TERMINATED BY '\r\n' if lines end with CRLF. If it is data, escape it as \r, or load a binary column with CHARACTER SET binary`, field.Text)
+	case hasLFLineEnds || !utf8.ValidString(field.Text):
 		l.recordWarning(droppedCarriageReturn)
 	}
+	return nil
 }

@@ -17,8 +17,8 @@ const (
 )
 
 var loadWarningMessages = [...]string{
-	skippedEmptyRecord:    "A record has only empty fields; it was skipped as an empty row",
-	storedEmptyRecord:     "A record has only quoted empty fields; it was loaded",
+	skippedEmptyRecord:    "A record has only empty fields, and lacks a required value; it was skipped as an empty row",
+	storedEmptyRecord:     "A record has only empty fields; it was loaded",
 	storedLineFeed:        `An unquoted field has an LF; it was loaded as text. If LF ends lines too, use LINES TERMINATED BY '\n'`,
 	skippedWrappedHeading: "The last ignored line ends within a quoted field; the rest of that record was ignored too",
 	droppedCarriageReturn: `A CR before an LF was read as part of the line end. If it is data, escape it as \r`,
