@@ -42,10 +42,12 @@ func TestDefaultLengthOfGroupConcat(t *testing.T) {
 	c.requireEqual(c.run(query, false))
 }
 
-// MySQL reads an emoji in a national string as invalid bytes.
-func TestNationalStringKeepsEmoji(t *testing.T) {
-	c := startFixture(t).startComparison(t, "national", "CREATE DATABASE ~; USE ~")
-	assert.Equal(t, [3]string{"4", "1", "1"}, c.run("SELECT CHAR_LENGTH(N'😀')", false))
+func TestQuotientsInAggregateDependOnPlan(t *testing.T) {
+	c := startFixture(t).startComparison(t, "quotients", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (id INT PRIMARY KEY, seller INT, a INT, KEY by_seller (seller)); INSERT INTO t VALUES (1, 1, 1), (2, 1, 1), (3, 1, 1)`)
+	const query, exact = "SELECT SUM(a / 3), AVG(a / 3) FROM t %s INDEX (by_seller) GROUP BY seller", "1.0000|0.33333333"
+	assert.Equal(t, [3]string{exact, exact, exact}, c.run(fmt.Sprintf(query, "FORCE"), false))
+	assert.Equal(t, [3]string{"0.9999|0.33330000", exact, exact}, c.run(fmt.Sprintf(query, "IGNORE"), false))
 }
 
 func TestUpdateFromSeveralDerivedRows(t *testing.T) {

@@ -2,6 +2,7 @@ package lexer
 
 import (
 	"encoding/hex"
+	"math"
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -13,17 +14,19 @@ func (l *Lexer) IsNationalString() bool {
 }
 
 // DecodeLiteral returns the value of the current token, which aliases Text or bytes that it
-// appends to *buffer. isValid is false for a number out of range, or for malformed digits.
+// appends to *buffer. isValid is false for a number out of range, for malformed digits,
+// or for a national string with a character that utf8mb3 lacks.
 func (l *Lexer) DecodeLiteral(buffer *[]byte) (value rowcodec.Value, isValid bool) {
 	token := l.GetToken()
 	switch l.Kind {
 	case Number:
 		return decodeNumber(token)
 	case String:
+		isValid = true
 		if l.IsNationalString() {
-			token = token[len("N"):]
+			token, isValid = token[len("N"):], !strings.ContainsFunc(token, func(character rune) bool { return character > math.MaxUint16 })
 		}
-		return rowcodec.NewString(decodeString(token, buffer)), true
+		return rowcodec.NewString(decodeString(token, buffer)), isValid
 	case BinaryString:
 		return rowcodec.NewBytes(rowcodec.NewString(decodeString(token[len("_binary"):], buffer)).Bytes()), true
 	case Hexadecimal:

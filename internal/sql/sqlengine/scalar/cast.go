@@ -173,6 +173,8 @@ func (c Compiler) newCollationCast(operand *Expression, collation *rowcodec.Coll
 		case value.Kind() == rowcodec.KindBytes || !utf8.ValidString(text):
 			return Value{}, c.warn(sqlerror.InvalidCharacterString,
 				"Invalid %s character string: %.40q", collation.CharacterSet, text)
+		case coercibility == coercibilityLiteral: // An introducer converts nothing, so MySQL would keep the bytes.
+			return Value{}, sqlerror.New(sqlerror.InvalidCharacterString, "Invalid %s character string: %.40q", collation.CharacterSet, text)
 		default:
 			text = strings.Map(func(character rune) rune {
 				if collation.CanRepresent(string(character)) {

@@ -106,6 +106,13 @@ func (p *parser) readTrailingArguments(call *ast.Call) {
 				call.Arguments = append(call.Arguments, p.readExpression())
 			}
 		}
+	case "json_value":
+		// MySQL prints the default type in each stored expression.
+		if p.accept("RETURNING") {
+			if !p.accept("CHAR") || p.readTypeSize("char") != (ast.Type{Name: "char", Length: 512, Scale: ast.NoSize}) || !p.Is(")") {
+				p.fail(NewUnsupportedError("JSON_VALUE with other options than RETURNING CHAR(512); use CAST"))
+			}
+		}
 	case "group_concat":
 		if call.OrderBy, call.Separator = p.readOrderBy(), ","; p.accept("SEPARATOR") {
 			call.Separator = p.readString()
