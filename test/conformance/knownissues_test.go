@@ -1,6 +1,8 @@
 package conformance
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -51,11 +53,34 @@ func TestResultTypeOfFunctionOfPlaceholders(t *testing.T) {
 }
 
 func TestRefusedUpdateKeepsCounter(t *testing.T) {
-	c := startFixture(t).startComparison(t, "refusedupdate", `CREATE DATABASE ~; USE ~;
-		CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, code INT, UNIQUE KEY (code)); INSERT INTO t (code) VALUES (1), (2)`)
-	c.requireEqual(c.run("UPDATE t SET id = 1000000, code = 1 WHERE code = 2", false))
-	c.run("INSERT INTO t (code) VALUES (3)", false)
-	knownissue.Expect(t, "refused_update_raises_counter", func() error {
-		return c.checkRows(t, "SELECT code FROM t WHERE id < 1000000 ORDER BY code")
-	})
+	f := startFixture(t)
+	for index, statement := range []string{
+		"UPDATE t SET id = 1000000, code = 1 WHERE code = 2",
+		"UPDATE t SET id = 1000000",
+		"UPDATE t a JOIN t b ON b.code = 1 SET a.id = 2147483647, a.code = b.code WHERE a.code = 2",
+		"INSERT INTO t (code) VALUES (2) ON DUPLICATE KEY UPDATE id = 1000000, code = 1",
+		"INSERT IGNORE INTO t (code) VALUES (2), (7) ON DUPLICATE KEY UPDATE id = 1000000, code = 1",
+		"INSERT INTO t VALUES (2147483647, 1), (NULL, 7)",
+		"INSERT INTO t VALUES (NULL, 1), (1000000, 6), (NULL, 7)",
+		"INSERT IGNORE INTO t VALUES (NULL, 6), (1000000, 6), (NULL, 7), (2000000, 1)",
+		"INSERT INTO t VALUES (1000000, 1), (NULL, 7) ON DUPLICATE KEY UPDATE code = 8",
+		// These store their value.
+		"UPDATE t SET id = 1000000 WHERE code = 2",
+		"INSERT INTO t (code) VALUES (2) ON DUPLICATE KEY UPDATE id = 1000000",
+		"INSERT IGNORE INTO t VALUES (2000000, 1), (1000000, 6), (NULL, 7)",
+		"BEGIN; DELETE FROM t WHERE code = 1; INSERT INTO t VALUES (1000000, 1), (NULL, 7); COMMIT",
+		"BEGIN; DELETE FROM t WHERE code = 1; INSERT IGNORE INTO t VALUES (1000000, 1), (NULL, 7); COMMIT",
+	} {
+		c := f.startComparison(t, fmt.Sprint("refusedupdate", index), `CREATE DATABASE ~; USE ~;
+			CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, code INT, UNIQUE KEY (code)); INSERT INTO t (code) VALUES (1), (2)`)
+		for part := range strings.SplitSeq(statement, "; ") {
+			c.run(part, false) // The generated ids can differ.
+		}
+		c.run("INSERT INTO t (code) VALUES (3)", false)
+		if statement == "UPDATE t SET id = 1000000" { // MySQL keeps the value of the first row, which it has undone.
+			assert.Equal(t, [3]string{"1", "0", "0"}, c.run("SELECT id DIV 1000000 FROM t WHERE code = 3", false))
+		} else {
+			assert.NoError(t, c.checkRows(t, "SELECT code, id DIV 1000000 FROM t ORDER BY code"), statement)
+		}
+	}
 }

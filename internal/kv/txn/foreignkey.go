@@ -27,11 +27,14 @@ func WithoutForeignKeyChecks(ctx context.Context) context.Context {
 	return context.WithValue(ctx, skipsForeignKeysKey{}, true)
 }
 
+// ChecksForeignKeys reports whether writes under ctx check foreign keys and run their actions.
+func ChecksForeignKeys(ctx context.Context) bool { return ctx.Value(skipsForeignKeysKey{}) == nil }
+
 // needsForeignKeys reports whether one of mutations can violate a foreign key that ctx does not disable.
 func needsForeignKeys(ctx context.Context, mutations []kvclient.Mutation) bool {
 	for index := range mutations {
 		if affectsForeignKey(&mutations[index]) {
-			return ctx.Value(skipsForeignKeysKey{}) == nil
+			return ChecksForeignKeys(ctx)
 		}
 	}
 	return false

@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -96,16 +97,18 @@ func (x *execution) applyAlter(stored *protocol.Table, request *protocol.AlterTa
 	if err != nil || request.MinAutoIncrement == 0 {
 		return err
 	}
-	// Routers may still hold blocks of lower values.
+	// Routers may still hold blocks of lower values. KILL could not recall the request, so it waits for the answer.
 	err = x.retryWithNewerCatalog(func() error {
 		latest := x.snapshot.GetTableByID(stored.Id)
 		if latest == nil {
 			return newStaleSchemaError(stored)
 		}
-		return x.engine.SetMinAutoIncrement(x.ctx, latest.Table, request.MinAutoIncrement)
+		return x.engine.SetMinAutoIncrement(context.WithoutCancel(x.ctx), latest.Table, request.MinAutoIncrement)
 	})
 	if err != nil && isRedefined {
 		return sqlerror.New(sqlerror.OutcomeUnknown, "the table is altered, but lower AUTO_INCREMENT values may remain in use: %v", err)
+	} else if sqlerror.HasCode(err, sqlerror.Retryable) {
+		return sqlerror.New(sqlerror.OutcomeUnknown, "the AUTO_INCREMENT counter of table '%s' did not answer, and may be raised; repeat the statement", stored.Name)
 	}
 	return err
 }

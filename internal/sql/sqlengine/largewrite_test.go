@@ -30,6 +30,8 @@ type hookedNetwork struct {
 	transport.TCP
 	mu    sync.Mutex
 	hooks []requestHook
+	// onAdvance, unless nil, precedes each request for an AUTO_INCREMENT counter.
+	onAdvance func()
 }
 
 func (n *hookedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
@@ -55,6 +57,9 @@ func (n *hookedNetwork) runDueHook(method protocol.Method, payload []byte) {
 		write = nil
 	case method == protocol.MethodWrite && write.UnmarshalVT(payload) == nil:
 		read = nil
+	case method == protocol.MethodAdvanceSequence && n.onAdvance != nil:
+		n.onAdvance()
+		return
 	default:
 		return
 	}

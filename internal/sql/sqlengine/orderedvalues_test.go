@@ -1,9 +1,11 @@
 package sqlengine
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -63,4 +65,24 @@ func TestValuesAscendAcrossEngines(t *testing.T) {
 		requireHigherID(c)
 		requireHigherID(other)
 	}
+}
+
+func TestRaisedCounterIsNotReportedAsNotApplied(t *testing.T) {
+	f := startFixture(t)
+	setup := f.connectToNewDatabase(t, "raised")
+	setup.mustRun("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)")
+
+	network := &hookedNetwork{}
+	killed := f.connectToEngine(t, f.startEngineWith(t, network, time.Minute), "root")
+	ctx, cancel := context.WithCancel(t.Context())
+	network.onAdvance = cancel
+	_, err := killed.Execute(killed.StartStatement(ctx, time.Now()), "ALTER TABLE raised.t AUTO_INCREMENT = 500", nil, &textSink{})
+	require.NoError(t, err)
+	require.Error(t, ctx.Err())
+	setup.expect("INSERT INTO t VALUES ()", "affected 1, id 500")
+
+	release := make(chan struct{})
+	defer close(release)
+	delayed := f.connectToEngine(t, f.startEngineWith(t, &hookedNetwork{onAdvance: func() { <-release }}, 0), "root")
+	delayed.expect("ALTER TABLE raised.t AUTO_INCREMENT = 600", "error 1180")
 }

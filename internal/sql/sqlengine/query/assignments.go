@@ -34,6 +34,8 @@ type target struct {
 	isAliased bool
 	// isReadByOthers says that the assignments of another target read the table's new row.
 	isReadByOthers bool
+	// renumberedRows are the updated rows whose new AUTO_INCREMENT values applyChanges has yet to observe.
+	renumberedRows [][]rowcodec.Value
 }
 
 // compileAssignments returns the tables, among candidates, that nodes assign to.
@@ -177,7 +179,7 @@ func (t *target) appendReplacement(mutations []kvclient.Mutation, oldRow, newRow
 }
 
 // applyColumnRules applies ON UPDATE CURRENT_TIMESTAMP to a changed row and
-// keeps the AUTO_INCREMENT counter above an assigned value.
+// records it if its AUTO_INCREMENT value is new.
 func (t *target) applyColumnRules(oldRow, newRow []rowcodec.Value, rowNumber int) (err error) {
 	for index, column := range t.schema.Columns {
 		value := newRow[index]
@@ -185,7 +187,7 @@ func (t *target) applyColumnRules(oldRow, newRow []rowcodec.Value, rowNumber int
 		case hasOnUpdate(column) && !t.assigns(index):
 			newRow[index], err = t.chooseUpdateTime(column, value, rowNumber)
 		case column.Definition.AutoIncrement && value != oldRow[index]:
-			err = t.AutoIncrement.ObserveAutoIncrement(t.Context, t.schema, index, newRow)
+			t.renumberedRows = append(t.renumberedRows, newRow)
 		}
 		if err != nil {
 			return err
@@ -219,13 +221,21 @@ func (l localTimeLimiter) GetUpdateTimeLimits() expression.UpdateTimeLimits {
 
 // applyChanges applies mutations that depend on the transaction's reads. It
 // reports a duplicate of a changed primary key now rather than at commit.
-func (s *Statement) applyChanges(mutations []kvclient.Mutation) error {
+// Only accepted rows of targets raise the AUTO_INCREMENT counter.
+func (s *Statement) applyChanges(mutations []kvclient.Mutation, targets ...*target) error {
 	if len(mutations) == 0 {
 		return nil
 	}
 	_, err := s.Transaction.Mutate(s.Context, mutations...)
 	if err == nil && slices.ContainsFunc(mutations, func(mutation kvclient.Mutation) bool { return mutation.Kind == kvclient.Insert }) {
 		err = s.Transaction.CheckInserts(s.Context)
+	}
+	for _, current := range targets {
+		if err == nil && len(current.renumberedRows) > 0 {
+			columnIndex := slices.IndexFunc(current.schema.Table.Columns, (*protocol.Column).GetAutoIncrement)
+			err = s.AutoIncrement.ObserveAutoIncrement(s.Context, current.schema, columnIndex, current.renumberedRows...)
+		}
+		current.renumberedRows = nil
 	}
 	return err
 }

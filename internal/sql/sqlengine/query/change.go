@@ -174,7 +174,7 @@ func (c *change) buildBlindMutations() (mutations []kvclient.Mutation, ok bool, 
 		return nil, false, nil
 	}
 	path, err := only.planAccess(only.localConditions, false)
-	if err != nil || !path.isLookup || len(path.ranges) > c.matches.limit {
+	if err != nil || !path.isLookup || len(path.ranges) > c.matches.limit || len(path.ranges) > 1 && c.listDetachingKeys() != nil {
 		return nil, false, err
 	}
 	mutation := kvclient.Mutation{Kind: kvclient.Delete, Schema: only.schema}
@@ -209,6 +209,9 @@ func (c *change) buildBlindMutations() (mutations []kvclient.Mutation, ok bool, 
 // statement never sees its own changes.
 func (c *change) readAndChangeRows() (counts kvclient.Result, err error) {
 	rows, err := c.findMatches()
+	if err == nil {
+		rows, err = c.excludeDetachedRows(rows)
+	}
 	if err != nil {
 		return counts, err
 	}
@@ -259,7 +262,7 @@ func (c *change) readAndChangeRows() (counts kvclient.Result, err error) {
 	if c.isDelete && len(c.from.tables) == 1 && len(mutations) > 0 { // An action may delete a later match first.
 		return c.Transaction.Mutate(c.Context, mutations...)
 	}
-	return counts, c.applyChanges(mutations)
+	return counts, c.applyChanges(mutations, c.targets...)
 }
 
 // encodeCurrentKey returns nil for the unmatched side of an outer join.

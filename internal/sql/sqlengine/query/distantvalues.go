@@ -34,11 +34,7 @@ func (b *rowBuilder) deferDistantValues(kind protocol.MutationKind, rows [][]row
 	if len(rows) == 0 || kind == kvclient.Replace || !b.hasKeyWithoutID() {
 		return rows, nil
 	}
-	var high uint64
-	for _, row := range rows {
-		high = max(high, GetObservedValue(row[b.autoIncrementIndex]))
-	}
-	limit, err := b.AutoIncrement.GetNearValueLimit(b.Context, b.schema.Table, high, len(b.rows))
+	limit, err := b.AutoIncrement.GetNearValueLimit(b.Context, b.schema.Table, b.getHighestValue(rows), len(b.rows))
 	for _, row := range rows {
 		if GetObservedValue(row[b.autoIncrementIndex]) > limit {
 			b.ids.distantRows = append(b.ids.distantRows, row)
@@ -65,4 +61,39 @@ func (b *rowBuilder) observeDistantValues(kind protocol.MutationKind) error {
 		}
 	}
 	return b.AutoIncrement.ObserveAutoIncrement(b.Context, b.schema, b.autoIncrementIndex, insertedRows...)
+}
+
+// predictRefusedValues adds to predicted the buffered rows with a distant value that will not be inserted, if other rows
+// need generated values. Those must be above the stored explicit values, so these cannot be observed after the write.
+func (b *rowBuilder) predictRefusedValues(kind protocol.MutationKind, predicted rowSet) error {
+	if len(b.rows) < 2 || kind == kvclient.Replace || !b.hasKeyWithoutID() || !slices.ContainsFunc(b.rows, b.needsValue) {
+		return nil
+	}
+	high := b.getHighestValue(b.rows)
+	if high == 0 {
+		return nil
+	}
+	limit, err := b.AutoIncrement.GetNearValueLimit(b.Context, b.schema.Table, high, len(b.rows))
+	if err != nil || high <= limit {
+		return err
+	}
+	duplicates, err := b.predictDuplicates(b.rows)
+	for _, row := range b.rows {
+		if GetObservedValue(row[b.autoIncrementIndex]) > limit && (duplicates[&row[0]] || kind == kvclient.Insert && len(duplicates) > 0) {
+			predicted[&row[0]] = true
+		}
+	}
+	return err
+}
+
+// mayHaveGeneratedRefusedValue reports whether a generated value can equal that of one of ids.refusedRows, and so be its duplicate.
+func (b *rowBuilder) mayHaveGeneratedRefusedValue() bool {
+	return slices.ContainsFunc(b.ids.refusedRows, func(row []rowcodec.Value) bool { return row[b.autoIncrementIndex].Uint() < b.ids.end })
+}
+
+func (b *rowBuilder) getHighestValue(rows [][]rowcodec.Value) (high uint64) {
+	for _, row := range rows {
+		high = max(high, GetObservedValue(row[b.autoIncrementIndex]))
+	}
+	return high
 }

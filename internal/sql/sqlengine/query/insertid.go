@@ -22,6 +22,8 @@ type generatedIDs struct {
 	spareRows [][]rowcodec.Value
 	// distantRows holds the buffered rows whose explicit values are yet to be observed.
 	distantRows [][]rowcodec.Value
+	// refusedRows holds the rows of predictRefusedValues, whose explicit values are not observed.
+	refusedRows [][]rowcodec.Value
 	// isSpareAssigned is set if an update has stored the value of one of spareRows.
 	isSpareAssigned bool
 	// [next, end) is reserved for the pending rows.
@@ -64,13 +66,16 @@ func (b *rowBuilder) recordInsertedRow(row []rowcodec.Value) {
 
 // assignAutoIncrement gives a value to each buffered row that has none, above every explicit value before it.
 func (b *rowBuilder) assignAutoIncrement(kind protocol.MutationKind, duplicates rowSet) error {
-	if b.ids.runs, b.ids.spareRows, b.ids.distantRows, b.ids.inserted = nil, nil, nil, nil; b.autoIncrementIndex < 0 {
+	if b.ids.runs, b.ids.spareRows, b.ids.distantRows, b.ids.refusedRows, b.ids.inserted = nil, nil, nil, nil, nil; b.autoIncrementIndex < 0 {
 		return nil
 	}
 	var explicitRows, run [][]rowcodec.Value
 	for _, row := range b.rows {
 		if b.needsValue(row) {
 			run = append(run, row)
+			continue
+		} else if duplicates[&row[0]] {
+			b.ids.refusedRows = append(b.ids.refusedRows, row)
 			continue
 		}
 		if endsRun, err := b.skipExplicitValue(row[b.autoIncrementIndex], len(run) > 0); err != nil {

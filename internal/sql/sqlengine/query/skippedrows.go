@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -20,8 +21,10 @@ type rowSet map[*rowcodec.Value]bool
 
 // numberAndApplyRows gives the buffered rows their AUTO_INCREMENT values, and writes them.
 func (b *rowBuilder) numberAndApplyRows(kind protocol.MutationKind, onDuplicate *upsert) (kvclient.Result, error) {
-	duplicates, err := b.predictDuplicates(kind)
-	if err != nil {
+	duplicates := rowSet{}
+	if err := b.predictSpareRows(kind, duplicates); err != nil {
+		return kvclient.Result{}, err
+	} else if err := b.predictRefusedValues(kind, duplicates); err != nil {
 		return kvclient.Result{}, err
 	}
 	previousID, keyCount := b.result.GeneratedID, len(b.GeneratedKeys)
@@ -46,9 +49,14 @@ func (b *rowBuilder) numberAndApplyRows(kind protocol.MutationKind, onDuplicate 
 	}
 	rollBack := b.beginAttempt(onDuplicate)
 	counts, err := attempt(duplicates)
-	isWrong := b.ids.isSpareAssigned || err != nil && kvclient.MayDependOnRows(err) && !sqlerror.HasCode(err, sqlerror.AutoIncrementExhausted)
-	for index := 0; index < len(b.ids.spareRows) && err == nil && !isWrong; index++ {
-		isWrong, err = b.isInserted(b.ids.spareRows[index])
+	if err == nil && kind == kvclient.Insert {
+		err = b.Transaction.CheckInserts(b.Context)
+	}
+	isWrong := b.ids.isSpareAssigned || b.mayHaveGeneratedRefusedValue() ||
+		len(b.ids.spareRows) > 0 && kvclient.MayDependOnRows(err) && !sqlerror.HasCode(err, sqlerror.AutoIncrementExhausted)
+	predictedRows := slices.Concat(b.ids.spareRows, b.ids.refusedRows)
+	for index := 0; index < len(predictedRows) && err == nil && !isWrong; index++ {
+		isWrong, err = b.isInserted(predictedRows[index])
 	}
 	if !isWrong {
 		return counts, err
@@ -67,13 +75,19 @@ func (b *rowBuilder) recordAssignedID(updated []rowcodec.Value) {
 	b.ids.isSpareAssigned = b.ids.isSpareAssigned || isSpare
 }
 
-// predictDuplicates returns the buffered rows without a value that have a unique key of a stored or an earlier row.
-// Its reads are no part of the transaction.
-func (b *rowBuilder) predictDuplicates(kind protocol.MutationKind) (rowSet, error) {
+// predictSpareRows adds the buffered duplicates without a value to predicted.
+func (b *rowBuilder) predictSpareRows(kind protocol.MutationKind, predicted rowSet) error {
 	if !b.isBulk && !b.IsLoad || len(b.rows) < 2 || kind != kvclient.InsertIgnore && kind != kvclient.Upsert || !b.hasKeyWithoutID() {
-		return nil, nil
+		return nil
 	}
-	rows := slices.DeleteFunc(slices.Clone(b.rows), func(row []rowcodec.Value) bool { return !b.needsValue(row) })
+	duplicates, err := b.predictDuplicates(slices.DeleteFunc(slices.Clone(b.rows), func(row []rowcodec.Value) bool { return !b.needsValue(row) }))
+	maps.Copy(predicted, duplicates)
+	return err
+}
+
+// predictDuplicates returns those of rows that have a unique key of a stored or an earlier row.
+// Its reads are no part of the transaction.
+func (b *rowBuilder) predictDuplicates(rows [][]rowcodec.Value) (rowSet, error) {
 	duplicates, keysByRow := rowSet{}, make([][]string, len(rows))
 	for _, index := range listUniqueIndexes(b.schema) {
 		if slices.Contains(index.Columns, b.autoIncrementIndex) {

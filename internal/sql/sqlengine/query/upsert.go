@@ -258,7 +258,7 @@ func (u *upsert) updateDuplicate(builder *rowBuilder, row []rowcodec.Value, rowN
 		u.Transaction.IgnoreDuplicates()
 	}
 	start := u.Transaction.GetSavepoint()
-	if err = u.applyChanges(mutations); u.ignoresDuplicates && sqlerror.HasCode(err, sqlerror.DuplicateKey) {
+	if err = u.applyChanges(mutations, u.target); u.ignoresDuplicates && sqlerror.HasCode(err, sqlerror.DuplicateKey) {
 		u.Transaction.RollbackTo(start)
 		builder.skippedUpdateCount++
 		return kvclient.Result{}, existing, nil
