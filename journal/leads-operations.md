@@ -10,7 +10,7 @@ Models that did not write the code raised these by reading it, or saw them once.
 | A restore loses `LAST_HASH_BITS` of an empty group | Not shown: a table in the restored group had its 20 bits |
 | `EDQUOT`, or a full disk during a MANIFEST write or a start, ends a store | [Fixed earlier](bugs/store_cannot_start_on_full_disk.md). Its slow stop was shown and [fixed](bugs/full_store_stops_with_error.md) |
 | `PARTITIONS 65536` on three stores | Shown and [now refused](bugs/many_partitions_stop_stores.md) |
-| A packet header reserves memory without a timeout | The connection is closed after 60 s. Until then 200 logged-in clients that sent only a header made a 3 MB statement get 3170; small ones ran. Left: an account can hold as much with real statements, and charging by arrival would let concurrent large packets all fail half-way |
+| A packet header reserves memory without a timeout | Shown and [fixed](bugs/header_reserves_memory.md) |
 | Validation is limited by keys, not bytes | [Fixed earlier](bugs/apply_memory_unbounded.md) by the read budget |
 | A `LEFT JOIN` leads to a cross product | Shown and [fixed](bugs/left_join_plans_cross_product.md) |
 | Lock waiters get 1213 during many splits, merges and moves | Not shown: 33,553 transactions of 24 clients on 3 rows had no error. The runs reached only 20 changes a second, where the report had 34 |

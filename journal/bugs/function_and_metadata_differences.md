@@ -15,5 +15,5 @@ A model that did not write the code found one input of each kind. Their neighbou
 
 - **Sort order of NUL:** Not reproduced in 13 collations. `CHAR(0 USING utf8mb4)` sorts differently only because of the default collation.
 - **`CONVERT(enum, JSON)`:** A column agrees. MySQL gives `10` for the label `'10'` in a merged derived table and `"10"` in a materialized one.
-  `COALESCE(enum)` and `IF(c, enum, NULL)` stay an `ENUM` in MySQL; hotsplit parses their label, which is not fixed.
+  `COALESCE(enum)` and `IF(c, enum, NULL)` stay an `ENUM`, as in MySQL.
 - **Tests:** `casts.sql`, `patterns.sql`, `load_data.sql`, `timezones_test.go` and `metadata_test.go` in `test/conformance`.

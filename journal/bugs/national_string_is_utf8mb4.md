@@ -6,5 +6,4 @@
   55885d9 has the same answer in a `utf8mb4` session. After `SET NAMES binary` it gave 4 only because it counted all bytes, also 2 for `N'é'`, where MySQL has 1.
 - **Failed attempt:** Treating a national string with an emoji as bytes. Of 100 generated statements, 14 more matched MySQL, 4 stopped matching, such as `LEFT(N'aé😀é', 2)`, and 24 changed to another wrong result. MySQL counts valid characters as one and each invalid byte as one.
   A fix needs that in every string function, with results such as the empty `UPPER(N'😀é')`, and inserts that store the intended text today would fail.
-- **Test:** `TestNationalString` in `sqlengine` pins hotsplit's result.
-- **Decision:** It is a documented difference, because MySQL's result depends on its plan or loses text. `differences_test.go` in `test/conformance` shows that.
+- **Fix:** [Such a literal is refused](literal_outside_its_character_set.md).
