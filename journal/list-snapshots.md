@@ -32,6 +32,18 @@ A two-phase commit takes effect when its primary applies it. The coordinator pas
 | A reader resolved it, a follower applied it, or it ends a batch of increments | Only bounds are known. If they enclose the timestamp, the list takes a later one. After 250 ms it holds the writes, as before |
 | A deposed leader reports a late timestamp | Pieces report the commits that they show and omit. If they disagree, the list takes a later timestamp |
 
+## Cost
+
+Each leader advances its clock once for each request to a partition that has a log of changes, and for each two-phase commit. An entry of that log has 10 more bytes, and the old value while lists run.
+Beside two-phase commits in its range, a list waits for their resolutions up to twice.
+
+One run each at 2,500 requests/s with 10% lists, of which half of the updates hit the first page, on 3 pieces. The three CPUs were shared on an overloaded machine, so the times show no difference:
+
+| | Range read p50 / p99, ms | Server CPU per request, µs | Lists that were no snapshot |
+|---|---|---|---|
+| Before | 2.0 / 44 | 392 | 2 |
+| After | 2.4 / 47 | 329 | 0 |
+
 ## What remains
 
 Two writes that run during one list, on different stores and through different routers, with no chain of messages between them, are ordered by the stores' clocks.

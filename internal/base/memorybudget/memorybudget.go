@@ -47,6 +47,11 @@ type Account struct {
 // NewSibling returns an empty account of the same Budget, for another goroutine.
 func (a *Account) NewSibling() *Account { return a.budget.NewAccount() }
 
+// ExceedsHalfBudget reports whether byteCount is more than half of the whole Budget.
+func (a *Account) ExceedsHalfBudget(byteCount int) bool {
+	return a.budget != nil && int64(byteCount) > a.budget.limitBytes/2
+}
+
 // Add changes the used memory by byteCount, which may be negative. If the budget cannot cover
 // an increase, Add returns error 3170 and still counts it, so the caller releases it as usual.
 func (a *Account) Add(byteCount int) error {

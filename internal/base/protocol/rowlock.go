@@ -29,6 +29,15 @@ func HaveEqualConstants(left, right []*ColumnIncrement) bool {
 	return includesConstants(left, right) && includesConstants(right, left)
 }
 
+// HaveConflictingConstants reports whether two updates set one column to different constants, so that their order matters.
+func HaveConflictingConstants(left, right []*ColumnIncrement) bool {
+	return slices.ContainsFunc(left, func(first *ColumnIncrement) bool {
+		return len(first.Constant) > 0 && slices.ContainsFunc(right, func(second *ColumnIncrement) bool {
+			return second.ColumnId == first.ColumnId && len(second.Constant) > 0 && !bytes.Equal(second.Constant, first.Constant)
+		})
+	})
+}
+
 func includesConstants(all, subset []*ColumnIncrement) bool {
 	return !slices.ContainsFunc(subset, func(required *ColumnIncrement) bool {
 		return len(required.Constant) > 0 && !slices.ContainsFunc(all, func(other *ColumnIncrement) bool {

@@ -119,9 +119,16 @@ func (e *entry) isGrantable(c *claim) bool {
 // isShareableWith reports whether c may join the holders, of which there is at least one.
 func (e *entry) isShareableWith(c *claim) bool {
 	first := e.holders[0]
+	if c.mode == Increment && slices.ContainsFunc(c.increments, isConstant) && slices.ContainsFunc(e.holders, func(holder *claim) bool {
+		return holder.owner != c.owner && protocol.HaveConflictingConstants(c.increments, holder.increments)
+	}) {
+		return false
+	}
 	return c.mode == first.mode && c.mode != Exclusive && (c.mode != Batch ||
 		!e.isBatchClosed && len(e.holders) < maxBatchSize && protocol.HaveEqualConstants(c.increments, first.increments))
 }
+
+func isConstant(increment *protocol.ColumnIncrement) bool { return len(increment.Constant) > 0 }
 
 // addHolder replaces any lock that the owner of c already holds.
 func (e *entry) addHolder(c *claim) {

@@ -124,6 +124,8 @@ type Checks struct {
 	Rows    []*protocol.RowCheck
 	Ranges  []*protocol.RangeCheck
 	Schemas kvclient.SchemaSet
+	// IsIncomplete says that a transaction has made more reads of its snapshot than it could record.
+	IsIncomplete bool
 }
 
 // Committer validates and locks reads through the partitions' logs.

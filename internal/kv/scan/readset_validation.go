@@ -220,7 +220,21 @@ func (c *Reader) compareRows(ctx context.Context, schema *rowcodec.Schema, reads
 
 // compareDigest is compareReads for one scan. It returns at least one page.
 func (c *Reader) compareDigest(ctx context.Context, read *RecordedRead) (pages []*RecordedRead, err error) {
-	var digest protocol.Digest
+	pages, digest, err := c.readDigest(ctx, read)
+	if err != nil {
+		return nil, err
+	} else if !digest.Equals(read.Digest) {
+		return nil, kvclient.ErrConflict
+	}
+	if FindSnapshot(ctx) == nil && haveSingleVersion(pages) {
+		read.Version = pages[0].Version // The next validation may need no comparison.
+	}
+	return pages, nil
+}
+
+// readDigest returns the pages of the selection of read, and the digest of all their rows.
+func (c *Reader) readDigest(ctx context.Context, read *RecordedRead) (pages []*RecordedRead, digest *protocol.Digest, err error) {
+	digest = &protocol.Digest{HashKey: read.HashKey}
 	isCurrent := FindSnapshot(ctx) == nil
 	for start := read.Selection.Start; pages == nil || bytes.Compare(start, read.Selection.End) < 0; {
 		scan := &protocol.ScanRequest{
@@ -229,10 +243,10 @@ func (c *Reader) compareDigest(ctx context.Context, read *RecordedRead) (pages [
 		request := &protocol.ReadRequest{Key: start, Scan: scan, TracksChanges: isCurrent}
 		response, err := c.Read(ctx, read.Schema, request)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if start, err = kvclient.GetResumeKey(start, response.ResumeKey); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		page := read.newComparedRead(getVersion(request, response), response.ChangeCursor)
 		page.Selection, page.Digest = read.Selection.WithSpan(request.Key, start), &protocol.Digest{HashKey: read.HashKey}
@@ -240,13 +254,7 @@ func (c *Reader) compareDigest(ctx context.Context, read *RecordedRead) (pages [
 		digest.Add(response.Digest)
 		pages = append(pages, page)
 	}
-	if !digest.Equals(read.Digest) {
-		return nil, kvclient.ErrConflict
-	}
-	if isCurrent && haveSingleVersion(pages) {
-		read.Version = pages[0].Version // The next validation may need no comparison.
-	}
-	return pages, nil
+	return pages, digest, nil
 }
 
 // newComparedRead returns a copy of r after a comparison. The set keeps no cursor, because it outlasts the stores' logs of changes.

@@ -31,7 +31,8 @@ const (
 type timestampSource struct {
 	client      *Reader
 	timestamp   hlc.Timestamp
-	isWallTime  bool // timestamp is that of AS OF TIMESTAMP.
+	isWallTime  bool    // timestamp is that of AS OF TIMESTAMP.
+	spans       spanSet // Those of its lease, or nil if that covers the cluster.
 	stopRenewal func()
 	// wasCurrent reports whether no partition can have had a later version of table at timestamp. It may block.
 	wasCurrent func(ctx context.Context, table *protocol.Table) bool
@@ -87,7 +88,7 @@ func (c *Reader) takeRoundSource(ctx context.Context, spans spanSet) (snapshotSo
 	}
 	pinned.close()
 	return &timestampSource{
-		client: c, timestamp: pinned.timestamp, wasCurrent: pinned.wasCurrent,
+		client: c, timestamp: pinned.timestamp, spans: spans, wasCurrent: pinned.wasCurrent,
 		stopRenewal: c.startRenewal(func(ctx context.Context) { c.retainHistory(ctx, pinned.timestamp, spans) }),
 	}, pinned.lastRoundTime, nil
 }

@@ -3,7 +3,9 @@ package scan
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -35,6 +37,7 @@ type TransactionSnapshot struct {
 func (s *TransactionSnapshot) Fix(taken *Snapshot, known *catalog.Snapshot) {
 	s.Release()
 	s.current, s.catalog, s.isFixed = taken, known, true
+	taken.retainHistory(context.Background())
 }
 
 // SetLaterCatalog follows Fix, with a catalog that the controller has confirmed since.
@@ -66,7 +69,7 @@ func (s *TransactionSnapshot) Release() {
 // RunTransactionQuery is RunQuery on s, for a body that uses the tables of known. listEarlierChecks
 // returns the reads of the earlier queries, and is nil if there are none.
 func (c *Reader) RunTransactionQuery(
-	ctx context.Context, s *TransactionSnapshot, known *catalog.Snapshot, listEarlierChecks func() (Checks, error),
+	ctx context.Context, s *TransactionSnapshot, known *catalog.Snapshot, listEarlierChecks func() Checks,
 	body func(context.Context, *ReadSet) error,
 ) error {
 	if s.current == nil || !s.isFixed && listEarlierChecks == nil {
@@ -89,7 +92,7 @@ func (c *Reader) RunTransactionQuery(
 		case missedKey != nil:
 			added = []kvclient.KeySpan{kvclient.NewPrefixSpan(missedKey)}
 			if missCount++; missCount == 1 {
-				added = appendNamedSellers(added, known, set.GetExtents())
+				added = appendNamedSellers(added, set.GetExtents())
 			} else if missCount <= maxDiscoveryMisses && sent.sentCount == 0 {
 				added = append(added, c.discoverSpans(ctx, body)...)
 			} else {
@@ -105,6 +108,9 @@ func (c *Reader) RunTransactionQuery(
 		default:
 			return err
 		}
+		if listEarlierChecks == nil || missCount == 1 {
+			added = appendRelatedSellers(added, known, set.GetExtents())
+		}
 		if err := c.replaceSnapshot(ctx, s, known, added, listEarlierChecks); err != nil {
 			return err
 		}
@@ -114,20 +120,20 @@ func (c *Reader) RunTransactionQuery(
 // maxDiscoveryMisses is how often a query may leave its snapshot before that gets a whole table group.
 const maxDiscoveryMisses = 3
 
-// appendNamedSellers adds the values of the first partition column that the conditions of extents name, also in related table groups.
-func appendNamedSellers(spans []kvclient.KeySpan, known *catalog.Snapshot, extents []Extent) []kvclient.KeySpan {
+// appendNamedSellers adds the values of the first partition column that the conditions of extents name.
+func appendNamedSellers(spans []kvclient.KeySpan, extents []Extent) []kvclient.KeySpan {
 	for _, extent := range extents {
 		schema := extent.Scan.Schema
-		relatedIDs := listRelatedGroups(known, schema)
 		for _, keys := range extent.Ranges {
 			if len(keys.Lower) < rowcodec.IndexIDLength { // The range is empty.
 				continue
 			}
-			prefix := getSellerPrefix(schema, keys.Prefix)
-			spans = append(spans, kvclient.NewPrefixSpan(prefix))
-			if hash := prefix[hashvector.GroupPrefixLength:]; len(hash) > 0 && hashvector.GetGroupID(prefix) == schema.Table.GroupId {
-				for _, groupID := range relatedIDs {
-					spans = append(spans, kvclient.NewPrefixSpan(append(hashvector.AppendGroupPrefix(nil, groupID), hash...)))
+			spans = append(spans, kvclient.NewPrefixSpan(getSellerPrefix(schema, keys.Prefix)))
+			for _, index := range schema.GlobalIndexes {
+				entries := index.Global.Entries
+				if prefix := getSellerPrefix(entries, keys.Prefix); len(prefix) > hashvector.GroupPrefixLength &&
+					hashvector.GetGroupID(prefix) == entries.Table.GroupId && schema.Columns[index.Columns[0]].Definition.Id == schema.Table.PartitionColumnIds[0] {
+					spans = append(spans, convertSellerSpan(prefix, entries.Table, schema.Table))
 				}
 			}
 		}
@@ -135,18 +141,46 @@ func appendNamedSellers(spans []kvclient.KeySpan, known *catalog.Snapshot, exten
 	return spans
 }
 
-// listRelatedGroups returns the other groups with a table in schema's database whose first partition column has the same name.
-// Two tables whose whole primary key is that column, such as id, are unrelated.
-func listRelatedGroups(known *catalog.Snapshot, schema *rowcodec.Schema) (groupIDs []uint32) {
-	own := schema.Table
-	for _, other := range known.Catalog.Tables {
-		if other.GroupId != own.GroupId && other.Database == own.Database && len(own.PrimaryKeyColumnIds)+len(other.PrimaryKeyColumnIds) > 2 &&
-			hashvector.GetPrefixLength(other.Layout, 1) == hashvector.GetPrefixLength(own.Layout, 1) &&
-			strings.EqualFold(getSellerColumnName(other), getSellerColumnName(own)) {
-			groupIDs = append(groupIDs, other.GroupId)
+// appendRelatedSellers adds the sellers of spans in the table groups that are related to the tables of extents.
+func appendRelatedSellers(spans []kvclient.KeySpan, known *catalog.Snapshot, extents []Extent) []kvclient.KeySpan {
+	given := spans
+	for _, extent := range extents {
+		table, relatedTables := extent.Scan.Schema.Table, listRelatedTables(known, extent.Scan.Schema.Table)
+		for _, span := range given {
+			if prefix := []byte(span.Start); len(prefix) == hashvector.GetPrefixLength(table.Layout, 1) && hashvector.GetGroupID(prefix) == table.GroupId {
+				for _, related := range relatedTables {
+					spans = append(spans, convertSellerSpan(prefix, table, related))
+				}
+			}
 		}
 	}
-	return groupIDs
+	return spans
+}
+
+// convertSellerSpan returns the keys in the group of target that can belong to the seller with prefix in the group of source.
+func convertSellerSpan(prefix []byte, source, target *protocol.Table) kvclient.KeySpan {
+	var padded [8]byte
+	copy(padded[:], prefix[hashvector.GroupPrefixLength:])
+	first := binary.BigEndian.Uint64(padded[:])
+	last := first | math.MaxUint64>>hashvector.GetHashBits(source.Layout, 0)
+	getPrefix := func(hash uint64) []byte {
+		return hashvector.AppendHash(hashvector.AppendGroupPrefix(nil, target.GroupId), target.Layout, 0, hash)
+	}
+	return kvclient.KeySpan{Start: string(getPrefix(first)), End: string(hashvector.GetPrefixEnd(getPrefix(last)))}
+}
+
+// listRelatedTables returns a table of each other group in the database of own whose first partition column has the same name.
+// Two tables whose whole primary key is named id are unrelated.
+func listRelatedTables(known *catalog.Snapshot, own *protocol.Table) (tables []*protocol.Table) {
+	name := getSellerColumnName(own)
+	for _, other := range known.Catalog.Tables {
+		if other.GroupId != own.GroupId && other.Database == own.Database && strings.EqualFold(getSellerColumnName(other), name) &&
+			(len(own.PrimaryKeyColumnIds)+len(other.PrimaryKeyColumnIds) > 2 || !strings.EqualFold(name, "id")) &&
+			!slices.ContainsFunc(tables, func(table *protocol.Table) bool { return table.GroupId == other.GroupId }) {
+			tables = append(tables, other)
+		}
+	}
+	return tables
 }
 
 func getSellerColumnName(table *protocol.Table) string {
@@ -163,13 +197,16 @@ func (c *Reader) discoverSpans(ctx context.Context, body func(context.Context, *
 
 // replaceSnapshot gives s a new snapshot that also has added. After an error, s is unchanged.
 func (c *Reader) replaceSnapshot(
-	ctx context.Context, s *TransactionSnapshot, known *catalog.Snapshot, added []kvclient.KeySpan, listEarlierChecks func() (Checks, error),
+	ctx context.Context, s *TransactionSnapshot, known *catalog.Snapshot, added []kvclient.KeySpan, listEarlierChecks func() Checks,
 ) (err error) {
 	var earlier Checks
 	if s.isFixed {
 		return kvclient.ErrStaleSchema
 	} else if listEarlierChecks != nil {
-		if earlier, err = listEarlierChecks(); err != nil {
+		earlier = listEarlierChecks()
+	}
+	if earlier.IsIncomplete {
+		if earlier, err = c.checkAllRows(ctx, s); err != nil {
 			return err
 		}
 	}
@@ -183,7 +220,34 @@ func (c *Reader) replaceSnapshot(
 	}
 	s.Release()
 	s.current, s.catalog = taken, known
+	taken.retainHistory(ctx)
 	return nil
+}
+
+// retainHistory renews the lease of s at once. Until then it is only in the memory of the present leaders.
+func (s *Snapshot) retainHistory(ctx context.Context) {
+	if source, hasTimestamp := s.source.(*timestampSource); hasTimestamp && source.spans != nil {
+		source.client.retainHistory(ctx, source.timestamp, source.spans)
+	}
+}
+
+// checkAllRows returns checks of every row of s, in place of the reads that were not recorded.
+func (c *Reader) checkAllRows(ctx context.Context, s *TransactionSnapshot) (checks Checks, err error) {
+	for _, span := range s.current.spanSet {
+		for groupID := hashvector.GetGroupID([]byte(span.Start)); kvclient.NewGroupSpan(groupID).Start < span.End; groupID++ {
+			for _, schema := range s.catalog.ListGroupTables(groupID) {
+				group, tablePrefix := kvclient.NewGroupSpan(groupID), binary.BigEndian.AppendUint32(nil, schema.Table.Id)
+				selection := NewSelection(Scan{Schema: schema, Range: rowcodec.Range{Lower: tablePrefix, Upper: hashvector.GetPrefixEnd(tablePrefix)}})
+				selection.Start, selection.End = []byte(max(span.Start, group.Start)), []byte(min(span.End, group.End))
+				_, digest, err := c.readDigest(s.current.Attach(ctx), &RecordedRead{Schema: schema, Selection: selection, HashKey: c.HashKey})
+				if err != nil {
+					return Checks{}, err
+				}
+				checks.Ranges, checks.Schemas = append(checks.Ranges, &protocol.RangeCheck{Selection: selection, Digest: digest}), checks.Schemas.Add(schema)
+			}
+		}
+	}
+	return checks, nil
 }
 
 // compareChecks returns ErrConflict unless checks hold on the snapshot of ctx.

@@ -103,5 +103,12 @@ const entryMemoryBytes = 400
 
 // GetMemoryBytes estimates the memory that the transaction holds now, plus the encoded requests of its commit.
 func (t *Transaction) GetMemoryBytes() int {
-	return 2*t.size.byteCount + t.cachedBytes + entryMemoryBytes*(len(t.writes.Writes)+len(t.reads))
+	byteCount := t.size.byteCount
+	if t.size.hasUnrecordedReads && len(t.reads)+len(t.writes.Writes) == 0 {
+		byteCount = t.size.rangeByteCount
+	}
+	if t.size.hasUnrecordedReads || t.size.hasUnrecordedRanges { // The size also counts what is not recorded.
+		byteCount = min(byteCount, MaxTransactionBytes)
+	}
+	return 2*byteCount + t.cachedBytes + entryMemoryBytes*(len(t.writes.Writes)+len(t.reads))
 }

@@ -63,14 +63,14 @@ func (t *Transaction) GetSnapshotTimestamp() hlc.Timestamp { return t.snapshot.G
 // validates these reads only if the transaction has done anything else.
 func (t *Transaction) RunSnapshotQuery(ctx context.Context, known *catalog.Snapshot, body func(context.Context, *scan.ReadSet) error) error {
 	mark := t.markReads()
-	var listEarlierChecks func() (scan.Checks, error)
+	var listEarlierChecks func() scan.Checks
 	if t.size.byteCount > 0 {
-		listEarlierChecks = func() (scan.Checks, error) {
-			if t.forgetReads(mark); t.size.hasUnrecordedReads || t.size.hasUnrecordedRanges {
-				return scan.Checks{}, t.size.check()
-			}
+		listEarlierChecks = func() scan.Checks {
+			t.forgetReads(mark)
 			t.uncachePartlyCheckedRows()
-			return scan.Checks{Rows: t.rowChecks, Ranges: t.rangeChecks, Schemas: t.schemas}, nil
+			return scan.Checks{
+				Rows: t.rowChecks, Ranges: t.rangeChecks, Schemas: t.schemas, IsIncomplete: t.size.hasUnrecordedReads || t.size.hasUnrecordedRanges,
+			}
 		}
 	}
 	t.isInSnapshotQuery = true
@@ -84,6 +84,17 @@ func (t *Transaction) RunSnapshotQuery(ctx context.Context, known *catalog.Snaps
 	}
 	t.retained.hasQueriedWrite = true // A query that follows a write must agree with these reads, which no set has.
 	return err
+}
+
+// DiscardSnapshotReads frees the rows that t has read by key, if it has only read a snapshot, and reports whether
+// there were any. It then records no more, as if it had passed MaxTransactionBytes, and cannot commit a write.
+func (t *Transaction) DiscardSnapshotReads() bool {
+	if !t.CanReadSnapshot() || !t.HasTakenSnapshot() || t.isInSnapshotQuery || len(t.reads) == 0 {
+		return false
+	}
+	t.reads, t.rowChecks, t.cachedBytes = nil, nil, 0
+	t.size.byteCount, t.size.hasUnrecordedReads = t.size.byteCount+MaxTransactionBytes, true
+	return true
 }
 
 // uncachePartlyCheckedRows precedes a replacement of the snapshot, on which their other columns may differ.

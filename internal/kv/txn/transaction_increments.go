@@ -105,7 +105,7 @@ func (t *Transaction) lockIncrement(ctx context.Context, m *kvclient.Mutation) (
 		return false, nil
 	}
 	request := newLockRequest(m.Schema, rowlock.Increment, forRead)
-	request.Increments, request.ConfirmsLeadership = analysis.Increments, false // The client does not see the row.
+	request.Increments, request.ConfirmsLeadership = omitUpdateTimes(m.Schema, analysis.Increments), false // The client does not see the row.
 	rows, err := t.acquireRows(ctx, m.Schema, request, Wait, m.Key)
 	if err != nil || len(rows) == 0 {
 		return false, err
@@ -126,6 +126,18 @@ func (t *Transaction) lockIncrement(ctx context.Context, m *kvclient.Mutation) (
 		delete(t.reads, string(m.Key)) // Its check stays, and must not be widened.
 	}
 	return true, t.recordRead(m.Schema, rows[0], rowcodec.AllColumns, true)
+}
+
+// omitUpdateTimes leaves out the constants of ON UPDATE columns. Those never go back, so different ones may share a lock.
+func omitUpdateTimes(schema *rowcodec.Schema, increments []*protocol.ColumnIncrement) []*protocol.ColumnIncrement {
+	for _, column := range schema.Columns {
+		if column.Definition.OnUpdateSql != "" {
+			increments = slices.DeleteFunc(slices.Clone(increments), func(increment *protocol.ColumnIncrement) bool {
+				return increment.ColumnId == column.Definition.Id && len(increment.Constant) > 0
+			})
+		}
+	}
+	return increments
 }
 
 // upgradeIncrement precedes a read of columns at key. If the transaction has incremented one of

@@ -23,8 +23,11 @@ func (s *Session) ChargeTransaction() error {
 		s.memory.Release(&s.charges.transaction)
 		return nil
 	}
-	err := s.memory.Set(&s.charges.transaction, s.transaction.GetMemoryBytes())
-	if err == nil {
+	byteCount := s.transaction.GetMemoryBytes()
+	err := s.memory.Set(&s.charges.transaction, byteCount)
+	if (err != nil || s.memory.ExceedsHalfBudget(byteCount)) && s.transaction.DiscardSnapshotReads() {
+		return s.ChargeTransaction()
+	} else if err == nil {
 		return nil
 	}
 	s.memory.Release(&s.charges.transaction)

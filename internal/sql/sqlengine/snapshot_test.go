@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -24,7 +25,7 @@ func TestSnapshotTransactions(t *testing.T) {
 	f := startFixture(t)
 	for name, test := range map[string]func(c, other *client){
 		"changes": checkSnapshotsIgnoreChanges, "widening": checkReadOnlyWidening, "writes": checkWritesAfterSnapshot,
-		"fence": checkSnapshotDuringFence, "import": checkImportedSnapshot,
+		"fence": checkSnapshotDuringFence, "import": checkImportedSnapshot, "related": checkRelatedSellers, "size": checkLargeSnapshotReads,
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := f.connectToNewDatabase(t, "snapshot_"+name)
@@ -143,6 +144,48 @@ func checkReadOnlyWidening(c, other *client) {
 	other.mustRunAll("CREATE TABLE u (id INT PRIMARY KEY)", "INSERT INTO u VALUES (5)")
 	c.expect("SELECT id FROM u", "5")
 	c.mustRun("COMMIT")
+}
+
+func checkRelatedSellers(c, other *client) {
+	c.mustRunAll("CREATE TABLE orders (seller INT, id INT, number INT, code INT, n INT, PRIMARY KEY (seller, id), UNIQUE (seller, number), UNIQUE (code))",
+		"CREATE TABLE sellers (seller INT PRIMARY KEY, n INT)", "CREATE TABLE balances (seller INT PRIMARY KEY, n INT)",
+		"CREATE TABLE narrow (seller INT PRIMARY KEY, n INT) LAST_HASH_BITS = 3",
+		"INSERT INTO orders VALUES (8, 1, 5, 6, 0)", "INSERT INTO sellers VALUES (8, 0)", "INSERT INTO balances VALUES (8, 0)", "INSERT INTO narrow VALUES (8, 0)")
+	tables := []string{"orders", "sellers", "balances", "narrow"}
+	for index, source := range []string{"orders WHERE number = 5 AND", "orders WHERE number = 7 AND", "orders WHERE code = 6 AND", "sellers WHERE", "narrow WHERE"} {
+		c.mustRunAll("START TRANSACTION READ ONLY", "SELECT n FROM "+source+" seller = 8")
+		for _, table := range tables {
+			other.mustRun("UPDATE " + table + " SET n = n + 1")
+		}
+		for _, table := range tables {
+			c.expect("SELECT n FROM "+table+" WHERE seller = 8 /* "+source+" */", strconv.Itoa(index))
+		}
+		c.mustRun("COMMIT")
+	}
+}
+
+// The keys pass the limit of a transaction, and their records would pass the session's memory.
+func checkLargeSnapshotReads(c, other *client) {
+	c.mustRunAll("CREATE TABLE t (seller INT, name VARBINARY(1000), PRIMARY KEY (seller, name))", "CREATE TABLE u (id INT PRIMARY KEY)", "INSERT INTO u VALUES (7)")
+	for _, test := range []struct {
+		memoryBytes      int64
+		change, expected string
+	}{{1 << 30, "DO 0", "7"}, {24 << 20, "DO 0", "7"}, {1 << 30, "INSERT INTO t VALUES (1, CONCAT(REPEAT('x', 900), 19999))", "error 1213"}} {
+		reader := &client{t: c.t}
+		reader.Session, _ = c.engine.NewSession(SessionOptions{ConnectionID: 1 << 20, User: "root", Host: "127.0.0.1", Memory: memorybudget.New(test.memoryBytes).NewAccount()})
+		reader.mustRunAll("USE "+c.database, "START TRANSACTION READ ONLY")
+		names := make([]rowcodec.Value, 200)
+		for start := 0; start < 20_000; start += len(names) {
+			for index := range names {
+				names[index] = rowcodec.NewString(strings.Repeat("x", 900) + strconv.Itoa(start+index))
+			}
+			reader.mustRun("SELECT 1 FROM t WHERE seller = 1 AND name IN (?"+strings.Repeat(", ?", len(names)-1)+")", names...)
+			require.NoError(c.t, reader.ChargeTransaction())
+		}
+		other.mustRun(test.change)
+		reader.expect("SELECT id FROM u WHERE id = 7", test.expected)
+		reader.Close()
+	}
 }
 
 func checkWritesAfterSnapshot(c, other *client) {

@@ -37,16 +37,21 @@ func TestSharedIncrementsKeepTheLaterUpdateTime(t *testing.T) {
 	first.expect("SELECT updated_at <= NOW(6) FROM stock", "1")
 }
 
-func TestSharedIncrementStoresAllItsConstants(t *testing.T) {
+func TestIncrementsWithDifferentConstantsKeepTheirOrder(t *testing.T) {
+	const update = "UPDATE shop.jobs SET version = version + 1, state = 2, run_at = '9000-01-01' WHERE id = 1"
 	f := startFixture(t)
 	first, second := f.connectToNewDatabase(t, "shop"), f.connect(t, 0, "root")
-	first.mustRun("CREATE TABLE jobs (id INT PRIMARY KEY, version INT, state INT, run_at DATETIME(6))")
-	first.mustRun("INSERT INTO jobs VALUES (1, 0, 0, '2020-01-01')")
-	first.mustRun("BEGIN")
-	first.mustRun("UPDATE jobs SET version = version + 1, state = 1, run_at = NOW(6) WHERE id = 1")
-	second.mustRun("UPDATE shop.jobs SET version = version + 1, state = 2, run_at = '9000-01-01' WHERE id = 1")
+	first.mustRun("CREATE TABLE jobs (id INT PRIMARY KEY, version INT, state INT, run_at DATETIME(6), owner INT)")
+	first.mustRun("INSERT INTO jobs VALUES (1, 0, 0, '2020-01-01', 0)")
+	first.mustRunAll("BEGIN", "UPDATE jobs SET version = version + 1, state = 1, run_at = NOW(6) WHERE id = 1")
+	second.mustRunAll("UPDATE shop.jobs SET version = version + 1, state = 1, owner = 7 WHERE id = 1", "SET innodb_lock_wait_timeout = 1")
+	second.expect(update, "error 1205")
+	second.mustRun("BEGIN")
+	second.expect(update, "error 1205")
 	first.mustRun("COMMIT")
-	first.expect("SELECT COUNT(*) FROM jobs WHERE version = 2 AND state = 1 AND run_at < '9000-01-01'", "1")
+	first.expect("SELECT COUNT(*) FROM jobs WHERE version = 2 AND state = 1 AND run_at BETWEEN '2021-01-01' AND NOW(6) AND owner = 7", "1")
+	second.mustRunAll(update, "COMMIT")
+	first.expect("SELECT version, state, YEAR(run_at) FROM jobs", "3 | 2 | 9000")
 }
 
 // TestUpdateTimeFollowsOtherRoutersClock writes through a router whose clock is an hour ahead,
