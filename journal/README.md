@@ -161,6 +161,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Stalls of a store on one CPU](store-scheduling.md)
 - [One budget for a store's deferrable work](store-rounds.md)
 - [Queries before writes in a busy router](router-priorities.md)
+- [Time zones of a replica](replica-time-zones.md)
 - [Table locks](table-locks.md)
 - [Errors that dump tools ignore](dump-sessions.md)
 - [Types of placeholders](type-resolution.md)

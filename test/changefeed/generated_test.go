@@ -20,15 +20,20 @@ var (
 
 // sequenceGrammar has the alternatives of each <symbol>. The columns' names imply their types, so that most statements are valid.
 var sequenceGrammar = map[string][]string{
-	"table":      {"t", "t", "u", "u", "W"},
-	"view":       {"v1", "v2"},
-	"number":     {"a", "b", "c"},
-	"any":        {"a", "b", "c", "s", "ts", "g", "h"},
-	"key":        {"1", "2", "3", "4", "5"},
-	"value":      {"1", "2", "3", "NULL"},
-	"text":       {"'a'", "'A '", "'é'", "'it''s'", "NULL"},
-	"time":       {"'2024-01-01 01:00:00'", "'2024-06-30 23:30:00'", "NULL"},
-	"integer":    {"INT", "INT", "BIGINT", "INT UNSIGNED", "INT NOT NULL DEFAULT 1", "INT DEFAULT (1 + 1)", "INT COMMENT 'x'"},
+	"table":   {"t", "t", "u", "u", "W"},
+	"view":    {"v1", "v2"},
+	"number":  {"a", "b", "c"},
+	"any":     {"a", "b", "c", "s", "ts", "g", "h"},
+	"key":     {"1", "2", "3", "4", "5"},
+	"value":   {"1", "2", "3", "NULL"},
+	"text":    {"'a'", "'A '", "'é'", "'it''s'", "NULL"},
+	"time":    {"'2024-01-01 01:00:00'", "'2024-06-30 23:30:00'", "NULL"},
+	"integer": {"INT", "INT", "BIGINT", "INT UNSIGNED", "INT NOT NULL DEFAULT 1", "INT DEFAULT (1 + 1)", "INT COMMENT 'x'"},
+	"wide": {
+		"ENUM('a', 'b') NOT NULL", "ENUM('a', 'b', 'c') DEFAULT 'b'", "CHAR(3) DEFAULT 'a'", "VARCHAR(5) COLLATE <collation> DEFAULT 'a '", "TEXT", "TEXT DEFAULT ('a')", "BINARY(2) NOT NULL",
+		"VARBINARY(4)", "JSON", "DECIMAL(4, 1) DEFAULT 1.5", "DECIMAL(9, 3)", "FLOAT DEFAULT 0.1", "DOUBLE", "BIT(4) DEFAULT 5", "DATE", "DATETIME DEFAULT CURRENT_TIMESTAMP",
+		"TIMESTAMP(3) NOT NULL DEFAULT CURRENT_TIMESTAMP(3) ON UPDATE CURRENT_TIMESTAMP(3)", "TIME NOT NULL", "VARCHAR(5) CHARACTER SET latin1 DEFAULT 'é'",
+	},
 	"collation":  {"utf8mb4_general_ci", "utf8mb4_bin", "utf8mb4_0900_ai_ci", "utf8mb4_unicode_ci"},
 	"position":   {"", "", " FIRST", " AFTER <any>"},
 	"storage":    {"STORED", "VIRTUAL"},
@@ -44,7 +49,9 @@ var sequenceGrammar = map[string][]string{
 		"ADD KEY k1 (s)", "ADD KEY k1 (g)", "ADD UNIQUE KEY k2 (<number>)", "ADD KEY (<number>, id)", "DROP KEY k1", "DROP KEY k2", "DROP KEY <number>", "RENAME KEY k1 TO k2", "ADD PRIMARY KEY (id)",
 		"ADD CHECK (<condition>)", "ADD CHECK (<condition>)", "DROP CONSTRAINT <name>", "ALTER CHECK <name> NOT ENFORCED", "ALTER CHECK <name> ENFORCED",
 		"ADD FOREIGN KEY (<number>) REFERENCES <table> (id)<action>", "ADD FOREIGN KEY (<number>) REFERENCES <table> (<number>)<action>",
-		"ALTER <number> SET DEFAULT 2", "ALTER <number> DROP DEFAULT", "RENAME TO <table>",
+		"ADD x <wide><position>", "MODIFY x <wide>", "MODIFY x <wide>", "DROP x", "ADD KEY k2 (x)", "ADD KEY k1 (x(2))", "DROP x, ADD x <wide>", "RENAME COLUMN <number> TO d, ADD <number> <integer>",
+		"DROP <number>, RENAME COLUMN d TO <number>", "ADD CONSTRAINT <name> FOREIGN KEY (<number>) REFERENCES <table> (id)", "MODIFY s VARCHAR(9) NOT NULL", "MODIFY ts TIMESTAMP(3) NULL",
+		"MODIFY g <generation> STORED", "MODIFY g INT", "RENAME COLUMN g TO x", "ALTER <number> SET DEFAULT 2", "ALTER <number> DROP DEFAULT", "RENAME TO <table>",
 	},
 	"create": {"CREATE TABLE <table> (id INT NOT NULL, a INT, b INT, s VARCHAR(9) COLLATE <collation>, ts TIMESTAMP NULL<primary>"},
 	"statement": {
@@ -55,7 +62,7 @@ var sequenceGrammar = map[string][]string{
 	"write": {
 		"REPLACE INTO <table> (id, s, ts) VALUES (<key>, <text>, <time>), (<key>, <text>, <time>)", "INSERT INTO <table> (id, <number>, ts) VALUES (<key>, <value>, <time>)",
 		"UPDATE <table> SET <number> = <value> WHERE id > <key>", "UPDATE <table> SET ts = <time>, s = <text> WHERE id = <key>", "UPDATE <table> SET id = <key> WHERE id = <key>",
-		"DELETE FROM <table> WHERE id = <key>", "BEGIN", "SET time_zone = '<zone>'",
+		"DELETE FROM <table> WHERE id = <key>", "UPDATE <table> SET x = <value> WHERE id < <key>", "BEGIN", "SET time_zone = '<zone>'",
 	},
 	"zone": {"+00:00", "+09:00", "-03:30", "Europe/Berlin"},
 	"rare": {

@@ -169,6 +169,8 @@ func TestFeedOmitsUpdatesWithEqualImages(t *testing.T) {
 	f := startSmallFixture(t)
 	f.db.SetMaxOpenConns(1)
 	f.Execute(f.db, "CREATE TABLE orders (id INT PRIMARY KEY, amount INT)", "INSERT INTO orders VALUES (1, 1), (2, 2), (3, 3)")
+	f.waitForStatus("restorable from")
+	f.runBackup()
 	start := f.readStatus(f.db)
 	f.Execute(f.db, "ALTER TABLE orders ADD total INT AS (amount * 2)", "ALTER TABLE orders ADD note INT", "REPLACE INTO orders (id, amount) VALUES (1, 1)",
 		"BEGIN", "UPDATE orders SET amount = amount + 1 WHERE id > 1", "UPDATE orders SET amount = amount - 1 WHERE id = 2", "COMMIT")
@@ -177,6 +179,13 @@ func TestFeedOmitsUpdatesWithEqualImages(t *testing.T) {
 	script := runClient(t, "mysqlbinlog", nil, "--host", host, "--port", port, "--read-from-remote-server", "--to-last-log", "--verbose",
 		fmt.Sprint("--start-position=", start.offset), start.file)
 	require.Equal(t, 1, strings.Count(string(script), "### UPDATE"))
+
+	// The archive keeps the values that the fill has written.
+	restoreTime := markTime()
+	f.Execute(f.db, "DROP TABLE orders")
+	f.readStatus(f.db)
+	f.parseSummary(f.runRestore(f.archive, "--as-of", restoreTime, "--json"))
+	require.Equal(t, []string{"1 2", "2 4", "3 8"}, listRows(t, f.db, "SELECT id, total FROM shop.orders"))
 }
 
 func TestVirtualColumnTakesTheZoneOfItsReader(t *testing.T) {

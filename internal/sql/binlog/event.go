@@ -63,9 +63,9 @@ func formatQueryVariables(statement *protocol.SchemaStatement) (string, error) {
 		"\x01\x00\x00\x08\x00\x00\x00\x00\x00" + // sql_mode NO_AUTO_VALUE_ON_ZERO, so a column that gains AUTO_INCREMENT keeps its zeros.
 		"\x06\x03std" + // The catalog.
 		"\x04\x2d\x00" + string(binary.LittleEndian.AppendUint16(nil, collation.ID)) + "\x2d\x00" + // utf8mb4_general_ci for the client and the server.
+		formatZoneVariable(cmp.Or(statement.TimeZone, "+00:00")) +
 		"\x0c\xfe" + // The statement may use any database.
-		"\x10\x01" + // explicit_defaults_for_timestamp.
-		formatZoneVariable(cmp.Or(statement.TimeZone, "+00:00")), nil
+		"\x10\x01", nil // explicit_defaults_for_timestamp.
 }
 
 func formatZoneVariable(timeZone string) string {

@@ -10,14 +10,13 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/sql/binlog"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
-
-// maxClockLead limits how far a router's wall time can move the present beyond its logical clock.
-const maxClockLead = 2 * time.Second
 
 // CheckReplicationAccess fails unless the session may read the binary log.
 func (s *Session) CheckReplicationAccess() error {
@@ -133,13 +132,15 @@ func (x *execution) readFeedVariable(name string) (native any, found bool, err e
 
 // findBinlogPosition returns the position of the transaction's consistent snapshot, or else one after the present.
 func (x *execution) findBinlogPosition() (binlog.Position, error) {
-	timestamp, isExact := x.engine.kv.Config.Pool.GetClock().Get(), false
-	if len(x.engine.watcher.Get().Permanent.Tables) > 0 { // Only the stores of tables give the collector the wall time.
-		timestamp = max(timestamp, min(hlc.FromTime(time.Now()), timestamp+hlc.Timestamp(maxClockLead)))
-	}
 	if !x.hasConsistentSnapshot() {
+		timestamp, err := x.takePresentTimestamp()
+		if err != nil {
+			return binlog.Position{}, err
+		}
 		return x.engine.feed.FindPosition(x.ctx, x.getStreamNumber(), timestamp, false)
-	} else if len(x.transaction.GetSnapshotCatalog().Permanent.Tables) > 0 { // Otherwise the snapshot may have no timestamp.
+	}
+	timestamp, isExact := x.engine.kv.Config.Pool.GetClock().Get(), false
+	if len(x.transaction.GetSnapshotCatalog().Permanent.Tables) > 0 { // Otherwise the snapshot may have no timestamp.
 		timestamp, isExact = x.transaction.GetSnapshotTimestamp(), true
 	}
 	position, err := x.engine.feed.FindPosition(x.ctx, x.getStreamNumber(), timestamp, isExact)
@@ -147,6 +148,29 @@ func (x *execution) findBinlogPosition() (binlog.Position, error) {
 		return position, errUnconfirmedSnapshotCatalog
 	}
 	return position, err
+}
+
+// takePresentTimestamp returns a timestamp that follows every acknowledged commit and schema change. No clock of one node does.
+func (x *execution) takePresentTimestamp() (timestamp hlc.Timestamp, err error) {
+	var failedCatalog *catalog.Snapshot
+	for range maxSnapshotAttempts {
+		known, isCurrent := x.engine.tryRefresh(x.ctx) // The response has the controller's clock.
+		if !isCurrent {
+			return 0, sqlerror.New(sqlerror.Retryable, "no position of the binary log: the controller is unavailable; retry")
+		} else if failedCatalog != nil && failedCatalog.GetPermanentVersion() == known.GetPermanentVersion() {
+			break
+		}
+		var taken *scan.Snapshot
+		if taken, err = x.engine.kv.TakeGroupSnapshot(x.ctx, known.Permanent.Groups); err == nil {
+			var snapshot scan.TransactionSnapshot
+			snapshot.Fix(taken, known)
+			timestamp = max(snapshot.GetTimestamp(), x.engine.kv.Config.Pool.GetClock().Get())
+			snapshot.Release()
+			break
+		}
+		failedCatalog = known // One of its groups may have been dropped.
+	}
+	return timestamp, err
 }
 
 // showBinlogStatus returns nil while the feed is off. With listsFiles it answers SHOW BINARY LOGS with the
