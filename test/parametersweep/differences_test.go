@@ -32,7 +32,7 @@ var documentedDifferences = []struct {
 		"SELECT MAX(COALESCE(?, ?)) FROM t <- 'abc'; 1.5e0 <- 'abc'; 'b'",
 	},
 	{
-		regexp.MustCompile(`'[\d-]+T[\d:.]+Z'`),
+		utcSuffixPattern,
 		"SELECT ? + INTERVAL 1 DAY <- '2024-03-05T10:20:30Z'",
 		"SELECT ? + INTERVAL 1 DAY <- '2024-03-05 10:00:00' <- '2024-03-05T10:20:30Z'",
 	},
@@ -73,7 +73,18 @@ var longJSONTimePattern = regexp.MustCompile(`"-?(3[2-9]|[4-9]\d|\d{3}):\d\d:\d\
 
 var latin1ColumnPattern = regexp.MustCompile(`\bl\b`)
 
-func isDocumentedDifference(current testCase, actual, expected outcome) bool {
+var utcSuffixPattern = regexp.MustCompile(`('[\d-]+T[\d:.]+)Z'`)
+
+// matchesWithoutUTCSuffix reports whether actual is MySQL's outcome of the last execution of current, with "Z" removed from each value.
+func (c *comparison) matchesWithoutUTCSuffix(current testCase, actual outcome) bool {
+	respelled, index := parseCase(c.t, utcSuffixPattern.ReplaceAllString(current.String(), "$1'")), len(current.executions)-1
+	expected := c.reference.runCase(respelled)[index]
+	return describeDifference(actual, expected) == "" || c.dependsOnEarlierExecution(respelled, index, actual, expected)
+}
+
+// isDocumentedDifference judges the execution at index, which later ones cannot affect.
+func (c *comparison) isDocumentedDifference(current testCase, index int, actual, expected outcome) bool {
+	current.executions = current.executions[:index+1]
 	if expected.err != nil && strings.HasPrefix(expected.err.Message, "Illegal mix of collations") {
 		return latin1ColumnPattern.MatchString(current.text)
 	}
@@ -81,7 +92,7 @@ func isDocumentedDifference(current testCase, actual, expected outcome) bool {
 		return true
 	}
 	for _, difference := range documentedDifferences {
-		if difference.pattern.MatchString(current.String()) {
+		if difference.pattern.MatchString(current.String()) && (difference.pattern != utcSuffixPattern || c.matchesWithoutUTCSuffix(current, actual)) {
 			return true
 		}
 	}

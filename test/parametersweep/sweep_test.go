@@ -86,7 +86,7 @@ func (c *comparison) checkCase(current testCase) error {
 		c.comparedCount++
 		switch difference := describeDifference(actual, expected[index]); {
 		case difference == "":
-		case index > 0 && c.dependsOnEarlierExecution(current, index, actual, expected[index]), isDocumentedDifference(current, actual, expected[index]):
+		case index > 0 && c.dependsOnEarlierExecution(current, index, actual, expected[index]), c.isDocumentedDifference(current, index, actual, expected[index]):
 			c.documentedCount++
 		case isDocumentedRefusal(actual):
 			c.refusedCount++

@@ -2,6 +2,7 @@ package valuesweep
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -16,8 +17,46 @@ func readExclusions(t *testing.T, keyword string) (texts []string) {
 	return texts
 }
 
-func compileExclusions(t *testing.T) *regexp.Regexp {
-	return regexp.MustCompile(strings.Join(readExclusions(t, "match"), "|"))
+// exclusion is a "match" line, with the "respell" lines that follow it.
+type exclusion struct {
+	pattern     *regexp.Regexp
+	respellings []func(text string) string
+}
+
+// operandPattern matches a literal or a placeholder in a list or in BETWEEN.
+const operandPattern = `((?:[^',]|'[^']*')+)`
+
+func compileExclusions(t *testing.T) (exclusions []exclusion) {
+	for _, line := range readLines(t, "testdata/excluded.txt") {
+		switch keyword, text, _ := strings.Cut(line, " "); keyword {
+		case "match":
+			exclusions = append(exclusions, exclusion{pattern: regexp.MustCompile(text)})
+		case "respell":
+			source, replacement, _ := strings.Cut(text, " => ")
+			pattern, last := regexp.MustCompile(strings.ReplaceAll(source, "@", operandPattern)), &exclusions[len(exclusions)-1]
+			last.respellings = append(last.respellings, func(text string) string { return pattern.ReplaceAllString(text, replacement) })
+		}
+	}
+	return exclusions
+}
+
+// isExcluded reports whether an exclusion allows actual, which is not MySQL's outcome of c.
+// If it can respell c, actual must be MySQL's outcome of such a spelling.
+func (w *worker) isExcluded(c testCase, actual outcome) bool {
+	return slices.ContainsFunc(w.exclusions, func(e exclusion) bool {
+		if !e.pattern.MatchString(c.getLiteralText()) {
+			return false
+		}
+		respelled := c
+		respelled.equivalents = slices.Clone(c.equivalents)
+		for _, respell := range e.respellings {
+			respelled.addEquivalents(respell)
+		}
+		added := respelled.equivalents[len(c.equivalents):]
+		return len(added) == 0 || slices.ContainsFunc(added, func(equivalent statement) bool {
+			return c.matches(actual, w.run(w.reference, equivalent, c.verification))
+		})
+	})
 }
 
 // checkEvidence requires for each exclusion two equivalent statements on which MySQL contradicts itself.

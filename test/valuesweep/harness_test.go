@@ -42,7 +42,7 @@ type sweep struct {
 	referenceDSN, hotsplitDSN string
 	samples, generalSamples   []sample
 	tables                    []typedTable
-	excludedPattern           *regexp.Regexp
+	exclusions                []exclusion
 
 	checkedCount, refusedCount, failedCount, excludedCount atomic.Int64
 }
@@ -55,7 +55,7 @@ func TestValuesMatchMySQL(t *testing.T) {
 	s := &sweep{referenceDSN: address + "/sweep", hotsplitDSN: hotsplit.FormatDSN(0, "sweep"), samples: readSamples(t)}
 	s.generalSamples = slices.DeleteFunc(slices.Clone(s.samples), func(s sample) bool { return !s.isGeneral() })
 	s.tables = groupByType(s.generalSamples)
-	s.excludedPattern = compileExclusions(t)
+	s.exclusions = compileExclusions(t)
 	reference := testmysql.Open(t, address+"/")
 	testmysql.LoadTimeZone(t, reference, "America/New_York")
 	testmysql.LoadTimeZone(t, reference, "UTC")
@@ -268,7 +268,7 @@ func (w *worker) check(c testCase) {
 			if index == 0 {
 				w.refusedCount.Add(1)
 			}
-		case w.excludedPattern.MatchString(c.getLiteralText()):
+		case w.isExcluded(c, actual):
 			w.excludedCount.Add(1)
 			w.t.Logf("excluded: %s %#v (zone %s) gives %s, expected %s", c.text, c.parameters, w.timeZone, actual, expected)
 			return

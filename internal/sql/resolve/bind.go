@@ -190,8 +190,8 @@ func parseNumber(value rowcodec.Value, kind rowcodec.Kind) rowcodec.Value {
 			return decimal
 		}
 	}
-	if double, isComplete := value.ToNumber(); isComplete {
-		return double
+	if double, isComplete := value.ToNumber(); isComplete || kind.IsInteger() && math.Abs(double.Float()) == math.MaxFloat64 {
+		return double // The integer prefix of '1e400' would be 1.
 	}
 	return value
 }
