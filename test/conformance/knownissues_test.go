@@ -84,3 +84,18 @@ func TestRefusedUpdateKeepsCounter(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeColumnInListOfInvalidBoundNumbers(t *testing.T) {
+	c := startFixture(t).startComparison(t, "invalidtimes", `CREATE DATABASE ~; USE ~;
+		CREATE TABLE t (id INT PRIMARY KEY, opens TIME); INSERT INTO t VALUES (1, '10:20:30')`)
+	knownissue.Expect(t, "residual_sweep_differences", func() error {
+		return c.checkRows(t, "SELECT id FROM t WHERE opens NOT IN (?, ?)", 240305, 1714536000)
+	})
+}
+
+func TestGroupConcatHasDefaultLengthOfMySQL(t *testing.T) {
+	c := startFixture(t).startComparison(t, "defaultlength", "CREATE DATABASE ~; USE ~")
+	knownissue.Expect(t, "group_concat_default_is_longer", func() error {
+		return c.checkRows(t, "SELECT LENGTH(GROUP_CONCAT(REPEAT('a', 2000)))")
+	})
+}

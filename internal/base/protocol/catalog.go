@@ -75,7 +75,16 @@ func (t *Table) ListShownPrimaryKeyIDs() []uint32 {
 
 // FindPrefixLength returns zero unless the keys of the index have only the start of the column with id.
 func (i *Index) FindPrefixLength(columnID uint32) uint32 {
-	for _, prefix := range i.Prefixes {
+	return findPrefixLength(i.Prefixes, columnID)
+}
+
+// FindDeclaredPrefixLength is FindPrefixLength for the definition that SQL shows. i may be nil.
+func (i *Index) FindDeclaredPrefixLength(columnID uint32) uint32 {
+	return max(findPrefixLength(i.GetPrefixes(), columnID), findPrefixLength(i.GetUnusedPrefixes(), columnID))
+}
+
+func findPrefixLength(prefixes []*KeyPrefix, columnID uint32) uint32 {
+	for _, prefix := range prefixes {
 		if prefix.ColumnId == columnID {
 			return prefix.Length
 		}

@@ -807,9 +807,11 @@ type Index struct {
 	// The columns of which keys have only the start. Requires cluster version 4.
 	Prefixes []*KeyPrefix `protobuf:"bytes,140,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	// The index was added for a foreign key, and goes once another one can serve that.
-	IsImplicit    bool `protobuf:"varint,60,opt,name=is_implicit,json=isImplicit,proto3" json:"is_implicit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsImplicit bool `protobuf:"varint,60,opt,name=is_implicit,json=isImplicit,proto3" json:"is_implicit,omitempty"`
+	// The declared prefixes of an index whose keys have the whole columns, because those fit. Requires cluster version 5.
+	UnusedPrefixes []*KeyPrefix `protobuf:"bytes,141,rep,name=unused_prefixes,json=unusedPrefixes,proto3" json:"unused_prefixes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
@@ -903,6 +905,13 @@ func (x *Index) GetIsImplicit() bool {
 		return x.IsImplicit
 	}
 	return false
+}
+
+func (x *Index) GetUnusedPrefixes() []*KeyPrefix {
+	if x != nil {
+		return x.UnusedPrefixes
+	}
+	return nil
 }
 
 type KeyPrefix struct {
@@ -1818,7 +1827,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\tNO_ACTION\x10\x00\x12\f\n" +
 	"\bRESTRICT\x10\x01\x12\v\n" +
 	"\aCASCADE\x10\x02\x12\f\n" +
-	"\bSET_NULL\x10\x03\"\x9d\x02\n" +
+	"\bSET_NULL\x10\x03\"\xdc\x02\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1831,7 +1840,8 @@ const file_catalog_proto_rawDesc = "" +
 	"isRetiring\x120\n" +
 	"\bprefixes\x18\x8c\x01 \x03(\v2\x13.hotsplit.KeyPrefixR\bprefixes\x12\x1f\n" +
 	"\vis_implicit\x18< \x01(\bR\n" +
-	"isImplicit\"@\n" +
+	"isImplicit\x12=\n" +
+	"\x0funused_prefixes\x18\x8d\x01 \x03(\v2\x13.hotsplit.KeyPrefixR\x0eunusedPrefixes\"@\n" +
 	"\tKeyPrefix\x12\x1b\n" +
 	"\tcolumn_id\x18\x01 \x01(\rR\bcolumnId\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\"X\n" +
@@ -1984,24 +1994,25 @@ var file_catalog_proto_depIdxs = []int32{
 	2,  // 7: hotsplit.ForeignKey.on_update:type_name -> hotsplit.ForeignKey.Action
 	10, // 8: hotsplit.Index.global:type_name -> hotsplit.GlobalIndex
 	9,  // 9: hotsplit.Index.prefixes:type_name -> hotsplit.KeyPrefix
-	18, // 10: hotsplit.Table.layout:type_name -> hotsplit.KeyLayout
-	4,  // 11: hotsplit.Table.columns:type_name -> hotsplit.Column
-	8,  // 12: hotsplit.Table.indexes:type_name -> hotsplit.Index
-	7,  // 13: hotsplit.Table.foreign_keys:type_name -> hotsplit.ForeignKey
-	6,  // 14: hotsplit.Table.checks:type_name -> hotsplit.ColumnCheck
-	18, // 15: hotsplit.TableGroup.layout:type_name -> hotsplit.KeyLayout
-	3,  // 16: hotsplit.TableGroup.partition_column_types:type_name -> hotsplit.ColumnType
-	14, // 17: hotsplit.Database.views:type_name -> hotsplit.View
-	16, // 18: hotsplit.View.inputs:type_name -> hotsplit.View.Input
-	13, // 19: hotsplit.Catalog.databases:type_name -> hotsplit.Database
-	12, // 20: hotsplit.Catalog.groups:type_name -> hotsplit.TableGroup
-	11, // 21: hotsplit.Catalog.tables:type_name -> hotsplit.Table
-	17, // 22: hotsplit.Catalog.version_timestamps:type_name -> hotsplit.Catalog.VersionTimestampsEntry
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	9,  // 10: hotsplit.Index.unused_prefixes:type_name -> hotsplit.KeyPrefix
+	18, // 11: hotsplit.Table.layout:type_name -> hotsplit.KeyLayout
+	4,  // 12: hotsplit.Table.columns:type_name -> hotsplit.Column
+	8,  // 13: hotsplit.Table.indexes:type_name -> hotsplit.Index
+	7,  // 14: hotsplit.Table.foreign_keys:type_name -> hotsplit.ForeignKey
+	6,  // 15: hotsplit.Table.checks:type_name -> hotsplit.ColumnCheck
+	18, // 16: hotsplit.TableGroup.layout:type_name -> hotsplit.KeyLayout
+	3,  // 17: hotsplit.TableGroup.partition_column_types:type_name -> hotsplit.ColumnType
+	14, // 18: hotsplit.Database.views:type_name -> hotsplit.View
+	16, // 19: hotsplit.View.inputs:type_name -> hotsplit.View.Input
+	13, // 20: hotsplit.Catalog.databases:type_name -> hotsplit.Database
+	12, // 21: hotsplit.Catalog.groups:type_name -> hotsplit.TableGroup
+	11, // 22: hotsplit.Catalog.tables:type_name -> hotsplit.Table
+	17, // 23: hotsplit.Catalog.version_timestamps:type_name -> hotsplit.Catalog.VersionTimestampsEntry
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }

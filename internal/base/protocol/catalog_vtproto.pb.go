@@ -198,6 +198,13 @@ func (m *Index) CloneVT() *Index {
 		}
 		r.Prefixes = tmpContainer
 	}
+	if rhs := m.UnusedPrefixes; rhs != nil {
+		tmpContainer := make([]*KeyPrefix, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.UnusedPrefixes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -788,6 +795,23 @@ func (this *Index) EqualVT(that *Index) bool {
 	}
 	for i, vx := range this.Prefixes {
 		vy := that.Prefixes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &KeyPrefix{}
+			}
+			if q == nil {
+				q = &KeyPrefix{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.UnusedPrefixes) != len(that.UnusedPrefixes) {
+		return false
+	}
+	for i, vx := range this.UnusedPrefixes {
+		vy := that.UnusedPrefixes[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &KeyPrefix{}
@@ -1893,6 +1917,20 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnusedPrefixes) > 0 {
+		for iNdEx := len(m.UnusedPrefixes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnusedPrefixes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xea
+		}
 	}
 	if len(m.Prefixes) > 0 {
 		for iNdEx := len(m.Prefixes) - 1; iNdEx >= 0; iNdEx-- {
@@ -3093,6 +3131,12 @@ func (m *Index) SizeVT() (n int) {
 	}
 	if len(m.Prefixes) > 0 {
 		for _, e := range m.Prefixes {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.UnusedPrefixes) > 0 {
+		for _, e := range m.UnusedPrefixes {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -5256,6 +5300,40 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Prefixes = append(m.Prefixes, &KeyPrefix{})
 			if err := m.Prefixes[len(m.Prefixes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusedPrefixes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnusedPrefixes = append(m.UnusedPrefixes, &KeyPrefix{})
+			if err := m.UnusedPrefixes[len(m.UnusedPrefixes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9492,6 +9570,40 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Prefixes = append(m.Prefixes, &KeyPrefix{})
 			if err := m.Prefixes[len(m.Prefixes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusedPrefixes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnusedPrefixes = append(m.UnusedPrefixes, &KeyPrefix{})
+			if err := m.UnusedPrefixes[len(m.UnusedPrefixes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -42,6 +42,9 @@ type Client struct {
 	// ObserveCascadedValue, unless nil, precedes the write of a row in which a referential action has set an AUTO_INCREMENT column.
 	// It must be set before the first write.
 	ObserveCascadedValue func(ctx context.Context, schema *rowcodec.Schema, columnIndex int, row []rowcodec.Value) error
+	// ApplyRowRules sets the generated columns of a row whose inputs a referential action has changed, and checks it.
+	// A client without it refuses such an action. It must be set before the first write.
+	ApplyRowRules func(ctx context.Context, schema *rowcodec.Schema, row []rowcodec.Value) error
 
 	commitCount atomic.Uint64 // Numbers the attempts at two-phase commits.
 	wideCommits commitThrottle

@@ -213,13 +213,20 @@ func (e *foreignKeyEnforcer) updateChild(
 	if err != nil || row == nil {
 		return err
 	}
-	// Actions evaluate no rules, so no definition has one on their columns. ALTER TABLE may be dropping key and adding one.
+	// Only virtual columns can read the columns of an action. ALTER TABLE may be dropping key and adding another rule.
 	if catalog.HasPendingRuleOn(child.Table, key.Definition.ColumnIds) {
 		return newValidatingError(child)
 	}
 	for position, columnIndex := range key.Columns {
 		if row[columnIndex], err = child.Columns[columnIndex].Convert(parentRow[key.ParentColumns[position]], 1); err != nil {
 			return newViolationError(key, sqlerror.RowIsReferenced) // As in InnoDB, for a NULL or a string that does not fit.
+		}
+	}
+	if catalog.WritesGenerationInput(child.Table, key.Definition) {
+		if e.client.ApplyRowRules == nil {
+			return sqlerror.New(sqlerror.NotSupported, "this client cannot compute the generated columns of table '%s'", child.Table.Name)
+		} else if err := e.client.ApplyRowRules(e.ctx, child, row); err != nil {
+			return err
 		}
 	}
 	encoded, err := child.AppendRow(nil, row)

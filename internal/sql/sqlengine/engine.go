@@ -111,7 +111,7 @@ func New(ctx context.Context, config Config) (*Engine, error) {
 	e := &Engine{kv: config.KV, controller: config.Controller, cpu: config.CPU, watcher: config.Watcher, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), startTime: time.Now()}
 	e.statementMemoryBytes, e.spillQuota = cmp.Or(config.StatementMemoryBytes, DefaultStatementMemoryBytes), config.SpillQuota
 	e.address, e.slowLogLimiter = config.Address, rate.NewLimiter(slowLogLinesPerSecond, slowLogBurst)
-	e.kv.ObserveCascadedValue = e.observeCascadedValue
+	e.kv.ObserveCascadedValue, e.kv.ApplyRowRules = e.observeCascadedValue, e.applyRowRules
 	e.connections.initialize()
 	e.feed = &binlog.Source{
 		GetStatus: config.Controller.GetFeedStatus, TriggerCollection: config.Controller.TriggerCollection, GetClusterID: config.KV.Config.Pool.GetClusterID,

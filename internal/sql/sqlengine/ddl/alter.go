@@ -28,7 +28,7 @@ func AlterTable(current *protocol.Table, clauses []any, evaluate Evaluator) (*pr
 	a := &alteration{current, current.CloneVT(), clauses, evaluate}
 	sortUniqueIndexes(a.final) // Earlier releases stored the declared order.
 	for _, step := range []func() error{
-		a.dropConstraints, a.alterColumns, a.alterRules, a.regenerateColumns, a.alterIndexes, a.alterForeignKeys, a.addChecks,
+		a.restorePrefixes, a.dropConstraints, a.alterColumns, a.alterRules, a.regenerateColumns, a.alterIndexes, a.alterForeignKeys, a.addChecks,
 	} {
 		if err := step(); err != nil {
 			return nil, err
@@ -147,6 +147,7 @@ func (a *alteration) alterIndexes() error {
 	}
 	for _, index := range a.final.Indexes {
 		a.replaceDroppedColumns(index)
+		a.choosePrefixes(index)
 	}
 	a.final.Indexes = slices.DeleteFunc(a.final.Indexes, func(index *protocol.Index) bool { return len(index.ColumnIds) == 0 })
 	for _, clause := range a.clauses {
@@ -201,6 +202,32 @@ func (a *alteration) replaceDroppedColumns(index *protocol.Index) {
 	})
 	if index.ColumnIds = replace(index.ColumnIds); index.Global != nil {
 		index.Global.CoveringColumnIds = replace(index.Global.CoveringColumnIds)
+	}
+}
+
+// restorePrefixes gives the indexes their declared prefixes until choosePrefixes, so that those follow their columns.
+func (a *alteration) restorePrefixes() error {
+	for _, index := range a.final.Indexes {
+		index.Prefixes = append(index.Prefixes, index.UnusedPrefixes...)
+	}
+	return nil
+}
+
+// choosePrefixes makes an index of whole columns a new one with its declared prefixes if the final columns do not fit.
+func (a *alteration) choosePrefixes(index *protocol.Index) {
+	declaredCount := len(index.UnusedPrefixes)
+	if declaredCount == 0 {
+		return
+	}
+	index.UnusedPrefixes, index.Prefixes = nil, slices.DeleteFunc(index.Prefixes, func(prefix *protocol.KeyPrefix) bool {
+		column := a.final.FindColumnByID(prefix.ColumnId)
+		return !hasPrefixes(column.Type) || uint64(prefix.Length) >= column.Type.Length && !isLargeObject(column)
+	})
+	if fitsWholeColumns(a.final, index) {
+		index.Prefixes, index.UnusedPrefixes = nil, index.Prefixes
+	}
+	if len(index.UnusedPrefixes) != declaredCount {
+		index.Id = 0
 	}
 }
 

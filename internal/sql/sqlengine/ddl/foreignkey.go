@@ -156,7 +156,7 @@ func (a *alteration) checkForeignKey(key *protocol.ForeignKey) error {
 
 var errSelfReference = syntax.NewUnsupportedError("adding a foreign key to its own table while the referenced key or the table's name changes; use two statements")
 
-// checkReferentialActions refuses the actions that would write a column which cannot take the value, or which an expression reads.
+// checkReferentialActions refuses the actions that would write a column which cannot take the value, or which a CHECK or a stored column reads.
 func checkReferentialActions(table *protocol.Table) error {
 	for _, key := range table.ForeignKeys {
 		setsNull := key.OnDelete == protocol.ForeignKey_SET_NULL || key.OnUpdate == protocol.ForeignKey_SET_NULL
@@ -186,8 +186,8 @@ func checkWrittenByAction(table *protocol.Table, key *protocol.ForeignKey, colum
 			return newActionUnderCheckError(column, check, key)
 		}
 	}
-	for _, other := range table.Columns {
-		if slices.Contains(other.Generation.GetColumnIds(), column.Id) {
+	for _, other := range catalog.ListGeneratedFrom(table, column.Id) {
+		if !other.Generation.IsVirtual {
 			return sqlerror.New(sqlerror.CannotAddForeignKey,
 				"Cannot add foreign key constraint '%s': its action updates column '%s', from which '%s' is generated", key.Name, column.Name, other.Name)
 		}

@@ -69,8 +69,9 @@ func formatIndex(schema *rowcodec.Schema, position int) (text string) {
 func formatKeyParts(schema *rowcodec.Schema, index *rowcodec.Index) string {
 	parts := make([]string, len(index.Columns))
 	for position, columnIndex := range index.Columns {
-		if parts[position] = ast.QuoteName(schema.Columns[columnIndex].Name); index.GetPrefixLength(columnIndex) != 0 {
-			parts[position] += fmt.Sprintf("(%d)", index.GetPrefixLength(columnIndex))
+		parts[position] = ast.QuoteName(schema.Columns[columnIndex].Name)
+		if length := schema.Table.FindIndexByID(index.ID).FindDeclaredPrefixLength(schema.Columns[columnIndex].Definition.Id); length != 0 {
+			parts[position] += fmt.Sprintf("(%d)", length)
 		}
 	}
 	return "(" + strings.Join(parts, ",") + ")"

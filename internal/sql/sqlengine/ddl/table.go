@@ -213,7 +213,7 @@ func addIndexDefinition(table *protocol.Table, node *syntax.IndexDefinition) err
 		return nil
 	}
 	if !index.Unique && fitsWholeColumns(table, index) {
-		index.Prefixes = nil
+		index.Prefixes, index.UnusedPrefixes = nil, index.Prefixes
 	}
 	if index.Name == "" {
 		index.Name = chooseIndexName(table, findColumn(table, node.Parts[0].Column).Name)

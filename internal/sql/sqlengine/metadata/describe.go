@@ -170,8 +170,8 @@ func describeIndexColumns(schema *rowcodec.Schema) []Row {
 				"NULLABLE": chooseText(column.Nullable, "YES", ""), "COMMENT": "", "INDEX_COMMENT": "", "IS_VISIBLE": "YES",
 				"CONSTRAINT_TYPE": chooseText(index.Name == "PRIMARY", "PRIMARY KEY", "UNIQUE"), "ENFORCED": "YES",
 			})
-			if prefixLength := index.GetPrefixLength(columnIndex); prefixLength != 0 {
-				rows[len(rows)-1]["SUB_PART"] = prefixLength
+			if prefixLength := schema.Table.FindIndexByID(index.ID).FindDeclaredPrefixLength(column.Definition.Id); prefixLength != 0 {
+				rows[len(rows)-1]["SUB_PART"] = int(prefixLength)
 			}
 		}
 	}

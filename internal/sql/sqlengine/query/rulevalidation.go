@@ -49,6 +49,13 @@ func (p PendingRules) run(ctx context.Context, memoryBytes int, run func(*rowRul
 	return run(rules)
 }
 
+// ApplyRowRules sets the generated columns of row, and checks its constraints, outside a statement. schema must have rules.
+func ApplyRowRules(ctx context.Context, schema *rowcodec.Schema, row []rowcodec.Value, location *time.Location, memoryBytes int) error {
+	return PendingRules{Schema: schema, Location: location, Now: time.Now()}.run(ctx, memoryBytes, func(rules *rowRules) error {
+		return rules.apply(row, 1)
+	})
+}
+
 // ValidateChecks returns the error of the first of rows that violates a pending CHECK.
 func (p PendingRules) ValidateChecks(ctx context.Context, memoryBytes int, rows []scan.Row) error {
 	return p.run(ctx, memoryBytes, func(rules *rowRules) (err error) {
