@@ -23,3 +23,13 @@ WITH codes AS (SELECT DISTINCT CONCAT('K9', 'QZ') AS code FROM buyers) SELECT CO
 SELECT COUNT(*) FROM vouchers v JOIN (SELECT MAX('K9QZ') AS code FROM buyers) d ON d.code = v.code;
 SELECT COUNT(*) FROM vouchers WHERE code = (SELECT 'K9QZ' FROM buyers);
 WITH RECURSIVE r (code) AS (SELECT 'K9QZ' UNION ALL SELECT code FROM r WHERE FALSE) SELECT COUNT(*) FROM r JOIN vouchers USING (code);
+-- An aggregate keeps the coercibility of its operand, unless it is a column of a derived table.
+CREATE TABLE tags (id INT PRIMARY KEY, exact VARCHAR(9) COLLATE utf8mb4_bin, folded VARCHAR(9) COLLATE utf8mb4_unicode_ci);
+INSERT INTO tags VALUES (1, 'a', 'A'), (2, 'A', 'A');
+SELECT id FROM tags WHERE exact = (SELECT MIN(folded COLLATE utf8mb4_unicode_ci) FROM tags) ORDER BY id;
+SELECT id FROM tags WHERE folded = (SELECT MAX('a') FROM tags) ORDER BY id;
+SELECT id, exact = MAX(folded COLLATE utf8mb4_unicode_ci) OVER () FROM tags ORDER BY id;
+SELECT id FROM tags JOIN (SELECT MIN(folded COLLATE utf8mb4_unicode_ci) AS tag FROM tags) d ON exact = tag ORDER BY id;
+SELECT id FROM tags JOIN (SELECT CONCAT(MIN(folded COLLATE utf8mb4_unicode_ci)) AS tag FROM tags) d ON exact = tag ORDER BY id;
+SELECT id FROM tags JOIN (SELECT GROUP_CONCAT(DISTINCT folded COLLATE utf8mb4_unicode_ci) AS tag FROM tags) d ON exact = tag ORDER BY id;
+SELECT id FROM tags JOIN (SELECT MAX(id) AS number FROM tags) d ON CONCAT(number, folded) = '2a' ORDER BY id;

@@ -113,6 +113,7 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 		IsMergeable:      !usesTemporaryTable && !s.grouping.isNeeded() && node.Limit == nil && len(s.from.tables) > 0,
 		IsOrdered:        len(node.OrderBy) > 0 || s.inheritsOrder(),
 		HasImplicitGroup: s.grouping.isNeeded() && !s.grouping.hasGroupBy,
+		AggregateSource:  s.grouping.results,
 		IsSelectListOnly: len(s.from.tables) == 0 && node.Where == nil && node.Having == nil && node.Limit == nil,
 		HasAtMostOneRow:  len(s.from.tables) == 0 || result.limit == 1 && result.offset == 0 || s.grouping.isNeeded() && !s.grouping.hasGroupBy,
 	}

@@ -187,7 +187,6 @@ func (a *Aggregate) defineExtreme(isMaximum bool) {
 	if a.operands[0].IsBit() {
 		a.Type = a.operands[0].GetDerivedType()
 	}
-	a.coercibility = coercibilityColumn // As in MySQL, even for a literal.
 	a.hasExtraDigits, a.operands[0] = a.operands[0].hasVariableScale(), a.operands[0].GetUnrounded()
 	a.add = func(state *accumulator, values []Value) error {
 		if state.rowCount > 1 {

@@ -47,6 +47,8 @@ type Relation struct {
 	HasAtMostOneRow bool
 	// HasImplicitGroup is set for aggregates without GROUP BY. If the input is empty, the other columns are NULL.
 	HasImplicitGroup bool
+	// AggregateSource, unless nil, holds the results of the aggregates that Fields refer to.
+	AggregateSource *Source
 	// IsSelectListOnly is set for a query without other clauses, whose one row is Fields.
 	IsSelectListOnly bool
 	// OuterSources are the tables of enclosing queries that the rows depend on.
@@ -79,6 +81,9 @@ func (r *Relation) NewDerivedColumn(source *Source, index int) *Expression {
 		r.ReplaceField(index, (*Expression).Materialize)
 	}
 	column := NewColumn(source, index, r.Fields[index].GetDerivedType())
+	if column.Kind.IsString() && r.AggregateSource != nil && r.Fields[index].Source == r.AggregateSource {
+		column.coercibility = coercibilityColumn // As in MySQL, only for a bare aggregate.
+	}
 	column.isMaterializedColumn = !r.IsMergeable && !r.WrapsMergeable || r.Fields[index].isMaterializedColumn ||
 		column.isTemporal() && slices.ContainsFunc(r.Fields, Field.hasCorrelatedSubquery)
 	if r.Resolvers[index] != nil {
