@@ -3,7 +3,7 @@
 - **Found by:** A model that did not write the code, reading the changelog.
 - **Symptom:** While one store answered after 0.9 s, nearly all such lists failed. 088bac11 answered them from a snapshot, seconds later.
 - **Cause:** A list waits for the round in progress, and then for two of its own. Each round also gave up on the slow store after 600 ms and asked it again, so it took 1.5 s.
-- **Fix:** A list gets a second timeout if a round has ended during its first. A piece whose last answer took 600 ms is asked only once in the next round.
-- **Failed attempt:** The second timeout alone. All three seeds still failed.
+- **Fix:** A list gets a second timeout unless a round has failed during its first. A piece whose last answer took 600 ms is asked only once in the next round.
+- **Failed attempts:** The second timeout alone failed all three seeds. Granting it only after a successful round failed 2 of 50, in which a router's first round took over 1.9 s.
 - **Cost:** On slow stores a list can take 4 s to fail, instead of 2 s. One that changes of leaders also restart can still fail.
 - **Test:** `TestWideListsOutlastSlowPieces`.

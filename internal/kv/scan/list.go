@@ -36,10 +36,12 @@ type list struct {
 	// isRelayed marks a list on a store. Its expired locks end it with a lockError.
 	isRelayed  bool
 	isCanceled atomic.Bool
-	roundCount atomic.Int64 // Of the rounds that have ended since it was submitted.
+	roundCount atomic.Int64 // Of the rounds that have ended.
 	// hasSeenChanges tells the caller, after a timeout, that writes have delayed the list.
 	hasSeenChanges atomic.Bool
 	hasLostCursor  atomic.Bool
+	// followsFailedRound says that a round failed while the list waited for its admission.
+	followsFailedRound atomic.Bool
 
 	// The result. The cursors of firstPieces precede the instant, and rows are current at those of lastPieces.
 	rows                    []scannedRow
@@ -93,6 +95,7 @@ const listTimeoutReason = "the partitions of a list did not answer in time"
 //
 // A list that has lost a cursor, or whose pieces answer slowly, gets twice its time. The snapshot that
 // replaces it needs the same pieces, and those of many routers would wait seconds for each other's holds.
+// A piece that does not answer at all fails the round within one timeout.
 func (l *list) waitForResult(op *kvclient.Operation, relayed <-chan struct{}) error {
 	timer := time.NewTimer(time.Until(op.Deadline))
 	defer timer.Stop()
@@ -106,7 +109,7 @@ func (l *list) waitForResult(op *kvclient.Operation, relayed <-chan struct{}) er
 		case <-timer.C:
 		case <-op.Ctx.Done():
 		}
-		if isExtended || !l.hasLostCursor.Load() && (!l.isRelayed && !l.usesTimestamp || l.roundCount.Load() == 0) {
+		if isExtended || !l.hasLostCursor.Load() && (!l.isRelayed && !l.usesTimestamp || l.followsFailedRound.Load()) {
 			l.isCanceled.Store(true)
 			return op.CheckDeadline(listTimeoutReason)
 		}

@@ -153,19 +153,6 @@ func (g *listGroup) admitLists() bool {
 	return len(g.lists) > 0
 }
 
-// countRound follows a round that all pieces have answered.
-func (g *listGroup) countRound() {
-	g.client.lists.roundCount.Inc()
-	for _, l := range g.lists {
-		l.roundCount.Add(1)
-	}
-	g.client.lists.mu.Lock()
-	defer g.client.lists.mu.Unlock()
-	for _, l := range g.waiting {
-		l.roundCount.Add(1)
-	}
-}
-
 func (g *listGroup) hasWaitingLists() bool {
 	g.client.lists.mu.Lock()
 	defer g.client.lists.mu.Unlock()
@@ -211,6 +198,11 @@ func (g *listGroup) failLists(err error) {
 		l.expectedPageBytes = min(meanRowBytes*len(l.watched), maxQueryBytes)
 		l.done <- err
 	}
+	g.client.lists.mu.Lock()
+	for _, l := range g.waiting {
+		l.followsFailedRound.Store(true)
+	}
+	g.client.lists.mu.Unlock()
 	g.lists = nil
 	clear(g.rows) // They are no longer charged.
 	for _, piece := range g.pieces {

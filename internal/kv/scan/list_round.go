@@ -160,7 +160,7 @@ func (g *listGroup) runRound() error {
 	if err != nil {
 		return err
 	}
-	g.countRound()
+	g.client.lists.roundCount.Inc()
 	var holders []*protocol.LockHolder
 	for index, piece := range pieces {
 		response := responses[index]
@@ -342,7 +342,7 @@ func (g *listGroup) advanceLists() {
 		scan.sortKeys()
 	}
 	for _, l := range g.lists {
-		if g.isCursorLost && !l.needsScan {
+		if l.roundCount.Add(1); g.isCursorLost && !l.needsScan {
 			l.recordChangedKeys()
 			l.startScan()
 			l.hasLostCursor.Store(true)

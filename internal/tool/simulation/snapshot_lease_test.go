@@ -10,7 +10,11 @@ import (
 
 // The leadership passes on before the snapshot's first renewal, and the new leader writes the row.
 func TestSnapshotOutlastsEarlyLeaderChange(t *testing.T) {
-	runScenario(t, 2, nil, func(s *scenario) {
+	t.Parallel()
+	runSeeds(t, 3, func() {
+		// The workloads' snapshots would start the history.
+		s := &scenario{cluster: startCluster(newDefaultOptions()), watchedID: rowID{table: "counters", seller: hotSeller, id: -1}}
+		s.router, s.parentID = s.routers[0].current.router, s.listPartitions()[0].Route.Partition.PartitionId
 		s.move(s.parentID, 1, 2, 3)
 		s.writeWatchedRow()
 		transaction, known, expected := s.router.client.Begin(), s.router.watcher.Get(), s.acknowledgedValue
