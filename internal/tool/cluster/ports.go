@@ -20,10 +20,11 @@ const (
 )
 
 // Free ranges start at multiples of portBlockSize. A listener on that first port
-// reserves the block against other clusters.
+// reserves the block against other clusters. The top sixth of the interval has small blocks, for routers and collectors.
 const (
-	portBlockSize   = 96
-	maxPortAttempts = 200
+	portBlockSize      = 96
+	smallPortBlockSize = 8
+	maxPortAttempts    = 200
 )
 
 // selectPortInterval returns ports [first, end) that the kernel does not give to
@@ -84,10 +85,16 @@ func (c *Cluster) assignPorts() error {
 // until the cluster stops.
 func (c *Cluster) reservePorts(portCount int) (int, error) {
 	first, end := selectPortInterval(readEphemeralPorts())
-	firstBlock := first/portBlockSize + 1
-	startCount := (end-portCount)/portBlockSize - firstBlock
+	blockSize := portBlockSize
+	if boundary := end - (end-first)/6; portCount < smallPortBlockSize {
+		blockSize, first = smallPortBlockSize, boundary
+	} else {
+		end = boundary
+	}
+	firstBlock := first/blockSize + 1
+	startCount := (end-max(portCount, blockSize))/blockSize - firstBlock
 	for attempt := 0; attempt < maxPortAttempts && startCount > 0; attempt++ {
-		start := (firstBlock + rand.IntN(startCount)) * portBlockSize
+		start := (firstBlock + rand.IntN(startCount)) * blockSize
 		if c.reserveRange(start, portCount) {
 			return start + 1, nil
 		}

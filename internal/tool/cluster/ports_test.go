@@ -35,3 +35,19 @@ func TestCheckedAddressStaysFreeWhileProcessesStart(t *testing.T) {
 	}
 	require.NoError(t, <-finished)
 }
+
+func TestSinglePortsDoNotUseUpTheLargeBlocks(t *testing.T) {
+	c := &Cluster{options: Options{Host: "127.0.0.2"}} // Other tests do not share its ports.
+	t.Cleanup(func() {
+		for _, release := range c.cleanups {
+			release()
+		}
+	})
+	for range 64 {
+		for _, portCount := range []int{43, 1, 1} {
+			if _, err := c.reservePorts(portCount); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
