@@ -17,7 +17,8 @@ No process recovers from running out of memory, so the job also counts the leade
 
 ## Memory
 
-All jobs share 64 open scans, 64 reads of parents, and 256 MiB for expressions. An evaluation gets 8 MiB, and is repeated alone with the whole budget if that fails.
+All jobs share 96 open scans, 64 reads of parents, and 384 MiB for expressions. An evaluation gets 8 MiB, and is repeated with 256 MiB, one at a time, if that fails.
+The first version had one pool of each, which [waiting jobs could fill](bugs/waiting-alters-block-other-alters.md).
 A shared counter without reservations was rejected: whether a statement fails would depend on the other jobs.
 A batch of the fill waits for memory before it locks rows, and a single row waits for its lock before it takes memory. So neither wait holds what many others need.
 

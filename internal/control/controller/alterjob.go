@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -152,7 +153,7 @@ func (j *schemaJob) runAlter() error {
 	}
 	if record := j.state.getJobRecord(j.job); record.PendingAlter != nil {
 		err := j.runTableStep(record.TableId, j.newTableEdit(func(u *update, record *protocol.JobRecord, table *protocol.Table) error {
-			if refusal == nil {
+			if u.isIrrevocable = true; refusal == nil {
 				u.commitAlter(record)
 				return nil
 			}
@@ -280,7 +281,7 @@ func (j *schemaJob) fenceOldName() (refusal *sqlerror.Error, err error) {
 			}
 		}
 		record.RenamedTables = append([]*protocol.Table{final}, listEntryTables(final)...)
-		return j.state.validateFinalReferences(final)
+		return cmp.Or(j.state.validateFinalReferences(final), j.state.checkCatalogGrowth(j.state.measureGrowth(final)))
 	})
 	if refusal != nil || err != nil {
 		return refusal, err

@@ -1,7 +1,13 @@
 package controller_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,9 +15,11 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/foreignkey"
+	"github.com/hotsplit/hotsplit/internal/kv/globalindex"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
@@ -246,5 +254,110 @@ func TestEvaluationThatOutlastsEightLeadersIsReverted(t *testing.T) {
 		c.network.SetInterceptor(nil)
 		require.ErrorContains(c.t, <-result, "8 controllers in a row")
 		c.requireDefinition(original.Table)
+	})
+}
+
+// addLargeEnum adds a column whose definition has about 100 KB.
+func addLargeEnum(table *protocol.Table) {
+	columnType := &protocol.ColumnType{Kind: protocol.TypeKind_TYPE_ENUM, Collation: rowcodec.DefaultCollationName}
+	for number := range 500 {
+		columnType.EnumValues = append(columnType.EnumValues, fmt.Sprintf("%0200d", number))
+	}
+	table.Columns = append(table.Columns, &protocol.Column{Id: table.NextColumnId, Name: fmt.Sprint("large_", table.NextColumnId), Type: columnType, Nullable: true})
+	table.NextColumnId++
+}
+
+func TestFencedChangesEndInAFullCatalog(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		original := c.createTable("orders", "", 1)
+		c.createTable("carts", "", 1)
+		filler := c.createTable("filler", "", 1)
+		fillCatalog := func(freeBytes int) {
+			otherBytes := c.watcher.Get().Catalog.SizeVT() - len(c.getTable("filler").Table.Comment)
+			require.NoError(c.t, c.findLeader().controller.SaveTable(c.ctx, filler.Table.Id, func(table *protocol.Table) {
+				table.Comment = strings.Repeat("x", 8<<20-freeBytes-otherBytes)
+			}))
+		}
+		newRename := func(name string) *protocol.ChangeSchemaRequest {
+			return c.newEdit(name, func(table *protocol.Table) { addLargeEnum(table); table.Name = "renamed_" + name })
+		}
+		fillCatalog(150_000)
+		_, release := c.holdWrites(func(*protocol.WriteRequest) bool { return true })
+		fenced := c.startChange(newRename("carts"))
+		refused := c.startChange(newRename("orders"))
+		release()
+		require.NoError(c.t, <-fenced)
+		c.requireCode(sqlerror.CapacityExceeded, <-refused)
+		c.requireDefinition(original.Table)
+	})
+}
+
+func TestAltersThatWaitForRowLocksDelayNoOther(t *testing.T) {
+	const tableCount = 30
+	runCluster(t, 3, func(c *testCluster) {
+		c.fillTable(c.createTable("orders", "", 1))
+		holder := c.rows.Begin()
+		holder.SetOptions(txn.TransactionOptions{LocksRows: true})
+		var requests []*protocol.ChangeSchemaRequest
+		for index := range tableCount {
+			schema := c.createTable(fmt.Sprint("locked_", index), "", 4)
+			c.fillTable(schema)
+			_, err := holder.NewReader(txn.ReadOptions{Lock: txn.ForUpdate}).GetMany(c.ctx, schema, c.listRowKeys(schema))
+			require.NoError(c.t, err)
+			requests = append(requests, c.newEdit(schema.Table.Name, addGeneratedColumn))
+		}
+		var results []<-chan error
+		for _, request := range requests {
+			results = append(results, c.startChange(request))
+		}
+		result := c.startChange(c.newEdit("orders", addGeneratedColumn))
+		time.Sleep(10 * time.Second)
+		require.Len(c.t, result, 1)
+		require.Empty(c.t, results[0])
+		holder.Rollback()
+		for index, locked := range append(results, result) {
+			require.NoError(c.t, <-locked, "statement %d", index)
+		}
+		require.NoError(c.t, c.changeSchema(c.newEdit("locked_29", func(table *protocol.Table) { table.Columns[3].Nullable = false })), "every row has its value")
+	})
+}
+
+func (c *testCluster) listRowKeys(schema *rowcodec.Schema) (keys [][]byte) {
+	var mu sync.Mutex
+	require.NoError(c.t, globalindex.NewBuilder(c.rows, nil).VisitRows(c.ctx, schema, nil, nil, func(_ context.Context, rows []scan.Row) error {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, row := range rows {
+			keys = append(keys, row.Key)
+		}
+		return nil
+	}))
+	return keys
+}
+
+func TestSlowVisitOfRowsProgressesBetweenInterruptions(t *testing.T) {
+	const rowCount, rowTime = 100, 50 * time.Millisecond
+	runCluster(t, 3, func(c *testCluster) {
+		schema := c.createTable("orders", "", 1)
+		require.NoError(c.t, c.insertRows(schema, 1, 0, rowCount))
+		for _, timeout := range []time.Duration{time.Hour, time.Second} {
+			var resumeKey []byte
+			visitCounts, err := map[string]int{}, context.DeadlineExceeded
+			for attempt := 0; attempt < rowCount && err != nil; attempt++ {
+				ctx, cancel := context.WithTimeout(c.ctx, timeout)
+				err = globalindex.NewBuilder(c.rows, nil).VisitRows(ctx, schema, resumeKey, func(key []byte) { resumeKey = key }, func(ctx context.Context, rows []scan.Row) error {
+					for _, row := range rows {
+						visitCounts[string(row.Key)]++
+					}
+					return wait.Sleep(ctx, time.Duration(len(rows))*rowTime)
+				})
+				cancel()
+			}
+			require.NoError(c.t, err)
+			require.Len(c.t, visitCounts, rowCount)
+			if timeout == time.Hour {
+				require.Equal(c.t, 1, slices.Max(slices.Collect(maps.Values(visitCounts))))
+			}
+		}
 	})
 }

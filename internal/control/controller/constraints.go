@@ -162,7 +162,9 @@ func (j *schemaJob) listRowVisitors(rules query.PendingRules) (visitors []func(c
 	}
 	if slices.ContainsFunc(table.Checks, (*protocol.ColumnCheck).GetIsPending) {
 		visitors = append(visitors, func(ctx context.Context, rows []scan.Row) error {
-			return j.state.backfills.RunEvaluation(ctx, func(limitBytes int) error { return rules.ValidateChecks(ctx, limitBytes, rows) })
+			return j.state.backfills.RunEvaluation(ctx, func(ctx context.Context, limitBytes int) error {
+				return rules.ValidateChecks(ctx, limitBytes, rows)
+			})
 		})
 	}
 	for _, definition := range table.ForeignKeys {

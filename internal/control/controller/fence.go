@@ -131,6 +131,7 @@ func (j *schemaJob) applyPendingChange() error {
 	return j.runStep(func() bool { return true }, func(ctx context.Context) error {
 		return j.state.commitUpdate(ctx, func(u *update) error {
 			record := proto.CloneOf(j.job.record)
+			u.isIrrevocable = true
 			if err := u.applyChange(record, record.PendingChange); err != nil {
 				return err
 			}

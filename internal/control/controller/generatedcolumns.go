@@ -32,7 +32,7 @@ func (j *schemaJob) fillGeneratedColumns(ctx context.Context, rules query.Pendin
 	for rowCount := generatedBatchRows; len(keys) > 0; {
 		batch := keys[:min(rowCount, len(keys))]
 		var visited [][]byte
-		err := j.state.backfills.RunEvaluation(ctx, func(limitBytes int) (err error) { // The wait for memory precedes the locks.
+		err := j.state.backfills.RunEvaluation(ctx, func(ctx context.Context, limitBytes int) (err error) { // The wait for memory precedes the locks.
 			visited, err = j.fillGeneratedBatch(ctx, rules.Schema, batch, txn.SkipLocked, func(current [][]byte) ([][]byte, error) {
 				return rules.GenerateColumns(ctx, limitBytes, current, generatedBatchBytes)
 			})
@@ -53,7 +53,7 @@ func (j *schemaJob) fillGeneratedColumns(ctx context.Context, rules query.Pendin
 	}
 	for _, key := range skippedKeys {
 		_, err := j.fillGeneratedBatch(ctx, rules.Schema, [][]byte{key}, txn.Wait, func(current [][]byte) (completed [][]byte, err error) {
-			err = j.state.backfills.RunEvaluation(ctx, func(limitBytes int) (err error) { // The wait for the lock precedes the memory.
+			err = j.state.backfills.RunEvaluation(ctx, func(ctx context.Context, limitBytes int) (err error) { // The wait for the lock precedes the memory.
 				completed, err = rules.GenerateColumns(ctx, limitBytes, current, generatedBatchBytes)
 				return err
 			})

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	maxCatalogBytes = 8 << 20
-
 	minFlushInterval = 20 * time.Millisecond
 	maxFlushInterval = time.Second
 	maxFlushedRoutes = 10000
@@ -31,6 +29,8 @@ type update struct {
 	effects []func()
 
 	deletesEndedOperators bool
+	// isIrrevocable exempts the last update of a job from maxCatalogBytes, because the job has no other way to end.
+	isIrrevocable bool
 	// replacesGroups lets new table groups use full disks, because the update frees more than it adds.
 	replacesGroups bool
 	// indexPartitionCount is the number of initial partitions of each new global index. Zero selects the default.
@@ -120,8 +120,10 @@ func (u *update) addSingletonWrites() (*catalog.Snapshot, error) {
 		previous = u.state.catalog.Catalog
 	}
 	catalog.SetPermanentVersion(previous, u.catalog)
-	if size := catalog.GetPermanentPart(u.catalog).SizeVT(); size > maxCatalogBytes {
-		return nil, sqlerror.New(sqlerror.CapacityExceeded, "the catalog would have %d bytes, above the limit of %d; not applied", size, maxCatalogBytes)
+	if !u.isIrrevocable {
+		if err := u.state.checkCatalogGrowth(measureCatalog(u.catalog) - measureCatalog(previous)); err != nil {
+			return nil, err
+		}
 	}
 	u.putRecord(newKey(catalogTag), u.catalog)
 	snapshot, err := catalog.NewSnapshot(u.catalog, u.state.catalog)

@@ -13,7 +13,8 @@ type Runner struct {
 	*kvclient.Client
 	Pacer Pacer
 
-	scans, evaluationBytes *semaphore.Weighted
+	scans, evaluations slotPool
+	largeEvaluation    *semaphore.Weighted
 }
 
 // NewRunner returns a Runner that lasts until client is closed. CountSlots returns how many steps of backfills
@@ -21,6 +22,7 @@ type Runner struct {
 func NewRunner(client *kvclient.Client, countSlots func() int) *Runner {
 	return &Runner{
 		Client: client, Pacer: NewPacer(countSlots),
-		scans: semaphore.NewWeighted(maxScanCount), evaluationBytes: semaphore.NewWeighted(maxEvaluationBytes),
+		scans: newSlotPool(quickScanCount, slowScanCount), evaluations: newSlotPool(quickEvaluationCount, slowEvaluationCount),
+		largeEvaluation: semaphore.NewWeighted(1),
 	}
 }

@@ -22,9 +22,11 @@ func (c *Runner) VisitMatchingRows(
 		return err
 	}
 	return c.walkGroup(ctx, schema.Table.GroupId, resumeKey, progress, maxParallelSearches, func(ctx context.Context, start, end []byte) ([]byte, error) {
-		selection, response := kvclient.SelectRows(schema, start, end), &protocol.ReadResponse{}
+		selection := kvclient.SelectRows(schema, start, end)
 		selection.Filter = filter
-		err := c.RunScan(ctx, func() error {
+		var response *protocol.ReadResponse
+		err := c.RunScan(ctx, func(ctx context.Context) error {
+			response = &protocol.ReadResponse{}
 			err := c.SendRead(c.NewOperation(ctx), schema, &protocol.ReadRequest{Key: start, Scan: &protocol.ScanRequest{Selection: selection}}, response)
 			for packed := response.Rows; len(packed) > 0 && err == nil; {
 				var row protocol.PackedRow
@@ -34,6 +36,6 @@ func (c *Runner) VisitMatchingRows(
 			}
 			return err
 		})
-		return response.ResumeKey, err
+		return response.GetResumeKey(), err
 	})
 }

@@ -7,11 +7,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hotsplit/hotsplit/internal/base/invariants"
-	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -26,6 +26,9 @@ const (
 	maxIndexBatchRows       = 1024
 	maxIndexBatchBytes      = 512 << 10
 	maxParallelIndexBatches = 4
+	// The batches of the first span grow from firstBatchRows. Only its progress survives a new
+	// version of the table, which may come sooner than a full batch of slow expressions ends.
+	firstBatchRows = 4
 )
 
 // Builder fills and verifies global indexes. It is safe for concurrent use.
@@ -125,44 +128,63 @@ func (b *Builder) visitBatches(
 	tracker := backfill.NewProgressTracker(spans, progress)
 	for position, span := range spans {
 		group.Go(func() error {
-			visitBatch := func(rows []scan.Row) (err error) {
+			visitBatch := func(ctx context.Context, rows []scan.Row) (err error) {
 				defer invariants.RecoverPanic(&err)
 				if err = b.runner.RetryUntilDone(ctx, func(*kvclient.Operation) error { return visit(ctx, rows) }); err == nil {
 					tracker.Advance(position, rows[len(rows)-1].Key)
 				}
 				return err
 			}
-			err := b.runner.RunScan(ctx, func() error { return b.visitSpan(ctx, schema, span, visitBatch) })
-			if err == nil {
-				tracker.Advance(position, span.End)
+			cursor := &spanCursor{start: span.Start, end: span.End, batchRows: maxIndexBatchRows}
+			if position == 0 {
+				cursor.batchRows = firstBatchRows
 			}
-			return err
+			for !cursor.isDone {
+				if err := b.runner.RunScan(ctx, func(ctx context.Context) error { return b.continueSpan(ctx, schema, cursor, visitBatch) }); err != nil {
+					return err
+				}
+			}
+			tracker.Advance(position, span.End)
+			return nil
 		})
 	}
 	return group.Wait()
 }
 
-func (b *Builder) visitSpan(
-	ctx context.Context, schema *rowcodec.Schema, span *protocol.KeySpan, visit func([]scan.Row) error,
-) error {
-	scanner := b.client.ScanSelection(ctx, schema, kvclient.SelectRows(schema, span.Start, span.End))
+// spanCursor is the part of a span that remains to be visited.
+type spanCursor struct {
+	start, end     []byte
+	batchRows      int
+	isStartVisited bool
+	isDone         bool
+}
+
+// continueSpan visits batches for backfill.MaxScanTime, and advances cursor past each.
+func (b *Builder) continueSpan(ctx context.Context, schema *rowcodec.Schema, cursor *spanCursor, visit func(context.Context, []scan.Row) error) error {
+	scanner := b.client.ScanSelection(ctx, schema, kvclient.SelectRows(schema, cursor.start, cursor.end))
 	defer scanner.Close()
-	for {
+	for startTime := time.Now(); time.Since(startTime) < backfill.MaxScanTime; {
 		var rows []scan.Row
-		for byteCount := 0; len(rows) < maxIndexBatchRows && byteCount < maxIndexBatchBytes; {
+		for byteCount := 0; len(rows) < cursor.batchRows && byteCount < maxIndexBatchBytes; {
 			row, hasRow := scanner.Next()
 			if !hasRow {
 				break
+			} else if cursor.isStartVisited && bytes.Equal(row.Key, cursor.start) {
+				continue
 			}
 			rows, byteCount = append(rows, row), byteCount+len(row.Value)
 		}
 		if scanner.Err() != nil || len(rows) == 0 {
+			cursor.isDone = scanner.Err() == nil
 			return scanner.Err()
 		}
-		if err := visit(rows); err != nil {
+		if err := visit(ctx, rows); err != nil {
 			return err
 		}
+		cursor.start, cursor.isStartVisited = bytes.Clone(rows[len(rows)-1].Key), true
+		cursor.batchRows = min(4*cursor.batchRows, maxIndexBatchRows)
 	}
+	return nil
 }
 
 // VerifyGlobalIndex returns an error unless each row has its entry in a public index and each entry
