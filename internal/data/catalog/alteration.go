@@ -32,8 +32,8 @@ func ListRowChecks(current, final *protocol.Table) (checks []RowCheck) {
 				"hotsplit does not support a new expression for column '%s' of a table with rows; drop the column and add it again", changed.Name)})
 		} else if IsGenerationOutdated(current, final, changed) {
 			checks = append(checks, RowCheck{ColumnID: current.PrimaryKeyColumnIds[0], Err: sqlerror.New(sqlerror.NotSupported,
-				"hotsplit does not support this change of type in a table with rows, because it changes the values of the generated column '%s', "+
-					"which is part of the primary key, a foreign key or a CHECK", changed.Name)})
+				"hotsplit does not support this change of type in a table with rows, because it changes generated columns such as '%s', "+
+					"and one of them is part of the primary key or of a foreign key", changed.Name)})
 		}
 		if column == nil {
 			if changed.Generation == nil && (LacksMissingValue(changed) || violatesCheck(changed)) {
@@ -92,7 +92,7 @@ func RestrictWrites(current *protocol.Table, checks []RowCheck) *protocol.Table 
 // new indexes of final are built. Those must have ids.
 func NewTransitionalTable(current, final *protocol.Table) *protocol.Table {
 	table := RestrictWrites(current, ListRowChecks(current, final))
-	table.NextColumnId = final.NextColumnId
+	table.NextColumnId, table.AlterTimeZone = final.NextColumnId, final.AlterTimeZone
 	addPendingGenerations(table, final)
 	for _, index := range final.Indexes {
 		if current.FindIndexByID(index.Id) != nil {

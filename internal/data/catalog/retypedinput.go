@@ -30,9 +30,9 @@ func IsGenerationOutdated(current, final *protocol.Table, changed *protocol.Colu
 	if column.GetGeneration() == nil || changed.Generation == nil {
 		return false
 	}
-	// These types strip or pad what they store.
-	hasFixedLength := column.Type.Kind == protocol.TypeKind_TYPE_CHAR || column.Type.Kind == protocol.TypeKind_TYPE_BINARY
-	return hasFixedLength && column.Type.Kind != changed.Type.Kind && IsWidening(column.Type, changed.Type) ||
+	// These types strip or pad what they store, or take the bytes of a string for a number.
+	changesInput := slices.Contains([]protocol.TypeKind{protocol.TypeKind_TYPE_CHAR, protocol.TypeKind_TYPE_BINARY, protocol.TypeKind_TYPE_BIT}, column.Type.Kind)
+	return changesInput && column.Type.Kind != changed.Type.Kind && IsWidening(column.Type, changed.Type) ||
 		readsRetypedColumn(current, final, changed.Generation.ColumnIds) ||
 		slices.ContainsFunc(changed.Generation.ColumnIds, func(id uint32) bool { return current.FindColumnByID(id) == nil })
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -32,7 +33,7 @@ func (x *execution) alterTable(node *syntax.AlterTable) error {
 			return err
 		}
 		current := catalog.RevertTransition(schema.Table)
-		request, err := x.planAlter(current, node)
+		request, err := x.planAlter(current, schema.References, node)
 		if err == nil && isFirstAttempt { // A statement that the present rows prevent restricts no write.
 			err = x.checkRows(current, catalog.ListRowChecks(current, request.Table))
 		}
@@ -55,8 +56,14 @@ func isDefinitionConflict(err error) bool {
 	return sqlerror.HasCode(err, sqlerror.TableDefinitionChanged) || sqlerror.HasCode(err, sqlerror.UnknownTable)
 }
 
-func (x *execution) planAlter(current *protocol.Table, node *syntax.AlterTable) (*protocol.AlterTable, error) {
-	final, err := ddl.AlterTable(current, node.Clauses, x.evaluateForColumn)
+func (x *execution) planAlter(current *protocol.Table, references []*rowcodec.ForeignKey, node *syntax.AlterTable) (*protocol.AlterTable, error) {
+	var referencedColumnIDs []uint32
+	for _, key := range references {
+		for _, columnIndex := range key.ParentColumns {
+			referencedColumnIDs = append(referencedColumnIDs, key.Parent.Columns[columnIndex].Definition.Id)
+		}
+	}
+	final, err := ddl.AlterTable(current, node.Clauses, x.evaluateForColumn, referencedColumnIDs...)
 	if err == nil {
 		err = cmp.Or(x.checkDefinitionVersion(final), x.checkConstraints(final))
 	}
@@ -65,10 +72,11 @@ func (x *execution) planAlter(current *protocol.Table, node *syntax.AlterTable) 
 	}
 	request := &protocol.AlterTable{Table: final, SkipsForeignKeyValidation: x.settings.skipsForeignKeys}
 	transitional := catalog.NewTransitionalTable(current, final)
-	if catalog.HasPendingRule(transitional) && x.settings.location != time.UTC {
+	version := x.engine.kv.GetClusterVersion()
+	if catalog.HasPendingRule(transitional) && x.settings.location != time.UTC && (version >= clusterversion.V5 || ddl.AddsZoneRule(current, final)) {
 		request.TimeZone = x.settings.location.String()
 	}
-	if err := catalog.CheckAlterVersion(request, transitional, x.engine.kv.GetClusterVersion()); err != nil {
+	if err := catalog.CheckAlterVersion(request, transitional, version); err != nil {
 		return nil, err
 	}
 	for _, options := range ddl.ListClauses[*syntax.ObjectOptions](node.Clauses) {

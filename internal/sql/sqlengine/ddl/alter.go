@@ -17,6 +17,8 @@ type alteration struct {
 	current, final *protocol.Table
 	clauses        []any
 	evaluate       Evaluator
+	// referencedColumnIDs are the columns of current that foreign keys reference.
+	referencedColumnIDs []uint32
 }
 
 // AlterTable returns the definition that clauses give current. Its new indexes have no id. The name of
@@ -24,8 +26,8 @@ type alteration struct {
 //
 // As in MySQL, the clauses are resolved together: what they drop, change or rename has its name in
 // current, while positions, new indexes and new constraints use the final names.
-func AlterTable(current *protocol.Table, clauses []any, evaluate Evaluator) (*protocol.Table, error) {
-	a := &alteration{current, current.CloneVT(), clauses, evaluate}
+func AlterTable(current *protocol.Table, clauses []any, evaluate Evaluator, referencedColumnIDs ...uint32) (*protocol.Table, error) {
+	a := &alteration{current, current.CloneVT(), clauses, evaluate, referencedColumnIDs}
 	sortUniqueIndexes(a.final) // Earlier releases stored the declared order.
 	for _, step := range []func() error{
 		a.restorePrefixes, a.dropConstraints, a.alterColumns, a.alterRules, a.regenerateColumns, a.alterIndexes, a.alterForeignKeys, a.addChecks,

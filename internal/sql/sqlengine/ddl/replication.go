@@ -233,7 +233,7 @@ func listCheckClauses(old, table *protocol.Table) (drops, additions []string) {
 			names := prefix + table.Name + check.Name[:len(prefix)] // MySQL's choice depends on lower_case_table_names.
 			isPredictable = names == strings.ToLower(names)
 		}
-		if index := slices.Index(added, renamed); index >= 0 && isPredictable {
+		if index := slices.Index(added, renamed); index >= 0 && isPredictable && !readsDroppedColumn(old, table, check.Name) {
 			added = slices.Delete(added, index, index+1)
 		} else {
 			drops = append(drops, "DROP CHECK "+ast.QuoteName(check.Name))
@@ -245,24 +245,34 @@ func listCheckClauses(old, table *protocol.Table) (drops, additions []string) {
 	return drops, additions
 }
 
+// readsDroppedColumn reports whether table lacks a column of the CHECK of old with name. Another column may have that column's name.
+func readsDroppedColumn(old, table *protocol.Table, name string) bool {
+	hasName := func(check *protocol.ColumnCheck) bool { return check.Name == name }
+	isDropped := func(id uint32) bool { return table.FindColumnByID(id) == nil }
+	return slices.ContainsFunc(old.Checks, func(check *protocol.ColumnCheck) bool {
+		return hasName(check) && slices.ContainsFunc(check.ColumnIds, isDropped)
+	}) || slices.ContainsFunc(old.Columns, func(column *protocol.Column) bool {
+		return slices.ContainsFunc(column.Checks, hasName) && isDropped(column.Id)
+	})
+}
+
 // findRuleZone returns the zone in which a replica must evaluate the rules that table adds to old.
-// It is UTC unless they depend on the zone, because a replica may lack the tables of named zones.
+// A named zone becomes UTC unless they depend on it, because a replica may lack the tables of named zones.
 func findRuleZone(old, table *protocol.Table) *time.Location {
 	location, isKnown := temporal.LoadZone(cmp.Or(table.AlterTimeZone, "UTC"))
-	if !isKnown || location == time.UTC {
-		return time.UTC
-	}
-	for _, check := range catalog.ListAddedChecks(old, table) {
-		if RuleDependsOnZone(table, check.Sql, check.ColumnIds) {
-			return location
-		}
-	}
-	for _, column := range table.Columns {
-		if old.FindColumnByID(column.Id) == nil && ColumnDependsOnZone(table, column) {
-			return location
-		}
+	if _, isOffset := temporal.ParseOffset(table.AlterTimeZone); isKnown && (isOffset || AddsZoneRule(old, table)) {
+		return location
 	}
 	return time.UTC
+}
+
+// AddsZoneRule reports whether table adds to old a CHECK or a generated column that satisfies RuleDependsOnZone.
+func AddsZoneRule(old, table *protocol.Table) bool {
+	return slices.ContainsFunc(catalog.ListAddedChecks(old, table), func(check *protocol.ColumnCheck) bool {
+		return RuleDependsOnZone(table, check.Sql, check.ColumnIds)
+	}) || slices.ContainsFunc(table.Columns, func(column *protocol.Column) bool {
+		return old.FindColumnByID(column.Id) == nil && ColumnDependsOnZone(table, column)
+	})
 }
 
 // listColumnClauses returns laterClauses for the added columns whose default is an expression.

@@ -1,13 +1,16 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/data/temporal"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
@@ -26,6 +29,8 @@ type rowRules struct {
 	checks      []compiledCheck
 	// finalTypes is schema with the types of its pending rules.
 	finalTypes *rowcodec.Schema
+	// alterZone is that of the ALTER TABLE which adds the pending rules. Without such rules, both zones are nil.
+	alterZone, sessionZone *time.Location
 }
 
 type compiledCheck struct {
@@ -60,6 +65,15 @@ func (s *Statement) compileRules(schema *rowcodec.Schema) *rowRules {
 			return nil
 		}
 	}
+	if catalog.HasPendingRule(schema.Table) {
+		location, isKnown := temporal.LoadZone(cmp.Or(schema.Table.AlterTimeZone, "UTC"))
+		if !isKnown {
+			s.Fail(sqlerror.New(sqlerror.UnknownTimeZone, "Unknown or incorrect time zone: '%.64s'", schema.Table.AlterTimeZone))
+			return nil
+		}
+		rules.alterZone, rules.sessionZone = location, s.Location
+		defer rules.selectZone(false)
+	}
 	for index, column := range schema.Columns {
 		if generation := column.Definition.Generation; generation != nil {
 			compiler, node := rules.newCompiler(generation.Sql, generation.ColumnIds, column.Definition.IsPending)
@@ -78,7 +92,17 @@ func (s *Statement) compileRules(schema *rowcodec.Schema) *rowRules {
 	return rules
 }
 
+// selectZone sets the statement's zone for a rule. A row that is written before an ALTER TABLE ends is one of its existing rows.
+func (r *rowRules) selectZone(isPending bool) {
+	if r.alterZone == nil {
+		return
+	} else if r.Location = r.sessionZone; isPending {
+		r.Location = r.alterZone
+	}
+}
+
 func (r *rowRules) newCompiler(sql string, columnIDs []uint32, isPending bool) (scalar.Compiler, ast.Expr) {
+	r.selectZone(isPending)
 	schema := r.schema
 	if isPending {
 		schema = r.finalTypes
@@ -103,22 +127,26 @@ func (r *rowRules) apply(row []rowcodec.Value, rowNumber int) error {
 	}
 	r.source.Row = row
 	defer func() { r.source.Row = nil }()
+	defer r.selectZone(false)
 	for index, column := range r.schema.Columns {
 		if column.Definition.IsPending {
 			row[index] = column.GetMissingValue()
 		}
 	}
 	for _, generation := range r.generations {
+		isPending := r.schema.Columns[generation.columnIndex].Definition.IsPending
+		r.selectZone(isPending)
 		if err := r.checkRetypedColumns(); err != nil {
 			return err
 		} else if err := r.generate(generation, rowNumber); err != nil {
-			return convertRuleError(err, r.schema.Columns[generation.columnIndex].Definition.IsPending)
+			return convertRuleError(err, isPending)
 		}
 	}
 	if err := r.checkRetypedColumns(); err != nil {
 		return err
 	}
 	for _, check := range r.checks {
+		r.selectZone(check.IsPending)
 		if err := check.verify(); err != nil {
 			return convertRuleError(err, check.IsPending)
 		}
