@@ -17,6 +17,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/control/collector"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/kv/archive"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/sql/binlog"
@@ -59,7 +60,10 @@ func runCollector(ctx context.Context, f *nodeFlags) error {
 	hostname, _ := os.Hostname() // It is empty after an error.
 	name := fmt.Sprintf("pid %d on %s", os.Getpid(), hostname)
 	running := collector.New(collector.Config{
-		Name: name, Controller: control, Stores: stores, OpenBucket: archive.OpenBucket, FormatChange: ddl.FormatCatalogChange,
+		Name: name, Controller: control, Stores: stores, OpenBucket: archive.OpenBucket,
+		FormatChange: func(previous, next *catalog.Snapshot) []*protocol.SchemaStatement {
+			return ddl.FormatCatalogChange(previous, next, query.HasCollationConflict)
+		},
 		NewZoneFinder: query.NewZoneFinder, MaxSegmentBytes: collector.DefaultSegmentBytes, Logger: n.logger,
 	})
 	n.metrics.MustRegister(

@@ -15,7 +15,7 @@ import (
 
 var (
 	firstSequenceSeed = flag.Uint64("sequence-seed", 1, "the first seed of TestReplicaFollowsGeneratedSequences")
-	sequenceCount     = flag.Uint64("sequence-count", 6, "the number of its seeds")
+	sequenceCount     = flag.Uint64("sequence-count", 3, "the number of its seeds")
 )
 
 // sequenceGrammar has the alternatives of each <symbol>. The columns' names imply their types, so that most statements are valid.
@@ -66,7 +66,10 @@ var sequenceGrammar = map[string][]string{
 	},
 	"zone": {"+00:00", "+09:00", "-03:30", "Europe/Berlin"},
 	"rare": {
-		"<create>", "<create>", "CREATE TABLE <table> LIKE <table>", "DROP TABLE <table>", "TRUNCATE <table>", "RENAME TABLE <table> TO <table>", "RENAME TABLE <view> TO <view>",
+		"<create>", "<create>", "<create>", "ALTER TABLE <table> ADD FOREIGN KEY (<number>) REFERENCES <table> (id)<action>", "ALTER TABLE <table> ADD h <generation> VIRTUAL<position>",
+		"ALTER TABLE <table> ADD UNIQUE KEY k2 (<number>, id)", "ALTER TABLE <table> MODIFY id BIGINT NOT NULL", "CREATE TABLE <table> AS SELECT * FROM <table>",
+		"CREATE OR REPLACE VIEW <view> AS SELECT * FROM <table> a NATURAL JOIN <table> b", "CREATE OR REPLACE VIEW <view> AS SELECT * FROM <view> WITH CHECK OPTION",
+		"CREATE TABLE <table> LIKE <table>", "DROP TABLE <table>", "TRUNCATE <table>", "RENAME TABLE <table> TO <table>", "RENAME TABLE <view> TO <view>",
 		"CREATE OR REPLACE VIEW <view> AS SELECT id, 'a' = 'A' AS same FROM <table> WHERE <number> > 0", "CREATE OR REPLACE VIEW <view> AS SELECT id FROM <view>", "DROP VIEW <view>",
 		"SET NAMES utf8mb4 COLLATE <collation>", "SET foreign_key_checks = 0", "SET foreign_key_checks = 1",
 	},
@@ -83,7 +86,7 @@ func expandSymbols(random *rand.Rand, text string) string {
 
 func TestReplicaFollowsGeneratedSequences(t *testing.T) {
 	t.Parallel()
-	const statementCount = 150
+	const statementCount = 450
 	f, r := startFollowedFixture(t)
 	// The replica lacks the tables of named zones. These rows describe 2024.
 	testmysql.Execute(t, r.DB, "INSERT INTO mysql.time_zone VALUES (1, 'N')", "INSERT INTO mysql.time_zone_name VALUES ('Europe/Berlin', 1)",

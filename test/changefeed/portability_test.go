@@ -72,6 +72,18 @@ var portabilityCases = map[string][]string{
 		"CREATE TABLE events (created_at TIMESTAMP NULL, hour INT AS (HOUR(created_at)) STORED, KEY (hour))", "SET time_zone = 'Europe/Berlin'",
 		"INSERT INTO events (created_at) VALUES ('2024-01-01 01:00:00')", "UPDATE events SET created_at = '2024-07-01 01:30:00'",
 	},
+	"expression default beside a rule in another zone": {
+		"SET time_zone = '+09:00'", "CREATE TABLE events (id INT PRIMARY KEY, created_at TIMESTAMP NULL CHECK (HOUR(created_at) = 1))",
+		"INSERT INTO events VALUES (1, '2024-01-01 01:00:00')", "ALTER TABLE events ADD updated_at TIMESTAMP(3) NOT NULL DEFAULT CURRENT_TIMESTAMP(3) FIRST",
+	},
+	"views of a recreated table": {
+		"CREATE TABLE a (s VARCHAR(9))", "CREATE TABLE b (s VARCHAR(9))", "CREATE VIEW joined AS SELECT s FROM a NATURAL JOIN b", "CREATE VIEW nested AS SELECT s FROM joined",
+		`CREATE VIEW report AS WITH RECURSIVE c (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM c WHERE n < 2)
+			SELECT n, RANK() OVER (ORDER BY n) AS r, (SELECT COUNT(*) FROM b WHERE s IN (SELECT s FROM b) GROUP BY s LIMIT 1) AS m FROM c`,
+		"CREATE VIEW calls AS SELECT LAST_INSERT_ID(1) AS a, IS_FREE_LOCK('a') AS b, NOW() AS c, RAND() AS d, DATABASE() AS e FROM b",
+		"CREATE VIEW names AS SELECT table_name FROM information_schema.tables, b",
+		"DROP TABLE b", "CREATE TABLE b (s VARCHAR(9) COLLATE utf8mb4_unicode_ci)",
+	},
 	"renamed view": {
 		"CREATE TABLE sellers (seller_id INT PRIMARY KEY, note VARCHAR(9))", "CREATE TABLE orders (order_id INT PRIMARY KEY, seller_id INT)",
 		"INSERT INTO sellers VALUES (1, 'new')", "INSERT INTO orders VALUES (10, 1)",

@@ -32,10 +32,13 @@ func quoteTableName(table *protocol.Table) string {
 	return ast.QuoteName(table.Database) + "." + ast.QuoteName(table.Name)
 }
 
+// ViewConflictCheck reports whether view, one of database, is invalid in known although its names resolve.
+type ViewConflictCheck func(known *catalog.Snapshot, database string, view *protocol.View) bool
+
 // FormatCatalogChange returns the statements that take a MySQL server from a dump of one catalog
 // to a dump of the next. The catalogs differ by one change of the controller.
 // next must be built on previous, so that an unchanged table has the same Schema.
-func FormatCatalogChange(previous, next *catalog.Snapshot) []*protocol.SchemaStatement {
+func FormatCatalogChange(previous, next *catalog.Snapshot, hasConflict ViewConflictCheck) []*protocol.SchemaStatement {
 	var statements statementList
 	for _, database := range next.Catalog.Databases {
 		if previous.GetDatabase(database.Name) == nil {
@@ -75,7 +78,7 @@ func FormatCatalogChange(previous, next *catalog.Snapshot) []*protocol.SchemaSta
 			statements.addAlter(table, "ADD "+catalog.FormatForeignKey(table, key.Definition))
 		}
 	}
-	statements.addViewChanges(previous, next)
+	statements.addViewChanges(previous, next, hasConflict)
 	return statements
 }
 
@@ -147,7 +150,9 @@ func editSchema(schema *rowcodec.Schema, edit func(*protocol.Table)) *rowcodec.S
 func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {
 	location, firstIndex := findRuleZone(old.Table, schema.Table), len(*l)
 	l.addTableChanges(old, schema, location)
-	if slices.ContainsFunc((*l)[firstIndex:], mayCopyTable) {
+	// InnoDB orders a table without a primary key by a unique index, if it can.
+	dropsUniqueIndex := slices.ContainsFunc(old.AllIndexes, func(index *rowcodec.Index) bool { return index.Unique && schema.FindIndex(index.ID) == nil })
+	if slices.ContainsFunc((*l)[firstIndex:], mayCopyTable) || dropsUniqueIndex && old.Table.HasRowID() {
 		*l = (*l)[:firstIndex]
 		old, schema = l.detachZoneRules(old, schema)
 		l.addTableChanges(old, schema, location)
@@ -157,7 +162,7 @@ func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {
 	}
 }
 
-var copyingClausePattern = regexp.MustCompile(`CHANGE COLUMN|PARTITION| CHECK \(|GENERATED ALWAYS|AUTO_INCREMENT`)
+var copyingClausePattern = regexp.MustCompile(`(CHANGE|MODIFY) COLUMN|PARTITION| CHECK \(|GENERATED ALWAYS|AUTO_INCREMENT`)
 
 func mayCopyTable(statement *protocol.SchemaStatement) bool {
 	return copyingClausePattern.MatchString(statement.Text)

@@ -78,10 +78,11 @@ type viewChanges struct {
 	*statementList
 	previous, next viewResolver
 	isHandled      map[*protocol.View]bool
+	hasConflict    ViewConflictCheck
 }
 
-func (l *statementList) addViewChanges(previous, next *catalog.Snapshot) {
-	c := viewChanges{l, viewResolver{previous, map[*protocol.View]bool{}}, viewResolver{next, map[*protocol.View]bool{}}, map[*protocol.View]bool{}}
+func (l *statementList) addViewChanges(previous, next *catalog.Snapshot, hasConflict ViewConflictCheck) {
+	c := viewChanges{l, viewResolver{previous, map[*protocol.View]bool{}}, viewResolver{next, map[*protocol.View]bool{}}, map[*protocol.View]bool{}, hasConflict}
 	for _, database := range next.Catalog.Databases {
 		for _, view := range previous.GetDatabase(database.Name).GetViews() {
 			if next.GetView(database.Name, view.Name) == nil {
@@ -116,7 +117,7 @@ func (c viewChanges) addDefinition(database string, view *protocol.View) {
 	}
 	c.isHandled[view] = true
 	old, isValid := c.previous.GetView(database, view.Name), c.next.isValid(database, view)
-	if view.EqualVT(old) && (!isValid || c.previous.isValid(database, old)) {
+	if view.EqualVT(old) && (!isValid || c.previous.isValid(database, old) || c.hasConflict(c.next.Snapshot, database, view)) {
 		return
 	}
 	restricted, err := RestrictViewInputs(database, view, c.next.listColumns)
