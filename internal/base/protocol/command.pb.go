@@ -1210,8 +1210,11 @@ type WriteRequest struct {
 	TableLockId uint64 `protobuf:"fixed64,72,opt,name=table_lock_id,json=tableLockId,proto3" json:"table_lock_id,omitempty"`
 	// The mutations break the other locks of their tables, instead of being refused with TABLE_LOCKED.
 	BreaksTableLocks bool `protobuf:"varint,73,opt,name=breaks_table_locks,json=breaksTableLocks,proto3" json:"breaks_table_locks,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A lock or an overload has refused an earlier attempt, so this one is no further load of its key.
+	// It has no effect on evaluation, and requires cluster version 5.
+	IsRetry       bool `protobuf:"varint,160,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -1486,6 +1489,13 @@ func (x *WriteRequest) GetTableLockId() uint64 {
 func (x *WriteRequest) GetBreaksTableLocks() bool {
 	if x != nil {
 		return x.BreaksTableLocks
+	}
+	return false
+}
+
+func (x *WriteRequest) GetIsRetry() bool {
+	if x != nil {
+		return x.IsRetry
 	}
 	return false
 }
@@ -2458,8 +2468,12 @@ type ReadRequest struct {
 	// Set with is_bulk for an account with MAX_STORE_SHARE.
 	AccountKey      string `protobuf:"bytes,140,opt,name=account_key,json=accountKey,proto3" json:"account_key,omitempty"`
 	MaxStorePercent uint32 `protobuf:"varint,141,opt,name=max_store_percent,json=maxStorePercent,proto3" json:"max_store_percent,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in WriteRequest.
+	IsRetry bool `protobuf:"varint,160,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	// If nonzero, the sender waits only this long. After that the store refuses the read instead of executing it.
+	TimeoutMs     uint32 `protobuf:"varint,161,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -2677,6 +2691,20 @@ func (x *ReadRequest) GetAccountKey() string {
 func (x *ReadRequest) GetMaxStorePercent() uint32 {
 	if x != nil {
 		return x.MaxStorePercent
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetIsRetry() bool {
+	if x != nil {
+		return x.IsRetry
+	}
+	return false
+}
+
+func (x *ReadRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
 	}
 	return 0
 }
@@ -3680,7 +3708,7 @@ const file_command_proto_rawDesc = "" +
 	"\vindex_bytes\x18\x02 \x01(\x04R\n" +
 	"indexBytes\x12\x1d\n" +
 	"\n" +
-	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\xab\n" +
+	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\xc7\n" +
 	"\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
@@ -3718,7 +3746,8 @@ const file_command_proto_rawDesc = "" +
 	"\ris_deferrable\x18\x1b \x01(\bR\fisDeferrable\x12#\n" +
 	"\rblocked_since\x18\x18 \x01(\x10R\fblockedSince\x12\"\n" +
 	"\rtable_lock_id\x18H \x01(\x06R\vtableLockId\x12,\n" +
-	"\x12breaks_table_locks\x18I \x01(\bR\x10breaksTableLocksB\t\n" +
+	"\x12breaks_table_locks\x18I \x01(\bR\x10breaksTableLocks\x12\x1a\n" +
+	"\bis_retry\x18\xa0\x01 \x01(\bR\aisRetryB\t\n" +
 	"\acommand\"{\n" +
 	"\n" +
 	"LockHolder\x12:\n" +
@@ -3796,7 +3825,7 @@ const file_command_proto_rawDesc = "" +
 	"\x10PartialAggregate\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x04R\n" +
 	"valueCount\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xeb\b\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xa7\t\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -3827,7 +3856,10 @@ const file_command_proto_rawDesc = "" +
 	"\ais_bulk\x18I \x01(\bR\x06isBulk\x12 \n" +
 	"\vaccount_key\x18\x8c\x01 \x01(\tR\n" +
 	"accountKey\x12+\n" +
-	"\x11max_store_percent\x18\x8d\x01 \x01(\rR\x0fmaxStorePercent\"6\n" +
+	"\x11max_store_percent\x18\x8d\x01 \x01(\rR\x0fmaxStorePercent\x12\x1a\n" +
+	"\bis_retry\x18\xa0\x01 \x01(\bR\aisRetry\x12\x1e\n" +
+	"\n" +
+	"timeout_ms\x18\xa1\x01 \x01(\rR\ttimeoutMs\"6\n" +
 	"\rPreparedQuery\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\"S\n" +
 	"\tWatchStep\x12.\n" +

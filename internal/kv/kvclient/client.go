@@ -100,6 +100,7 @@ type Client struct {
 
 	// repeatedReads limits the reads that are repeated for a follower's late report.
 	repeatedReads retryBudget
+	slowRetries   retryBudget // See chargeRetry.
 
 	lastAccountsProbe atomic.Pointer[accountsProbe] // The latest one that has succeeded, or nil.
 

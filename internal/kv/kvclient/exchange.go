@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -80,6 +81,7 @@ type exchange struct {
 	isLeaderLive     bool                  // The latest reply names a live leader that has not failed in this round.
 	ownsRound        bool                  // This round is the one that a paced partition gets.
 	refusalRoundTrip time.Duration         // That of the latest reply, unless the leader sent it.
+	wasShed          bool                  // The leader has refused an attempt, and counted it as load.
 	isLargeWrite     bool
 	activityTime     time.Time // When the store of a large write was last seen to send.
 	refresh          *lookup
@@ -158,7 +160,7 @@ func (e *exchange) sendUntilAnswered(op *Operation) error {
 		if store != nil {
 			busyStore = nil
 		} else if store = e.chooseStore(op, entry); store != nil {
-			e.sendAttempt(store, op.Deadline.Add(-remaining), remaining)
+			e.sendAttempt(op, store, op.Deadline.Add(-remaining), remaining)
 			delay = max(delay, op.pollTimeout+AttemptTimeout/2)
 		} else {
 			isLeaderLive := e.isLeaderLive
@@ -170,6 +172,9 @@ func (e *exchange) sendUntilAnswered(op *Operation) error {
 			}
 			if delay = AttemptTimeout; !isLeaderLive {
 				delay = op.IncreaseBackoff()
+			}
+			if e.wasShed && e.pendingCount == 0 {
+				delay += e.client.chargeRetry(op)
 			}
 		}
 		e.slot.timer.Reset(min(delay, remaining))
@@ -235,11 +240,8 @@ func (e *exchange) chooseStore(op *Operation, entry *partitionmap.Entry) *partit
 	return nil
 }
 
-func (e *exchange) sendAttempt(store *partitionmap.Store, now time.Time, remaining time.Duration) {
-	// A write that is still in the store's queue at the deadline would end in error 1180.
-	if write, isWrite := e.request.(*protocol.WriteRequest); isWrite && remaining < admission.MaxDelay*3/2 {
-		write.QueueTimeoutMs = uint32(remaining.Milliseconds()/2) + 1
-	}
+func (e *exchange) sendAttempt(op *Operation, store *partitionmap.Store, now time.Time, remaining time.Duration) {
+	e.markAttempt(op, remaining)
 	callback := e.slot.onFirstReply
 	if e.firstStore == nil {
 		e.firstStore = store
@@ -251,6 +253,20 @@ func (e *exchange) sendAttempt(store *partitionmap.Store, now time.Time, remaini
 	target.IsBulk, e.activityTime = e.isLargeWrite && !store.HasTunnel.Load(), now
 	e.pendingCalls[e.pendingCount] = e.client.Config.Pool.CallAsync(target, e.method, e.request, callback)
 	e.pendingCount++
+}
+
+// markAttempt tells the store how long the request may wait, and whether it has already counted as load.
+func (e *exchange) markAttempt(op *Operation, remaining time.Duration) {
+	isRetry := (e.wasShed || !op.LockedSince.IsZero()) && e.client.GetClusterVersion() >= clusterversion.V5
+	switch request := e.request.(type) {
+	case *protocol.WriteRequest:
+		// A write that is still in the store's queue at the deadline would end in error 1180.
+		if request.IsRetry = isRetry; remaining < admission.MaxDelay*3/2 {
+			request.QueueTimeoutMs = uint32(remaining.Milliseconds()/2) + 1
+		}
+	case *protocol.ReadRequest:
+		request.IsRetry, request.TimeoutMs = isRetry, uint32((remaining+op.QueueAllowance).Milliseconds())+1
+	}
 }
 
 // endRound asks the directory, without waiting, if the stores gave no guidance.
@@ -302,6 +318,7 @@ func (e *exchange) handleReply(op *Operation, received reply) bool {
 	e.updatePacing(failure, roundTrip)
 	if failure == nil {
 		e.entry.ConfirmLeader(store)
+		e.client.slowRetries.recordSuccess()
 		return true
 	}
 	if len(failure.Routes) > 0 {
@@ -326,7 +343,7 @@ func (e *exchange) handleReply(op *Operation, received reply) bool {
 			return true
 		}
 		// The followers cannot help, so the round ends here.
-		e.hasReplica, e.tried = true, append(e.tried, e.entry.Stores...)
+		e.hasReplica, e.wasShed, e.tried = true, true, append(e.tried, e.entry.Stores...)
 	default:
 		return true
 	}

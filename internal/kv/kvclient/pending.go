@@ -181,6 +181,7 @@ func (p *PendingCall) TakeSuccess(response *protocol.ReadResponse) bool {
 	p.leader.SetBusy(response.IsStoreBusy)
 	p.window.Leave(admission.Answered)
 	p.client.repeatedReads.recordSuccess()
+	p.client.slowRetries.recordSuccess()
 	return true
 }
 

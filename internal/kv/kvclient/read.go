@@ -12,6 +12,7 @@ const MaxKeysPerRead = 512
 func (c *Client) SendRead(op Operation, schema *rowcodec.Schema, request *protocol.ReadRequest, response *protocol.ReadResponse) error {
 	s := c.acquireSlot()
 	defer c.releaseSlot(s)
+	defer func() { request.IsRetry, request.TimeoutMs = false, 0 }() // The caller may send it again by other means.
 	for {
 		response.Reset()
 		e := exchange{client: c, slot: s, method: protocol.MethodRead, key: request.Key, request: request, response: response}

@@ -9,6 +9,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
 )
 
 // LockTimeout is the age at which a lock's transaction is aborted by a request
@@ -36,6 +37,7 @@ func (c *Client) WaitForLocks(op *Operation, holders []*protocol.LockHolder) err
 		if !isFirstRefusal && op.Ctx.Value(LockIsConflictKey{}) != nil {
 			return ErrConflict
 		}
+		_ = wait.Sleep(op.Ctx, c.chargeRetry(op)) // WaitToRetry reports a cancellation.
 		return op.WaitToRetry("rows are locked by other transactions")
 	}
 	shared := *op

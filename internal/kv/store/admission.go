@@ -124,7 +124,15 @@ func (w *write) release() {
 func (q *read) submit() {
 	q.isOldest = q.request.IsBulk && q.store.gates.oldestReader.recordRead(q.confirmation.Timestamp, time.Since(q.store.start))
 	gate, queue, limit := q.getGate()
-	gate.Submit(queue, limit, admission.Request{Owner: q})
+	gate.Submit(queue, limit, admission.Request{Owner: q, Timeout: q.getQueueTimeout()})
+}
+
+// getQueueTimeout returns how long the read may wait in its next queue.
+func (q *read) getQueueTimeout() time.Duration {
+	if q.deadline == 0 {
+		return admission.MaxDelay
+	}
+	return min(max(q.deadline-time.Since(q.store.start), 1), admission.MaxDelay)
 }
 
 func (q *read) getGate() (_ *admission.Gate, _ *admission.Queue, partitionUsage admission.Usage) {

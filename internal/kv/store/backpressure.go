@@ -74,7 +74,7 @@ func (q *read) discardIfBacklogged(response *protocol.ReadResponse) bool {
 func (q *read) deferRead(iterator *storage.Iterator, drained <-chan struct{}, byteCount int64) bool {
 	s := q.store
 	if q.backlogDeadline == 0 {
-		q.backlogDeadline = time.Since(s.start) + admission.MaxDelay
+		q.backlogDeadline = time.Since(s.start) + q.getQueueTimeout()
 	}
 	return s.spawn(func() {
 		if iterator != nil {

@@ -19,6 +19,9 @@ const (
 	lockFetchTimeout = 200 * time.Millisecond
 	// stepDownPollInterval paces a former leader's wait for its own proposals to be refused.
 	stepDownPollInterval = time.Millisecond
+	// These bound fetchLocksAfterElection.
+	electionPollInterval = 10 * time.Millisecond
+	electionWaitTimeout  = time.Second
 )
 
 // lockTransfer brings a partition's row locks to its leader. Before the first request of a
@@ -28,7 +31,8 @@ type lockTransfer struct {
 	// mergeCount rises before a merge widens the descriptor. A merge can restore the end that a split has cut.
 	mergeCount atomic.Uint64
 	// continuations wait for the fetch in progress. Guarded by rowLocks.mu.
-	continuations []func()
+	continuations  []func()
+	awaitsElection atomic.Bool
 }
 
 // removedReplica may have led partition, and may have its locks until they expire.
@@ -91,6 +95,24 @@ func (r *replica) fetchRowLocks(continuation func()) {
 			continuation()
 		}
 	}()
+}
+
+// fetchLocksAfterElection follows the refusal of a write. If the replica wins the election in progress, it
+// fetches the locks while the router finds it, which saves the retry a round trip.
+func (r *replica) fetchLocksAfterElection() {
+	if r.group.GetStatus().LeaderStoreID != 0 || r.locks.awaitsElection.Swap(true) {
+		return
+	}
+	r.store.spawn(func() {
+		defer r.locks.awaitsElection.Store(false)
+		ctx, cancel := context.WithTimeout(r.store.ctx, electionWaitTimeout)
+		defer cancel()
+		for r.group.GetStatus().LeaderStoreID == 0 && wait.Sleep(ctx, electionPollInterval) == nil {
+		}
+		if r.group.GetStatus().Leading && !r.hasRowLocks() {
+			r.fetchRowLocks(func() {})
+		}
+	})
 }
 
 func (s *Store) importLocks(partition *protocol.Descriptor, members []*protocol.Replica) {

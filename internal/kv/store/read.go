@@ -47,6 +47,7 @@ type read struct {
 	lockCall       *lockCall                   // Replaces call for the read of locked rows.
 	// scannedKeyCount is the number of keys that a scan has visited in the tables before it became bulk work.
 	scannedKeyCount int
+	deadline        time.Duration // From lifecycle.start. Zero unless the request has a timeout.
 	backlogDeadline time.Duration // From lifecycle.start. Zero until the read is deferred.
 	reservedBytes   int64         // Of Store.largeReplies.
 	holdDelay       time.Duration // See protocol.PinResult.
@@ -76,6 +77,9 @@ func (q *read) start(payload []byte) {
 	if err := q.request.UnmarshalVTUnsafe(payload); err != nil {
 		q.refuse(newInvalidFailure(err))
 		return
+	}
+	if q.request.TimeoutMs != 0 {
+		q.deadline = time.Since(q.store.start) + time.Duration(q.request.TimeoutMs)*time.Millisecond
 	}
 	// The sender's frame has raised the clock. A higher timestamp would advance the clocks of the whole cluster.
 	if q.confirmation.Timestamp = hlc.Timestamp(q.request.ReadTimestamp); q.confirmation.Timestamp != 0 && q.confirmation.Timestamp > q.store.clock.Get() {
@@ -168,6 +172,11 @@ func (q *read) waitForApply() {
 // complete answers the request with the fields of a plannedRead.
 func (q *read) complete(plan statemachine.ReadPlan, iterator *storage.Iterator, response *protocol.ReadResponse, err error) {
 	if iterator != nil {
+		if q.deadline != 0 && time.Since(q.store.start) > q.deadline {
+			_ = iterator.Close() // An iterator that has read nothing has no error.
+			q.Shed(false)
+			return
+		}
 		if q.deferIfBacklogged(iterator) {
 			return
 		}
@@ -249,7 +258,8 @@ func (q *read) reply(response *protocol.ReadResponse) {
 	} else if r != nil {
 		q.release()
 		byteCount := response.SizeVT()
-		if q.request.Pin == nil && q.request.TableLock == nil && q.request.ChangeQuery == nil { // Their key is the partition's start, which must not become a hot value.
+		isAtStart := q.request.Pin != nil || q.request.TableLock != nil || q.request.ChangeQuery != nil // The partition's start must not become a hot value.
+		if !isAtStart && !q.request.IsRetry {
 			r.recordRead(&q.request, q.scannedKeyCount, byteCount)
 		}
 		q.recordReplySize(byteCount)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
+	"github.com/hotsplit/hotsplit/internal/kv/admission"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 )
 
@@ -89,4 +90,32 @@ func TestRoutesOfASpanIncludeMovedPieces(t *testing.T) {
 		partitionIDs = append(partitionIDs, route.Partition.PartitionId)
 	}
 	require.ElementsMatch(t, []uint64{11, 12, 13}, partitionIDs)
+}
+
+func TestOnlyFirstAttemptsAreLoad(t *testing.T) {
+	c, key := startTestCluster(t, 1, 1, nil), makeKey(0)
+	c.put(key, "first")
+	s, partition := c.findLeader(key)
+	r := s.replicas.get(partition.PartitionId)
+	for _, isRetry := range []bool{true, false} {
+		for name, send := range map[string]func(){
+			"read":  func() { s.Read(t.Context(), &protocol.ReadRequest{Key: key, IsRetry: isRetry}) },
+			"write": func() { s.Write(t.Context(), &protocol.WriteRequest{Key: key, IsRetry: isRetry}) },
+		} {
+			r.tracker.Store(nil)
+			send()
+			require.Equal(t, isRetry, r.tracker.Load() == nil, name)
+		}
+	}
+}
+
+func TestExpiredReadLeavesItsQueue(t *testing.T) {
+	c, key := startTestCluster(t, 1, 1, nil), makeKey(0)
+	c.put(key, "first")
+	s, partition := c.findLeader(key)
+	// Without its timeout, the read would be admitted at the end of the hold.
+	s.gates.reads.Hold(&s.replicas.get(partition.PartitionId).queues.reads, admission.MaxDelay*9/10)
+	request := statemachine.NewRawScan(key, makeKey(255))
+	request.TimeoutMs = 1
+	require.Equal(t, protocol.FailureCode_OVERLOADED, s.Read(t.Context(), request).GetFailure().GetCode())
 }

@@ -43,7 +43,7 @@ func (q *read) submitScan(plan statemachine.ReadPlan, iterator *storage.Iterator
 		return
 	}
 	p.task, p.isGated = s.cpu.NewTask(cpushare.Interactive), true
-	s.gates.scans.Submit(&q.replica.queues.scans, s.gates.partitionScanLimit, admission.Request{Owner: p})
+	s.gates.scans.Submit(&q.replica.queues.scans, s.gates.partitionScanLimit, admission.Request{Owner: p, Timeout: q.getQueueTimeout()})
 }
 
 // Admit implements admission.Owner. Its caller is a task of the store, so the store is not closed.

@@ -89,13 +89,18 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 	}
 	r, failure := s.findLeader(w.request.Key)
 	if failure != nil {
+		if r != nil {
+			r.fetchLocksAfterElection()
+		}
 		return failure
 	}
 	switch w.request.Command.(type) {
 	case *protocol.WriteRequest_SetSchema, *protocol.WriteRequest_History, *protocol.WriteRequest_TableLock, *protocol.WriteRequest_Recording, *protocol.WriteRequest_Ingest:
 		// These pass each key once; the planner must not follow them.
 	default:
-		r.recordWrite(&w.request, len(payload))
+		if !w.request.IsRetry {
+			r.recordWrite(&w.request, len(payload))
+		}
 	}
 	s.recordRouterTime(w.request.IssuedAt) // A lock can pass its row on before the write is applied.
 	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w, IsUrgent: w.request.IsUrgent, IsDeferrable: w.request.IsDeferrable}
