@@ -44,7 +44,7 @@ func TestOnlyLoadedStoreIsSlowOnlyIfIdleOnesAreFaster(t *testing.T) {
 		"one store":  {func(index int) bool { return index == 0 }, 1},
 		"one zone":   {func(index int) bool { return index%3 == 0 }, 1},
 	} {
-		m := newFleetModel(6)
+		m := newFleetModel(60)
 		m.runZonedPeriods(time.Minute, func(index int) (requests, probes Responses) {
 			if index == 0 {
 				requests = newResponses(true)
