@@ -136,6 +136,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Lists beside slow pieces and changing leaders](lists-during-moves.md)
 - [Values that only seemed hot](false-hot-values.md)
 - [A limit on slow stores](slow-store-limit.md)
+- [Budgets for handovers and retries](remedy-budgets.md)
 - [A backup beside the change feed](backup-beside-feed.md)
 - [The archive against its targets](archive-targets.md)
 - [Lossy stores, and majorities beside missing stores](gray-failures.md)

@@ -206,3 +206,26 @@ func TestRecoveryFromBurst(t *testing.T) {
 		return func() { r.rate /= 3 }
 	})
 }
+
+// A read that gets no report from its follower in time is repeated, and its row crosses the leader's link twice.
+func TestLateFollowersRepeatFewReads(t *testing.T) {
+	const readCount = 1000
+	runScenario(t, 1, nil, func(s *scenario) {
+		s.workloads.stop()
+		s.network.SetConditions(simnet.Conditions{Delay: time.Millisecond})
+		attemptCount := 0
+		s.delayFrames(50*time.Millisecond, func(frame simnet.Frame) bool {
+			if isResponse(frame, protocol.MethodRead) {
+				attemptCount++
+			}
+			return isResponse(frame, protocol.MethodReportTerm)
+		})
+		for range readCount {
+			_, err := s.router.readValue(s.router.client, drawProbeID())
+			requireSuccess("read a row", err)
+		}
+		if attemptCount <= readCount || attemptCount > readCount*11/10 {
+			failf("%d reads took %d attempts, expected some more, and at most a tenth", readCount, attemptCount)
+		}
+	})
+}

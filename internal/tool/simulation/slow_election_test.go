@@ -1,13 +1,17 @@
 package simulation
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
@@ -67,6 +71,24 @@ func TestWritesResumeAfterAFailoverOnSlowLinks(t *testing.T) {
 		var restore func()
 		s.requireOneElection(partitionIDs, func() { restore = s.getStore(1).cutPower() })
 		s.counts["longest-write-ms"] = int(slices.Max(stopWrites()).Milliseconds())
+		restore()
+	})
+}
+
+// No write arrives from the first vote request on, so none can start the fetch.
+func TestNewLeaderFetchesLocksForARefusedWrite(t *testing.T) {
+	runScenario(t, 1, useSlowSyncs, func(s *scenario) {
+		s.startSlowLinks(200 * time.Millisecond)
+		delayFrame, hasVoteRequest, hasFetch := s.intercept, false, false
+		s.intercept = func(frame simnet.Frame) bool {
+			hasVoteRequest = hasVoteRequest || hasMessage(frame, func(m *protocol.RaftMessage) bool { return raftpb.MessageType(m.Type) == raftpb.MsgVote })
+			hasFetch = hasFetch || frame.Method == protocol.MethodTakeLocks
+			return hasVoteRequest && frame.Method == protocol.MethodWrite || delayFrame(frame)
+		}
+		restore := s.getStore(1).cutPower()
+		if _, err := s.router.client.Mutate(context.Background(), s.router.newMutation(kvclient.Replace, drawProbeID(), 1)); err == nil || !hasFetch {
+			failf("the write returned %v, and hasFetch is %t; expected a timeout and a fetch", err, hasFetch)
+		}
 		restore()
 	})
 }
