@@ -9,6 +9,6 @@
 **Fix.** If a follower names a leader that has not answered, the controller opens the tunnel that routers use, from cluster version 3. A drain then ends, and after the
 dead timeout the store's own replicas are replaced. A handover by the store was not built: it cannot tell this cut from an outage of all controllers.
 
-**Remaining.** Only a leader reports its partition, so until the replacement `status` counts those partitions as unavailable. Its reason is now "no leader reports to the controllers".
+**Remaining.** `status` still counted those partitions as unavailable, which was [fixed later](status_false_unavailable.md).
 
 **Test.** `TestDrainEndsBesideAStoreThatIsCutFromTheControllers` in `controller`.

@@ -30,6 +30,7 @@ type directoryEntry struct {
 	leaderLossTime  time.Time
 	hintTime        time.Time // When the leader hint was last set or confirmed.
 	laggingStoreIDs []uint64  // As last reported by a leader.
+	peerReport      peerReport
 	// published is the descriptor that routers last received, or nil if that is unknown.
 	published *protocol.Descriptor
 }

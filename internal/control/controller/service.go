@@ -85,6 +85,7 @@ func (s *service) startServing() {
 	s.state.startGoroutine(s.members.superviseMembers)
 	s.state.startGoroutine(s.members.superviseOutboundCalls)
 	s.state.startGoroutine(s.members.superviseUnheardStores)
+	s.state.startGoroutine(s.state.surveySilentStorePeers)
 	s.state.startGoroutine(s.upgrader.runUpgrade)
 	s.state.startGoroutine(s.jobs.superviseAutoIncrementModes)
 	s.state.startGoroutine(s.dropAbandonedTables)

@@ -180,7 +180,7 @@ func (t *storeTable) addPartitionStatus(status *protocol.ClusterStatus, stores m
 	// The piece of a split has no leader hint until its first report.
 	isNewPiece := entry.route.LeaderStoreId == 0 && partition.Generation > 1 && entry.isSizeEstimated && now.Sub(entry.hintTime) < leaderChangeTimeout
 	hasMajority := working.HasQuorum()
-	if leaderStoreID == 0 && !isNewPiece || !hasMajority {
+	if (leaderStoreID == 0 && !isNewPiece || !hasMajority) && !t.isServedBySilentStores(entry, now) {
 		status.UnavailableCount++
 		if !hasMajority {
 			t.addBlockingStores(stores, partition)
