@@ -26,6 +26,9 @@ func (s *State) RestoreNewestTimestamp(timestamp hlc.Timestamp) { s.newestTimest
 // RecordsHistory reports whether writes add undo records.
 func (s *State) RecordsHistory() bool { return s.history != nil }
 
+// ForgetHistory must follow the deletion of GetHistoryKey and of the undo records.
+func (s *State) ForgetHistory() { s.history = nil }
+
 // CanTrimHistory reports whether a HistoryStep with oldestTimestamp would delete or close a generation.
 func (s *State) CanTrimHistory(oldestTimestamp hlc.Timestamp) bool {
 	return len(listGenerations(s.history)) > 0 && oldestTimestamp != 0 && s.history.OlderBound <= uint64(oldestTimestamp)

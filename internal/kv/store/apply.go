@@ -122,7 +122,7 @@ func (r *replica) applyUnlessStopped(first *multiraft.Entry, apply func() (int, 
 func (r *replica) commitEntry(entry *multiraft.Entry, evaluate func() error) error {
 	return r.commitEntries(r.store.applier, func() (*multiraft.Entry, error) {
 		// The left neighbour may absorb a frozen replica at any later index.
-		if entry.RecordsHistory && !r.isLogOnly && r.state.Load().FrozenFor == 0 {
+		if r.store.shouldRecordHistory(entry) && !r.isLogOnly && r.state.Load().FrozenFor == 0 {
 			r.store.applier.StartHistory(r.machine)
 		}
 		err := evaluate()

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 )
 
 const (
@@ -44,10 +46,17 @@ func (s *Store) runHistoryCollector() {
 			oldestTimestamp = clock
 		}
 		var steps []*protocol.WriteRequest
+		var hasDiscarded bool
 		for _, r := range s.replicas.list() {
 			if step := r.planCollection(oldestTimestamp, now); step != nil {
 				steps = append(steps, step)
+			} else if s.diskFull.Load() && r.history.isRecording.Load() {
+				r.discardHistory()
+				hasDiscarded = true
 			}
+		}
+		if hasDiscarded { // Only a flush frees the files, and an idle store starts none.
+			s.spawn(func() { _ = s.flush(s.ctx) }) // Fails only when the store stops.
 		}
 		if len(steps) > maxStepsPerCollection && !s.diskFull.Load() { // Partitions whose steps fail must not starve the others.
 			nextIndex = (nextIndex + maxStepsPerCollection) % len(steps)
@@ -84,6 +93,29 @@ func (r *replica) planCollection(oldestTimestamp hlc.Timestamp, now time.Duratio
 		return nil
 	}
 	return newHistoryRequest(partition, status.Term, &protocol.HistoryStep{OldestTimestamp: uint64(oldestTimestamp)})
+}
+
+// shouldRecordHistory may differ between the replicas of entry; see statemachine.GetHistoryKey.
+func (s *Store) shouldRecordHistory(entry *multiraft.Entry) bool {
+	return entry.RecordsHistory && !s.diskFull.Load()
+}
+
+// discardHistory frees a full follower's disk without a log entry, so that the other replicas keep serving snapshots.
+func (r *replica) discardHistory() {
+	r.applyMu.Lock()
+	defer r.applyMu.Unlock()
+	if r.stopped.Load() || r.state.Load().FrozenFor != 0 { // The left neighbour may be absorbing a frozen replica.
+		return
+	}
+	r.commitMu.Lock()
+	defer r.commitMu.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err := r.deleteHistory(); err != nil {
+		r.store.fail(fmt.Errorf("delete the history of partition %d: %w", r.id, err))
+	}
+	r.machine.ForgetHistory()
+	r.history.isRecording.Store(false)
 }
 
 func newHistoryRequest(partition *protocol.Descriptor, term uint64, step *protocol.HistoryStep) *protocol.WriteRequest {

@@ -421,10 +421,11 @@ func (s *reconfigureStep) listProgress() []*protocol.CopyProgress {
 }
 
 // Drain hands the store's leaderships to other voters and stops it from seeking
-// new ones. It returns when none is left to hand over, or ctx ends.
+// new ones. It returns when none is left to hand over and the new leaders have the row locks, or ctx ends.
 func (s *Store) Drain(ctx context.Context) {
 	s.stopping.Store(true)
 	s.node.StartDraining()
+	defer s.waitForLockExport(ctx)
 	previousCount, lastProgress := 0, time.Now()
 	// The other voters refuse leadership if they are stopping too.
 	for time.Since(lastProgress) < reconfigureTimeout && wait.Sleep(ctx, maxProgressPoll) == nil {

@@ -113,7 +113,7 @@ func (run *writeRun) evaluateEntry(entry *multiraft.Entry, requests []*protocol.
 	// The writes that were applied before a restart have no proposals, and may have failed a check.
 	firstIndex := r.partialWriteCount
 	applier.SkipsChecks, applier.HasFailedCheck = r.canSkipChecks(entry), firstIndex > 0
-	applier.RecordsHistory = entry.RecordsHistory
+	applier.RecordsHistory = r.store.shouldRecordHistory(entry)
 	applier.IsLeading = entry.Proposals != nil && r.group.IsLeadingIn(entry.Term)
 	for index := firstIndex; index < len(requests); index++ {
 		if applier.IsRunFull() {
