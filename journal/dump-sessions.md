@@ -22,7 +22,8 @@ That alone failed the test in mysqldump's last pass, over the views, where nothi
 | `SET character_set_results` | Skips the view | It runs, and the next statement fails |
 | The query of a view's options | Omits its collation | No row, which is fatal |
 
-`SHOW INDEX` and `EXPLAIN` run too, because mydumper crashed at their errors. A lost connection in that pass still goes unnoticed, as with MySQL.
+`SHOW INDEX` and `EXPLAIN` run too, because mydumper crashed at their errors. A lost connection in that pass still goes unnoticed (`disconnected_dump_omits_views`).
+No server can fix that: each of those answers needs the connection, and the program ignores its own error.
 
 Only MySQL's mysqldump sees a database `mysql`. With `--add-drop-database`, a dump by mariadb-dump would replace the target's accounts by that empty database.
 
@@ -30,4 +31,5 @@ Only MySQL's mysqldump sees a database `mysql`. With `--add-drop-database`, a du
 
 Its first connection takes the lock and reads the position, and ignores errors. The workers' snapshots check the [lock's records](table-locks.md), but those vanish with their tables.
 So the first connection also holds two named locks, which `GET_LOCK` cannot name: one for its process, and one for that process and its catalog. A worker's snapshot fails if the first is held without the second.
-A failed connection keeps only the first. If it reaches no controller to do so, workers on another router can finish a dump whose rows are exact, and which lacks its position.
+A failed connection keeps only the first. It also breaks its table lock, which needs no controller.
+If it reaches neither a controller nor the stores, or no controller with `--no-locks`, workers on another router can finish a dump that lacks its position.

@@ -3,6 +3,7 @@ package sqlengine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/sequence"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/query"
 )
@@ -200,8 +202,8 @@ func convertSequenceError(err error, table *protocol.Table) error {
 	return convertError(err)
 }
 
-// peekAutoIncrement follows refreshCatalog, and returns a value above all generated ones. It returns
-// zero if the table has no such column or, with a warning, if no controller answers that refresh or this request.
+// peekAutoIncrement follows refreshCatalog, and returns a value above all generated ones. It returns zero if the table
+// has no such column or, with a warning, if it was dropped or truncated after the session's snapshot.
 func (x *execution) peekAutoIncrement(table *protocol.Table) (uint64, error) {
 	maxValue := getMaxAutoIncrement(table)
 	if maxValue == 0 {
@@ -209,11 +211,20 @@ func (x *execution) peekAutoIncrement(table *protocol.Table) (uint64, error) {
 	}
 	ctx, cancel := context.WithTimeout(x.ctx, controllerTimeout)
 	defer cancel()
+	var next uint64
+	var err error
 	if table.HasOrderedValues {
-		next, err := x.peekOrderedCounter(ctx, table)
-		return min(next, maxValue), err
+		next, err = x.peekOrderedCounter(ctx, table)
 	}
-	next, err := x.engine.controller.AllocateAutoIncrement(ctx, table.Id, 0, 0)
+	// The partition refuses the table version of an earlier snapshot. The controller uses the current one.
+	if !table.HasOrderedValues || x.hasFixedCatalog() && errors.Is(err, kvclient.ErrStaleSchema) {
+		next, err = x.engine.controller.AllocateAutoIncrement(ctx, table.Id, 0, 0)
+	}
+	if x.hasFixedCatalog() && sqlerror.HasCode(err, sqlerror.UnknownTable) {
+		x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.UnknownTable,
+			"table '%s' was dropped or truncated after the snapshot, and has no AUTO_INCREMENT counter", table.Name))
+		return 0, nil
+	}
 	return min(next, maxValue), err
 }
 

@@ -61,8 +61,11 @@ func (x *execution) registerDumpLock() error {
 	return nil
 }
 
-// failDumpWorkers keeps only the guard lock until the session ends.
+// failDumpWorkers keeps only the guard lock until the session ends. It also breaks the table locks, which needs no controller.
 func (s *Session) failDumpWorkers() {
+	for _, lock := range s.listHeldLocks() {
+		_ = lock.markBroken() // The session already has dumpState.err.
+	}
 	s.namedLocks.Release(context.Background(), s.dump.catalogLockName)
 	if _, err := s.namedLocks.Acquire(context.Background(), s.formatGuardLockName(), 0); err != nil {
 		s.engine.logger.Warn("cannot tell the other connections of a dump that it has failed", "connection_id", s.options.ConnectionID, "error", err)
