@@ -28,6 +28,7 @@ func (m *monitor) observeAvailability(overview *protocol.Overview) {
 		return slices.Contains(log.sampled, name) && !slices.Contains(log.reported, name)
 	}
 	var description string
+	var groupID uint32
 	count := int(overview.Sample.UnavailableCount)
 	hasGrown := log.reported != nil && len(names) > 0 && count == log.sampledCount && count > log.reportedCount
 	if hasGrown || slices.ContainsFunc(names, isNew) {
@@ -37,11 +38,16 @@ func (m *monitor) observeAvailability(overview *protocol.Overview) {
 		}
 		description = fmt.Sprintf("%s of %s cannot serve", english.Plural(count, "partition", ""), listed)
 		log.reportedCount = count
+		for id, name := range overview.GroupNames {
+			if name == names[max(slices.IndexFunc(names, isNew), 0)] {
+				groupID = id
+			}
+		}
 		log.reported = slices.Compact(slices.Sorted(slices.Values(slices.Concat(log.reported, names))))
 	} else if len(names) == 0 && log.reported != nil {
 		description, log.reported = "all partitions serve again", nil
 	}
 	if log.sampled, log.sampledCount = names, count; description != "" {
-		m.state.queueEvent(&protocol.ClusterEvent{Kind: "availability", Description: description})
+		m.state.queueEvent(&protocol.ClusterEvent{Kind: "availability", GroupId: groupID, Description: description})
 	}
 }

@@ -39,6 +39,8 @@ type feedState struct {
 	changes []*protocol.CatalogChange // Those after record.Position, in order.
 	// lagOrigin is the time since which nothing has been archived, while the epoch has not started. It is not persisted.
 	lagOrigin hlc.Timestamp
+	// emptyTimestamp is that of the last status without tables, before which no change waits. It is not persisted.
+	emptyTimestamp hlc.Timestamp
 
 	// The lease is not persisted.
 	holder    *protocol.SyncFeedRequest
@@ -281,7 +283,9 @@ func (s *clusterState) getFeedStatus() *protocol.FeedStatus {
 			feed.lagOrigin = cmp.Or(feed.lagOrigin, s.getTimestamp())
 			archivedUntil = feed.lagOrigin
 		}
-		status.LagNanoseconds = int64(s.getTimestamp()) - int64(archivedUntil)
+		status.LagNanoseconds = int64(s.getTimestamp()) - int64(max(archivedUntil, feed.emptyTimestamp))
+	} else {
+		feed.emptyTimestamp = s.getTimestamp()
 	}
 	if feed.holder != nil && time.Since(feed.renewTime) < maxFeedLag {
 		status.Collector, status.CollectorError, status.Backups = feed.holder.Collector, feed.holder.Error, feed.holder.Backups

@@ -17,6 +17,8 @@ const minZoneOutageCount = 2
 type zoneOutage struct {
 	isCurrent bool
 	endTime   time.Time
+	// isRecovering is set from an outage's end until no store of the zone is down.
+	isRecovering bool
 }
 
 // mapZones returns, by zone, the stores that run or have replicas, without lost ones. The caller holds mu.
@@ -52,10 +54,14 @@ func (s *clusterState) updateZoneOutages() {
 		if _, isKnown := outages[name]; !isKnown {
 			outages[name] = zoneOutage{endTime: findOutageEnd(zones[name], downCount, isMajority)}
 		}
-		if isDown == outages[name].isCurrent {
+		switch outage := outages[name]; {
+		case isDown != outage.isCurrent:
+			outages[name] = zoneOutage{isCurrent: isDown, endTime: time.Now(), isRecovering: !isDown && downCount > 0}
+		case outage.isRecovering && downCount == 0:
+			outages[name] = zoneOutage{endTime: outage.endTime}
+		default:
 			continue
 		}
-		outages[name] = zoneOutage{isCurrent: isDown, endTime: time.Now()}
 		description := fmt.Sprintf("zone %q has %d of %d stores down", name, downCount, len(zones[name]))
 		if isDown {
 			description += fmt.Sprintf("; their replicas are rebuilt only after %v", GetZoneDeadTimeout(s.cluster.Settings))
@@ -99,7 +105,13 @@ func (t *storeTable) getRebuildDelay(state *storeState) time.Duration {
 
 // listZones returns the zones by name, without their partition counts. The caller holds mu.
 func (s *clusterState) listZones() (zones []*protocol.ZoneStatus) {
-	for name, stores := range s.mapZones() {
+	storesByZone := s.mapZones()
+	for _, state := range s.stores.listStores() { // A dead store remains in its zone after its replicas are replaced.
+		if record := state.record; state.downtime.isDown && !isLost(record) && !record.Draining && !slices.Contains(storesByZone[record.Zone], state) {
+			storesByZone[record.Zone] = append(storesByZone[record.Zone], state)
+		}
+	}
+	for name, stores := range storesByZone {
 		zone := &protocol.ZoneStatus{
 			Name: name, StoreCount: uint32(len(stores)), RunningCount: uint32(countStores(stores, (*storeState).isRunning)),
 			IsDown: s.stores.zoneOutages[name].isCurrent,
@@ -109,6 +121,8 @@ func (s *clusterState) listZones() (zones []*protocol.ZoneStatus) {
 				return cmp.Compare(s.stores.getRebuildDelay(a), s.stores.getRebuildDelay(b))
 			})
 			zone.RebuildDelayNanoseconds = int64(s.stores.getRebuildDelay(first))
+		} else if len(storesByZone) > 1 && len(stores) >= minZoneOutageCount {
+			zone.IsDown = !slices.ContainsFunc(stores, func(state *storeState) bool { return !state.downtime.isDown })
 		}
 		zones = append(zones, zone)
 	}

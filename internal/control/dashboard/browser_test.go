@@ -29,7 +29,7 @@ func TestBrowser(t *testing.T) {
 		"EquallyBusyGroups": testEquallyBusyGroups, "LongValues": testLongValues, "NarrowWindow": testNarrowWindow,
 		"HotRow": testHotRow, "HotValueOfAQuieterGroup": testHotValueOfAQuieterGroup, "DroppedGroup": testDroppedGroup,
 		"ZoneOutage": testZoneOutage, "BusiestPartition": testBusiestPartition, "FailingStatements": testFailingStatements,
-		"FocusBesideNewEvents": testFocusBesideNewEvents, "DelayedFeed": testDelayedFeed,
+		"FocusBesideNewEvents": testFocusBesideNewEvents, "DelayedFeed": testDelayedFeed, "LinkOfASplit": testLinkOfASplit,
 	} {
 		t.Run(name, func(t *testing.T) { test(ctx, t) })
 	}

@@ -1,10 +1,10 @@
 package router
 
 import (
-	"bytes"
 	"strconv"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/spill"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/control/loadhistory"
+	"github.com/hotsplit/hotsplit/internal/sql/lexer"
 )
 
 // statementKind is an index into statementKindNames.
@@ -20,19 +21,36 @@ type statementKind int
 // A statement's kind is its first keyword, or "other".
 var statementKindNames = [...]string{"other", "select", "insert", "update", "delete", "commit"}
 
+// statementKeywords are in the order of their frequency. REPLACE counts as INSERT.
+var statementKeywords = [...]struct {
+	text string
+	kind statementKind
+}{{"SELECT", 1}, {"INSERT", 2}, {"UPDATE", 3}, {"COMMIT", 5}, {"DELETE", 4}, {"REPLACE", 2}}
+
+// classifyStatement skips comments, opening parentheses and a WITH clause. It does not retain text.
 func classifyStatement(text []byte) statementKind {
-	const keywordLength = 6
-	text = bytes.TrimLeft(text, " \t\r\n")
-	if len(text) >= keywordLength {
-		var keyword [keywordLength]byte
-		for index := range keyword {
-			keyword[index] = text[index] | 0x20 // ASCII lower case.
-		}
-		for kind, name := range statementKindNames {
-			if string(keyword[:]) == name {
-				return statementKind(kind)
+	tokens := lexer.Lexer{Text: unsafe.String(unsafe.SliceData(text), len(text))}
+	for tokens.ScanToken(); tokens.Kind == lexer.Hint || tokens.Is("("); {
+		tokens.ScanToken()
+	}
+	isWith := tokens.Is("WITH")
+	for depth := 0; tokens.Kind != lexer.End && tokens.Kind != lexer.Unterminated; tokens.ScanToken() {
+		for _, keyword := range statementKeywords {
+			if depth <= 0 && tokens.Is(keyword.text) {
+				return keyword.kind
 			}
 		}
+		switch {
+		case !isWith:
+			return 0
+		case tokens.Is("("):
+			depth++
+		case tokens.Is(")"):
+			depth--
+		}
+	}
+	if isWith { // Only a query can be in parentheses.
+		return statementKeywords[0].kind
 	}
 	return 0
 }

@@ -16,7 +16,11 @@ import (
 )
 
 func TestClassifyStatement(t *testing.T) {
-	for text, expected := range map[string]string{"\n SELECT 1": "select", "commit": "commit", "Insert into t": "insert", "BEGIN": "other", "": "other"} {
+	for text, expected := range map[string]string{
+		"\n SELECT 1": "select", "commit": "commit", "Insert into t": "insert", "BEGIN": "other", "": "other",
+		"/* app */ SELECT 1": "select", "-- note\nUPDATE t": "update", "((SELECT 1))": "select", "REPLACE t": "insert", "EXPLAIN SELECT 1": "other",
+		"WITH a AS (SELECT 1) DELETE FROM t": "delete", "WITH a AS (SELECT 1) (SELECT 2)": "select", "/* SELECT": "other",
+	} {
 		if actual := statementKindNames[classifyStatement([]byte(text))]; actual != expected {
 			t.Errorf("%q has kind %q, expected %q", text, actual, expected)
 		}

@@ -76,9 +76,12 @@ export function selectBusiestGroup(samples, values, allIDs, currentID) {
   return counts.get(busiestID) <= 2 * counts.get(currentID) ? currentID : busiestID;
 }
 
-// Returns each value of a group as it was at its highest share, hottest first.
+// Returns each value of a group as it was at its highest share, but with its widest spread, hottest first.
 export function listPeakValues(samples, groupID) {
   const values = samples.flatMap((sample) => sample.values).filter((value) => value.groupId === groupID);
   const byHashes = Map.groupBy(values.sort((a, b) => b.share - a.share), (value) => value.hashes);
-  return [...byHashes.values()].map(([peak]) => peak);
+  return [...byHashes.values()].map((states) => {
+    const { partitionCount, storeCount } = states.toSorted((a, b) => b.partitionCount - a.partitionCount)[0];
+    return { ...states[0], partitionCount, storeCount };
+  });
 }

@@ -8,6 +8,10 @@ export function formatCompactNumber(number) {
   return number.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 }
 
+export function formatDuration(milliseconds) {
+  return milliseconds < 1000 ? `${formatCompactNumber(milliseconds)} ms` : `${formatCompactNumber(milliseconds / 1000)} s`;
+}
+
 export function formatCount(count, noun) {
   return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 }

@@ -4,7 +4,7 @@ import { axisWidth } from "./canvas.js";
 import { drawLineChart, drawStoreChart } from "./charts.js";
 import { fetchMessage, History, listPeakValues, mapGroupNames, selectBusiestGroup } from "./data.js";
 import { setContent } from "./dom.js";
-import { formatCompactNumber, formatDateTime, formatNumber } from "./format.js";
+import { formatCompactNumber, formatDateTime, formatDuration, formatNumber } from "./format.js";
 import { drawHeatMap, rateGradient, shareGradient } from "./heatmap.js";
 import { showEvents, showGroups, showHotValues, showOperators, showStatements, showStores, showZones } from "./panels.js";
 import { listAlerts, showAlerts, showSummary } from "./summary.js";
@@ -15,6 +15,8 @@ const pollMilliseconds = 500;
 const statementPollMilliseconds = 5000;
 // The controller takes a sample each second. Without a new one for this long, the present is unknown.
 const staleMilliseconds = 2500;
+// The end of the latency histogram, as in package loadhistory.
+const maxLatencyMilliseconds = 10_000;
 
 const getElement = (id) => document.getElementById(id);
 
@@ -25,6 +27,8 @@ let overview = null;
 let arrivalTime = Date.now();
 let failureMessage = "";
 let groupID;
+// The group to which Live returns. The link of a past event does not change it.
+let liveGroupID = view.endTime ? 0 : view.groupID;
 
 function isStale() {
   return failureMessage !== "" || Date.now() - arrivalTime > staleMilliseconds;
@@ -61,8 +65,7 @@ function drawTimeline(period) {
       ["read", "read", (sample) => sample.readP99 || null],
     ],
     minimum: 0, minRange: 10, isMeasured: () => true, hasTimeLabels: true,
-    formatValue: (milliseconds) => milliseconds < 1000
-      ? `${formatCompactNumber(milliseconds)} ms` : `${formatCompactNumber(milliseconds / 1000)} s`,
+    formatValue: formatDuration,
   });
 }
 
@@ -73,8 +76,9 @@ function showFigures(samples, prefix) {
     setContent(id, peak > 0 ? prefix + format(peak) : "");
   };
   showPeak("load-ratio", "loadRatio", (ratio) => `${ratio.toFixed(2)}×`);
-  showPeak("write-latency", "writeP99", (milliseconds) => `write ${milliseconds.toFixed(1)} ms`);
-  showPeak("read-latency", "readP99", (milliseconds) => `read ${milliseconds.toFixed(1)} ms`);
+  const formatLatency = (milliseconds) => (milliseconds < maxLatencyMilliseconds ? `${milliseconds.toFixed(1)} ms` : `over ${formatDuration(milliseconds)}`);
+  showPeak("write-latency", "writeP99", (milliseconds) => `write ${formatLatency(milliseconds)}`);
+  showPeak("read-latency", "readP99", (milliseconds) => `read ${formatLatency(milliseconds)}`);
   const values = samples.some((sample) => sample.hasLoad) ? listPeakValues(samples, groupID) : null;
   showHotValues(values, `${prefix}share of the cluster's load`);
 }
@@ -142,10 +146,13 @@ getElement("rate-scale").style.background = rateGradient;
 getElement("share-scale").style.background = shareGradient;
 getElement("duration").value = view.duration / 1000;
 getElement("duration").onchange = ({ target }) => changeView({ duration: 1000 * target.value });
-getElement("group").onchange = ({ target }) => changeView({ groupID: Number(target.value) });
+getElement("group").onchange = ({ target }) => {
+  liveGroupID = Number(target.value);
+  changeView({ groupID: liveGroupID });
+};
 getElement("earlier").onclick = () => showPeriod(getPeriod().endTime - view.duration / 2);
 getElement("later").onclick = () => showPeriod(getPeriod().endTime + view.duration / 2);
-getElement("live").onclick = () => changeView({ endTime: 0 });
+getElement("live").onclick = () => changeView({ groupID: liveGroupID, endTime: 0 });
 for (const canvas of document.querySelectorAll("#timeline canvas")) {
   canvas.ondblclick = ({ offsetX }) => {
     const time = getPeriod().startTime + (view.duration * (offsetX - axisWidth)) / (canvas.clientWidth - axisWidth);

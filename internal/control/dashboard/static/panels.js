@@ -3,7 +3,7 @@
 import { describeStore } from "./charts.js";
 import { getEventTime, isHighlighted } from "./data.js";
 import { createElement, setContent, setRows } from "./dom.js";
-import { formatCompactNumber, formatCount, formatDateTime, formatNumber, formatShare } from "./format.js";
+import { formatCount, formatDateTime, formatDuration, formatNumber, formatShare } from "./format.js";
 import { describeSpread } from "./summary.js";
 import { formatLocation } from "./view.js";
 
@@ -68,14 +68,15 @@ export function showStatements(activity) {
   const summaries = activity?.statements ?? [];
   const totalTime = summaries.reduce((sum, summary) => sum + Number(summary.totalMicroseconds), 0);
   const missingCount = activity?.missingRouterCount;
-  setContent("statement-note", missingCount ? `without ${formatCount(missingCount, "router")}` : "share of the last minute's time");
-  setRows("statements", summaries.map(({ account, shape, count, totalMicroseconds, scannedKeyCount, errorCount }) => {
+  setContent("statement-note", missingCount ? `without ${formatCount(missingCount, "router")}` : "share of time, last 30–60 s");
+  setRows("statements", summaries.map(({ account, database, shape, count, totalMicroseconds, scannedKeyCount, errorCount }) => {
     const share = totalMicroseconds / Math.max(1, totalTime);
-    const detail = [`${account.user}@${account.host}`, formatCount(Number(count), "call"),
-      `${formatCompactNumber(totalMicroseconds / count / 1000)} ms each`,
+    const detail = [`${account.user}@${account.host}${database ? ` in ${database}` : ""}`, formatCount(Number(count), "call"),
+      `${formatDuration(totalMicroseconds / count / 1000)} each`,
       formatCount(Number(scannedKeyCount), "key"), formatCount(Number(errorCount), "error")];
     const row = createRow("", shape || "(other shapes)", formatShare(share), detail.join(", "), createBar(share));
     row.title = shape;
+    row.tabIndex = 0;
     return row;
   }), activity ? "None." : "Unknown.");
 }
