@@ -120,6 +120,8 @@ type session struct {
 	position    *protocol.FeedPosition
 	catalog     *catalog.Snapshot // Of position.
 	streamCount int
+	// highestEpoch is the archive's at the start. Each report has it, because the controller acts on it only from cluster version 5.
+	highestEpoch uint64
 	// maxLength limits an interval while the feed catches up.
 	maxLength hlc.Timestamp
 	list      storeList
@@ -152,23 +154,15 @@ func (s *session) open(ctx context.Context, status *protocol.FeedStatus) error {
 	}
 	s.feed = archive.Feed{Bucket: bucket, ClusterID: s.config.Stores.Config.Pool.GetClusterID(), Epoch: status.Record.Epoch}
 	s.recordLease(status)
-	if err := s.checkSegment(ctx, status.Record.Position.Sequence); err != nil {
+	if err := s.checkHistory(ctx, status.Record); err != nil {
 		return err
 	}
-	highestEpoch, err := s.feed.FindHighestEpoch(ctx)
-	if err != nil {
-		return err
-	} else if highestEpoch == 0 && status.Record.ContinuesArchive {
-		return errors.New("the archive lacks the previous epoch; mount or restore it, or turn the archive off and on")
-	}
-	// This follows those checks, because it would create the cluster's directory under an empty mount point.
+	// This follows that check, because it would create the cluster's directory under an empty mount point.
 	if err := s.feed.CheckWritable(ctx); err != nil {
-		return err
-	} else if _, err := s.syncFeed(ctx, &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, HighestArchivedEpoch: highestEpoch}); err != nil {
 		return err
 	}
 	if status.Record.StartTimestamp == 0 {
-		if status, err = s.startEpoch(ctx, highestEpoch); err != nil {
+		if status, err = s.startEpoch(ctx); err != nil {
 			return err
 		}
 	}
@@ -186,6 +180,25 @@ func (s *session) open(ctx context.Context, status *protocol.FeedStatus) error {
 	return err
 }
 
+// checkHistory fails unless the archive has what record continues. It first reports what the archive has beyond record,
+// so a cluster that has started from disks older than the retention begins a new epoch.
+func (s *session) checkHistory(ctx context.Context, record *protocol.FeedRecord) (err error) {
+	if s.highestEpoch, err = s.feed.FindHighestEpoch(ctx); err != nil {
+		return err
+	}
+	report := &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, HighestArchivedEpoch: s.highestEpoch}
+	segmentErr := s.checkSegment(ctx, record.Position.Sequence)
+	if errors.Is(segmentErr, fs.ErrNotExist) {
+		if end, err := s.feed.FindEnd(ctx, &protocol.FeedPosition{}); err == nil && end.Sequence > record.Position.Sequence {
+			report.Position = end
+		}
+	}
+	if _, err = s.syncFeed(ctx, report); err == nil && segmentErr == nil && s.highestEpoch == 0 && record.ContinuesArchive {
+		return errors.New("the archive lacks the previous epoch; mount or restore it, or turn the archive off and on")
+	}
+	return cmp.Or(err, segmentErr)
+}
+
 // checkSegment fails unless the archive has the segment that the next one continues. sequence is zero before the first.
 func (s *session) checkSegment(ctx context.Context, sequence uint64) error {
 	if sequence == 0 {
@@ -199,8 +212,7 @@ func (s *session) checkSegment(ctx context.Context, sequence uint64) error {
 }
 
 // startEpoch waits until the partitions record in all table groups that have or can get a table. A later group records from its first write.
-// highestEpoch is the highest that the archive has.
-func (s *session) startEpoch(ctx context.Context, highestEpoch uint64) (*protocol.FeedStatus, error) {
+func (s *session) startEpoch(ctx context.Context) (*protocol.FeedStatus, error) {
 	catalogCtx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	definition, err := s.config.Controller.GetCatalog(catalogCtx)
@@ -218,12 +230,12 @@ func (s *session) startEpoch(ctx context.Context, highestEpoch uint64) (*protoco
 	} else if read.hasOtherEpoch {
 		return nil, errSuperseded
 	}
-	if highestEpoch != 0 && highestEpoch < s.feed.Epoch && hasVersion5(definition) {
-		if err := (archive.Feed{Bucket: s.feed.Bucket, ClusterID: s.feed.ClusterID, Epoch: highestEpoch}).MarkEnded(ctx); err != nil {
+	if s.highestEpoch != 0 && s.highestEpoch < s.feed.Epoch && hasVersion5(definition) {
+		if err := (archive.Feed{Bucket: s.feed.Bucket, ClusterID: s.feed.ClusterID, Epoch: s.highestEpoch}).MarkEnded(ctx); err != nil {
 			return nil, err
 		}
 	}
-	response, err = s.syncFeed(ctx, &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Starts: true, HighestArchivedEpoch: highestEpoch})
+	response, err = s.syncFeed(ctx, &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Starts: true, HighestArchivedEpoch: s.highestEpoch})
 	return response.GetStatus(), err
 }
 
@@ -291,7 +303,7 @@ func (s *session) archiveInterval(ctx context.Context) error {
 }
 
 func (s *session) newReport(read *intervalRead) *protocol.SyncFeedRequest {
-	return &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Position: s.position, DiskMarks: read.marks}
+	return &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Position: s.position, DiskMarks: read.marks, HighestArchivedEpoch: s.highestEpoch}
 }
 
 func (s *session) newReservation(read *intervalRead) *protocol.SyncFeedRequest {

@@ -72,6 +72,10 @@ func formatTime(timestamp hlc.Timestamp) string {
 
 // FindRecoveryPoint searches the epochs of one cluster, which are in ascending order. It reads neither rows nor changes.
 func FindRecoveryPoint(ctx context.Context, feeds []Feed, target Target) (*RecoveryPoint, error) {
+	feeds, err := sortByAge(ctx, feeds)
+	if err != nil {
+		return nil, err
+	}
 	var nextTimestamp hlc.Timestamp // The first restorable one after target.
 	var damage error
 	for index, feed := range slices.Backward(feeds) {

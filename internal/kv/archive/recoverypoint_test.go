@@ -171,6 +171,43 @@ func TestCommitTimestampRestoresATimeBeforeAClockJump(t *testing.T) {
 	require.Equal(t, "backup 1.1, catalog 1, counter 0, commits 11", describeTarget(t, root, Target{Timestamp: hlc.Timestamp(toTimestamp(12))}))
 }
 
+// Below cluster version 5, a start from old disks has begun epoch 3 after epoch 9, or has continued it.
+func TestDiscardedEpochOfAnEarlierReleaseIsNotTheNewest(t *testing.T) {
+	for _, startSecond := range []int64{10, 30} {
+		root := t.TempDir()
+		discarded, current := newEpochWriter(t, root, 9, 20), newEpochWriter(t, root, 3, startSecond)
+		discarded.addBackup(func() { discarded.addCommits(21) })
+		current.addBackup(func() {})
+		current.addCommits(35, 45)
+		expected := fmt.Sprintf("backup 3.1, catalog %d, counter 0, commits 35", startSecond)
+		require.Equal(t, expected+" 45", describePoint(t, root, 0))
+
+		require.NoError(t, discarded.MarkEnded(t.Context()))
+		next := newEpochWriter(t, root, 10, 50)
+		next.addBackup(func() {})
+		require.NoError(t, next.DeleteExpired(t.Context(), time.Unix(40, 0), next.position.Sequence))
+		require.Equal(t, expected, describePoint(t, root, 40))
+		require.NoDirExists(t, filepath.Join(root, Backup{discarded.Feed, 1}.getName("")))
+		require.Equal(t, "backup 10.1, catalog 50, counter 0, commits", describePoint(t, root, 0))
+	}
+}
+
+func TestDiscardedEpochWithAClockJumpIsNotTheNewest(t *testing.T) {
+	for _, isMarked := range []bool{false, true} {
+		root := t.TempDir()
+		discarded, current := newEpochWriter(t, root, 1, 10), newEpochWriter(t, root, 2, 20)
+		discarded.addBackup(func() {})
+		if isMarked {
+			require.NoError(t, discarded.MarkEnded(t.Context()))
+		} else {
+			discarded.position.ClockJumpEnd = toTimestamp(9010)
+		}
+		discarded.addCommits(9000)
+		current.addBackup(func() {})
+		require.Equal(t, "backup 2.1, catalog 20, counter 0, commits", describePoint(t, root, 0))
+	}
+}
+
 func FuzzRowBlock(f *testing.F) {
 	builder := &RowFileBuilder{}
 	require.NoError(f, builder.addStep(make([]byte, 100)))

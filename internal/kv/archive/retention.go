@@ -24,11 +24,19 @@ func (f Feed) DeleteExpired(ctx context.Context, limit time.Time, keptSequence u
 	if err != nil {
 		return err
 	}
+	var earlierFeeds []Feed
+	for _, epoch := range epochs {
+		if epoch < f.Epoch {
+			earlierFeeds = append(earlierFeeds, Feed{f.Bucket, f.ClusterID, epoch})
+		}
+	}
 	hasBase, err := f.deleteExpiredOfEpoch(ctx, limit, keptSequence)
-	for _, epoch := range slices.Backward(epochs) {
-		earlier := Feed{f.Bucket, f.ClusterID, epoch}
+	if err == nil && !hasBase {
+		earlierFeeds, err = sortByAge(ctx, earlierFeeds)
+	}
+	for _, earlier := range slices.Backward(earlierFeeds) {
 		switch {
-		case err != nil || epoch >= f.Epoch:
+		case err != nil:
 		case hasBase:
 			err = earlier.deleteEpoch(ctx, limit)
 		default:

@@ -110,6 +110,28 @@ func TestEpochRisesAboveThoseOfADiscardedHistory(t *testing.T) {
 	})
 }
 
+// The archive has advanced in a history that the cluster lacks, and the retention has deleted the cluster's last segment.
+func TestFeedHasAGapAfterAStartFromDisksOlderThanTheRetention(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		f := startCluster(newDefaultOptions()).startFeed(1)
+		for _, epochOffset := range []uint64{0, 100} {
+			record := f.waitForPresent().Record
+			f.collectors[0].kill()
+			maps.DeleteFunc(f.bucket.objects, func(name string, _ []byte) bool { return strings.Contains(name, "/segments/") })
+			discarded := f.getFeed(record.Epoch + epochOffset)
+			_, err := discarded.CreateSegment(context.Background(), &protocol.SegmentHeader{
+				Start: &protocol.FeedPosition{}, End: &protocol.FeedPosition{Sequence: record.Position.Sequence + 100},
+			})
+			requireSuccess("store a segment", err)
+			f.collectors[0].start()
+			f.waitForFeed("start a higher epoch", func(status *protocol.FeedStatus) bool {
+				return status.Record.Epoch > discarded.Epoch && status.Record.Position.Sequence > 0
+			})
+		}
+	})
+}
+
 func TestFeedLagRisesBeforeTheEpochStarts(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, 1, func() {
