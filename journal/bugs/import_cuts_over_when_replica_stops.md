@@ -2,5 +2,5 @@
 
 - **Found by:** A model that did not write the code, by reading the importer and running it against MySQL 8.4 and MariaDB. No release had the bug.
 - **Cause:** Only a running applier counted as an obstacle.
-- **Fix:** A running receiver, an applier's error and an unapplied relay log are obstacles too. Without `SLAVE MONITOR`, MariaDB shows only its threads.
+- **Fix:** A running receiver, an applier's error and an unapplied relay log are obstacles too.
 - **Test:** `TestCutoverWaitsForStoppedReplica` in `test/migration`.

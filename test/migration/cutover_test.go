@@ -123,8 +123,32 @@ func TestCutoverWaitsForStoppedReplica(t *testing.T) {
 	testmysql.Execute(t, replicaSession, "START REPLICA")
 	waitForMySQLReplica(t, m.sources[0], replicaSession)
 	testmysql.Execute(t, replicaSession, "STOP REPLICA")
+	cutover.kill()
+	cutover = m.startImporter("--cutover")
+	cutover.waitForOutput("is a stopped replica")
+	testmysql.Execute(t, replicaSession, "RESET REPLICA ALL")
 	require.NoError(t, cutover.waitForExit())
 	require.NoError(t, m.compareTables())
+}
+
+func TestCutoverNeedsTheStateOfAMariaDBReplica(t *testing.T) {
+	t.Parallel()
+	replica := testmysql.StartMariaDBSource(t, "--log-slave-updates")
+	m := newMigration(t, startSmallCluster(t), "shop", []*testmysql.Source{replica}, createNotes,
+		"CREATE USER import@'127.0.0.1'", "GRANT SELECT, RELOAD, PROCESS, REPLICATION CLIENT, REPLICATION SLAVE ON *.* TO import@'127.0.0.1'", "SET GLOBAL read_only = ON")
+	m.user = "import"
+	// The second replica has stopped before its first transaction.
+	for _, statements := range [][]string{{"SET GLOBAL gtid_slave_pos = '7-7-7'"}, {"SET GLOBAL gtid_slave_pos = ''", "CHANGE MASTER TO MASTER_HOST = '127.0.0.1'"}} {
+		m.execute(statements...)
+		cutover := m.startImporter("--cutover")
+		cutover.waitForOutput("SLAVE MONITOR")
+		cutover.kill()
+	}
+	m.execute("GRANT SLAVE MONITOR ON *.* TO import@'127.0.0.1'")
+	cutover := m.startImporter("--cutover")
+	cutover.waitForOutput("RESET REPLICA ALL")
+	m.execute("RESET REPLICA ALL")
+	require.NoError(t, cutover.waitForExit())
 }
 
 func TestIncompleteBinlogsAreRefused(t *testing.T) {

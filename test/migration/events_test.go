@@ -62,6 +62,7 @@ func checkTypes(m *migration, isMariaDB bool) {
 		m.execute(statement)
 	}
 	m.requireApplied(follower, "CREATE TABLE computed (id INT PRIMARY KEY, n INT, twice INT AS (n * 2) VIRTUAL, label VARCHAR(9) AS (CONCAT('n', n)) STORED)",
+		"ALTER TABLE computed ADD balance DECIMAL(5, 2) DEFAULT (-1)",
 		"INSERT INTO computed (id, n) VALUES (1, 1), (2, 2)", "UPDATE computed SET n = 5 WHERE id = 1")
 	if !isMariaDB { // The existing row gets a document of no bytes, and MySQL prints base64 in lines.
 		m.execute("CREATE TABLE documents (id INT PRIMARY KEY, n INT)", "INSERT INTO documents VALUES (1, 1)", "ALTER TABLE documents ADD body JSON NOT NULL")

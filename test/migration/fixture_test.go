@@ -27,6 +27,7 @@ type migration struct {
 	t        testing.TB
 	cluster  *clustertest.Cluster
 	database string
+	user     string // The importer's account.
 	servers  []*testmysql.Source
 	// Each of sources has one connection, so its session variables last.
 	sources []*sql.DB
@@ -39,7 +40,7 @@ func startSmallCluster(t testing.TB) *clustertest.Cluster {
 
 // newMigration creates database in each server, and runs statements there.
 func newMigration(t testing.TB, c *clustertest.Cluster, database string, servers []*testmysql.Source, statements ...string) *migration {
-	m := &migration{t: t, cluster: c, database: database, servers: servers, target: testmysql.Open(t, c.FormatDSN(0, database))}
+	m := &migration{t: t, cluster: c, database: database, user: "root", servers: servers, target: testmysql.Open(t, c.FormatDSN(0, database))}
 	for _, server := range servers {
 		testmysql.Execute(t, server.Open(t, ""), "CREATE DATABASE "+database)
 		source := server.Open(t, database)
@@ -68,7 +69,7 @@ type importer struct {
 func (m *migration) startImporter(flags ...string) *importer {
 	arguments := append([]string{"import", "--dir", m.cluster.Directory}, flags...)
 	for _, server := range m.servers {
-		arguments = append(arguments, "--from", fmt.Sprintf("mysql://root@%s/%s", server.Address, m.database))
+		arguments = append(arguments, "--from", fmt.Sprintf("mysql://%s@%s/%s", m.user, server.Address, m.database))
 	}
 	p := &importer{t: m.t, outputPath: filepath.Join(m.t.TempDir(), "output"), exited: make(chan struct{})}
 	output, err := os.Create(p.outputPath)

@@ -307,8 +307,10 @@ func FormatDefaultForInsert(column *protocol.Column, location *time.Location) st
 func classifyDefault(node ast.Expr) (isLiteral bool, err error) {
 	isLiteral = true
 	ast.Walk(node, func(part ast.Expr) {
-		switch part.(type) {
+		switch part := part.(type) {
 		case *ast.Literal, *ast.Unary:
+		case ast.Tuple: // MySQL prints DEFAULT (-1) as (-(1)).
+			isLiteral = isLiteral && len(part) == 1
 		case *ast.Subquery, *ast.Column, *ast.Variable, *ast.Parameter:
 			err = syntax.NewUnsupportedError("columns, variables, placeholders or subqueries in a default")
 		default:
