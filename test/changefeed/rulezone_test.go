@@ -44,3 +44,18 @@ func TestReplicaFollowsReplacedGeneratedColumns(t *testing.T) {
 	r.waitForGTIDs(f.readStatus(f.db).gtids)
 	r.requireEqualTables(f)
 }
+
+func TestReplicaCopiesATableWithAVirtualColumn(t *testing.T) {
+	t.Parallel()
+	f, r := startSmallFixture(t), startReplica(t)
+	f.db.SetMaxOpenConns(1)
+	r.follow(f, 0, "SOURCE_AUTO_POSITION=1")
+	f.Execute(f.db,
+		"SET time_zone = '+09:00'",
+		"CREATE TABLE events (id INT PRIMARY KEY, created_at TIMESTAMP NULL, fax INT, next INT AS (id + 1) VIRTUAL, CHECK (HOUR(created_at) > 8))",
+		"INSERT INTO events (id, created_at) VALUES (1, '2024-01-01 12:00:00')",
+		"ALTER TABLE events DROP fax, ADD KEY (created_at)",
+		"SET time_zone = '+00:00'")
+	r.waitForGTIDs(f.readStatus(f.db).gtids)
+	r.requireEqualTables(f)
+}

@@ -152,7 +152,7 @@ func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {
 	l.addTableChanges(old, schema, location)
 	// InnoDB orders a table without a primary key by a unique index, if it can.
 	dropsUniqueIndex := slices.ContainsFunc(old.AllIndexes, func(index *rowcodec.Index) bool { return index.Unique && schema.FindIndex(index.ID) == nil })
-	if slices.ContainsFunc((*l)[firstIndex:], mayCopyTable) || dropsUniqueIndex && old.Table.HasRowID() {
+	if slices.ContainsFunc((*l)[firstIndex:], mayCopyTable) || dropsUniqueIndex && old.Table.HasRowID() || changesColumnsBesideVirtual(old.Table, schema.Table) {
 		*l = (*l)[:firstIndex]
 		old, schema = l.detachZoneRules(old, schema)
 		l.addTableChanges(old, schema, location)
@@ -166,6 +166,12 @@ var copyingClausePattern = regexp.MustCompile(`(CHANGE|MODIFY) COLUMN|PARTITION|
 
 func mayCopyTable(statement *protocol.SchemaStatement) bool {
 	return copyingClausePattern.MatchString(statement.Text)
+}
+
+// changesColumnsBesideVirtual reports whether table adds or drops a column of old, which has a virtual one. InnoDB may then refuse to work in place.
+func changesColumnsBesideVirtual(old, table *protocol.Table) bool {
+	return slices.ContainsFunc(old.Columns, func(column *protocol.Column) bool { return column.Generation.GetIsVirtual() }) &&
+		!slices.EqualFunc(old.Columns, table.Columns, func(left, right *protocol.Column) bool { return left.Id == right.Id })
 }
 
 // detachZoneRules turns off the rules of old that depend on the time zone, and returns both schemas without them. When MySQL copies
