@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,7 +36,7 @@ func (d *segmentDirectory) getSealPath() string {
 }
 
 // verifySeal fails if a record above lastRecordNumber was sealed. A missing or damaged seal
-// is ignored, since it holds no data.
+// is ignored, since it holds no data. One on a bad sector is removed, and openSeal replaces it.
 func (d *segmentDirectory) verifySeal(lastRecordNumber uint64) error {
 	file, err := d.options.FS.Open(d.getSealPath())
 	if errors.Is(err, fs.ErrNotExist) {
@@ -45,7 +46,9 @@ func (d *segmentDirectory) verifySeal(lastRecordNumber uint64) error {
 	}
 	defer file.Close()
 	content, err := io.ReadAll(io.LimitReader(file, sealBytes))
-	if len(content) < sealBytes || binary.LittleEndian.Uint32(content[8:]) != computeChecksum(content[:8]) {
+	if errors.Is(err, syscall.EIO) {
+		return d.options.FS.Remove(d.getSealPath())
+	} else if len(content) < sealBytes || binary.LittleEndian.Uint32(content[8:]) != computeChecksum(content[:8]) {
 		return err
 	}
 	if sealedNumber := binary.LittleEndian.Uint64(content); sealedNumber > lastRecordNumber {

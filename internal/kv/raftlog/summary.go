@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"syscall"
 
 	"github.com/hotsplit/hotsplit/internal/base/osutil"
 )
@@ -176,7 +177,9 @@ func (d *segmentDirectory) loadSummary(s *segment, lastRecordNumber uint64) (*se
 		return nil, err
 	}
 	data, err := io.ReadAll(file)
-	if err = errors.Join(err, file.Close()); err != nil {
+	if err = errors.Join(err, file.Close()); errors.Is(err, syscall.EIO) { // The segment has all of its content.
+		return nil, d.removeSummary(s.sequence)
+	} else if err != nil {
 		return nil, err
 	}
 	if summary := decodeSummary(data, s.salt); summary != nil &&

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 
@@ -62,6 +63,20 @@ func TestOpenScansOnlyNewSegmentsAndThoseWithDamagedSummaries(t *testing.T) {
 		for index, expectedCount := range []int{1, 2, 1, 1, 2} { // The header, then the content.
 			require.Equal(t, expectedCount, readCounts[getSegmentPath(fs, closed.segments[index])], "segment %d", index)
 		}
+		requireSuccess(t, expected.compare(log))
+	})
+}
+
+func TestOpenScansSegmentsWithUnreadableSummaries(t *testing.T) {
+	runWithLongLogs(t, func(t *testing.T, _ *rand.Rand, fs *vfs.MemFS, closed *Log, expected model) {
+		path := closed.directory.getSummaryPath(closed.segments[1].sequence)
+		log := openTestLog(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileRead && operation.Path == path {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		defer log.Close()
 		requireSuccess(t, expected.compare(log))
 	})
 }

@@ -81,7 +81,8 @@ func (s *Store) openTablesReadOnly() error {
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}, // The read fails.
 	}
 	db, openErr := pebble.Open(directory, options)
-	if _, isSystemError := errors.AsType[syscall.Errno](openErr); isSystemError && !isDamage(openErr) {
+	hasUnreadableOptions := isOptionsFile(fileSystem.PathBase(findUnreadableFile(openErr)))
+	if _, isSystemError := errors.AsType[syscall.Errno](openErr); isSystemError && !isDamage(openErr) && !hasUnreadableOptions {
 		return openErr
 	}
 	if openErr != nil {
@@ -107,8 +108,10 @@ type withoutOptionsFS struct{ vfs.FS }
 
 func (f withoutOptionsFS) List(directory string) ([]string, error) {
 	names, err := f.FS.List(directory)
-	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "OPTIONS-") }), err
+	return slices.DeleteFunc(names, isOptionsFile), err
 }
+
+func isOptionsFile(name string) bool { return strings.HasPrefix(name, "OPTIONS-") }
 
 // openTables replaces the read-only s.db with a writable one. It first salvages damaged tables.
 func (s *Store) openTables(damage error) (err error) {

@@ -129,6 +129,26 @@ func TestBadSectorInTheLogOrTheManifestIsRepaired(t *testing.T) {
 	}
 }
 
+func TestBadSectorInAFileWithoutDataCostsNoReplica(t *testing.T) {
+	for name, pattern := range map[string]string{"seal": logDirectoryName + "/seal", "options": tablesDirectoryName + "/OPTIONS-*"} {
+		t.Run(name, func(t *testing.T) {
+			c, values, sector := startWithBadSector(t, 1)
+			sector.Store(nil)
+			c.stop(0)
+			paths, err := filepath.Glob(filepath.Join(c.getDirectory(0), pattern))
+			require.NoError(t, err)
+			file, err := os.Open(paths[len(paths)-1]) // No new file gets its inode while it is open.
+			require.NoError(t, err)
+			defer file.Close()
+			info, err := file.Stat()
+			require.NoError(t, err)
+			sector.Store(&badSector{info, 0})
+			c.start(0)
+			c.expectValues(values)
+		})
+	}
+}
+
 func TestUnreadableLogIsNotSetAside(t *testing.T) {
 	c := startTestCluster(t, 2, 2, nil)
 	c.put(makeKey(0), "value")
