@@ -3,6 +3,8 @@ package multiraft
 import (
 	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3"
 )
 
 // maxLag is how long a follower may take to reach the end of the leader's log.
@@ -29,6 +31,17 @@ func (t *lagTracker) recordMatch(matchIndex, lastIndex uint64, now time.Time) {
 	// A target can also be old because the group was idle, which starts no lag.
 	t.isLagging = t.isLagging && isOverdue && matchIndex < lastIndex
 	t.targetIndex, t.targetTime = lastIndex, now
+}
+
+// confirmCopy appends an empty entry unless one follows the snapshot that voter has installed. In an idle
+// partition, GroupConfig.IsUnconfirmed would otherwise apply at each of its later starts.
+func (g *Group) confirmCopy(voter *member) {
+	canPropose := g.state == raft.StateLeader && g.hasRows() && g.substitution.learnerID == 0
+	if canPropose && voter.IsOldVoter() && voter.applied >= g.lastProposed && g.raw.Propose(nil) == nil {
+		g.lastProposed++
+		g.immediateIndex = g.lastProposed
+		g.wake()
+	}
 }
 
 func (g *Group) publishLaggingStores() {

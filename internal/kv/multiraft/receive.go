@@ -171,7 +171,10 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 		return g.admitHeartbeat(wire)
 	case raftpb.MsgHeartbeatResp:
 		sender.applied, sender.responseTime = wire.Applied, time.Now()
-		sender.lag.needsSnapshot = sender.lag.needsSnapshot && wire.Applied < g.storage.baseIndex
+		if sender.lag.needsSnapshot && wire.Applied >= g.storage.baseIndex {
+			sender.lag.needsSnapshot = false
+			g.confirmCopy(sender)
+		}
 		g.sendEmptyAppends = true
 		return true
 	case raftpb.MsgPreVote:

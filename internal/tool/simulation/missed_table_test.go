@@ -179,6 +179,29 @@ func TestSplitThatARestartedStoreMissedSurvivesALostDisk(t *testing.T) {
 	})
 }
 
+// The child has no write after store 3 has copied it.
+func TestIdleCopySurvivesARebootWithoutControllers(t *testing.T) {
+	runScenario(t, 2, nil, func(s *scenario) {
+		s.workloads.stop()
+		third := s.getStore(3)
+		third.kill()
+		s.outrunLog()
+		childID := s.splitAtWatchedRow()
+		s.outrunLog()
+		third.start()
+		waitFor("install the child on store 3", func() bool {
+			route, _ := third.getLocalRoute(childID)
+			return route != nil
+		})
+		time.Sleep(3 * time.Second)
+		restores := []func(){s.getStore(1).cutPower(), s.getStore(2).cutPower(), third.cutPower()}
+		for _, restore := range restores {
+			restore()
+		}
+		s.writeWatchedRow()
+	})
+}
+
 // Store 3 restarts once more between the snapshots of the parent and of the child.
 func TestMissedSplitSurvivesASecondRestartAndALostDisk(t *testing.T) {
 	t.Parallel()
