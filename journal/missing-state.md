@@ -23,7 +23,7 @@ The second is worse than an old disk. A rolled-back replica is repaired by its g
 | Restart an interrupted creation under new ids | Not built. It needs that gate, and the first replicas hold the span |
 | Keep tombstones in a second file | Not built. A rollback takes both |
 | Refuse a snapshot until the group is known to be current | Not built. A restarted voter beside a dead one could then not even copy its replica without the controllers |
-| Install it, and mark it unconfirmed until the replica has an entry from its group | Chosen. A mark in memory would be lost by a restart, after which two such copies vouch for each other |
+| Install it, and mark it unconfirmed until the replica has an entry from its group | Chosen. A mark in memory would be lost by a restart, after which two such copies vouch for each other. An idle partition [gets an empty entry](bugs/idle_copy_needs_controllers_after_reboot.md) |
 
 My first version accepted any answer of the controller. One of four simulation seeds revived the partition 30 ms after an election of the controllers, from a directory
 that lacked the move. The answer now counts only after the stores' first reports, and never for a partition that was merged away or dropped. For those, a floor was not enough:
@@ -41,7 +41,7 @@ it bars votes, but a cut-off leader needs only confirmations.
 ## Cost
 
 - A new table accepts writes one flush later. On a loaded machine, in three alternate runs, `CREATE TABLE` of 1,000 partitions took 507 to 644 ms, against 523 to 546 before; of one partition, 14 to 22 ms against 17 to 20.
-- A store that restarts after the first request for a partition, and before it has begun to create it, waits for all other voters. If one is down meanwhile, `CREATE TABLE` waits for it or for `store forget`.
+- A store that restarts after the first request for a partition, and before it has begun to create it, waits for all other voters. If one is down meanwhile, `CREATE TABLE` waits for it or for `store forget`. A store that was down at the placement is [no voter](bugs/restart_during_creation_blocks_table.md).
 - To keep that time short, a creation beside an absent voter first waits for new heartbeats of a majority, for up to a second. Without that, a table placed during the restart of a second store did not serve in any of three seeds.
 - If a voter has no state and another one starts without a marker, the partition needs the controllers.
 - Logs without a replica are kept while any partition has no leader.

@@ -7,15 +7,20 @@ import (
 )
 
 // demoteAbsentVoter makes the voter that has not created a new partition of replication factor 3 its learner.
+// If the partition began with a learner, which has created it instead, that one is promoted.
 //
 // After a restart, an absent voter cannot prove that it has never voted in the partition, so it would wait for
 // both others. A learner can substitute for either, and the leader promotes it even without the controllers.
 func (j *schemaJob) demoteAbsentVoter(ctx context.Context, partition *protocol.Descriptor, missing []*protocol.Replica) {
-	if len(missing) != 1 || len(partition.Replicas) != 3 {
+	if len(missing) != 1 || len(partition.Replicas) != 3 || !missing[0].IsOldVoter() {
 		return
 	}
 	record := &protocol.OperatorRecord{Partition: partition, Learners: []uint64{missing[0].StoreId}}
-	record.Voters = subtractIDs(partition.ListVoterStoreIDs(), record.Learners)
+	for _, replica := range partition.Replicas {
+		if replica != missing[0] {
+			record.Voters = append(record.Voters, replica.StoreId)
+		}
+	}
 	// The partition serves without this change, and the planner completes an interrupted one.
 	runner := operatorRunner{state: j.state}
 	if err := runner.executeMove(&operator{record: record, ctx: ctx}); err != nil && ctx.Err() == nil {

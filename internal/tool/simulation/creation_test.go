@@ -98,6 +98,37 @@ func TestTableCreatedDuringARestartBesideADownStoreServes(t *testing.T) {
 	})
 }
 
+// Store 2 restarts after the first request, so nothing proves to it that the partition is new.
+func TestRestartDuringACreationBesideADownStoreServes(t *testing.T) {
+	runWithControllers(t, 2, nil, func(s *scenario) {
+		s.interruptCreationBesideADownStore()
+		s.getStore(2).start()
+		s.writeWatchedRow()
+	})
+}
+
+func TestReturningStoreCompletesAnInterruptedCreation(t *testing.T) {
+	runWithControllers(t, 2, nil, func(s *scenario) {
+		s.interruptCreationBesideADownStore()
+		s.getStore(3).start()
+		s.writeWatchedRow()
+	})
+}
+
+// interruptCreationBesideADownStore moves the watched row to a new table that only store 1 has, and kills the other two.
+func (s *scenario) interruptCreationBesideADownStore() {
+	s.workloads.stop()
+	s.getStore(3).kill()
+	time.Sleep(5 * time.Second)
+	s.intercept = func(frame simnet.Frame) bool {
+		return isRaftTo("store2")(frame) || frame.To == "store2" && frame.Method == protocol.MethodAdmin
+	}
+	s.startCreation(s.router, "created", 1)
+	time.Sleep(1500 * time.Millisecond)
+	s.getStore(2).kill()
+	s.intercept, s.watchedID.table = nil, "created"
+}
+
 var creationFaultNames = []string{
 	"kill", "power-loss", "total-power-loss", "total-kill", "pause", "isolation", "partition", "reset",
 	"slow-disk", "old-disk", "old-marker", "old-tables", "damaged-disk",
