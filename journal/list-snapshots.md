@@ -54,4 +54,6 @@ The earlier design needed no clock for the rows that it returned, and paid for t
 A primary's leader that is paused between a commit and its apply, and replaced unawares, reports a late timestamp. A list then shows that transaction whole or not at all,
 but can omit it and show a write that followed a read of its primary row during the list.
 
+These are the known issues `list_orders_unrelated_writes_by_clocks` and `list_misorders_commit_of_deposed_leader`.
+
 Below cluster version 5, lists run as before.

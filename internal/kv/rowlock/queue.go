@@ -56,8 +56,10 @@ func (t *Table) grantGroup(e *entry) {
 		}
 	}
 	for _, waiter := range group {
-		t.wakeWaiter(waiter)
-		e.addHolder(waiter)
+		if waiter.mode != Increment || e.isGrantable(waiter) { // An earlier member may assign another constant.
+			t.wakeWaiter(waiter)
+			e.addHolder(waiter)
+		}
 	}
 }
 

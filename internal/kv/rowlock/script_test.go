@@ -121,6 +121,8 @@ func parseRequest(owner uint64, words []string) *protocol.LockRequest {
 			request.EarlierWaitUs = uint64(amount) * 1000
 		case "add":
 			request.Increments = []*protocol.ColumnIncrement{{NegativeSum: min(amount, 0), PositiveSum: max(amount, 0)}}
+		case "set":
+			request.Increments = append(request.Increments, &protocol.ColumnIncrement{ColumnId: 1, Constant: []byte(value)})
 		case "awaits":
 			request.Wait = &protocol.LockWait{}
 			for _, digit := range strings.ReplaceAll(value, ",", "") {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/admission"
@@ -39,6 +40,12 @@ func (s *Store) handleLock(call transport.Call) {
 		c.refuse(protocol.NewFailure(protocol.FailureCode_INVALID_REQUEST,
 			"the lock request has %d keys and %d extensions", len(c.request.Keys), len(c.request.Extensions)))
 	default:
+		if c.request.Mode == rowlock.Increment && s.GetClusterVersion() < clusterversion.V5 {
+			// Earlier routers send each ON UPDATE time as a constant, which would serialize all increments of such a row.
+			for _, increment := range c.request.Increments {
+				increment.Constant = nil
+			}
+		}
 		c.submit()
 	}
 }

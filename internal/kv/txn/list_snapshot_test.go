@@ -17,6 +17,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // fakeClock gives the writes of a fakeStore their timestamps, and passes those of commits to their resolutions.
@@ -213,6 +214,59 @@ func TestListShowsWholeCommitDespiteLateTimestamp(t *testing.T) {
 	})
 	listed := runList(t, client, newList(listedTable.Primary, 11))
 	require.Equal(t, []order{{0, 110}, {0, 100}}, []order{listed[0], listed[10]})
+}
+
+// checkListedOrder returns a violation if listed has the order laterID without earlierID.
+func checkListedOrder(listed []order, earlierID, laterID int64) error {
+	if slices.Contains(listed, order{0, laterID}) && !slices.Contains(listed, order{0, earlierID}) {
+		return knownissue.NewViolation("the list has order %d without the earlier order %d", laterID, earlierID)
+	}
+	return nil
+}
+
+// Two inserts follow the list's timestamp, and precede round 2. The clock of the second one's store has not reached that timestamp.
+func TestListKeepsOrderOfWritesDespiteSlowClock(t *testing.T) {
+	t.Parallel()
+	store, client := newSnapshotListFixture(t, 100, 4)
+	runList(t, client, newList(listedTable.Primary, 2)) // Loads the routes.
+	hasInserted := false
+	store.setReadHook(func(request *protocol.ReadRequest) {
+		if request.List.GetTimestamp() != 0 && !hasInserted {
+			store.mutateLocked(listedTable.newMutation(kvclient.Insert, order{0, 100}))
+			store.replicas[0].applier.AdvanceClock = func() hlc.Timestamp { return hlc.Timestamp(request.List.Timestamp) }
+			store.mutateLocked(listedTable.newMutation(kvclient.Insert, order{0, 101}))
+			store.replicas[0].applier.AdvanceClock, hasInserted = store.clock.advance, true
+		}
+	})
+	listed := runList(t, client, newList(listedTable.Primary, 2))
+	knownissue.Expect(t, "list_orders_unrelated_writes_by_clocks", func() error { return checkListedOrder(listed, 100, 101) })
+}
+
+// A first commit makes the list take a later timestamp. A second one is decided before an insert that
+// precedes that timestamp, but its primary's deposed leader reports an apply timestamp that follows it.
+func TestListKeepsOrderOfCommitDespiteLateTimestamp(t *testing.T) {
+	t.Parallel()
+	store, client := newSnapshotListFixture(t, 100, 4)
+	store.split(getSellerPrefix(1))
+	store.split(append(getSellerPrefix(1), 255, 255))
+	store.mu.Lock()
+	first, firstIndex := planSpanningInserts(store, order{1, 1})
+	store.applyAll(first[:firstIndex+1])
+	second, secondIndex := store.planCommit(2, listedTable.newMutation(kvclient.Insert, order{1, 2}), listedTable.newMutation(kvclient.Insert, order{0, 200}))
+	store.mu.Unlock()
+	store.clock.getReportedTimestamp = func(hlc.Timestamp) hlc.Timestamp { return store.clock.advance() }
+	store.setReadHook(func(request *protocol.ReadRequest) {
+		if step := request.List; step.GetTimestamp() != 0 && first != nil {
+			store.applyAll(slices.Concat(first[firstIndex+1:], second[:secondIndex+1]))
+			store.mutateLocked(listedTable.newMutation(kvclient.Insert, order{0, 201}))
+			first = nil
+		} else if step.GetTimestamp() > step.GetStartTimestamp() && second != nil {
+			store.applyAll(second[secondIndex+1:])
+			second = nil
+		}
+	})
+	listed := runList(t, client, newList(listedTable.Primary, 2))
+	knownissue.Expect(t, "list_misorders_commit_of_deposed_leader", func() error { return checkListedOrder(listed, 200, 201) })
 }
 
 // The router of a transaction whose primary is another seller's row has died. A relay has no route to that row.

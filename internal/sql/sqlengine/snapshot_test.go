@@ -12,6 +12,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/backfill"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func (c *client) mustRunAll(statements ...string) {
@@ -26,6 +27,7 @@ func TestSnapshotTransactions(t *testing.T) {
 	for name, test := range map[string]func(c, other *client){
 		"changes": checkSnapshotsIgnoreChanges, "widening": checkReadOnlyWidening, "writes": checkWritesAfterSnapshot,
 		"fence": checkSnapshotDuringFence, "import": checkImportedSnapshot, "related": checkRelatedSellers, "size": checkLargeSnapshotReads,
+		"id": checkTablesKeyedByID, "unread": checkWideningIgnoresUnreadRows,
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := f.connectToNewDatabase(t, "snapshot_"+name)
@@ -166,26 +168,62 @@ func checkRelatedSellers(c, other *client) {
 
 // The keys pass the limit of a transaction, and their records would pass the session's memory.
 func checkLargeSnapshotReads(c, other *client) {
-	c.mustRunAll("CREATE TABLE t (seller INT, name VARBINARY(1000), PRIMARY KEY (seller, name))", "CREATE TABLE u (id INT PRIMARY KEY)", "INSERT INTO u VALUES (7)")
+	c.createNamedRows()
 	for _, test := range []struct {
 		memoryBytes      int64
 		change, expected string
 	}{{1 << 30, "DO 0", "7"}, {24 << 20, "DO 0", "7"}, {1 << 30, "INSERT INTO t VALUES (1, CONCAT(REPEAT('x', 900), 19999))", "error 1213"}} {
-		reader := &client{t: c.t}
-		reader.Session, _ = c.engine.NewSession(SessionOptions{ConnectionID: 1 << 20, User: "root", Host: "127.0.0.1", Memory: memorybudget.New(test.memoryBytes).NewAccount()})
-		reader.mustRunAll("USE "+c.database, "START TRANSACTION READ ONLY")
-		names := make([]rowcodec.Value, 200)
-		for start := 0; start < 20_000; start += len(names) {
-			for index := range names {
-				names[index] = rowcodec.NewString(strings.Repeat("x", 900) + strconv.Itoa(start+index))
-			}
-			reader.mustRun("SELECT 1 FROM t WHERE seller = 1 AND name IN (?"+strings.Repeat(", ?", len(names)-1)+")", names...)
-			require.NoError(c.t, reader.ChargeTransaction())
-		}
+		reader := c.startLargeSnapshotReader(test.memoryBytes)
 		other.mustRun(test.change)
 		reader.expect("SELECT id FROM u WHERE id = 7", test.expected)
 		reader.Close()
 	}
+}
+
+func (c *client) createNamedRows() {
+	c.mustRunAll("CREATE TABLE t (seller INT, name VARBINARY(1000), PRIMARY KEY (seller, name))", "CREATE TABLE u (id INT PRIMARY KEY)", "INSERT INTO u VALUES (7)")
+}
+
+// startLargeSnapshotReader returns a new session whose READ ONLY transaction has read 20,000 long keys of seller 1.
+func (c *client) startLargeSnapshotReader(memoryBytes int64) *client {
+	reader := &client{t: c.t}
+	reader.Session, _ = c.engine.NewSession(SessionOptions{ConnectionID: 1 << 20, User: "root", Host: "127.0.0.1", Memory: memorybudget.New(memoryBytes).NewAccount()})
+	reader.mustRunAll("USE "+c.database, "START TRANSACTION READ ONLY")
+	names := make([]rowcodec.Value, 200)
+	for start := 0; start < 20_000; start += len(names) {
+		for index := range names {
+			names[index] = rowcodec.NewString(strings.Repeat("x", 900) + strconv.Itoa(start+index))
+		}
+		reader.mustRun("SELECT 1 FROM t WHERE seller = 1 AND name IN (?"+strings.Repeat(", ?", len(names)-1)+")", names...)
+		require.NoError(c.t, reader.ChargeTransaction())
+	}
+	return reader
+}
+
+// checkResultDespiteChange returns a violation if query gets 1213, and requires expected otherwise.
+func (c *client) checkResultDespiteChange(query, expected string) error {
+	actual, _ := c.run(query)
+	if actual == "error 1213" {
+		return knownissue.NewViolation("%s got 1213, expected %s", query, expected)
+	}
+	require.Equal(c.t, expected, actual)
+	return nil
+}
+
+func checkWideningIgnoresUnreadRows(c, other *client) {
+	c.createNamedRows()
+	reader := c.startLargeSnapshotReader(1 << 30)
+	defer reader.Close()
+	other.mustRun("INSERT INTO t VALUES (1, 'unread')")
+	knownissue.Expect(c.t, "large_read_only_checks_unread_rows", func() error { return reader.checkResultDespiteChange("SELECT id FROM u WHERE id = 7", "7") })
+}
+
+func checkTablesKeyedByID(c, other *client) {
+	c.mustRunAll("CREATE TABLE t (id INT PRIMARY KEY, n INT)", "CREATE TABLE u LIKE t", "INSERT INTO t VALUES (8, 0)", "INSERT INTO u VALUES (8, 0)",
+		"START TRANSACTION READ ONLY", "SELECT n FROM t WHERE id = 8")
+	defer c.mustRun("ROLLBACK")
+	other.mustRunAll("UPDATE t SET n = 1", "UPDATE u SET n = 1")
+	knownissue.Expect(c.t, "read_only_misses_table_keyed_by_id", func() error { return c.checkResultDespiteChange("SELECT n FROM u WHERE id = 8", "0") })
 }
 
 func checkWritesAfterSnapshot(c, other *client) {

@@ -52,6 +52,11 @@ func TestIncrementsWithDifferentConstantsKeepTheirOrder(t *testing.T) {
 	first.expect("SELECT COUNT(*) FROM jobs WHERE version = 2 AND state = 1 AND run_at BETWEEN '2021-01-01' AND NOW(6) AND owner = 7", "1")
 	second.mustRunAll(update, "COMMIT")
 	first.expect("SELECT version, state, YEAR(run_at) FROM jobs", "3 | 2 | 9000")
+	// Unlike an ON UPDATE time, NOW(6) replaces a later stored time, also under a shared lock.
+	first.mustRunAll("BEGIN", "UPDATE jobs SET version = version + 1, state = 1, run_at = NOW(6) WHERE id = 1")
+	second.mustRun("UPDATE shop.jobs SET version = version + 1 WHERE id = 1")
+	first.mustRun("COMMIT")
+	first.expect("SELECT COUNT(*) FROM jobs WHERE version = 5 AND state = 1 AND run_at < '9000-01-01'", "1")
 }
 
 // TestUpdateTimeFollowsOtherRoutersClock writes through a router whose clock is an hour ahead,

@@ -11,6 +11,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 var datedRow = rowID{table: "shifts", seller: hotSeller}
@@ -176,4 +177,27 @@ func TestPastQueryInsideSmallClockStepIsExactOrRefused(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPastQueryBeforeSmallClockStepIsExact(t *testing.T) {
+	const symptom = "the read of a time before the step is refused"
+	t.Parallel()
+	output, err := runSeed(t, *firstSeed, func() {
+		c := startClusterWithHistory()
+		wallTime := c.writeDatedRow(1)
+		time.Sleep(3 * time.Second)
+		c.writeDatedRow(2)
+		stepClocks(c.stores, -20*time.Millisecond)
+		time.Sleep(3 * time.Second)
+		if _, refusal := c.readDatedRow(wallTime); refusal != nil {
+			failf(symptom)
+		}
+		c.requireDatedRow(wallTime, 1)
+	})
+	knownissue.Expect(t, "small_clock_step_refuses_earlier_times", func() error {
+		if strings.Contains(output, symptom) {
+			return knownissue.NewViolation(symptom)
+		}
+		return err
+	})
 }
