@@ -167,3 +167,4 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Errors that dump tools ignore](dump-sessions.md)
 - [Types of placeholders](type-resolution.md)
 - [Window frames and ROLLUP](window-frames.md)
+- [What the fixes of cluster version 5 cost the sale](cost-of-fixes.md)

@@ -1,55 +1,28 @@
-# What the fixes of cluster version 3 cost the sale
+# What the fixes of cluster version 5 cost the sale
 
-Commits 55885d9 and b48e122 ran alternately, three times each, on a 32-vCPU AMD EPYC virtual machine that ran nothing else:
+The fixes touch the order path in several places: lists read at a timestamp, retries and attempts have budgets, and apply counts old rows.
+So the released commit and the fixed code ran alternately on one 32-core virtual machine, twelve one-CPU stores each.
 
-```sh
-SERVER_CPUS=0-23 GENERATOR_CPUS=24-31 scripts/run-sale.sh --stores 6 --routers 2 -- \
-  --rate 20000 --step --warmup 3s --before 4s --hold 12s --preload 100000   # and with --list-ratio 0.1
+```console
+$ scripts/measure.sh step 60000 --seed $RANDOM --no-full-scan --timeout 3s --hold 9s
+$ scripts/measure.sh step 45000 --workload varied --seed 1 --list-ratio 0.1 --surge 1 --hot-preload 50000 --hold 9s --no-full-scan --timeout 3s
 ```
 
-No run had a wrong answer or a failed request. The first plain run of 55885d9 missed the write gate; all others held the gates.
+Each cell lists the runs in order. The host withheld CPUs in every run, and that decided most verdicts. No answer was wrong.
 
-| Workload | Figure | 55885d9 | b48e122 |
-|---|---|---|---|
-| Plain | Server CPU for a request, µs | 547, 526, 544 | 526, 551, 541 |
-| | Write p99, ms | 30.0, 6.0, 6.6 | 6.1, 6.8, 6.3 |
-| | Range read p99, ms | 11.5, 8.8, 7.8 | 9.2, 8.7, 9.1 |
-| 10% lists | Server CPU for a request, µs | 551, 560, 537 | 545, 551, 547 |
-| | Write p99, ms | 7.1, 7.1, 6.6 | 6.5, 6.7, 6.4 |
-| | Range read and list p99, ms | 14.0, 14.2, 13.2 | 13.6, 14.5, 13.6 |
-
-The differences are within those between runs. The rate is below saturation, so the highest rate was not compared. This sale has no large query or
-schema change; the costs of those fixes are in their own files.
-
-The run with 10% lists was repeated at 5d93b73, after the keyed digests and the later fixes of lists. That host was contended, and two runs of each commit missed a gate.
-No run had a wrong answer or a failed request.
-
-| Figure | 55885d9 | 5d93b73 |
+| | 088bac11 | 4d15bc91 |
 |---|---|---|
-| Server CPU for a request, µs | 525, 517, 531 | 543, 510, 540 |
-| Write p99, ms | 116, 54, 21 | 20, 30, 24 |
-| Range read and list p99, ms | 56, 57, 40 | 37, 47, 39 |
+| CPUs withheld, on average over both scenarios | 5.5, 1.7, 3.9 | 2.4, 3.0, 0.6 |
+| Step at 60,000/s: held | no, yes, no | no, yes, yes |
+| Read p99, ms | 28, 6.7, 16 | 21, 7.5, 5.8 |
+| CPU µs a request | 242, 276, 252 | 270, 283, 284 |
+| 10% lists at 45,000/s: held | no, no, no | no, no, no |
+| Read p99, ms | 1,917, 23, 1,851 | 98, **3,047**, 14 |
+| Longest request, s | 2.7, 0.5, 2.5 | 1.1, **5.9**, 0.7 |
+| CPU µs a request | 417, 407, 410 | 431, **592**, 431 |
 
-Its lists use a local index. Those with a join or a global index [are slower](bugs/global_list_shows_half_an_update.md).
+- A request of the plain step costs more in the median, 283 against 252 µs. Between the quietest runs it is 284 against 276, because a starved store batches more.
+- With lists, which are now snapshots, a request costs 5% more in the two runs that did not collapse.
+- With lists, two old runs and one new run were overloaded. The new one was the worst of all, and its stores never became even. Its cause is not known.
 
-It was repeated again at ef363d9. No run had a wrong answer or a failed request, and only the first run of 55885d9 missed a gate.
-
-| Figure | 55885d9 | ef363d9 |
-|---|---|---|
-| Server CPU for a request, µs | 549, 563, 549 | 558, 562, 558 |
-| Write p99, ms | 51.2, 7.7, 6.7 | 6.8, 7.1, 7.1 |
-| Range read and list p99, ms | 16.1, 15.5, 13.4 | 13.7, 14.7, 14.3 |
-
-At 8b87a6a, again no run had a wrong answer or a failed request, and only the first run of 55885d9 missed a gate. Server CPU was about 2% higher.
-
-| Figure | 55885d9 | 8b87a6a |
-|---|---|---|
-| Server CPU for a request, µs | 539, 529, 534 | 545, 543, 541 |
-| Write p99, ms | 43.5, 6.0, 6.3 | 6.5, 6.5, 6.4 |
-| Range read and list p99, ms | 14.6, 12.7, 13.2 | 14.0, 13.3, 13.4 |
-
-At 04d2a36 no run had a wrong answer. The host withheld most of the CPU in one run of 55885d9 and two of 04d2a36, which missed their gates.
-In the other runs, server CPU for a request was 543 and 539 µs at 55885d9, and 567 µs at 04d2a36, which held every gate.
-
-At 485f2be6 no run had a wrong answer or a failed request, and only the first run of 55885d9 missed a gate. Server CPU for a request was
-562, 549 and 550 µs at 55885d9, and 560, 557 and 542 µs at 485f2be6.
+The runs do not separate the fixes, nor the importer's commit that preceded them.

@@ -122,7 +122,7 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Restore a backup, or any time of an archive, or one table of that time",
 		Long: `LOCATION is an archive or the directory of one backup. Verify its checksums, create
 its databases and tables in a cluster that has no tables, and load the rows. Last, replace
-the cluster's users and grants, root's password included, by those of the backup.
+the cluster's users and grants, root's password included, by those of the backup, if it has any.
 
 With --table, add only that table of an archive to a running cluster.`,
 		Example: `  hotsplit restore --dir data backups/monday

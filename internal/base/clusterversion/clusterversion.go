@@ -43,7 +43,15 @@ const (
 	// Routers enforce foreign keys and CHECK constraints, compute generated columns and expand views.
 	// It accepts BIT, FLOAT(M,D), DOUBLE(M,D), prefix indexes, an added primary key or AUTO_INCREMENT, and session tables.
 	V4 Version = 4
-	// V5 marks the writes of infrequent writers (WriteRequest.is_deferrable).
+	// V5 keeps temporary tables out of snapshots, backups and the feed (Catalog.permanent_version, NamedLock.owns_tables).
+	// Routers mark deferrable writes and retries (is_deferrable, is_retry), and read lists at a timestamp (ListStep.timestamp).
+	// Increments with different constants wait for each other.
+	// The creation of a replica names its store's earlier starts (CreateReplica.earlier_boot_ids).
+	// An ALTER evaluates its rules with the final types and its time zone (Column.pending_type, AlterTable.time_zone).
+	// Changes of views and of imports name the definitions that they expect (ChangeViews.expected, expected_catalog_version).
+	// A snapshot can delay schema changes (GetCatalogRequest.pause_nanoseconds).
+	// Indexes keep unused prefixes, and a foreign key can act on the input of a virtual column.
+	// Feed epochs pass those in the archive, and segments record time zones, collations and counters (SegmentBlock.run_forms).
 	// An import can resume its load (IngestStep.deletes_keys, PublishTables.continues_load, DropTables.requires_load).
 	V5 Version = 5
 
