@@ -31,5 +31,5 @@ The predecessor and the catalog had no report; they came from asking what one fa
 
 ## What remains
 
-- A listing that omits checkpoints without an error gives lower `AUTO_INCREMENT` counters, though still above the restored rows' changes. One that omits a whole cluster hides it from `restore`.
+- A listing that omits the checkpoints after the last segment gives the `AUTO_INCREMENT` counters of up to a second before that segment, which are still above the restored rows. One that omits a whole cluster hides it from `restore`.
 - Requests to a directory ignore their timeout. A goroutine for each would leave a blocked thread behind for each retry on a hung mount.

@@ -129,10 +129,10 @@ type FeedRecord struct {
 	DiskMarks []*DiskMark `protobuf:"bytes,6,rep,name=disk_marks,json=diskMarks,proto3" json:"disk_marks,omitempty"`
 	// At least 1 while the feed is on.
 	StreamCount uint32 `protobuf:"varint,7,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
-	// The archive has an earlier epoch, and the feed has not been off since. It requires cluster version 5.
-	ContinuesArchive bool `protobuf:"varint,8,opt,name=continues_archive,json=continuesArchive,proto3" json:"continues_archive,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The last earlier epoch with a segment, or zero if the feed has been off since. It requires cluster version 5.
+	ContinuedEpoch uint64 `protobuf:"varint,8,opt,name=continued_epoch,json=continuedEpoch,proto3" json:"continued_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FeedRecord) Reset() {
@@ -214,11 +214,11 @@ func (x *FeedRecord) GetStreamCount() uint32 {
 	return 0
 }
 
-func (x *FeedRecord) GetContinuesArchive() bool {
+func (x *FeedRecord) GetContinuedEpoch() uint64 {
 	if x != nil {
-		return x.ContinuesArchive
+		return x.ContinuedEpoch
 	}
-	return false
+	return 0
 }
 
 // FeedStatus describes the feed.
@@ -743,8 +743,12 @@ type SegmentHeader struct {
 	Blocks     []*SegmentBlock    `protobuf:"bytes,6,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// CatalogChange.unix_nanoseconds, or zero without a change.
 	ChangeUnixNanoseconds uint64 `protobuf:"fixed64,8,opt,name=change_unix_nanoseconds,json=changeUnixNanoseconds,proto3" json:"change_unix_nanoseconds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// From cluster version 5: the position's timestamp of the collector's newest checkpoint, or zero, and those of its counters
+	// that the previous segments lack. Unlike a checkpoint, a segment is found without a listing.
+	CheckpointTimestamp uint64            `protobuf:"fixed64,9,opt,name=checkpoint_timestamp,json=checkpointTimestamp,proto3" json:"checkpoint_timestamp,omitempty"`
+	NextAutoIncrements  map[uint32]uint64 `protobuf:"bytes,10,rep,name=next_auto_increments,json=nextAutoIncrements,proto3" json:"next_auto_increments,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SegmentHeader) Reset() {
@@ -824,6 +828,20 @@ func (x *SegmentHeader) GetChangeUnixNanoseconds() uint64 {
 		return x.ChangeUnixNanoseconds
 	}
 	return 0
+}
+
+func (x *SegmentHeader) GetCheckpointTimestamp() uint64 {
+	if x != nil {
+		return x.CheckpointTimestamp
+	}
+	return 0
+}
+
+func (x *SegmentHeader) GetNextAutoIncrements() map[uint32]uint64 {
+	if x != nil {
+		return x.NextAutoIncrements
+	}
+	return nil
 }
 
 // SegmentBlock describes one zstd frame of commits.
@@ -1007,7 +1025,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x12transaction_counts\x18\x04 \x03(\x04R\x11transactionCounts\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x05 \x01(\x06R\tsegmentId\x12$\n" +
-	"\x0eclock_jump_end\x18\x06 \x01(\x06R\fclockJumpEnd\"\xd0\x02\n" +
+	"\x0eclock_jump_end\x18\x06 \x01(\x06R\fclockJumpEnd\"\xcc\x02\n" +
 	"\n" +
 	"FeedRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1017,8 +1035,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x14reserved_segment_ids\x18\x05 \x03(\x06R\x12reservedSegmentIds\x121\n" +
 	"\n" +
 	"disk_marks\x18\x06 \x03(\v2\x12.hotsplit.DiskMarkR\tdiskMarks\x12!\n" +
-	"\fstream_count\x18\a \x01(\rR\vstreamCount\x12+\n" +
-	"\x11continues_archive\x18\b \x01(\bR\x10continuesArchive\"\xb6\x02\n" +
+	"\fstream_count\x18\a \x01(\rR\vstreamCount\x12'\n" +
+	"\x0fcontinued_epoch\x18\b \x01(\x04R\x0econtinuedEpoch\"\xb6\x02\n" +
 	"\n" +
 	"FeedStatus\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.hotsplit.FeedRecordR\x06record\x123\n" +
@@ -1065,7 +1083,7 @@ const file_feed_proto_rawDesc = "" +
 	"\thas_lease\x18\x02 \x01(\bR\bhasLease\x12/\n" +
 	"\x06change\x18\x03 \x01(\v2\x17.hotsplit.CatalogChangeR\x06change\x12)\n" +
 	"\x06stores\x18\x04 \x03(\v2\x11.hotsplit.ReplicaR\x06stores\x12&\n" +
-	"\x0fnamed_group_ids\x18\x05 \x03(\rR\rnamedGroupIds\"\xbf\x02\n" +
+	"\x0fnamed_group_ids\x18\x05 \x03(\rR\rnamedGroupIds\"\x9c\x04\n" +
 	"\rSegmentHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
@@ -1076,7 +1094,13 @@ const file_feed_proto_rawDesc = "" +
 	"statements\x18\x05 \x03(\v2\x19.hotsplit.SchemaStatementR\n" +
 	"statements\x12.\n" +
 	"\x06blocks\x18\x06 \x03(\v2\x16.hotsplit.SegmentBlockR\x06blocks\x126\n" +
-	"\x17change_unix_nanoseconds\x18\b \x01(\x06R\x15changeUnixNanoseconds\"\xec\x01\n" +
+	"\x17change_unix_nanoseconds\x18\b \x01(\x06R\x15changeUnixNanoseconds\x121\n" +
+	"\x14checkpoint_timestamp\x18\t \x01(\x06R\x13checkpointTimestamp\x12a\n" +
+	"\x14next_auto_increments\x18\n" +
+	" \x03(\v2/.hotsplit.SegmentHeader.NextAutoIncrementsEntryR\x12nextAutoIncrements\x1aE\n" +
+	"\x17NextAutoIncrementsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xec\x01\n" +
 	"\fSegmentBlock\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\rR\tsizeBytes\x12\x1a\n" +
@@ -1105,7 +1129,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 	return file_feed_proto_rawDescData
 }
 
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_feed_proto_goTypes = []any{
 	(*FeedPosition)(nil),     // 0: hotsplit.FeedPosition
 	(*FeedRecord)(nil),       // 1: hotsplit.FeedRecord
@@ -1117,31 +1141,33 @@ var file_feed_proto_goTypes = []any{
 	(*SegmentHeader)(nil),    // 7: hotsplit.SegmentHeader
 	(*SegmentBlock)(nil),     // 8: hotsplit.SegmentBlock
 	(*SchemaStatement)(nil),  // 9: hotsplit.SchemaStatement
-	(*DiskMark)(nil),         // 10: hotsplit.DiskMark
-	(*Catalog)(nil),          // 11: hotsplit.Catalog
-	(*Replica)(nil),          // 12: hotsplit.Replica
+	nil,                      // 10: hotsplit.SegmentHeader.NextAutoIncrementsEntry
+	(*DiskMark)(nil),         // 11: hotsplit.DiskMark
+	(*Catalog)(nil),          // 12: hotsplit.Catalog
+	(*Replica)(nil),          // 13: hotsplit.Replica
 }
 var file_feed_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.FeedRecord.position:type_name -> hotsplit.FeedPosition
-	10, // 1: hotsplit.FeedRecord.disk_marks:type_name -> hotsplit.DiskMark
+	11, // 1: hotsplit.FeedRecord.disk_marks:type_name -> hotsplit.DiskMark
 	1,  // 2: hotsplit.FeedStatus.record:type_name -> hotsplit.FeedRecord
 	3,  // 3: hotsplit.FeedStatus.backups:type_name -> hotsplit.BackupStatus
-	11, // 4: hotsplit.CatalogChange.changed:type_name -> hotsplit.Catalog
+	12, // 4: hotsplit.CatalogChange.changed:type_name -> hotsplit.Catalog
 	3,  // 5: hotsplit.SyncFeedRequest.backups:type_name -> hotsplit.BackupStatus
 	0,  // 6: hotsplit.SyncFeedRequest.position:type_name -> hotsplit.FeedPosition
-	10, // 7: hotsplit.SyncFeedRequest.disk_marks:type_name -> hotsplit.DiskMark
+	11, // 7: hotsplit.SyncFeedRequest.disk_marks:type_name -> hotsplit.DiskMark
 	2,  // 8: hotsplit.SyncFeedResponse.status:type_name -> hotsplit.FeedStatus
 	4,  // 9: hotsplit.SyncFeedResponse.change:type_name -> hotsplit.CatalogChange
-	12, // 10: hotsplit.SyncFeedResponse.stores:type_name -> hotsplit.Replica
+	13, // 10: hotsplit.SyncFeedResponse.stores:type_name -> hotsplit.Replica
 	0,  // 11: hotsplit.SegmentHeader.start:type_name -> hotsplit.FeedPosition
 	0,  // 12: hotsplit.SegmentHeader.end:type_name -> hotsplit.FeedPosition
 	9,  // 13: hotsplit.SegmentHeader.statements:type_name -> hotsplit.SchemaStatement
 	8,  // 14: hotsplit.SegmentHeader.blocks:type_name -> hotsplit.SegmentBlock
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 15: hotsplit.SegmentHeader.next_auto_increments:type_name -> hotsplit.SegmentHeader.NextAutoIncrementsEntry
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -1158,7 +1184,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

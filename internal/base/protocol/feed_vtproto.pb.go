@@ -57,7 +57,7 @@ func (m *FeedRecord) CloneVT() *FeedRecord {
 	r.StartTimestamp = m.StartTimestamp
 	r.Position = m.Position.CloneVT()
 	r.StreamCount = m.StreamCount
-	r.ContinuesArchive = m.ContinuesArchive
+	r.ContinuedEpoch = m.ContinuedEpoch
 	if rhs := m.ReservedSegmentIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -233,6 +233,7 @@ func (m *SegmentHeader) CloneVT() *SegmentHeader {
 	r.Start = m.Start.CloneVT()
 	r.End = m.End.CloneVT()
 	r.ChangeUnixNanoseconds = m.ChangeUnixNanoseconds
+	r.CheckpointTimestamp = m.CheckpointTimestamp
 	if rhs := m.Statements; rhs != nil {
 		tmpContainer := make([]*SchemaStatement, len(rhs))
 		for k, v := range rhs {
@@ -246,6 +247,13 @@ func (m *SegmentHeader) CloneVT() *SegmentHeader {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Blocks = tmpContainer
+	}
+	if rhs := m.NextAutoIncrements; rhs != nil {
+		tmpContainer := make(map[uint32]uint64, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.NextAutoIncrements = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -404,7 +412,7 @@ func (this *FeedRecord) EqualVT(that *FeedRecord) bool {
 	if this.StreamCount != that.StreamCount {
 		return false
 	}
-	if this.ContinuesArchive != that.ContinuesArchive {
+	if this.ContinuedEpoch != that.ContinuedEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -712,6 +720,21 @@ func (this *SegmentHeader) EqualVT(that *SegmentHeader) bool {
 	if this.ChangeUnixNanoseconds != that.ChangeUnixNanoseconds {
 		return false
 	}
+	if this.CheckpointTimestamp != that.CheckpointTimestamp {
+		return false
+	}
+	if len(this.NextAutoIncrements) != len(that.NextAutoIncrements) {
+		return false
+	}
+	for i, vx := range this.NextAutoIncrements {
+		vy, ok := that.NextAutoIncrements[i]
+		if !ok {
+			return false
+		}
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -916,13 +939,8 @@ func (m *FeedRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ContinuesArchive {
-		i--
-		if m.ContinuesArchive {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.ContinuedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContinuedEpoch))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -1501,6 +1519,27 @@ func (m *SegmentHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NextAutoIncrements) > 0 {
+		for k := range m.NextAutoIncrements {
+			v := m.NextAutoIncrements[k]
+			baseI := i
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(v))
+			i--
+			dAtA[i] = 0x10
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(k))
+			i--
+			dAtA[i] = 0x8
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(baseI-i))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
+	if m.CheckpointTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CheckpointTimestamp))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.ChangeUnixNanoseconds != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ChangeUnixNanoseconds))
@@ -1807,8 +1846,8 @@ func (m *FeedRecord) SizeVT() (n int) {
 	if m.StreamCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamCount))
 	}
-	if m.ContinuesArchive {
-		n += 2
+	if m.ContinuedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContinuedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2042,6 +2081,17 @@ func (m *SegmentHeader) SizeVT() (n int) {
 	}
 	if m.ChangeUnixNanoseconds != 0 {
 		n += 9
+	}
+	if m.CheckpointTimestamp != 0 {
+		n += 9
+	}
+	if len(m.NextAutoIncrements) > 0 {
+		for k, v := range m.NextAutoIncrements {
+			_ = k
+			_ = v
+			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
+			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2545,9 +2595,9 @@ func (m *FeedRecord) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ContinuesArchive", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuedEpoch", wireType)
 			}
-			var v int
+			m.ContinuedEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2557,12 +2607,11 @@ func (m *FeedRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.ContinuedEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.ContinuesArchive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4114,6 +4163,115 @@ func (m *SegmentHeader) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ChangeUnixNanoseconds = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointTimestamp", wireType)
+			}
+			m.CheckpointTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckpointTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextAutoIncrements", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NextAutoIncrements == nil {
+				m.NextAutoIncrements = make(map[uint32]uint64)
+			}
+			var mapkey uint32
+			var mapvalue uint64
+			for iNdEx < postIndex {
+				entryPreIndex := iNdEx
+				var wire uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					wire |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				fieldNum := int32(wire >> 3)
+				if fieldNum == 1 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapkey |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else if fieldNum == 2 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapvalue |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else {
+					iNdEx = entryPreIndex
+					skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+					if err != nil {
+						return err
+					}
+					if (skippy < 0) || (iNdEx+skippy) < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					if (iNdEx + skippy) > postIndex {
+						return io.ErrUnexpectedEOF
+					}
+					iNdEx += skippy
+				}
+			}
+			m.NextAutoIncrements[mapkey] = mapvalue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5110,9 +5268,9 @@ func (m *FeedRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ContinuesArchive", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuedEpoch", wireType)
 			}
-			var v int
+			m.ContinuedEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5122,12 +5280,11 @@ func (m *FeedRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.ContinuedEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.ContinuesArchive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6699,6 +6856,115 @@ func (m *SegmentHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ChangeUnixNanoseconds = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointTimestamp", wireType)
+			}
+			m.CheckpointTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckpointTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextAutoIncrements", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NextAutoIncrements == nil {
+				m.NextAutoIncrements = make(map[uint32]uint64)
+			}
+			var mapkey uint32
+			var mapvalue uint64
+			for iNdEx < postIndex {
+				entryPreIndex := iNdEx
+				var wire uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					wire |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				fieldNum := int32(wire >> 3)
+				if fieldNum == 1 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapkey |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else if fieldNum == 2 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapvalue |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else {
+					iNdEx = entryPreIndex
+					skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+					if err != nil {
+						return err
+					}
+					if (skippy < 0) || (iNdEx+skippy) < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					if (iNdEx + skippy) > postIndex {
+						return io.ErrUnexpectedEOF
+					}
+					iNdEx += skippy
+				}
+			}
+			m.NextAutoIncrements[mapkey] = mapvalue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -65,7 +66,8 @@ type Collector struct {
 	lastError    atomic.Pointer[string]
 	leased       atomic.Pointer[leasedFeed] // Nil while the Collector stands by.
 	backups      backupMonitor
-	segmentWrite atomic.Int64 // See protocol.BackupStatus.SegmentWriteNanoseconds.
+	checkpoint   atomic.Pointer[epochCheckpoint] // The newest, or nil.
+	segmentWrite atomic.Int64                    // See protocol.BackupStatus.SegmentWriteNanoseconds.
 	lease        leaseRenewer
 	// CommitCount and ByteCount count the published commits and their compressed bytes.
 	CommitCount, ByteCount atomic.Uint64
@@ -122,6 +124,8 @@ type session struct {
 	streamCount int
 	// highestEpoch is the archive's at the start. Each report has it, because the controller acts on it only from cluster version 5.
 	highestEpoch uint64
+	// repeatedCheckpoint is the last one whose counters a segment of this session has, or nil.
+	repeatedCheckpoint *protocol.FeedCheckpoint
 	// maxLength limits an interval while the feed catches up.
 	maxLength hlc.Timestamp
 	list      storeList
@@ -193,10 +197,17 @@ func (s *session) checkHistory(ctx context.Context, record *protocol.FeedRecord)
 			report.Position = end
 		}
 	}
-	if _, err = s.syncFeed(ctx, report); err == nil && segmentErr == nil && s.highestEpoch == 0 && record.ContinuesArchive {
-		return errors.New("the archive lacks the previous epoch; mount or restore it, or turn the archive off and on")
+	if _, err = s.syncFeed(ctx, report); err != nil || segmentErr != nil || record.ContinuedEpoch == 0 || s.highestEpoch > record.ContinuedEpoch {
+		return cmp.Or(err, segmentErr)
 	}
-	return cmp.Or(err, segmentErr)
+	// The epoch's directory is no evidence: an earlier release wrote checkpoints under an empty mount point.
+	end, err := archive.Feed{Bucket: s.feed.Bucket, ClusterID: s.feed.ClusterID, Epoch: record.ContinuedEpoch}.FindEnd(ctx, &protocol.FeedPosition{})
+	if errors.Is(err, archive.ErrNotMounted) || err == nil && end.Sequence == 0 {
+		return errors.New("the archive lacks the previous epoch; mount or restore it, or turn the archive off and on")
+	} else if errors.Is(err, archive.ErrDamaged) { // The segment exists.
+		return nil
+	}
+	return err
 }
 
 // checkSegment fails unless the archive has the segment that the next one continues. sequence is zero before the first.
@@ -341,6 +352,7 @@ func (s *session) publish(ctx context.Context, read *intervalRead, change *proto
 	if len(batches) > 0 || change != nil || end.ClockJumpEnd > s.position.ClockJumpEnd {
 		end.Sequence++
 		commitCount := s.countTransactions(header, builders)
+		s.addCounters(header)
 		if end.SegmentId, err = s.reserveSegment(ctx, read); err == nil {
 			err = s.checkSegment(ctx, s.position.Sequence)
 		}
@@ -376,6 +388,19 @@ func (s *session) countTransactions(header *protocol.SegmentHeader, builders []*
 	}
 	header.End.TransactionCounts = counts
 	return commitCount
+}
+
+// addCounters repeats the changed counters of the newest checkpoint in header. The session ends unless header is published.
+func (s *session) addCounters(header *protocol.SegmentHeader) {
+	newest := s.checkpoint.Load()
+	if newest == nil || newest.epoch != s.feed.Epoch || newest.FeedCheckpoint == s.repeatedCheckpoint || !hasVersion5(s.catalog.Catalog) {
+		return
+	}
+	header.CheckpointTimestamp, header.NextAutoIncrements = newest.Position.Timestamp, maps.Clone(newest.NextAutoIncrements)
+	maps.DeleteFunc(header.NextAutoIncrements, func(tableID uint32, next uint64) bool {
+		return next == s.repeatedCheckpoint.GetNextAutoIncrements()[tableID]
+	})
+	s.repeatedCheckpoint = newest.FeedCheckpoint
 }
 
 // reserveSegment returns an id that the controller has saved for the segment after the position.

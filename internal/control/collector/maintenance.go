@@ -32,6 +32,12 @@ func (f *leasedFeed) getRetention() time.Duration {
 	return time.Duration(f.status.RetentionNanoseconds)
 }
 
+// epochCheckpoint is a checkpoint that the archive has. It is immutable.
+type epochCheckpoint struct {
+	*protocol.FeedCheckpoint
+	epoch uint64
+}
+
 // recordLease starts the maintenance once the epoch has a segment. It does so before the session
 // writes another, so the retention also makes room in a full archive.
 func (s *session) recordLease(status *protocol.FeedStatus) {
@@ -43,17 +49,16 @@ func (s *session) recordLease(status *protocol.FeedStatus) {
 // runMaintenance keeps the retention restorable. It outlasts the sessions, which end at any error.
 func (c *Collector) runMaintenance(ctx context.Context) {
 	var tasks sync.WaitGroup
-	var previous *protocol.FeedCheckpoint
-	var previousEpoch uint64
 	tasks.Go(func() {
 		c.repeatWhileLeased(ctx, func(feed *leasedFeed) time.Duration {
 			start := time.Now()
-			if previousEpoch != feed.Epoch {
-				previous, previousEpoch = nil, feed.Epoch
+			var previous *protocol.FeedCheckpoint
+			if newest := c.checkpoint.Load(); newest != nil && newest.epoch == feed.Epoch {
+				previous = newest.FeedCheckpoint
 			}
 			// After an error, the next checkpoint replaces this one. The session reports the failures that last.
 			if next, err := c.readCheckpoint(ctx, feed); err == nil && feed.CreateCheckpoint(ctx, previous, next) == nil {
-				previous = next
+				c.checkpoint.Store(&epochCheckpoint{next, feed.Epoch})
 			}
 			return min(max(checkpointInterval, 10*time.Since(start)), 5*checkpointInterval)
 		})

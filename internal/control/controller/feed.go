@@ -117,7 +117,9 @@ func (u *update) beginEpoch(location string, streamCount uint32, takenEpoch uint
 	}
 	record := &protocol.FeedRecord{Epoch: epoch, Location: location, StreamCount: streamCount, Position: &protocol.FeedPosition{Timestamp: u.state.advanceClock()}}
 	if previous := u.state.feed.record; location == previous.GetLocation() && u.state.getClusterVersion() >= clusterversion.V5 {
-		record.ContinuesArchive = previous.GetContinuesArchive() || previous.GetPosition().GetSequence() > 0
+		if record.ContinuedEpoch = previous.GetContinuedEpoch(); previous.GetPosition().GetSequence() > 0 {
+			record.ContinuedEpoch = previous.Epoch
+		}
 	}
 	u.putFeed(record)
 }

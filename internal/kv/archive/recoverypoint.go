@@ -19,11 +19,16 @@ import (
 // prefetchedSegmentCount bounds the requests of VisitChanges, and its memory to that many times fullReadBytes.
 const prefetchedSegmentCount = 32
 
+// maxSegmentsPerCheckpoint exceeds the segments of the longest interval between two checkpoints.
+const maxSegmentsPerCheckpoint = 64
+
 // ErrNotReached reports a Target after the end of the archive's newest epoch.
 var ErrNotReached = errors.New("the archive has not reached that time")
 
 // ErrBeforeRetention reports a Target before the oldest complete backup.
 var ErrBeforeRetention = errors.New("the time is outside the retention")
+
+var errGap = errors.New("the change feed has a gap")
 
 // Target selects a RecoveryPoint. The zero value selects the newest.
 type Target struct {
@@ -33,6 +38,8 @@ type Target struct {
 	// ExcludedBackups are not used.
 	ExcludedBackups []Backup
 }
+
+func (t Target) isNewest() bool { return t.Time.IsZero() && t.Timestamp == 0 }
 
 // getTimestamp ignores clock jumps.
 func (t Target) getTimestamp() hlc.Timestamp {
@@ -72,10 +79,21 @@ func formatTime(timestamp hlc.Timestamp) string {
 
 // FindRecoveryPoint searches the epochs of one cluster, which are in ascending order. It reads neither rows nor changes.
 func FindRecoveryPoint(ctx context.Context, feeds []Feed, target Target) (*RecoveryPoint, error) {
-	feeds, err := sortByAge(ctx, feeds)
+	sorted, err := sortByAge(ctx, feeds)
 	if err != nil {
 		return nil, err
 	}
+	// An epoch that has continued after a start from old disks also spans the times of the discarded ones, but lacks their rows.
+	if !target.isNewest() && !slices.Equal(sorted, feeds) {
+		if point, err := searchEpochs(ctx, feeds, target); !errors.Is(err, ErrNotReached) && !errors.Is(err, errGap) {
+			return point, err
+		}
+	}
+	return searchEpochs(ctx, sorted, target)
+}
+
+// searchEpochs uses the last of feeds that has a backup from before target.
+func searchEpochs(ctx context.Context, feeds []Feed, target Target) (*RecoveryPoint, error) {
 	var nextTimestamp hlc.Timestamp // The first restorable one after target.
 	var damage error
 	for index, feed := range slices.Backward(feeds) {
@@ -97,7 +115,7 @@ func FindRecoveryPoint(ctx context.Context, feeds []Feed, target Target) (*Recov
 				}
 			}
 			point, err := newRecoveryPoint(ctx, state, target)
-			if err == nil && isEnded && target.Time.IsZero() && target.Timestamp == 0 { // The caller expects the newest rows.
+			if err == nil && isEnded && target.isNewest() {
 				err = fmt.Errorf("%w: it ends at %s", ErrNotReached, formatTime(point.Timestamp))
 			}
 			if errors.Is(err, ErrNotReached) && isEnded {
@@ -126,7 +144,7 @@ func describeGap(notReached error, nextTimestamp hlc.Timestamp, damage error) er
 	if nextTimestamp != 0 {
 		next = "it continues at " + formatTime(nextTimestamp+hlc.Timestamp(time.Millisecond-1))
 	}
-	return fmt.Errorf("%s, where the change feed has a gap; %s", notReached.Error(), next)
+	return fmt.Errorf("%s, where %w; %s", notReached.Error(), errGap, next)
 }
 
 func newRecoveryPoint(ctx context.Context, state BackupState, target Target) (_ *RecoveryPoint, err error) {
@@ -155,11 +173,12 @@ func newRecoveryPoint(ctx context.Context, state BackupState, target Target) (_ 
 		last = after.Position
 	}
 	for _, checkpoint := range []*protocol.FeedCheckpoint{state.Completion.End, before, after} {
-		for tableID, next := range checkpoint.GetNextAutoIncrements() {
-			p.NextAutoIncrements[tableID] = max(p.NextAutoIncrements[tableID], next)
-		}
+		p.raiseCounters(checkpoint.GetNextAutoIncrements())
 	}
 	version, err := p.findLastSegment(ctx, last)
+	if err == nil {
+		err = p.readLaterCounters(ctx, last.Sequence, after)
+	}
 	if err == nil && !target.Time.IsZero() {
 		version, err = p.revertLaterChanges(ctx, version)
 	}
@@ -167,6 +186,33 @@ func newRecoveryPoint(ctx context.Context, state BackupState, target Target) (_ 
 		p.Catalog, err = p.ReadCatalog(ctx, version)
 	}
 	return p, err
+}
+
+func (p *RecoveryPoint) raiseCounters(counters map[uint32]uint64) {
+	for tableID, next := range counters {
+		p.NextAutoIncrements[tableID] = max(p.NextAutoIncrements[tableID], next)
+	}
+}
+
+// readLaterCounters takes the counters that the segments after p.lastSequence, up to lastSequence, repeat from checkpoints that
+// the listing has omitted. listed is the first listed checkpoint from p.Timestamp on, or nil.
+func (p *RecoveryPoint) readLaterCounters(ctx context.Context, lastSequence uint64, listed *protocol.FeedCheckpoint) error {
+	if listed != nil && listed.Position.Sequence <= p.lastSequence {
+		return nil
+	}
+	for sequence := p.lastSequence + 1; sequence <= p.lastSequence+maxSegmentsPerCheckpoint && (listed == nil || sequence <= lastSequence); sequence++ {
+		header, err := p.ReadHeader(ctx, sequence)
+		if errors.Is(err, ErrDamaged) { // The rows of p.Timestamp do not need it.
+			continue
+		} else if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		} else if err != nil {
+			return err
+		} else if p.raiseCounters(header.NextAutoIncrements); hlc.Timestamp(header.CheckpointTimestamp) >= p.Timestamp {
+			break
+		}
+	}
+	return nil
 }
 
 // findLastPosition returns the newest checkpoint's position if that has reached p.Timestamp, and otherwise the end of the archive.
@@ -249,6 +295,7 @@ func (p *RecoveryPoint) CountSegments() int {
 
 // VisitChanges passes the changes from the backup's start to p.Timestamp to visit, each row's in their order, and calls beginSegment before
 // those of each segment. filter only saves work, so visit also gets other rows. visit must not retain its argument.
+// It also raises p.NextAutoIncrements to the counters of those segments.
 func (p *RecoveryPoint) VisitChanges(
 	ctx context.Context, filter KeyFilter, visit func(changefeed.Change) error, beginSegment func(catalogVersion uint64),
 ) error {
@@ -260,6 +307,7 @@ func (p *RecoveryPoint) VisitChanges(
 		if segment.Start.SegmentId != position.SegmentId {
 			return fmt.Errorf("archive file %s does not continue its predecessor: %w", p.getSegmentName(segment.End.Sequence), ErrDamaged)
 		}
+		p.raiseCounters(segment.NextAutoIncrements)
 		beginSegment(segment.Start.CatalogVersion)
 		for part, err := range segment.ListParts(ctx) {
 			if err == nil && part.Timestamp > p.Timestamp {

@@ -187,7 +187,7 @@ func TestDiscardedEpochOfAnEarlierReleaseIsNotTheNewest(t *testing.T) {
 		next.addBackup(func() {})
 		require.NoError(t, next.DeleteExpired(t.Context(), time.Unix(40, 0), next.position.Sequence))
 		require.Equal(t, expected, describePoint(t, root, 40))
-		require.NoDirExists(t, filepath.Join(root, Backup{discarded.Feed, 1}.getName("")))
+		require.Equal(t, "backup 9.1, catalog 20, counter 0, commits 21", describePoint(t, root, 21))
 		require.Equal(t, "backup 10.1, catalog 50, counter 0, commits", describePoint(t, root, 0))
 	}
 }
@@ -205,6 +205,31 @@ func TestDiscardedEpochWithAClockJumpIsNotTheNewest(t *testing.T) {
 		discarded.addCommits(9000)
 		current.addBackup(func() {})
 		require.Equal(t, "backup 2.1, catalog 20, counter 0, commits", describePoint(t, root, 0))
+	}
+}
+
+func TestCountersOutlastUnlistedCheckpoints(t *testing.T) {
+	root := t.TempDir()
+	w := newEpochWriter(t, root, 1, 1)
+	w.addBackup(func() {})
+	// Segment n ends at second 10 * n, and repeats the checkpoint at the end of its predecessor.
+	for sequence := int64(2); sequence <= 6; sequence++ {
+		header := &protocol.SegmentHeader{End: w.position.CloneVT(), CheckpointTimestamp: w.position.Timestamp}
+		if header.End.Timestamp = toTimestamp(10 * sequence); sequence != 4 {
+			header.NextAutoIncrements = map[uint32]uint64{1: uint64(100 * (sequence - 1))}
+		}
+		w.addSegment(header, &SegmentBuilder{})
+	}
+	for _, isLastListed := range []bool{false, true} {
+		if isLastListed {
+			require.NoError(t, w.CreateCheckpoint(t.Context(), nil, &protocol.FeedCheckpoint{Position: w.position})) // The table is dropped.
+		}
+		for second, counter := range map[int64]uint64{15: 200, 20: 200, 25: 200, 35: 400, 60: 500} {
+			point, err := FindRecoveryPoint(t.Context(), []Feed{w.Feed}, Target{Time: time.Unix(second, 0)})
+			require.NoError(t, err)
+			require.NoError(t, point.VisitChanges(t.Context(), KeyFilter{}, nil, func(uint64) {}))
+			require.Equal(t, counter, point.NextAutoIncrements[1], "second %d", second)
+		}
 	}
 }
 

@@ -31,13 +31,15 @@ func (f Feed) DeleteExpired(ctx context.Context, limit time.Time, keptSequence u
 		}
 	}
 	hasBase, err := f.deleteExpiredOfEpoch(ctx, limit, keptSequence)
+	sorted := earlierFeeds
 	if err == nil && !hasBase {
-		earlierFeeds, err = sortByAge(ctx, earlierFeeds)
+		sorted, err = sortByAge(ctx, earlierFeeds)
 	}
+	isOrdered := slices.Equal(sorted, earlierFeeds) // Otherwise their times overlap, so each keeps its own base.
 	for _, earlier := range slices.Backward(earlierFeeds) {
 		switch {
 		case err != nil:
-		case hasBase:
+		case hasBase && isOrdered:
 			err = earlier.deleteEpoch(ctx, limit)
 		default:
 			hasBase, err = earlier.deleteExpiredOfEpoch(ctx, limit, math.MaxUint64)

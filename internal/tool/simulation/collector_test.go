@@ -82,6 +82,23 @@ func TestCollectorPublishesNothingAfterAMissingSegment(t *testing.T) {
 	})
 }
 
+// An earlier release has left files of the current epoch and of an older one under the mount point.
+func TestEpochAfterAGapIgnoresFilesUnderTheMountPoint(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		f := startCluster(newDefaultOptions()).startFeed(1)
+		record := f.waitForPresent().Record
+		f.bucket.objects = map[string][]byte{}
+		for _, epoch := range []uint64{record.Epoch - 1, record.Epoch} {
+			requireSuccess("store a checkpoint", f.getFeed(epoch).CreateCheckpoint(context.Background(), nil, &protocol.FeedCheckpoint{Position: record.Position}))
+		}
+		f.changeArchiveSettings(func(settings *protocol.ClusterSettings) { settings.ArchiveStreamCount = 7 })
+		f.waitForFeed("report the missing epoch", func(status *protocol.FeedStatus) bool {
+			return status.Record.Epoch > record.Epoch && strings.Contains(status.CollectorError, "lacks the previous epoch")
+		})
+	})
+}
+
 func TestEpochRisesAboveThoseOfADiscardedHistory(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, 1, func() {
