@@ -82,16 +82,7 @@ func runSlowLists(delay time.Duration, transferCount int, maxLatency time.Durati
 			return false
 		}
 		const duration = 3 * time.Second
-		for range transferCount {
-			time.AfterFunc(rand.N(duration), func() {
-				route := s.waitForLeader(chooseOne(pieces...).Route.Partition.PartitionId)
-				storeIDs := route.Partition.ListVoterStoreIDs()
-				if storeIDs[0] == route.LeaderStoreId {
-					slices.Reverse(storeIDs)
-				}
-				_ = s.tryAdminister(route.Partition.PartitionId, s.newReconfiguration(storeIDs...)) // It is not done before the transfer.
-			})
-		}
+		s.scheduleTransfers(pieces, transferCount, duration)
 		time.Sleep(duration)
 		s.intercept = nil
 	})
@@ -106,27 +97,56 @@ func TestListsBesideASlowPieceLeader(t *testing.T) {
 	runSeeds(t, 1, func() { runSlowLists(400*time.Millisecond, 0, failoverLimit) })
 }
 
+// scheduleTransfers makes count random pieces change their leaders within duration.
+func (s *scenario) scheduleTransfers(pieces []*protocol.PartitionStatus, count int, duration time.Duration) {
+	for range count {
+		time.AfterFunc(rand.N(duration), func() {
+			route := s.waitForLeader(chooseOne(pieces...).Route.Partition.PartitionId)
+			storeIDs := route.Partition.ListVoterStoreIDs()
+			if storeIDs[0] == route.LeaderStoreId {
+				slices.Reverse(storeIDs)
+			}
+			_ = s.tryAdminister(route.Partition.PartitionId, s.newReconfiguration(storeIDs...)) // It is not done before the transfer.
+		})
+	}
+}
+
+// runSlowWideLists lists a seller of 40 pieces. For 3 s, one store answers after 900 ms, and transferCount random pieces change their leaders.
+func runSlowWideLists(transferCount int) {
+	options := newDefaultOptions()
+	options.storeCount = 6
+	s := &scenario{cluster: startCluster(options)}
+	requireSuccess("split the seller", s.changePartitions(s.newHotSplitRequest(saleSeller, 40), stepTimeout))
+	time.Sleep(3 * time.Second)
+	s.runListsBesideInserts(50, func() { time.Sleep(time.Second) })
+	if transferCount > 0 {
+		s.scheduleTransfers(s.listPartitions(), transferCount, 3*time.Second)
+	}
+	s.intercept = func(frame simnet.Frame) bool {
+		if isResponse(frame, protocol.MethodRead) && frame.From == "store5" {
+			frame.StallConnection(900 * time.Millisecond)
+		}
+		return false
+	}
+	latencies := s.runListsBesideInserts(50, func() { time.Sleep(3 * time.Second) })
+	logf("longest-list-ms=%d", slices.Max(latencies).Milliseconds())
+}
+
 // A list waits for the round in progress, and then for two of its own.
 func TestWideListsOutlastSlowPieces(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, 1, func() {
-		options := newDefaultOptions()
-		options.storeCount = 6
-		c := startCluster(options)
-		requireSuccess("split the seller", c.changePartitions(c.newHotSplitRequest(saleSeller, 40), stepTimeout))
-		time.Sleep(3 * time.Second)
-		c.runListsBesideInserts(50, func() { time.Sleep(time.Second) })
-		for _, n := range c.controllers {
-			n.kill() // A move would restart the lists.
+	runSeeds(t, 1, func() { runSlowWideLists(0) })
+}
+
+func TestWideListsOutlastSlowPiecesAndTransfers(t *testing.T) {
+	const symptom = "list the seller: request timed out"
+	t.Parallel()
+	output, err := runSeed(t, *firstSeed, func() { runSlowWideLists(10) })
+	knownissue.Expect(t, "wide_list_fails_beside_slow_store_and_transfers", func() error {
+		if strings.Contains(output, symptom) {
+			return knownissue.NewViolation(symptom)
 		}
-		c.intercept = func(frame simnet.Frame) bool {
-			if isResponse(frame, protocol.MethodRead) && frame.From == "store5" {
-				frame.StallConnection(900 * time.Millisecond)
-			}
-			return false
-		}
-		latencies := c.runListsBesideInserts(50, func() { time.Sleep(3 * time.Second) })
-		logf("longest-list-ms=%d", slices.Max(latencies).Milliseconds())
+		return err
 	})
 }
 
