@@ -46,7 +46,10 @@ const (
 	fullDiskBackoff = 5 * time.Second
 )
 
-var errSnapshotTooLarge = errors.New("the disk has no space for the copy")
+var (
+	errSnapshotTooLarge = errors.New("the disk is full")
+	errSpaceReserved    = errors.New("running copies have reserved the free space")
+)
 
 // snapshotPulls holds the snapshots that this store is copying. The receiver
 // drives a copy, so it can choose a follower as source, set the pace, and resume.
@@ -139,7 +142,7 @@ func (p *snapshotPulls) pullSnapshot(notice *protocol.RaftNotice) (copiedBytes, 
 			p.mu.Lock()
 			defer p.mu.Unlock()
 			delete(p.active, notice.PartitionId)
-			if now := time.Now(); errors.Is(err, errSnapshotTooLarge) {
+			if now := time.Now(); errors.Is(err, errSnapshotTooLarge) || errors.Is(err, errSpaceReserved) {
 				maps.DeleteFunc(p.retryTimes, func(_ uint64, retryTime time.Time) bool { return retryTime.Before(now) })
 				p.retryTimes[notice.PartitionId] = now.Add(fullDiskBackoff + rand.N(fullDiskBackoff))
 			}
@@ -234,7 +237,7 @@ func (p *snapshotPull) reserveSpace(totalBytes uint64) error {
 		reservedBytes += other.countRemainingBytes()
 	}
 	if reservedBytes > 0 && s.config.DiskReserveBytes+reservedBytes+totalBytes > usage.AvailBytes && !p.notice.Load().IsNeededForQuorum {
-		return errSnapshotTooLarge
+		return errSpaceReserved
 	}
 	p.totalBytes.Store(totalBytes)
 	return nil

@@ -22,7 +22,7 @@ func TestCopiesStartOnlyIfTheyFitTogether(t *testing.T) {
 	}
 	require.NoError(t, startPull(1, 100, false))
 	require.NoError(t, startPull(2, 100, false))
-	require.ErrorIs(t, startPull(3, 100, false), errSnapshotTooLarge)
+	require.ErrorIs(t, startPull(3, 100, false), errSpaceReserved)
 	require.NoError(t, startPull(3, 100, true))
 	clear(s.pulls.active)
 	require.NoError(t, startPull(4, 1000, false), "it may compress")
