@@ -70,7 +70,7 @@ func TestFailoverAndWayBackOfMariaDB(t *testing.T) {
 	m.execute("INSERT INTO notes (id) VALUES (4)", "SET GLOBAL read_only = ON")
 	cutover := m.startImporter("--cutover")
 	cutover.waitForOutput("is a running replica")
-	m.execute("STOP SLAVE")
+	m.execute("STOP SLAVE", "RESET SLAVE ALL")
 	require.NoError(t, cutover.waitForExit())
 	require.NoError(t, m.compareTables())
 
