@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
@@ -75,18 +76,24 @@ func TestWritesResumeAfterAFailoverOnSlowLinks(t *testing.T) {
 	})
 }
 
+// Each candidate refuses the write during its pre-vote; the router alone may ask only the loser.
 // No write arrives from the first vote request on, so none can start the fetch.
 func TestNewLeaderFetchesLocksForARefusedWrite(t *testing.T) {
 	runScenario(t, 1, useSlowSyncs, func(s *scenario) {
 		s.startSlowLinks(200 * time.Millisecond)
-		delayFrame, hasVoteRequest, hasFetch := s.intercept, false, false
+		delayFrame, hasVoteRequest, hasFetch, probeID := s.intercept, false, false, drawProbeID()
 		s.intercept = func(frame simnet.Frame) bool {
 			hasVoteRequest = hasVoteRequest || hasMessage(frame, func(m *protocol.RaftMessage) bool { return raftpb.MessageType(m.Type) == raftpb.MsgVote })
 			hasFetch = hasFetch || frame.Method == protocol.MethodTakeLocks
+			if hasMessage(frame, func(m *protocol.RaftMessage) bool { return raftpb.MessageType(m.Type) == raftpb.MsgPreVote }) && !hasVoteRequest {
+				candidate := s.stores[slices.IndexFunc(s.stores, func(n *node) bool { return n.name == frame.From })]
+				go s.pool.CallAsync(transport.Target{Address: candidate.address}, protocol.MethodWrite,
+					&protocol.WriteRequest{Key: s.router.encodeKey(probeID)}, func([]byte, error) {})
+			}
 			return hasVoteRequest && frame.Method == protocol.MethodWrite || delayFrame(frame)
 		}
 		restore := s.getStore(1).cutPower()
-		if _, err := s.router.client.Mutate(context.Background(), s.router.newMutation(kvclient.Replace, drawProbeID(), 1)); err == nil || !hasFetch {
+		if _, err := s.router.client.Mutate(context.Background(), s.router.newMutation(kvclient.Replace, probeID, 1)); err == nil || !hasFetch {
 			failf("the write returned %v, and hasFetch is %t; expected a timeout and a fetch", err, hasFetch)
 		}
 		restore()
