@@ -79,7 +79,7 @@ func TestFailoverAndWayBackOfMariaDB(t *testing.T) {
 	require.NoError(t, err)
 	fields := strings.Split(status[0], "|")
 	host, port, _ = net.SplitHostPort(c.Routers[0].Address)
-	m.execute(fmt.Sprintf("CHANGE MASTER TO MASTER_HOST = '%s', MASTER_PORT = %s, MASTER_LOG_FILE = '%s', MASTER_LOG_POS = %s, MASTER_USE_GTID = no",
+	m.execute(fmt.Sprintf("CHANGE MASTER TO MASTER_HOST = '%s', MASTER_PORT = %s, MASTER_USER = 'root', MASTER_LOG_FILE = '%s', MASTER_LOG_POS = %s, MASTER_USE_GTID = no",
 		host, port, fields[0], fields[1]), "START SLAVE")
 	c.Execute(m.target, "INSERT INTO notes VALUES (7, 'é', '2020-01-01')", "UPDATE notes SET id = 8 WHERE id = 1", "DELETE FROM notes WHERE id = 2")
 	clustertest.WaitUntil(t, waitTimeout, m.compareTables)
