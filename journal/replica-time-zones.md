@@ -21,6 +21,7 @@ Segments without runs keep their events and positions.
 - In a table without a key, the replica also evaluates the old row to find it. An update whose rows need two offsets is a delete and an insert there.
 - An `ALTER TABLE` that copies the replica's table evaluates all rows in one zone, although each had its writer's. So the feed first makes those
   stored columns plain, and those constraints `NOT ENFORCED`. The replica keeps equal rows, and loses the rules.
+- Rules that two statements add can hold in two zones. So the second statement detaches its own rules too.
 
 ## What remains
 

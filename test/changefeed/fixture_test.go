@@ -252,6 +252,12 @@ func (r *replica) follow(f *fixture, routerIndex int, position string) {
 // waitForGTIDs fails at once if the replica stops.
 func (r *replica) waitForGTIDs(gtids string) {
 	r.t.Helper()
+	require.NoError(r.t, r.waitForGTIDsOrStop(gtids))
+}
+
+// waitForGTIDsOrStop returns the error with which the replica has stopped before it has gtids, if any.
+func (r *replica) waitForGTIDsOrStop(gtids string) (stopErr error) {
+	r.t.Helper()
 	clustertest.WaitUntil(r.t, waitTimeout, func() error {
 		rows, err := r.Query("SHOW REPLICA STATUS")
 		require.NoError(r.t, err)
@@ -262,12 +268,14 @@ func (r *replica) waitForGTIDs(gtids string) {
 		status := fmt.Errorf("the replica has %s, expected %s; errors: %s %s", getField("Executed_Gtid_Set"), gtids, getField("Last_IO_Error"), getField("Last_SQL_Error"))
 		if getField("Replica_IO_Running") == "No" || getField("Replica_SQL_Running") == "No" {
 			log, _ := os.ReadFile(listRows(r.t, r.DB, "SELECT @@log_error")[0])
-			r.t.Fatalf("%v\n%s", status, bytes.Join(regexp.MustCompile(`\[ERROR\].*(\n[^2].*)*`).FindAll(log, 1), nil))
+			stopErr = fmt.Errorf("%w\n%s", status, bytes.Join(regexp.MustCompile(`\[ERROR\].*(\n[^2].*)*`).FindAll(log, 1), nil))
+			return nil
 		} else if listRows(r.t, r.DB, fmt.Sprintf("SELECT GTID_SUBSET('%s', @@gtid_executed)", gtids))[0] == "1" {
 			return nil
 		}
 		return status
 	})
+	return stopErr
 }
 
 // requireEqualTables compares the names, columns, indexes and rows of all tables.

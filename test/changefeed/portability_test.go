@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
@@ -67,6 +68,30 @@ var portabilityCases = map[string][]string{
 		"CREATE TABLE orders (id INT PRIMARY KEY, seconds INT, created_at DATETIME AS (FROM_UNIXTIME(seconds)) STORED)",
 		"BEGIN", "SET time_zone = '+05:45'", "INSERT INTO orders (id, seconds) VALUES (1, 1000000), (3, 1000000)",
 		"SET time_zone = '-08:00'", "INSERT INTO orders (id, seconds) VALUES (2, 1000000)", "COMMIT", "DELETE FROM orders WHERE id = 3",
+	},
+	"rules from statements in different zones": {
+		"CREATE TABLE columns (id INT PRIMARY KEY, note INT, created_at TIMESTAMP NULL CHECK (HOUR(created_at) = 1))",
+		"CREATE TABLE checks (id INT PRIMARY KEY, note INT, created_at TIMESTAMP NULL, hour INT AS (HOUR(created_at)) STORED)",
+		"INSERT INTO columns VALUES (1, 0, '2024-01-01 01:00:00')", "INSERT INTO checks (id, created_at) VALUES (1, '2024-01-01 01:00:00')",
+		"SET time_zone = '+09:00'", "ALTER TABLE columns ADD hour INT AS (HOUR(created_at)) STORED", "ALTER TABLE checks ADD CHECK (HOUR(created_at) = 10)",
+		"UPDATE columns SET note = 1 WHERE id = 1", "UPDATE checks SET note = 1 WHERE id = 1",
+	},
+	"index of a virtual column outside UTC": {
+		"SET time_zone = '+09:00'", "CREATE TABLE events (id INT PRIMARY KEY, note INT, created_at TIMESTAMP NULL, hour INT AS (HOUR(created_at)))",
+		"INSERT INTO events (id, created_at) VALUES (1, '2024-01-01 10:00:00')", "ALTER TABLE events ADD UNIQUE KEY (hour)", "ALTER TABLE events MODIFY note BIGINT",
+		"INSERT INTO events (id, created_at) VALUES (2, '2024-01-01 01:00:00')", "DELETE FROM events",
+	},
+	"strings with a UTC offset": {
+		"CREATE TABLE events (id INT PRIMARY KEY, document JSON, created_at DATETIME AS (document->>'$.time') STORED)",
+		"CREATE TABLE logs (id INT PRIMARY KEY, line VARCHAR(40), hour INT AS (HOUR(CAST(line AS DATETIME))) STORED)", "SET time_zone = '+09:00'",
+		`INSERT INTO events (id, document) VALUES (1, '{"time": "2024-01-01 01:00:00+00:00"}')`,
+		"SET time_zone = '-05:00'", "INSERT INTO logs (id, line) VALUES (1, '2024-01-01 01:00:00+00:00')",
+	},
+	"widening under a generated key": {
+		"CREATE TABLE options (flags BIT(8) NOT NULL, base INT AS (flags + 0) STORED, code INT AS (base + 1) STORED PRIMARY KEY, size INT AS (LENGTH(CONCAT(flags))) STORED)",
+		"CREATE TABLE choices (name VARCHAR(9), flags BIT(8), code INT AS (flags + 1) STORED, initial VARCHAR(2) AS (name) STORED, FOREIGN KEY (code) REFERENCES options (code))",
+		"INSERT INTO options (flags) VALUES (5)", "INSERT INTO choices (name, flags) VALUES ('a    ', 5)", "ALTER TABLE options MODIFY flags BIT(16) NOT NULL",
+		"ALTER TABLE choices MODIFY flags BIT(16), MODIFY initial VARCHAR(9) AS (name) STORED", "INSERT INTO options (flags) VALUES (300)", "UPDATE choices SET flags = 300",
 	},
 	"update across zones without a key": {
 		"CREATE TABLE events (created_at TIMESTAMP NULL, hour INT AS (HOUR(created_at)) STORED, KEY (hour))", "SET time_zone = 'Europe/Berlin'",
@@ -156,6 +181,46 @@ func TestClusterRefusesDefinitionsThatMySQLRefuses(t *testing.T) {
 		_, err = r.Exec(statement)
 		require.ErrorContains(t, err, code, statement)
 	}
+}
+
+func TestClusterRefusesTableNamesThatMySQLCannotStore(t *testing.T) {
+	t.Parallel()
+	f := startSmallFixture(t)
+	f.Execute(f.db, "CREATE TABLE shop.t (id INT PRIMARY KEY)")
+	for _, statement := range []string{"CREATE TABLE shop.`😀` LIKE shop.t", "ALTER TABLE shop.t ADD a INT, RENAME TO shop.`😀`", "CREATE TABLE shop.`😀` AS SELECT 1 AS a"} {
+		_, err := f.db.Exec(statement)
+		require.ErrorContains(t, err, "1300", statement)
+	}
+}
+
+func TestReplicaFollowsDumpOfEarlierRelease(t *testing.T) {
+	t.Parallel()
+	f, r := startFollowedFixture(t)
+	f.Execute(f.db, "SET foreign_key_checks = 0",
+		"CREATE TABLE p (id INT UNSIGNED AUTO_INCREMENT PRIMARY KEY CHECK (id >= 0), a INT, CHECK (CASE WHEN a > 0 THEN TRUE ELSE FALSE END))",
+		"CREATE TABLE children (a INT UNSIGNED, g INT AS (a + 1) STORED, FOREIGN KEY (a) REFERENCES p (id) ON DELETE CASCADE)",
+		"CREATE TABLE altered (a INT UNSIGNED, FOREIGN KEY (a) REFERENCES p (id) ON DELETE CASCADE)", "ALTER TABLE altered ADD g INT AS (a + 1) STORED",
+		"CREATE TABLE cycles (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES cycles (id))",
+		"CREATE TABLE defaults (g INT AS (b + 1) STORED, b INT DEFAULT (1 + 1))",
+		"CREATE VIEW totals AS SELECT a, COUNT(*) AS n FROM p GROUP BY a WITH CHECK OPTION",
+		"SET foreign_key_checks = 1",
+		"INSERT INTO p VALUES (1, 1), (2, 2)", "INSERT INTO children (a) VALUES (1), (2)", "INSERT INTO defaults () VALUES ()", "DELETE FROM p WHERE id = 1",
+		"ALTER TABLE p MODIFY a BIGINT", "ALTER TABLE children ADD note INT", "ALTER TABLE altered DROP g", "ALTER TABLE altered DROP FOREIGN KEY altered_ibfk_1",
+		"ALTER TABLE cycles DROP FOREIGN KEY cycles_ibfk_1", "ALTER TABLE defaults MODIFY b BIGINT DEFAULT (1 + 1)")
+	r.waitForGTIDs(f.readStatus(f.db).gtids)
+	for _, table := range []string{"p", "children", "defaults", "totals"} {
+		require.Equal(t, listRows(t, f.db, "SELECT * FROM shop."+table), listRows(t, r.DB, "SELECT * FROM shop."+table), table)
+	}
+}
+
+func TestDumpWithNamesThatMySQLRefusesLoads(t *testing.T) {
+	t.Parallel()
+	f, r := startFollowedFixture(t)
+	f.Execute(f.db, "SET foreign_key_checks = 0",
+		"CREATE TABLE events (db_row_id INT)", "CREATE DATABASE IF NOT EXISTS sys", "CREATE DATABASE `😀`", "CREATE TABLE sys.`😀` (`😁` INT)",
+		"CREATE VIEW sys.`😁` AS SELECT 1", "SET foreign_key_checks = 1", "INSERT INTO events VALUES (7), (7)", "ALTER TABLE events ADD note INT")
+	require.Equal(t, []string{"7", "7"}, listRows(t, f.db, "SELECT DB_ROW_ID FROM events"))
+	knownissue.Expect(t, "replica_stops_at_names_from_dump", func() error { return r.findViolation(f) })
 }
 
 func TestReplicaFollowsRestoreOfViews(t *testing.T) {

@@ -600,9 +600,11 @@ type ColumnCheck struct {
 	ColumnIds     []uint32 `protobuf:"varint,4,rep,packed,name=column_ids,json=columnIds,proto3" json:"column_ids,omitempty"`
 	IsNotEnforced bool     `protobuf:"varint,5,opt,name=is_not_enforced,json=isNotEnforced,proto3" json:"is_not_enforced,omitempty"`
 	// Set while ALTER TABLE validates the rows. Writes must satisfy the constraint, but SQL does not show it.
-	IsPending     bool `protobuf:"varint,6,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPending bool `protobuf:"varint,6,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	// Only in a pending constraint, from cluster version 5: the generated column whose stored value must equal the result of sql.
+	GeneratedColumnId uint32 `protobuf:"varint,7,opt,name=generated_column_id,json=generatedColumnId,proto3" json:"generated_column_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ColumnCheck) Reset() {
@@ -675,6 +677,13 @@ func (x *ColumnCheck) GetIsPending() bool {
 		return x.IsPending
 	}
 	return false
+}
+
+func (x *ColumnCheck) GetGeneratedColumnId() uint32 {
+	if x != nil {
+		return x.GeneratedColumnId
+	}
+	return 0
 }
 
 // ForeignKey is a constraint of the child table. It names its parent, which need not exist.
@@ -1794,7 +1803,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"column_ids\x18\x02 \x03(\rR\tcolumnIds\x12\x1d\n" +
 	"\n" +
-	"is_virtual\x18\x03 \x01(\bR\tisVirtual\"\x83\x02\n" +
+	"is_virtual\x18\x03 \x01(\bR\tisVirtual\"\xb3\x02\n" +
 	"\vColumnCheck\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.hotsplit.ColumnCheck.KindR\x04kind\x12\x10\n" +
@@ -1803,7 +1812,8 @@ const file_catalog_proto_rawDesc = "" +
 	"column_ids\x18\x04 \x03(\rR\tcolumnIds\x12&\n" +
 	"\x0fis_not_enforced\x18\x05 \x01(\bR\risNotEnforced\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x06 \x01(\bR\tisPending\"8\n" +
+	"is_pending\x18\x06 \x01(\bR\tisPending\x12.\n" +
+	"\x13generated_column_id\x18\a \x01(\rR\x11generatedColumnId\"8\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fNOT_NEGATIVE\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -125,6 +125,7 @@ func (m *ColumnCheck) CloneVT() *ColumnCheck {
 	r.Sql = m.Sql
 	r.IsNotEnforced = m.IsNotEnforced
 	r.IsPending = m.IsPending
+	r.GeneratedColumnId = m.GeneratedColumnId
 	if rhs := m.ColumnIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -687,6 +688,9 @@ func (this *ColumnCheck) EqualVT(that *ColumnCheck) bool {
 		return false
 	}
 	if this.IsPending != that.IsPending {
+		return false
+	}
+	if this.GeneratedColumnId != that.GeneratedColumnId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1717,6 +1721,11 @@ func (m *ColumnCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GeneratedColumnId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GeneratedColumnId))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsPending {
 		i--
@@ -3041,6 +3050,9 @@ func (m *ColumnCheck) SizeVT() (n int) {
 	}
 	if m.IsPending {
 		n += 2
+	}
+	if m.GeneratedColumnId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GeneratedColumnId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4643,6 +4655,25 @@ func (m *ColumnCheck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPending = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GeneratedColumnId", wireType)
+			}
+			m.GeneratedColumnId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GeneratedColumnId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8893,6 +8924,25 @@ func (m *ColumnCheck) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsPending = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GeneratedColumnId", wireType)
+			}
+			m.GeneratedColumnId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GeneratedColumnId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

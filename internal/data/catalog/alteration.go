@@ -30,10 +30,6 @@ func ListRowChecks(current, final *protocol.Table) (checks []RowCheck) {
 		if column != nil && changed.Generation != nil && !changed.Generation.EqualVT(column.Generation) {
 			checks = append(checks, RowCheck{ColumnID: current.PrimaryKeyColumnIds[0], Err: sqlerror.New(sqlerror.NotSupported,
 				"hotsplit does not support a new expression for column '%s' of a table with rows; drop the column and add it again", changed.Name)})
-		} else if IsGenerationOutdated(current, final, changed) {
-			checks = append(checks, RowCheck{ColumnID: current.PrimaryKeyColumnIds[0], Err: sqlerror.New(sqlerror.NotSupported,
-				"hotsplit does not support this change of type in a table with rows, because it changes generated columns such as '%s', "+
-					"and one of them is part of the primary key or of a foreign key", changed.Name)})
 		}
 		if column == nil {
 			if changed.Generation == nil && (LacksMissingValue(changed) || violatesCheck(changed)) {
@@ -111,6 +107,7 @@ func NewTransitionalTable(current, final *protocol.Table) *protocol.Table {
 		}
 	}
 	addPendingConstraints(table, final)
+	addGenerationChecks(table, current, final)
 	addPendingTypes(table, final)
 	return table
 }

@@ -108,6 +108,10 @@ func NewPendingViolationError(violation *sqlerror.Error) error {
 
 // NewCheckError returns the error for a row that violates check.
 func NewCheckError(check *protocol.ColumnCheck) *sqlerror.Error {
+	if check.GeneratedColumnId != 0 {
+		return sqlerror.New(sqlerror.NotSupported, "hotsplit does not support this change of type, because it changes a value of the generated column '%s', "+
+			"on which the primary key or a foreign key depends", check.Name)
+	}
 	return sqlerror.New(sqlerror.CheckViolated, "Check constraint '%s' is violated.", check.Name)
 }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"regexp"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
@@ -10,14 +11,27 @@ import (
 
 // The result of a rule depends on the types of its columns as well as on their values.
 
+// unifyingTermPattern matches the expressions whose type is derived from those of several operands.
+var unifyingTermPattern = regexp.MustCompile(`(?i)\b(coalesce|ifnull|nullif|if|least|greatest)\(|\bcase\b`)
+
+// hasUnifyingRule reports whether a rule of table that reads the column with id matches unifyingTermPattern.
+func hasUnifyingRule(table *protocol.Table, id uint32) bool {
+	return slices.ContainsFunc(table.Checks, func(check *protocol.ColumnCheck) bool {
+		return slices.Contains(check.ColumnIds, id) && unifyingTermPattern.MatchString(check.Sql)
+	}) || slices.ContainsFunc(table.Columns, func(column *protocol.Column) bool {
+		return slices.Contains(column.Generation.GetColumnIds(), id) && unifyingTermPattern.MatchString(column.Generation.Sql)
+	})
+}
+
 // changesEvaluation reports whether an expression can have another result once the column with id has its type in final.
 func changesEvaluation(current, final *protocol.Table, id uint32) bool {
 	column, changed := current.FindColumnByID(id), final.FindColumnByID(id)
 	if column == nil || changed == nil || column.Type.EqualVT(changed.Type) {
 		return false
 	}
-	// As a string, a BIT value has as many bytes as its type.
-	return !IsWidening(column.Type, changed.Type) || column.Type.Kind == protocol.TypeKind_TYPE_BIT || changed.Type.Kind == protocol.TypeKind_TYPE_BIT
+	// As a string, a BIT value has as many bytes as its type. The common type of BIGINT UNSIGNED and a signed integer is DECIMAL.
+	return !IsWidening(column.Type, changed.Type) || hasKind(column, protocol.TypeKind_TYPE_BIT) || hasKind(changed, protocol.TypeKind_TYPE_BIT) ||
+		changed.Type.Unsigned && hasKind(changed, protocol.TypeKind_TYPE_BIGINT) && !hasKind(column, protocol.TypeKind_TYPE_BIGINT) && hasUnifyingRule(final, id)
 }
 
 func readsRetypedColumn(current, final *protocol.Table, columnIDs []uint32) bool {
@@ -31,10 +45,27 @@ func IsGenerationOutdated(current, final *protocol.Table, changed *protocol.Colu
 		return false
 	}
 	// These types strip or pad what they store, or take the bytes of a string for a number.
-	changesInput := slices.Contains([]protocol.TypeKind{protocol.TypeKind_TYPE_CHAR, protocol.TypeKind_TYPE_BINARY, protocol.TypeKind_TYPE_BIT}, column.Type.Kind)
-	return changesInput && column.Type.Kind != changed.Type.Kind && IsWidening(column.Type, changed.Type) ||
+	changesInput := hasKind(column, protocol.TypeKind_TYPE_CHAR, protocol.TypeKind_TYPE_BINARY, protocol.TypeKind_TYPE_BIT) && column.Type.Kind != changed.Type.Kind
+	// These drop the trailing spaces past their length. A column that has its writers' zones keeps them, as in MySQL, which copies no row for this.
+	dropsSpaces := hasKind(column, protocol.TypeKind_TYPE_VARCHAR, protocol.TypeKind_TYPE_TEXT) && !column.Type.EqualVT(changed.Type) && !ColumnDependsOnZone(current, column)
+	return (changesInput || dropsSpaces) && IsWidening(column.Type, changed.Type) ||
 		readsRetypedColumn(current, final, changed.Generation.ColumnIds) ||
 		slices.ContainsFunc(changed.Generation.ColumnIds, func(id uint32) bool { return current.FindColumnByID(id) == nil })
+}
+
+// addGenerationChecks makes the rows of transitional prove that the outdated generated columns which final keeps, such as those of a key, retain their values.
+func addGenerationChecks(transitional, current, final *protocol.Table) {
+	for _, changed := range final.Columns {
+		if IsGenerationOutdated(current, final, changed) && changed.Generation.EqualVT(current.FindColumnByID(changed.Id).Generation) {
+			transitional.Checks = append(transitional.Checks, &protocol.ColumnCheck{
+				Name: changed.Name, Kind: protocol.ColumnCheck_EXPRESSION, Sql: changed.Generation.Sql, ColumnIds: changed.Generation.ColumnIds,
+				IsPending: true, GeneratedColumnId: changed.Id,
+			})
+			if column := transitional.FindColumnByID(changed.Id); !column.Type.EqualVT(changed.Type) {
+				column.PendingType = changed.Type
+			}
+		}
+	}
 }
 
 // addPendingTypes gives the pending rules of transitional the types of final.

@@ -65,7 +65,7 @@ func (x *execution) planAlter(current *protocol.Table, references []*rowcodec.Fo
 	}
 	final, err := ddl.AlterTable(current, node.Clauses, x.evaluateForColumn, referencedColumnIDs...)
 	if err == nil {
-		err = cmp.Or(x.checkDefinitionVersion(final), x.checkConstraints(final))
+		err = cmp.Or(x.checkDefinitionVersion(final), x.checkConstraints(final), x.tolerateInDump(ddl.CheckPortability(current, final)))
 	}
 	if err != nil {
 		return nil, err
@@ -73,7 +73,11 @@ func (x *execution) planAlter(current *protocol.Table, references []*rowcodec.Fo
 	request := &protocol.AlterTable{Table: final, SkipsForeignKeyValidation: x.settings.skipsForeignKeys}
 	transitional := catalog.NewTransitionalTable(current, final)
 	version := x.engine.kv.GetClusterVersion()
-	if catalog.HasPendingRule(transitional) && x.settings.location != time.UTC && (version >= clusterversion.V5 || ddl.AddsZoneRule(current, final)) {
+	needsZone := catalog.HasPendingRule(transitional) && ddl.AddsZoneRule(current, final)
+	if version >= clusterversion.V5 {
+		needsZone = catalog.HasPendingRule(transitional) || catalog.IndexesZoneColumn(final)
+	}
+	if needsZone && x.settings.location != time.UTC {
 		request.TimeZone = x.settings.location.String()
 	}
 	if err := catalog.CheckAlterVersion(request, transitional, version); err != nil {
@@ -86,7 +90,7 @@ func (x *execution) planAlter(current *protocol.Table, references []*rowcodec.Fo
 	}
 	database, name := current.Database, current.Name
 	for _, clause := range ddl.ListClauses[*syntax.RenameTable](node.Clauses) {
-		if err := x.checkRenamePrivileges(node.Table, clause.To); err != nil {
+		if err := cmp.Or(x.checkRenamePrivileges(node.Table, clause.To), ddl.CheckPortableName(clause.To.Name)); err != nil {
 			return nil, err
 		}
 		database, name = x.qualifyName(clause.To)

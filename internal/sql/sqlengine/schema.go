@@ -93,10 +93,10 @@ func (x *execution) checkDatabaseChange(name string, privilege Privilege) error 
 
 func (x *execution) createDatabase(node *syntax.CreateDatabase) error {
 	// A dump of all databases creates the first, and a replica has the second.
-	if node.IfNotExists && strings.EqualFold(node.Name, accounts.DatabaseName) || strings.EqualFold(node.Name, "sys") {
+	if node.IfNotExists && strings.EqualFold(node.Name, accounts.DatabaseName) || strings.EqualFold(node.Name, "sys") && !x.isLoadingDump() {
 		return x.tolerateError(sqlerror.New(sqlerror.DatabaseExists, "Can't create database '%s'; database exists", node.Name), node.IfNotExists)
 	}
-	if err := cmp.Or(x.checkDatabaseChange(node.Name, accounts.PrivilegeCreate), ddl.CheckPortableName(node.Name)); err != nil {
+	if err := cmp.Or(x.checkDatabaseChange(node.Name, accounts.PrivilegeCreate), x.tolerateInDump(ddl.CheckPortableName(node.Name))); err != nil {
 		return err
 	}
 	collation, err := ddl.ResolveCollation(node.Options.CharacterSet, node.Options.Collation, "")
@@ -230,7 +230,11 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 		return nil, err
 	}
 	if node.Like.IsEmpty() {
-		return x.translateTable(node, database)
+		request, err := x.translateTable(node, database)
+		if err != nil {
+			return nil, err
+		}
+		return request, x.tolerateInDump(ddl.CheckPortability(nil, request.Table))
 	}
 	if node.GroupName != "" || len(node.PartitionColumns) > 0 || node.LastHashBits != 0 {
 		return nil, syntax.NewUnsupportedError("partition clauses in CREATE TABLE ... LIKE")
@@ -239,7 +243,15 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 	if err != nil {
 		return nil, err
 	}
-	return ddl.CopyTable(original.Table, x.snapshot.GetGroupByID(original.Table.GroupId), database.Name, name), nil
+	return ddl.CopyTable(original.Table, x.snapshot.GetGroupByID(original.Table.GroupId), database.Name, name), ddl.CheckPortableName(name)
+}
+
+// tolerateInDump returns portabilityErr, the refusal of a definition that MySQL refuses, unless a dump is being loaded. Earlier releases dumped them.
+func (x *execution) tolerateInDump(portabilityErr error) error {
+	if x.isLoadingDump() {
+		return nil
+	}
+	return portabilityErr
 }
 
 // dropTables drops all tables of node or none. It resolves the names again if one has passed to another table.

@@ -22,7 +22,7 @@ func (x *execution) createView(node *syntax.CreateView) error {
 	if node.MayExist {
 		privilege |= accounts.PrivilegeDrop
 	}
-	if err := cmp.Or(x.requireVersion4("views"), ddl.CheckPortableName(node.Name.Name), x.checkTableAccess(node.Name, privilege)); err != nil {
+	if err := cmp.Or(x.requireVersion4("views"), x.tolerateInDump(ddl.CheckPortableName(node.Name.Name)), x.checkTableAccess(node.Name, privilege)); err != nil {
 		return err
 	}
 	if x.isSessionTable(node.Name) {
@@ -97,7 +97,7 @@ func (x *execution) defineView(node *syntax.CreateView, database string, previou
 	fields, err := describe(view)
 	if err != nil {
 		return nil, err
-	} else if view.CheckOption != "" && ddl.IsNeverUpdatable(view) {
+	} else if view.CheckOption != "" && ddl.IsNeverUpdatable(view) && !x.isLoadingDump() {
 		return nil, sqlerror.New(sqlerror.CheckOptionNotUpdatable, "CHECK OPTION on non-updatable view '%s.%s'", database, view.Name)
 	}
 	// In a dump too, the stars must keep their columns when a table gets more. That needs unique names.

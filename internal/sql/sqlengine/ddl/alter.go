@@ -43,7 +43,7 @@ func AlterTable(current *protocol.Table, clauses []any, evaluate Evaluator, refe
 		setAutoIDCache(a.final, options.AutoIDCache)
 	}
 	sortUniqueIndexes(a.final)
-	if err := cmp.Or(catalog.ValidateAlteration(current, a.final), checkReferentialActions(a.final), checkPortability(current, a.final)); err != nil {
+	if err := cmp.Or(catalog.ValidateAlteration(current, a.final), checkReferentialActions(a.final)); err != nil {
 		return a.final, err
 	}
 	return a.final, a.checkAlgorithm()

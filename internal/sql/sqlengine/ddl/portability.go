@@ -9,22 +9,22 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
 // listPortabilityErrors returns the reasons for which MySQL refuses table although the stores could keep it.
-// Such a table would stop a replica. Earlier releases accepted it.
+// Earlier releases accepted such a table. withPortableDefinition removes the reasons other than names.
 func listPortabilityErrors(table *protocol.Table) []error {
 	errs := []error{CheckPortableName(table.Name)}
-	for position, column := range table.Columns[:table.CountVisibleColumns()] {
+	for _, column := range table.Columns[:table.CountVisibleColumns()] {
 		errs = append(errs, checkColumnName(column))
 		for _, check := range column.Checks {
 			errs = append(errs, checkTypeConstraint(table, column, check))
 		}
-		for _, id := range column.Generation.GetColumnIds() {
-			if input := table.FindColumnByID(id); strings.HasPrefix(input.DefaultSql, "(") && slices.Index(table.Columns, input) > position {
-				errs = append(errs, sqlerror.New(sqlerror.LaterGeneratedColumn,
-					"Generated column '%s' must follow column '%s', whose default is an expression.", column.Name, input.Name))
-			}
+		for _, input := range listLaterDefaults(table, column) {
+			errs = append(errs, sqlerror.New(sqlerror.LaterGeneratedColumn,
+				"Generated column '%s' must follow column '%s', whose default is an expression.", column.Name, input.Name))
 		}
 	}
 	for _, index := range table.Indexes {
@@ -35,14 +35,47 @@ func listPortabilityErrors(table *protocol.Table) []error {
 	for _, check := range catalog.ListChecks(table) {
 		errs = append(errs, CheckPortableName(check.Name))
 	}
+	for _, check := range table.Checks {
+		if node, err := syntax.ParseExpression(check.Sql); err == nil && !isBoolean(node) {
+			errs = append(errs, newNonBooleanError("check constraint '"+check.Name+"'"))
+		}
+	}
 	for _, key := range table.ForeignKeys {
 		errs = append(errs, CheckPortableName(key.Name), checkSelfReference(table, key), checkCascadedInputs(table, key))
 	}
 	return slices.DeleteFunc(errs, func(err error) bool { return err == nil })
 }
 
-// checkPortability returns the first of listPortabilityErrors that final has and current, which may be nil, does not.
-func checkPortability(current, final *protocol.Table) error {
+// listLaterDefaults returns the inputs of column that follow it in table and have an expression as their default.
+func listLaterDefaults(table *protocol.Table, column *protocol.Column) (inputs []*protocol.Column) {
+	for _, id := range column.Generation.GetColumnIds() {
+		if input := table.FindColumnByID(id); strings.HasPrefix(input.DefaultSql, "(") && slices.Index(table.Columns, input) > slices.Index(table.Columns, column) {
+			inputs = append(inputs, input)
+		}
+	}
+	return inputs
+}
+
+func isPortableForeignKey(table *protocol.Table, key *protocol.ForeignKey) bool {
+	return checkSelfReference(table, key) == nil && checkCascadedInputs(table, key) == nil
+}
+
+// withPortableDefinition omits the attributes and constraints that MySQL refuses. A replica needs none of them to apply
+// full row images. The result is only for formatting.
+func withPortableDefinition(schema *rowcodec.Schema) *rowcodec.Schema {
+	return editSchema(withPortableAutoIncrement(schema), func(table *protocol.Table) {
+		table.ForeignKeys = slices.DeleteFunc(table.ForeignKeys, func(key *protocol.ForeignKey) bool { return !isPortableForeignKey(table, key) })
+		for _, column := range table.Columns {
+			column.Checks = slices.DeleteFunc(column.Checks, func(check *protocol.ColumnCheck) bool { return checkTypeConstraint(table, column, check) != nil })
+			for _, input := range listLaterDefaults(table, column) {
+				input.DefaultSql = ""
+			}
+		}
+	})
+}
+
+// CheckPortability returns the first of listPortabilityErrors that final has and current, which may be nil, does not.
+func CheckPortability(current, final *protocol.Table) error {
 	isTolerated := map[string]bool{}
 	if current != nil {
 		for _, err := range listPortabilityErrors(current) {

@@ -48,8 +48,9 @@ func TestDefinitionsOfEarlierReleasesCanBeAlteredAndDumped(t *testing.T) {
 	table.Columns[0].AutoIncrement, table.Checks[0].Sql = true, "if((`a` > 0),1,0)"
 	parsed, err := syntax.Parse("ALTER TABLE t ADD b INT", syntax.Options{})
 	require.NoError(t, err)
-	_, err = AlterTable(table, parsed.Node.(*syntax.AlterTable).Clauses, nil)
+	final, err := AlterTable(table, parsed.Node.(*syntax.AlterTable).Clauses, nil)
 	require.NoError(t, err)
+	require.NoError(t, CheckPortability(table, final))
 	require.Equal(t, []CheckText{{Name: "t_chk_2", Condition: "(if((`a` > 0),1,0) <> 0)"}}, ListChecks(parseTable(t, formatTable(t, table))))
 	require.NotContains(t, FormatCreateView(&protocol.View{Sql: "select count(*) from t", CheckOption: "CASCADED"}), "CHECK OPTION")
 }

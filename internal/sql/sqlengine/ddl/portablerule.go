@@ -135,25 +135,3 @@ func listPortableChecks(table *protocol.Table) []CheckText {
 	}
 	return checks
 }
-
-// RuleDependsOnZone reports whether the session's time zone can affect the rule of table with sql and columnIDs.
-func RuleDependsOnZone(table *protocol.Table, sql string, columnIDs []uint32) bool {
-	isVisited := map[uint32]bool{}
-	var dependsOnZone func(sql string, columnIDs []uint32) bool
-	dependsOnZone = func(sql string, columnIDs []uint32) bool {
-		return strings.Contains(sql, "from_unixtime(") || slices.ContainsFunc(columnIDs, func(id uint32) bool {
-			if isVisited[id] {
-				return false
-			}
-			column := table.FindColumnByID(id)
-			isVisited[id] = true
-			return column.GetType().GetKind() == protocol.TypeKind_TYPE_TIMESTAMP || dependsOnZone(column.GetGeneration().GetSql(), column.GetGeneration().GetColumnIds())
-		})
-	}
-	return dependsOnZone(sql, columnIDs)
-}
-
-// ColumnDependsOnZone reports whether column, one of table, is generated and its value can depend on the session's time zone.
-func ColumnDependsOnZone(table *protocol.Table, column *protocol.Column) bool {
-	return column.Generation != nil && RuleDependsOnZone(table, "", []uint32{column.Id})
-}

@@ -8,16 +8,23 @@ import (
 )
 
 // regenerateColumns follows alterRules. It replaces each generated column whose stored values a change of type outdates by a new
-// column, which is filled and indexed beside the old one. If one of them cannot be replaced, none is, and catalog.ListRowChecks
-// allows the change only in an empty table.
+// column, which is filled and indexed beside the old one. One on which a key depends stays, and catalog.NewTransitionalTable
+// has the rows checked for a changed value.
 func (a *alteration) regenerateColumns() error {
-	unreplaced := a.final.CloneVT()
+	unreplaced, isKept := a.final.CloneVT(), map[uint32]bool{}
+	for _, column := range slices.Backward(a.final.Columns) { // A generated column follows the generated ones that it reads.
+		if isKept[column.Id] = isKept[column.Id] || a.isKeyColumn(column.Id); isKept[column.Id] {
+			for _, id := range column.Generation.GetColumnIds() {
+				isKept[id] = true
+			}
+		}
+	}
 	for _, column := range a.final.Columns {
 		previousID := column.Id
-		if !catalog.IsGenerationOutdated(a.current, a.final, column) {
+		if isKept[previousID] || !catalog.IsGenerationOutdated(a.current, a.final, column) {
 			continue
-		} else if a.isKeyColumn(previousID) || column.Generation.Sql != a.current.FindColumnByID(previousID).Generation.Sql {
-			a.final = unreplaced
+		} else if column.Generation.Sql != a.current.FindColumnByID(previousID).Generation.Sql {
+			a.final = unreplaced // catalog.ListRowChecks requires an empty table.
 			return nil
 		}
 		column.Id = a.final.NextColumnId

@@ -65,11 +65,11 @@ func FormatCatalogChange(previous, next *catalog.Snapshot, hasConflict ViewConfl
 		switch old, schema := previous.GetTableByID(table.Id), next.GetTableByID(table.Id); {
 		case old == schema, catalog.IsTemporaryName(table.Name):
 		case old != nil:
-			statements.addAlteration(withPortableAutoIncrement(old), withPortableAutoIncrement(schema))
+			statements.addAlteration(withPortableDefinition(old), withPortableDefinition(schema))
 		case previous.GetTable(table.Database, table.Name) != nil:
 			statements.add(table.Database, "TRUNCATE TABLE "+quoteTableName(table))
 		default:
-			text := FormatCreateTable(withPortableAutoIncrement(schema), next.GetGroupByID(table.GroupId), 0, time.UTC)
+			text := FormatCreateTable(withPortableDefinition(schema), next.GetGroupByID(table.GroupId), 0, time.UTC)
 			statements.add(table.Database, strings.Replace(text, ast.QuoteName(table.Name), quoteTableName(table), 1))
 		}
 	}
@@ -88,8 +88,10 @@ func listChangedForeignKeys(known *catalog.Snapshot, otherKeys map[uint32]*rowco
 	for _, table := range known.Catalog.Tables {
 		for _, key := range known.GetTableByID(table.Id).ForeignKeys {
 			other := otherKeys[key.Definition.Id]
-			if other == nil || other != key && (describeChild(key) != describeChild(other) ||
-				key.Parent != nil && other.Parent != nil && describeParent(key) != describeParent(other)) {
+			if other == key || !isPortableForeignKey(table, key.Definition) {
+				continue
+			} else if other == nil || !isPortableForeignKey(other.Child.Table, other.Definition) || describeChild(key) != describeChild(other) ||
+				key.Parent != nil && other.Parent != nil && describeParent(key) != describeParent(other) {
 				keys = append(keys, key)
 			}
 		}
@@ -154,8 +156,12 @@ func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {
 	dropsUniqueIndex := slices.ContainsFunc(old.AllIndexes, func(index *rowcodec.Index) bool { return index.Unique && schema.FindIndex(index.ID) == nil })
 	if slices.ContainsFunc((*l)[firstIndex:], mayCopyTable) || dropsUniqueIndex && old.Table.HasRowID() || changesColumnsBesideVirtual(old.Table, schema.Table) {
 		*l = (*l)[:firstIndex]
-		old, schema = l.detachZoneRules(old, schema)
-		l.addTableChanges(old, schema, location)
+		detachedOld, detached := l.detachZoneRules(old, schema)
+		l.addTableChanges(detachedOld, detached, location)
+		// The added rules hold in this statement's zone and the earlier ones in the writers', so no one zone may reproduce a row.
+		if catalog.HasZoneRule(old.Table) && AddsZoneRule(old.Table, schema.Table) {
+			l.detachZoneRules(schema, schema)
+		}
 	}
 	for index := firstIndex; index < len(*l) && location != time.UTC; index++ {
 		(*l)[index].TimeZone = location.String()
@@ -179,11 +185,11 @@ func changesColumnsBesideVirtual(old, table *protocol.Table) bool {
 func (l *statementList) detachZoneRules(old, schema *rowcodec.Schema) (_, _ *rowcodec.Schema) {
 	isDetached := func(column *protocol.Column) bool {
 		column = old.Table.FindColumnByID(column.Id)
-		return column != nil && !column.Generation.GetIsVirtual() && ColumnDependsOnZone(old.Table, column)
+		return column != nil && !column.Generation.GetIsVirtual() && catalog.ColumnDependsOnZone(old.Table, column)
 	}
 	var conditions, checkClauses, columnClauses []string
 	for _, check := range old.Table.Checks {
-		if !check.IsNotEnforced && RuleDependsOnZone(old.Table, check.Sql, check.ColumnIds) {
+		if !check.IsNotEnforced && catalog.RuleDependsOnZone(old.Table, check.Sql, check.ColumnIds) {
 			conditions, checkClauses = append(conditions, check.Sql), append(checkClauses, "ALTER CHECK "+ast.QuoteName(check.Name)+" NOT ENFORCED")
 		}
 	}
@@ -267,22 +273,22 @@ func readsDroppedColumn(old, table *protocol.Table, name string) bool {
 	})
 }
 
-// findRuleZone returns the zone in which a replica must evaluate the rules that table adds to old.
+// findRuleZone returns the zone in which a replica must evaluate the rules that table adds to old, and the virtual columns of its indexes.
 // A named zone becomes UTC unless they depend on it, because a replica may lack the tables of named zones.
 func findRuleZone(old, table *protocol.Table) *time.Location {
 	location, isKnown := temporal.LoadZone(cmp.Or(table.AlterTimeZone, "UTC"))
-	if _, isOffset := temporal.ParseOffset(table.AlterTimeZone); isKnown && (isOffset || AddsZoneRule(old, table)) {
+	if _, isOffset := temporal.ParseOffset(table.AlterTimeZone); isKnown && (isOffset || AddsZoneRule(old, table) || catalog.IndexesZoneColumn(table)) {
 		return location
 	}
 	return time.UTC
 }
 
-// AddsZoneRule reports whether table adds to old a CHECK or a generated column that satisfies RuleDependsOnZone.
+// AddsZoneRule reports whether table adds to old a CHECK or a generated column that satisfies catalog.RuleDependsOnZone.
 func AddsZoneRule(old, table *protocol.Table) bool {
 	return slices.ContainsFunc(catalog.ListAddedChecks(old, table), func(check *protocol.ColumnCheck) bool {
-		return RuleDependsOnZone(table, check.Sql, check.ColumnIds)
+		return catalog.RuleDependsOnZone(table, check.Sql, check.ColumnIds)
 	}) || slices.ContainsFunc(table.Columns, func(column *protocol.Column) bool {
-		return old.FindColumnByID(column.Id) == nil && ColumnDependsOnZone(table, column)
+		return old.FindColumnByID(column.Id) == nil && catalog.ColumnDependsOnZone(table, column)
 	})
 }
 

@@ -159,8 +159,8 @@ func newExpressionCheck(table *protocol.Table, node *syntax.Check) (*protocol.Co
 	subject := "check constraint '" + cmp.Or(node.Name, ast.Format(node.Condition)) + "'"
 	if err := checkDeterminism(node.Condition, subject, checkErrors); err != nil {
 		return nil, err
-	} else if !isBoolean(node.Condition) {
-		return nil, sqlerror.New(sqlerror.NonBooleanCheck, "An expression of non-boolean type specified to a %s.", subject)
+	} else if !mayBeBoolean(node.Condition) {
+		return nil, newNonBooleanError(subject)
 	}
 	check := &protocol.ColumnCheck{Kind: protocol.ColumnCheck_EXPRESSION, Sql: ast.FormatForDefinition(node.Condition), IsNotEnforced: node.IsNotEnforced}
 	inputs, unknownName, err := resolveRuleColumns(table, check.Sql)
@@ -185,12 +185,26 @@ func newExpressionCheck(table *protocol.Table, node *syntax.Check) (*protocol.Co
 var booleanFunctions = strings.Fields(`isnull strcmp regexp_like json_valid json_contains json_contains_path json_overlaps json_schema_valid
 	is_uuid is_ipv4 is_ipv6 is_ipv4_compat is_ipv4_mapped`)
 
+func newNonBooleanError(subject string) error {
+	return sqlerror.New(sqlerror.NonBooleanCheck, "An expression of non-boolean type specified to a %s.", subject)
+}
+
+// isBoolean reports whether MySQL accepts condition as a CHECK.
 func isBoolean(condition ast.Expr) bool {
 	switch node := ast.StripParentheses(condition).(type) {
-	case *ast.Column, *ast.Cast, ast.Tuple, *ast.Case, *ast.Collate:
+	case *ast.Case, *ast.Collate:
 		return false
 	case *ast.Call:
 		return slices.Contains(booleanFunctions, node.Name)
+	}
+	return mayBeBoolean(condition)
+}
+
+// mayBeBoolean reports whether a dump of an earlier release can have condition as a CHECK.
+func mayBeBoolean(condition ast.Expr) bool {
+	switch node := ast.StripParentheses(condition).(type) {
+	case *ast.Column, *ast.Cast, ast.Tuple:
+		return false
 	case *ast.Literal:
 		return node.IsBoolean
 	case *ast.Binary:

@@ -57,7 +57,7 @@ func NewTable(statement *syntax.CreateTable, database *protocol.Database, evalua
 	if err := cmp.Or(resolveGenerations(table), addForeignKeys(table, statement.ForeignKeys)); err != nil {
 		return nil, err
 	}
-	return request, cmp.Or(catalog.ValidateTable(table), checkReferentialActions(table), checkPortability(nil, table))
+	return request, cmp.Or(catalog.ValidateTable(table), checkReferentialActions(table))
 }
 
 // setAutoIDCache applies the table option, if it is present. The sizes 0 and 1 mean no cache.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"strings"
@@ -35,7 +36,7 @@ type rowRules struct {
 
 type compiledCheck struct {
 	*protocol.ColumnCheck
-	condition *scalar.Expression
+	condition *scalar.Expression // With a GeneratedColumnId, the value of that column.
 }
 
 // ruleScope resolves the names of one rule, which may be those of a definition that ALTER TABLE has not yet installed.
@@ -82,6 +83,11 @@ func (s *Statement) compileRules(schema *rowcodec.Schema) *rowRules {
 	}
 	for _, check := range schema.Table.Checks {
 		compiler, node := rules.newCompiler(check.Sql, check.ColumnIds, check.IsPending)
+		if check.GeneratedColumnId != 0 {
+			column := rules.finalTypes.Columns[rules.findColumnIndex(check.GeneratedColumnId)]
+			rules.checks = append(rules.checks, compiledCheck{check, compiler.Compile(node).PrepareForColumn(column)})
+			continue
+		}
 		// Two negations turn any value into a truth value.
 		condition := compiler.Compile(&ast.Unary{Operator: "not", Operand: &ast.Unary{Operator: "not", Operand: node}})
 		if !check.IsNotEnforced {
@@ -114,10 +120,13 @@ func (r *rowRules) newCompiler(sql string, columnIDs []uint32, isPending bool) (
 		node = &ast.Literal{}
 	}
 	for position, name := range ast.ListColumnNames(node) {
-		index := slices.IndexFunc(r.schema.Table.Columns, func(column *protocol.Column) bool { return column.Id == columnIDs[position] })
-		block.columns[name] = r.NewStoredColumn(r.source, schema, index)
+		block.columns[name] = r.NewStoredColumn(r.source, schema, r.findColumnIndex(columnIDs[position]))
 	}
 	return scalar.Compiler{Environment: r.Environment, Scope: block}, node
+}
+
+func (r *rowRules) findColumnIndex(id uint32) int {
+	return slices.IndexFunc(r.schema.Table.Columns, func(column *protocol.Column) bool { return column.Id == id })
 }
 
 // apply sets the generated columns of row, and returns an error if it violates a constraint. r may be nil.
@@ -147,7 +156,9 @@ func (r *rowRules) apply(row []rowcodec.Value, rowNumber int) error {
 	}
 	for _, check := range r.checks {
 		r.selectZone(check.IsPending)
-		if err := check.verify(); err != nil {
+		if err := r.verify(check); check.GeneratedColumnId != 0 && sqlerror.HasCode(err, sqlerror.NotSupported) {
+			return catalog.NewPendingViolationError(sqlerror.From(err))
+		} else if err != nil {
 			return convertRuleError(err, check.IsPending)
 		}
 	}
@@ -181,12 +192,22 @@ func (r *rowRules) generate(generation assignment, rowNumber int) error {
 }
 
 // verify accepts a condition that is NULL.
-func (c compiledCheck) verify() error {
-	value, err := c.condition.Evaluate()
-	if err == nil && !value.IsNull() && !value.IsTrue() {
-		return catalog.NewCheckError(c.ColumnCheck)
+func (r *rowRules) verify(check compiledCheck) error {
+	value, err := check.condition.Evaluate()
+	isViolated := !value.IsNull() && !value.IsTrue()
+	if err == nil && check.GeneratedColumnId != 0 {
+		index := r.findColumnIndex(check.GeneratedColumnId)
+		value, err = r.ConvertForStorage(r.finalTypes.Columns[index], value, 1)
+		isViolated = !isSameValue(value, r.source.Row[index])
+	}
+	if err == nil && isViolated {
+		return catalog.NewCheckError(check.ColumnCheck)
 	}
 	return err
+}
+
+func isSameValue(left, right rowcodec.Value) bool {
+	return bytes.Equal(rowcodec.AppendValue(nil, left), rowcodec.AppendValue(nil, right))
 }
 
 // changesRuleInput reports whether the assignments can change a column that a rule of the table reads.

@@ -63,7 +63,7 @@ func (p PendingRules) ValidateChecks(ctx context.Context, memoryBytes int, rows 
 			rules.source.Row, err = p.Schema.DecodeRow(rules.source.Row[:0], rows[index].Value)
 			for _, check := range rules.checks {
 				if check.IsPending && err == nil {
-					err = check.verify()
+					err = rules.verify(check)
 				}
 			}
 		}

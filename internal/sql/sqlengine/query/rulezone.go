@@ -1,14 +1,12 @@
 package query
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
 )
 
 // MySQL's range of time zone offsets, in minutes.
@@ -36,17 +34,10 @@ func NewZoneFinder() func(schema *rowcodec.Schema, row []byte, preferredOffset i
 	return zoneFinder{map[*rowcodec.Schema]*zoneSearch{}}.findOffset
 }
 
-func hasZoneRules(table *protocol.Table) bool {
-	return slices.ContainsFunc(table.Columns, func(column *protocol.Column) bool { return ddl.ColumnDependsOnZone(table, column) }) ||
-		slices.ContainsFunc(table.Checks, func(check *protocol.ColumnCheck) bool {
-			return ddl.RuleDependsOnZone(table, check.Sql, check.ColumnIds)
-		})
-}
-
 func (f zoneFinder) findOffset(schema *rowcodec.Schema, row []byte, preferredOffset int) int {
 	search, isKnown := f.tables[schema]
 	if !isKnown {
-		if hasZoneRules(schema.Table) {
+		if catalog.HasZoneRule(schema.Table) {
 			search = &zoneSearch{schema: schema, rules: map[int]*rowRules{}, knownOffsets: []int{0}}
 		}
 		f.tables[schema] = search
@@ -89,7 +80,7 @@ func (z *zoneSearch) matches(offset int) bool {
 	row := slices.Clone(z.stored)
 	isMatch := rules.apply(row, 1) == nil && !slices.ContainsFunc(rules.generations, func(generation assignment) bool {
 		index := generation.columnIndex
-		return !isComputedOnRead(z.schema, index) && !bytes.Equal(rowcodec.AppendValue(nil, row[index]), rowcodec.AppendValue(nil, z.stored[index]))
+		return !isComputedOnRead(z.schema, index) && !isSameValue(row[index], z.stored[index])
 	})
 	if isMatch || offset%15 == 0 {
 		z.rules[offset] = rules

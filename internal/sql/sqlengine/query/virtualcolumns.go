@@ -4,15 +4,15 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
-	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
 )
 
 // isComputedOnRead reports whether a column is virtual and takes the reader's time zone. One in an index keeps that of its writer, as MySQL's index does.
 func isComputedOnRead(schema *rowcodec.Schema, columnIndex int) bool {
 	column := schema.Columns[columnIndex].Definition
 	hasColumn := func(index *rowcodec.Index) bool { return slices.Contains(index.Columns, columnIndex) }
-	return column.Generation.GetIsVirtual() && !column.IsPending && ddl.ColumnDependsOnZone(schema.Table, column) &&
+	return column.Generation.GetIsVirtual() && !column.IsPending && catalog.ColumnDependsOnZone(schema.Table, column) &&
 		!hasColumn(schema.Primary) && !slices.ContainsFunc(schema.AllIndexes, hasColumn)
 }
 
