@@ -45,12 +45,9 @@ func TestScriptsAtTheLimits(t *testing.T) {
 	}
 }
 
-func listScripts(t *testing.T, directory string) (paths []string) {
-	for _, pattern := range []string{"*.py", "*.sql"} {
-		matches, err := filepath.Glob(filepath.Join(directory, pattern))
-		require.NoError(t, err)
-		paths = append(paths, matches...)
-	}
+func listScripts(t *testing.T, directory string) []string {
+	paths, err := filepath.Glob(filepath.Join(directory, "*.py"))
+	require.NoError(t, err)
 	return paths
 }
 
@@ -59,15 +56,11 @@ func getScriptName(path string) string {
 }
 
 func runScript(t *testing.T, path string, port int) {
-	arguments := []string{path, clustertest.BuildBinary(t)}
-	if filepath.Ext(path) == ".sql" {
-		arguments = []string{"testdata/support/run_case.py", clustertest.BuildBinary(t), path}
-	}
 	supportDirectory, err := filepath.Abs("testdata/support")
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, "/usr/bin/python3", arguments...)
+	command := exec.CommandContext(ctx, "/usr/bin/python3", path, clustertest.BuildBinary(t))
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) } // The script then stops its cluster.
 	command.WaitDelay = time.Minute
 	command.Env = append(os.Environ(), "PYTHONPATH="+supportDirectory, "PYTHONDONTWRITEBYTECODE=1",

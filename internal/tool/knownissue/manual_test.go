@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var scriptPattern = regexp.MustCompile(`^test/knownissues/testdata/(?:limits/)?(\w+)\.(?:py|sql)$`)
+var scriptPattern = regexp.MustCompile(`^test/knownissues/testdata/(?:limits/)?(\w+)\.py$`)
 
 func TestManualListsTheMarkedIssues(t *testing.T) {
 	root := os.DirFS("../../..")
