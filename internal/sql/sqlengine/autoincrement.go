@@ -203,7 +203,7 @@ func convertSequenceError(err error, table *protocol.Table) error {
 }
 
 // peekAutoIncrement follows refreshCatalog, and returns a value above all generated ones. It returns zero if the table
-// has no such column or, with a warning, if it was dropped or truncated after the session's snapshot.
+// has no such column or, after reportMissingCounter, if it was dropped or truncated after the session's snapshot.
 func (x *execution) peekAutoIncrement(table *protocol.Table) (uint64, error) {
 	maxValue := getMaxAutoIncrement(table)
 	if maxValue == 0 {
@@ -221,11 +221,19 @@ func (x *execution) peekAutoIncrement(table *protocol.Table) (uint64, error) {
 		next, err = x.engine.controller.AllocateAutoIncrement(ctx, table.Id, 0, 0)
 	}
 	if x.hasFixedCatalog() && sqlerror.HasCode(err, sqlerror.UnknownTable) {
-		x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.UnknownTable,
+		return 0, x.reportMissingCounter(sqlerror.New(sqlerror.TableDefinitionChanged,
 			"table '%s' was dropped or truncated after the snapshot, and has no AUTO_INCREMENT counter", table.Name))
-		return 0, nil
 	}
 	return min(next, maxValue), err
+}
+
+// reportMissingCounter makes cause a warning, except for a dump tool, which would ignore that. The loaded table would reuse values.
+func (x *execution) reportMissingCounter(cause *sqlerror.Error) error {
+	if x.dump.tool != noDumpTool {
+		return cause
+	}
+	x.diagnostics.addWarnings(1, cause)
+	return nil
 }
 
 func getMaxAutoIncrement(table *protocol.Table) uint64 {

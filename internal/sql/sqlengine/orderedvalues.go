@@ -38,8 +38,8 @@ func (e *Engine) raiseOrderedCounter(ctx context.Context, table *protocol.Table,
 	return nil
 }
 
-// peekOrderedCounter omits the counter with a warning if its partition stays
-// unavailable until ctx ends, so that the other rows of a damaged table can be dumped.
+// peekOrderedCounter calls reportMissingCounter if the counter's partition stays
+// unavailable until ctx ends, so that the definition of a damaged table can be read.
 func (x *execution) peekOrderedCounter(ctx context.Context, table *protocol.Table) (uint64, error) {
 	for ctx.Err() == nil {
 		if next, err := x.engine.advanceCounter(x.ctx, table, 0, 0); !sqlerror.HasCode(err, sqlerror.Retryable) {
@@ -50,6 +50,8 @@ func (x *execution) peekOrderedCounter(ctx context.Context, table *protocol.Tabl
 			return next, nil
 		}
 	}
-	x.diagnostics.addWarnings(1, sqlerror.New(sqlerror.Retryable, "a partition is unavailable; the definition omits the AUTO_INCREMENT counter"))
-	return 0, x.ctx.Err()
+	if err := x.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return 0, x.reportMissingCounter(sqlerror.New(sqlerror.Retryable, "the partition with the AUTO_INCREMENT counter of '%s' is unavailable", table.Name))
 }

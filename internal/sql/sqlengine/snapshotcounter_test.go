@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -37,4 +38,36 @@ func TestShowCreateTableInSnapshotAfterSchemaChange(t *testing.T) {
 			reader.mustRun("ROLLBACK")
 		}
 	}
+}
+
+func TestDumpFailsWithoutCounterOfRemovedTable(t *testing.T) {
+	t.Parallel()
+	f, writer := createClerk(t)
+	for optionIndex, option := range []string{"", "AUTO_ID_CACHE = 1024"} {
+		for index, statement := range []string{"TRUNCATE ", "DROP TABLE "} {
+			name := fmt.Sprintf("orders_%d_%d", optionIndex, index)
+			writer.mustRun("CREATE TABLE " + name + " (id INT AUTO_INCREMENT PRIMARY KEY) " + option)
+			dump := f.connect(t, 1, "root")
+			dump.options.ProgramName = dumpProgramName
+			dump.mustRunAll("USE shop", "START TRANSACTION WITH CONSISTENT SNAPSHOT")
+			writer.mustRun(statement + name)
+			dump.expect("SHOW CREATE TABLE "+name, "error 1412")
+			dump.expect("SELECT * FROM "+name, "error 1213")
+		}
+	}
+}
+
+func TestDumpFailsWithoutCounterOfUnavailablePartition(t *testing.T) {
+	t.Parallel()
+	_, root := createClerk(t)
+	x, finish := root.startExecution(t.Context(), "", new(error))
+	defer finish()
+	table := x.snapshot.GetTable("shop", "items").Table
+	expired, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := x.peekOrderedCounter(expired, table)
+	require.NoError(t, err)
+	x.dump.tool = toolMysqldump
+	_, err = x.peekOrderedCounter(expired, table)
+	require.ErrorContains(t, err, "AUTO_INCREMENT counter")
 }
