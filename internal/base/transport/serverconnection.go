@@ -69,6 +69,7 @@ type serverConnection struct {
 
 	// Used only by the reader goroutine.
 	reader          frameReader
+	frameStepCount  int       // Of the incomplete frame after the previous read.
 	greeting        *nodeName // The node that the client means. Nil if it has named none.
 	hasRequest      bool      // The current read contained a request.
 	hasTurn         bool      // The current read has passed server.clientReads.
@@ -160,8 +161,9 @@ func (c *serverConnection) acknowledgeRead() {
 		c.lastPongTime = time.Now()
 		_ = c.send(Header{Kind: KindPong}, Bytes(nil)) // Queued replies serve the same purpose.
 	}
-	if len(c.reader.buffer) > 0 {
+	stepCount := len(c.reader.buffer) / frameStepBytes
+	if stepCount > c.frameStepCount {
 		c.partialFrameTime.Store(new(time.Now()))
 	}
-	c.hasRequest, c.hasTurn = false, false
+	c.hasRequest, c.hasTurn, c.frameStepCount = false, false, stepCount
 }

@@ -26,6 +26,8 @@ const (
 	// stallTimeout is how long one log write may take before the store reports
 	// itself unhealthy, so that its followers elect other leaders.
 	stallTimeout = peerTimeout
+	// maxSlowRoundTrip is the round trip above which a slow store serves no request in time.
+	maxSlowRoundTrip = 2 * peerTimeout
 	// peerRetention is how long a store that shares no group is remembered.
 	peerRetention = 5 * time.Second
 )
@@ -218,19 +220,25 @@ func (n *Node) hearPeer(p *peer, batch *protocol.RaftBatch) {
 	if batch.HeartbeatsRequired {
 		p.lastRequired = now
 	}
-	if batch.Healthy {
+	isHealthy := batch.Healthy && !p.isHandoverBlocked()
+	if isHealthy {
 		p.lastHealthy = now
 	}
 	restarted := p.bootID != 0 && p.bootID != batch.FromBootId
 	p.bootID = batch.FromBootId
-	if restarted || (batch.Healthy && !p.live) {
-		p.live = p.live || batch.Healthy
+	if restarted || (isHealthy && !p.live) {
+		p.live = p.live || isHealthy
 		n.rejoin.extendDeadline(now)
 		n.notifyGroups(p, restarted)
 	}
 }
 
-// hearPartialBatch counts the bytes of an incomplete batch as a repetition of the last one. The heartbeats wait behind it.
+// isHandoverBlocked reports whether p is slow and still leads, while a backlog delays its batches and so its transfers.
+func (p *peer) isHandoverBlocked() bool {
+	return p.performance.IsSlow && !p.performance.hasHandedOver && p.performance.latestRoundTrip > maxSlowRoundTrip
+}
+
+// hearPartialBatch counts the progress of an incomplete batch as a repetition of the last one. The heartbeats wait behind it.
 func (p *peer) hearPartialBatch() {
 	if arrivalTime := p.sender.GetPartialFrameTime(); arrivalTime.After(p.lastHeard) {
 		if !p.lastHeard.After(p.lastHealthy) {
