@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	firstPort, portsPerScript = 12000, 200
+	firstPort, portsPerScript = 19000, 200
 	scriptTimeout             = 10 * time.Minute
 )
 
