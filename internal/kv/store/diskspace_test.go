@@ -294,6 +294,16 @@ func TestStartWithoutSpaceForTheManifestReturnsAnError(t *testing.T) {
 }
 
 func TestFullVoterThatNeedsASnapshotCountsForNoQuorum(t *testing.T) {
+	for range 3 {
+		if checkFullVoterThatNeedsASnapshot(t) {
+			return
+		}
+	}
+	t.Fatal("the lagging voter never needed a snapshot")
+}
+
+// checkFullVoterThatNeedsASnapshot returns false if its setup has failed, because the voter got its entry without a snapshot.
+func checkFullVoterThatNeedsASnapshot(t *testing.T) (neededSnapshot bool) {
 	c, disks := startLimitedCluster(t, 3)
 	c.exhaustDisk(2, disks[2])
 	disks[2].setFreeBytes(2 * minAllowanceBytes)
@@ -313,10 +323,16 @@ func TestFullVoterThatNeedsASnapshotCountsForNoQuorum(t *testing.T) {
 	c.waitUntil("the lagging voter is only full", func() bool { return c.stores[2].hasFile(ballastFileName) })
 	disks[0].setFreeBytes(1 << 30)
 	c.exhaustDisk(1, disks[1])
+	hasCaughtUpFromLog := func() bool {
+		return c.stores[2].replicas.get(1).sizeBytes.Load() > 2*minAllowanceBytes && c.stores[2].metrics.snapshotCount.Load() == 0
+	}
 	c.waitUntil("the leader with space finds no majority", func() bool {
 		leader, _ := c.findLeader(makeKey(0))
-		return leader == c.stores[0] && leader.replicas.get(1).group.NeedsExhaustedDisk()
+		return leader == c.stores[0] && leader.replicas.get(1).group.NeedsExhaustedDisk() || hasCaughtUpFromLog()
 	})
+	if hasCaughtUpFromLog() {
+		return false
+	}
 
 	// This leader stands for one that has proposed rows before it knew the disks of its peers.
 	configure := c.configure
@@ -324,4 +340,5 @@ func TestFullVoterThatNeedsASnapshotCountsForNoQuorum(t *testing.T) {
 	c.stop(0)
 	c.start(0)
 	c.put(makeKey(0), "second")
+	return true
 }
