@@ -240,3 +240,13 @@ func (c *Collation) AppendWeights(buffer []byte, character rune) []byte {
 	var scratch [4]byte
 	return append(buffer, c.weights.load().getWeights(character, &scratch)...)
 }
+
+// ReplaceMissingCharacters returns valid UTF-8 text with "?" for each character that the character set lacks.
+func (c *Collation) ReplaceMissingCharacters(text string) string {
+	return strings.Map(func(character rune) rune {
+		if c.CanRepresent(string(character)) {
+			return character
+		}
+		return '?'
+	}, text)
+}

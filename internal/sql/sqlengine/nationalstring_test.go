@@ -9,6 +9,8 @@ func TestNationalString(t *testing.T) {
 	c.mustRun("CREATE TABLE t (id INT PRIMARY KEY, bytes VARBINARY(9))")
 	for _, literal := range []string{"_utf8mb3'😀'", "_ascii'é'"} {
 		c.expect("INSERT INTO t VALUES (1, "+literal+")", "error 1300")
+		c.expect("CREATE VIEW v AS SELECT "+literal, "error 1300")
+		c.expect("ALTER TABLE t ADD label VARCHAR(9) AS (CONCAT(id, "+literal+"))", "error 1300")
 	}
 	for _, characterSet := range []string{"utf8mb4", "binary"} {
 		c.mustRun("SET NAMES " + characterSet)

@@ -62,7 +62,7 @@ func defineQueryColumn(field scalar.Field, isNullable bool, location *time.Locat
 		}
 		text = formatColumn(&protocol.Table{}, &column, "", location)
 	}
-	parsed, err := syntax.Parse("CREATE TABLE t ("+text+")", syntax.Options{})
+	parsed, err := syntax.Parse("CREATE TABLE t ("+text+")", syntax.Options{IsStored: true})
 	if err != nil {
 		return nil, err
 	}

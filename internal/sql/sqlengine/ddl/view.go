@@ -45,7 +45,7 @@ func JoinQuotedNames(names []string) string {
 
 // parseViewQuery returns nil if the query of view does not parse.
 func parseViewQuery(view *protocol.View) ast.Query {
-	parsed, err := syntax.Parse(view.Sql, syntax.Options{})
+	parsed, err := syntax.Parse(view.Sql, syntax.Options{IsStored: true})
 	if err != nil {
 		return nil
 	}

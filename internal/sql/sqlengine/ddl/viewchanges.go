@@ -61,7 +61,7 @@ func (r viewResolver) isValid(database string, view *protocol.View) bool {
 		}
 	}
 	if r.validities[view] = true; len(lostNames) > 0 {
-		parsed, err := syntax.Parse(view.Sql, syntax.Options{})
+		parsed, err := syntax.Parse(view.Sql, syntax.Options{IsStored: true})
 		r.validities[view] = err == nil && !slices.ContainsFunc(lostNames, newNameMatcher(parsed.ColumnNames))
 	}
 	return r.validities[view]

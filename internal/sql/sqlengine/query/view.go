@@ -83,7 +83,7 @@ func (s *scope) compileView(reference *ast.Table) (_ fromClause, isView bool) {
 }
 
 func (s *Statement) compileViewQuery(definition *protocol.View) *scalar.Relation {
-	parsed, err := syntax.Parse(definition.Sql, syntax.Options{Admit: func(tokenCount int) error {
+	parsed, err := syntax.Parse(definition.Sql, syntax.Options{IsStored: true, Admit: func(tokenCount int) error {
 		if s.viewTreeBytes += syntax.TreeBytesPerToken * tokenCount; s.viewTreeBytes > maxReusedViewTreeBytes {
 			s.IsReusable = false
 		}

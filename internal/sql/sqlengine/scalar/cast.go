@@ -3,7 +3,6 @@ package scalar
 import (
 	"cmp"
 	"math"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -176,12 +175,7 @@ func (c Compiler) newCollationCast(operand *Expression, collation *rowcodec.Coll
 		case coercibility == coercibilityLiteral: // An introducer converts nothing, so MySQL would keep the bytes.
 			return Value{}, sqlerror.New(sqlerror.InvalidCharacterString, "Invalid %s character string: %.40q", collation.CharacterSet, text)
 		default:
-			text = strings.Map(func(character rune) rune {
-				if collation.CanRepresent(string(character)) {
-					return character
-				}
-				return '?'
-			}, text)
+			text = collation.ReplaceMissingCharacters(text)
 		}
 		return resultType.newText(text)
 	})

@@ -29,6 +29,8 @@ type Options struct {
 	Mode
 	// ExtractsLiterals turns the values of the statement's lexer.Shape into parameters.
 	ExtractsLiterals bool
+	// IsStored says that the text is from the catalog, where 088bac11 accepted literals with characters outside their character set.
+	IsStored bool
 	// Admit, unless nil, can refuse the statement before its syntax tree is built.
 	Admit func(tokenCount int) error
 }
@@ -106,7 +108,7 @@ func Parse(text string, options Options) (*Statement, error) {
 
 // ParseExpression parses a stored expression, such as a column default.
 func ParseExpression(text string) (ast.Expr, error) {
-	p := newParser(text, Options{})
+	p := newParser(text, Options{IsStored: true})
 	node := p.readExpression()
 	return node, p.expectEnd()
 }

@@ -143,3 +143,18 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestStoredLiteralMayExceedItsCharacterSet(t *testing.T) {
+	for literal, expected := range map[string]string{"N'a😀'": "a😀", "_utf8mb3'é😀'": "é?", "_utf8'😀'": "?", "_ascii'aé'": "a?"} {
+		_, err := Parse("SELECT "+literal, Options{})
+		require.True(t, sqlerror.HasCode(err, sqlerror.InvalidCharacterString), literal)
+		_, err = RestrictTableColumns("SELECT "+literal, nil)
+		require.NoError(t, err)
+		node, err := ParseExpression(literal)
+		require.NoError(t, err)
+		if introduced, isIntroduced := node.(*ast.Unary); isIntroduced {
+			node = introduced.Operand
+		}
+		require.Equal(t, expected, node.(*ast.Literal).Value.Text())
+	}
+}

@@ -145,10 +145,10 @@ func (p *parser) decodeLiteral() rowcodec.Value {
 	value, isValid := p.DecodeLiteral(&p.decoded)
 	if !isValid && p.Kind == lexer.Number {
 		p.fail(sqlerror.New(sqlerror.IllegalValue, "Illegal value '%.60s' found during parsing", p.GetToken()))
-	} else if !isValid && p.IsNationalString() {
-		p.fail(sqlerror.New(sqlerror.InvalidCharacterString, "Invalid utf8mb3 character string: %.60s; omit the N", p.GetToken()))
-	} else if !isValid {
+	} else if !isValid && !p.IsNationalString() {
 		p.failAtToken("a literal")
+	} else if !isValid && !p.options.IsStored {
+		p.fail(sqlerror.New(sqlerror.InvalidCharacterString, "Invalid utf8mb3 character string: %.60s; omit the N", p.GetToken()))
 	}
 	return value
 }

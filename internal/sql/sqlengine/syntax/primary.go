@@ -3,6 +3,7 @@ package syntax
 import (
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -56,7 +57,7 @@ func (p *parser) readPrimary() ast.Expr {
 	case p.isWordIn(niladicFunctions):
 		return &ast.Call{Name: p.readKeyword()}
 	case (second.Kind.IsLiteral() || second.Kind == lexer.Placeholder) && p.isWordIn(introducers):
-		return &ast.Unary{Operator: p.readKeyword(), Operand: p.readLiteral()}
+		return p.readIntroducedLiteral()
 	case second.Kind == lexer.String && (p.Is("DATE") || p.Is("TIME") || p.Is("TIMESTAMP")):
 		return p.readTemporalLiteral()
 	case !p.isIdentifier():
@@ -95,6 +96,23 @@ func (p *parser) readNationalString() ast.Expr {
 		node.IsNational = true
 	case *ast.Parameter:
 		node.IsNational = true
+	}
+	return node
+}
+
+// readIntroducedLiteral refuses text outside the introducer's character set before a definition can store it.
+// In a stored one, such a character is "?". The compiler checks the values of parameters.
+func (p *parser) readIntroducedLiteral() ast.Expr {
+	node := &ast.Unary{Operator: p.readKeyword(), Operand: p.readLiteral()}
+	literal, isLiteral := node.Operand.(*ast.Literal)
+	collation, err := rowcodec.LookupCharacterSet(strings.TrimPrefix(node.Operator, "_"))
+	if !isLiteral || err != nil || literal.Value.Kind() != rowcodec.KindString || collation.CharacterSet == "latin1" {
+		return node
+	}
+	if text := literal.Value.Text(); utf8.ValidString(text) && !collation.CanRepresent(text) {
+		if literal.Value = rowcodec.NewString(collation.ReplaceMissingCharacters(text)); !p.options.IsStored {
+			p.fail(sqlerror.New(sqlerror.InvalidCharacterString, "Invalid %s character string: %.40q", collation.CharacterSet, text))
+		}
 	}
 	return node
 }

@@ -33,7 +33,7 @@ type tableReference struct {
 // RestrictTableColumns returns query, in which a derived table replaces each table whose columns have changed in a
 // way that query could observe. listColumns returns the columns that query may see of a table, and its current columns.
 func RestrictTableColumns(query string, listColumns func(ast.TableName) (visible, current []string)) (string, error) {
-	p := newParser(query, Options{})
+	p := newParser(query, Options{IsStored: true})
 	p.tableReferences = []tableReference{}
 	p.readStatement()
 	if err := p.expectEnd(); err != nil {
