@@ -16,3 +16,12 @@ SELECT id FROM products WHERE seller = 1 AND title = 'spring';
 CREATE TABLE tags (id INT PRIMARY KEY, a VARCHAR(50), b VARCHAR(50), KEY by_both (a(20), b(20)));
 ALTER TABLE tags MODIFY a VARCHAR(10), MODIFY b INT;
 SELECT column_name, sub_part FROM information_schema.statistics WHERE table_schema = DATABASE() AND index_name = 'by_both' ORDER BY seq_in_index;
+-- The index serves a foreign key.
+CREATE TABLE shops (id INT PRIMARY KEY);
+CREATE TABLE pages (id INT PRIMARY KEY, shop_id INT, url VARCHAR(50), KEY by_shop (shop_id, url(5)), FOREIGN KEY (shop_id) REFERENCES shops (id) ON DELETE CASCADE);
+INSERT INTO shops VALUES (1), (2);
+INSERT INTO pages VALUES (1, 1, 'about us'), (2, 2, 'about them');
+ALTER TABLE pages DROP INDEX by_shop; -- error
+ALTER TABLE pages MODIFY url TEXT;
+DELETE FROM shops WHERE id = 1;
+SELECT * FROM pages;

@@ -43,3 +43,13 @@ ROLLBACK;
 SET foreign_key_checks = 0;
 DELETE FROM categories WHERE id = 1 OR parent = 1;
 SELECT * FROM categories ORDER BY id;
+SET foreign_key_checks = 1;
+-- A list of parents scans their index.
+CREATE TABLE staff (id INT PRIMARY KEY, boss INT, FOREIGN KEY (boss) REFERENCES staff (id) ON DELETE SET NULL);
+INSERT INTO staff VALUES (9, NULL), (5, 9), (1, 5), (7, 5), (20, NULL), (21, NULL), (22, NULL), (23, NULL), (24, NULL), (25, NULL), (26, NULL), (27, NULL);
+BEGIN;
+DELETE FROM staff WHERE boss IN (5, 9);
+SELECT * FROM staff ORDER BY id;
+ROLLBACK;
+DELETE FROM staff WHERE id = 5 OR boss = 5 LIMIT 100;
+SELECT * FROM staff ORDER BY id;

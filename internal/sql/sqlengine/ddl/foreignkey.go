@@ -107,6 +107,9 @@ func (a *alteration) alterForeignKeys() error {
 			}
 		}
 	}
+	if err := a.replacePrefixedIndexes(); err != nil {
+		return err
+	}
 	var definitions []*syntax.ForeignKeyDefinition
 	for _, clause := range a.clauses {
 		if definition, isForeignKey := clause.(*syntax.ForeignKeyDefinition); isForeignKey {
@@ -120,6 +123,27 @@ func (a *alteration) alterForeignKeys() error {
 	}
 	for _, key := range a.final.ForeignKeys {
 		if err := a.checkForeignKey(key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replacePrefixedIndexes adds an index for each foreign key whose own has a prefix of another column now, and so cannot serve it.
+func (a *alteration) replacePrefixedIndexes() error {
+	for _, key := range a.final.ForeignKeys {
+		hasPrefixedIndex := slices.ContainsFunc(a.final.Indexes, func(index *protocol.Index) bool {
+			return startsWithColumns(index.ColumnIds, key.ColumnIds) &&
+				!slices.ContainsFunc(key.ColumnIds, func(id uint32) bool { return index.FindPrefixLength(id) != 0 }) && index.Id == 0
+		})
+		if !hasPrefixedIndex || hasIndexOn(a.final, key.ColumnIds, nil) {
+			continue
+		}
+		node := &syntax.ForeignKeyDefinition{}
+		for _, id := range key.ColumnIds {
+			node.Columns = append(node.Columns, a.final.FindColumnByID(id).Name)
+		}
+		if err := addImplicitIndex(a.final, key, node); err != nil {
 			return err
 		}
 	}
