@@ -1,11 +1,14 @@
 package sqlengine
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
@@ -68,5 +71,35 @@ func TestBatchedCopyReadsEachMovingRowOnce(t *testing.T) {
 		holder.mustRun("COMMIT")
 		require.NoError(t, <-result)
 		c.expect("SELECT COUNT(*) FROM target", fmt.Sprint(rowCount))
+	}
+}
+
+func TestBatchedCopyValidatesRangeWithMovingEntries(t *testing.T) {
+	const rowCount, orderID = 400, 0x61626364 // Only a bound in the index has its bytes "bcd".
+	f, network := startFixture(t), &hookedNetwork{}
+	c, copier := f.connectToNewDatabase(t, "validated"), f.connectToEngine(t, f.startEngineWith(t, network, time.Minute), "root")
+	c.mustRunAll("CREATE TABLE orders (id INT PRIMARY KEY)", fmt.Sprintf("INSERT INTO orders VALUES (%d)", orderID), "CREATE TABLE target (id INT PRIMARY KEY)",
+		`CREATE TABLE items (seller_id INT, id INT, order_id INT, rating INT, note TEXT, PRIMARY KEY (seller_id, id),
+			KEY (seller_id, order_id, rating)) PARTITION BY KEY (seller_id)`)
+	c.mustRun(fmt.Sprintf(`INSERT INTO items WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d)
+		SELECT 1, i - 1, %d, i - 1, REPEAT('x', 8000) FROM n`, rowCount, orderID))
+	copier.mustRun("SET hotsplit_insert_batch_rows = 100")
+	// Before each of the first maxMoveCount reads of the index, its last entry moves to its start.
+	for _, maxMoveCount := range []int{0, 2, rowCount} {
+		c.mustRunAll("UPDATE items SET rating = id WHERE seller_id = 1 AND rating < 0", "DELETE FROM target")
+		indexReadCount := 0
+		network.replaceHooks(requestHook{isDue: func(read *protocol.ReadRequest, _ *protocol.WriteRequest) bool {
+			if bytes.Contains(read.GetScan().GetSelection().GetLower(), []byte("bcd")) {
+				if indexReadCount++; indexReadCount <= maxMoveCount {
+					c.mustRun(fmt.Sprintf("UPDATE items SET rating = -1 WHERE seller_id = 1 AND id = %d", rowCount-indexReadCount))
+				}
+			}
+			return false
+		}})
+		copier.mustRun(`INSERT INTO validated.target SELECT i.id FROM validated.orders o
+			STRAIGHT_JOIN validated.items i ON i.seller_id = 1 AND i.order_id = o.id WHERE i.note <> ''`)
+		network.replaceHooks()
+		c.expect("SELECT COUNT(*) FROM target", fmt.Sprint(rowCount))
+		require.Greater(t, indexReadCount, 1)
 	}
 }

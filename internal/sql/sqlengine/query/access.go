@@ -50,6 +50,8 @@ type accessPath struct {
 	estimatedRowCount float64
 	// hasEmptyInterval says that the bounds of an alternative contradict each other in the order of the column's type.
 	hasEmptyInterval bool
+	// hasMovingEntries says that only readMovingEntries may read the ranges.
+	hasMovingEntries bool
 	// hasFewBuckets says that each range covers few hash vectors.
 	hasFewBuckets bool
 	// isOrdered says that the rows come in the order of the table's hint.
@@ -118,7 +120,8 @@ func (t *table) chooseIndex(conditions []*scalar.Expression, alternatives []alte
 		if !index.Public && t.hasFixedDefinition() {
 			continue
 		}
-		if t.isUnvalidated && !t.hasFixedEntries(index, alternatives) {
+		hasMovingEntries := t.isUnvalidated && !t.hasFixedEntries(index, alternatives)
+		if hasMovingEntries && t.requiresFixedEntries {
 			continue
 		}
 		// Hashing scatters a range of a global index's first column, so the table is as fast to scan.
@@ -131,7 +134,7 @@ func (t *table) chooseIndex(conditions []*scalar.Expression, alternatives []alte
 		if err != nil {
 			return nil, err
 		}
-		path.conditions = conditions
+		path.conditions, path.hasMovingEntries = conditions, hasMovingEntries
 		if usesHints {
 			path.aggregation = t.aggregation
 			t.applyHints(path, alternatives)
@@ -151,24 +154,6 @@ func (t *table) chooseIndex(conditions []*scalar.Expression, alternatives []alte
 		best.otherPaths = slices.DeleteFunc(paths, func(path *accessPath) bool { return path == best })
 	}
 	return best, t.planUnion(best, alternatives, expandedBytes+best.rangeBytes+sumRangeBytes(best.otherPaths))
-}
-
-// hasFixedEntries reports whether a row keeps its key in index for as long as it matches alternatives with the same rows of other tables.
-// Otherwise a scan that is no snapshot can miss the row, or read it twice.
-func (t *table) hasFixedEntries(index *rowcodec.Index, alternatives []alternative) bool {
-	return !slices.ContainsFunc(index.KeyColumns, func(columnIndex int) bool {
-		if slices.Contains(t.schema.Primary.KeyColumns, columnIndex) {
-			return false
-		}
-		return slices.ContainsFunc(alternatives, func(current alternative) bool {
-			if current.requiresNull(columnIndex) {
-				return !alternatives[0].requiresNull(columnIndex)
-			}
-			first, span := alternatives[0].getInterval(t.schema, columnIndex), current.getInterval(t.schema, columnIndex)
-			return !span.isPoint || !first.isPoint ||
-				!current.isJoined(columnIndex) && t.schema.Columns[columnIndex].Compare(first.lower.Value, span.lower.Value) != 0
-		})
-	})
 }
 
 func sumRangeBytes(paths []*accessPath) (byteCount int) {

@@ -62,7 +62,9 @@ func (s *Statement) checkLockPrivilege(name ast.TableName) {
 // getExecutor returns what reads the table's rows.
 func (t *table) getExecutor() txn.Executor {
 	t.versionChecks.hasSentRequest = true
-	if t.Transaction == nil || t.isUnvalidated {
+	if t.rangeTransaction != nil {
+		return t.rangeTransaction
+	} else if t.Transaction == nil || t.isUnvalidated {
 		return t.Client
 	}
 	options := t.readOptions

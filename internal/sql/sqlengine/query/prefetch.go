@@ -88,7 +88,7 @@ func (l *tableLookup) Prefetch(reservation *scalar.Reservation, outerRowCount in
 		switch {
 		case err != nil:
 			return nil, err
-		case len(path.ranges) != 1 || path.union != nil:
+		case len(path.ranges) != 1 || path.union != nil || path.hasMovingEntries:
 		case path.isLookup:
 			results[index] = &prefetchedRows{conditions: path.conditions}
 			keys, keyResults = append(keys, path.ranges[0].rowKey), append(keyResults, results[index])

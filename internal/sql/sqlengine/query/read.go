@@ -240,7 +240,7 @@ func (t *table) getRows(path *accessPath, consume func([]byte) error) error {
 func (t *table) countAtStores() (rowCount uint64, ok bool, err error) {
 	defer t.endReads(t.beginReads())
 	path, err := t.planAccess(slices.Concat(t.localConditions, t.joinConditions), false)
-	if err != nil || path.isLookup || path.union != nil {
+	if err != nil || path.isLookup || path.union != nil || path.hasMovingEntries {
 		return 0, false, err
 	}
 	scan, residual, err := t.newScan(path)

@@ -133,7 +133,7 @@ func (j *storeJoin) run(emit func() error) error {
 	path, err := first.planAccess(first.localConditions, false)
 	if err != nil {
 		return err
-	} else if path.isLookup || path.union != nil || path.index.Global != nil || len(path.ranges) == 0 {
+	} else if path.isLookup || path.union != nil || path.hasMovingEntries || path.index.Global != nil || len(path.ranges) == 0 {
 		return j.runAtRouter(emit)
 	}
 	filter, firstResidual, err := first.compileFilter(path)

@@ -74,6 +74,9 @@ type tableState struct {
 	// isExplained makes the planner assume some key for each value of another table.
 	isExplained   bool
 	isUnvalidated bool // The table is read outside the statement's transaction.
+	// requiresFixedEntries and rangeTransaction are set only during readMovingEntries.
+	requiresFixedEntries bool
+	rangeTransaction     *txn.Transaction
 	// maySearchUnvalidated says that the statement succeeds however many keys it scans; see findMatches.
 	maySearchUnvalidated bool
 	// isReadWhole says that the statement needs all matching rows.
@@ -177,6 +180,8 @@ func (t *table) readRows(conditions []*scalar.Expression, usesHints bool, emit f
 		} else if path.union != nil {
 			t.isOrdered = false
 			return t.readUnion(path.union, emit)
+		} else if path.hasMovingEntries {
+			return t.readMovingEntries(path, usesHints, emit)
 		}
 		return t.readStoredRows(path, emit)
 	}
