@@ -74,7 +74,9 @@ func TestRefusedUpdateKeepsCounter(t *testing.T) {
 		c := f.startComparison(t, fmt.Sprint("refusedupdate", index), `CREATE DATABASE ~; USE ~;
 			CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, code INT, UNIQUE KEY (code)); INSERT INTO t (code) VALUES (1), (2)`)
 		for part := range strings.SplitSeq(statement, "; ") {
-			c.run(part, false) // The generated ids can differ.
+			if outcomes := c.run(part, false); !strings.HasPrefix(part, "INSERT") { // The generated ids can differ.
+				c.requireEqual(outcomes)
+			}
 		}
 		c.run("INSERT INTO t (code) VALUES (3)", false)
 		if statement == "UPDATE t SET id = 1000000" { // MySQL keeps the value of the first row, which it has undone.
