@@ -47,7 +47,8 @@ const (
 	// Routers mark deferrable writes and retries (is_deferrable, is_retry), and read lists at a timestamp (ListStep.timestamp).
 	// Increments with different constants wait for each other.
 	// The creation of a replica names its store's earlier starts (CreateReplica.earlier_boot_ids).
-	// An ALTER evaluates its rules with the final types and its time zone (Column.pending_type, AlterTable.time_zone).
+	// An ALTER evaluates its rules with the final types and its time zone (Column.pending_type, AlterTable.time_zone),
+	// and verifies generated key columns (ColumnCheck.generated_column_id).
 	// Changes of views and of imports name the definitions that they expect (ChangeViews.expected, expected_catalog_version).
 	// A snapshot can delay schema changes (GetCatalogRequest.pause_nanoseconds).
 	// Indexes keep unused prefixes, and a foreign key can act on the input of a virtual column.
