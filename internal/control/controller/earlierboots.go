@@ -44,13 +44,15 @@ func (s *clusterState) tryListEarlierBootIDs(groupID uint32, routes []*protocol.
 
 // isAwaitingMajority reports whether partition has an absent member, and no majority that was heard after start.
 func (t *storeTable) isAwaitingMajority(partition *protocol.Descriptor, start time.Time) bool {
+	isUp := func(storeID uint64) bool { return t.getLiveness(t.byID[storeID]) == protocol.StoreState_STORE_UP }
+	isHeard := func(storeID uint64) bool { return isUp(storeID) && t.byID[storeID].heartbeatTime.After(start) }
 	heardCount, hasAbsentMember := 0, false
 	for _, replica := range partition.Replicas {
-		if state := t.byID[replica.StoreId]; t.getLiveness(state) != protocol.StoreState_STORE_UP {
-			hasAbsentMember = true
-		} else if state.heartbeatTime.After(start) {
+		if hasAbsentMember = hasAbsentMember || !isUp(replica.StoreId); isHeard(replica.StoreId) {
 			heardCount++
 		}
 	}
-	return hasAbsentMember && 2*heardCount <= len(partition.Replicas) && !t.isPartitionLost(partition)
+	// The survivor of two voters answers for a forgotten one.
+	return hasAbsentMember && 2*heardCount <= len(partition.Replicas) && !partition.HasQuorumWithProxies(isHeard, t.isForgotten) &&
+		!t.isPartitionLost(partition)
 }

@@ -25,6 +25,17 @@ func (t *storeTable) isPartitionLost(partition *protocol.Descriptor) bool {
 	return !partition.HasQuorumWithProxies(isRemaining, t.isForgotten)
 }
 
+// hasQuorumBesideForgottenVoter reports whether a partition that began with two voters is created on the one that is not
+// forgotten. The forget was accepted because that one can answer for both.
+func (s *clusterState) hasQuorumBesideForgottenVoter(partition *protocol.Descriptor, missing []*protocol.Replica) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	isCreated := func(storeID uint64) bool {
+		return !s.stores.isForgotten(storeID) && !slices.Contains(missing, partition.FindReplicaOnStore(storeID))
+	}
+	return slices.ContainsFunc(partition.ListVoterStoreIDs(), s.stores.isForgotten) && partition.HasQuorumWithProxies(isCreated, s.stores.isForgotten)
+}
+
 // isRequired reports whether replica votes, and partition would have no quorum if its store were forgotten.
 // Forgetting it then gains nothing, and bars a disk that may be needed. The caller holds mu.
 func (t *storeTable) isRequired(partition *protocol.Descriptor, replica *protocol.Replica) bool {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -168,5 +169,26 @@ func TestHeartbeatResponseListsForgottenAndRemovedStores(t *testing.T) {
 		response, err := c.client.SendHeartbeat(c.ctx, &protocol.StoreHeartbeatRequest{Identity: recipient.identity})
 		require.NoError(c.t, err)
 		require.ElementsMatch(c.t, []uint64{forgotten.identity.StoreId, removed.identity.StoreId}, response.ForgottenStoreIds)
+	})
+}
+
+func TestForgetEndsTheCreationOfATableBesideADownStore(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.createTable("sellers", "", 1)
+		c.stores[1].kill()
+		time.Sleep(14 * time.Second)
+		c.stores[2].kill() // It still counts as up, so it becomes a voter.
+		go func() {
+			time.Sleep(5 * time.Second)
+			for _, node := range []*testNode{c.stores[2], c.stores[1]} {
+				assert.NoError(c.t, c.changeStore(node, protocol.StoreAction_STORE_ACTION_FORGET))
+			}
+		}()
+		orders := c.createTable("orders", "", 2)
+		time.Sleep(time.Second)
+		c.addStore()
+		c.addStore()
+		c.fillTable(orders)
+		require.Equal(c.t, sellerCount*ordersPerSeller, c.countRows(orders, orders.Primary))
 	})
 }

@@ -204,6 +204,9 @@ func (j *schemaJob) createMajority(ctx context.Context, route *protocol.Route, b
 			j.demoteAbsentVoter(ctx, route.Partition, missing)
 			return nil
 		}
+		if j.state.hasQuorumBesideForgottenVoter(route.Partition, missing) {
+			return nil
+		}
 		// A dropped group's partitions are created only to be fenced, which skips a lost one. fillIndex refuses one.
 		groupID := hashvector.GetGroupID(route.Partition.Start)
 		if j.state.FindLostPartition(route.Partition.Start) != nil && (!j.state.isGroupInCatalog(groupID) || j.isUnfinishedIndexGroup(groupID)) {
