@@ -42,18 +42,28 @@ func TestBatchedCopyIsNotRestartedAfterACommit(t *testing.T) {
 }
 
 func TestBatchedCopyReadsEachMovingRowOnce(t *testing.T) {
+	checkCopyOfMovingRow(t, "status, rating", map[string]string{"status IN (1, 2)": "status = 1", "status = 2": "rating = -1"})
+}
+
+func TestBatchedCopyReadsRowThatMovesBetweenJoinedValuesOnce(t *testing.T) {
+	checkCopyOfMovingRow(t, "status", map[string]string{"status IN (low, high)": "status = 1"})
+}
+
+// checkCopyOfMovingRow copies the rows of each condition, while its assignment moves the last one in an index.
+func checkCopyOfMovingRow(t *testing.T, indexColumns string, movesByCondition map[string]string) {
 	const rowCount = 3000
 	f := startFixture(t)
 	c, copier, holder := f.connectToNewDatabase(t, "moving"), f.connect(t, 0, "root"), f.connect(t, 0, "root")
 	c.mustRun(`CREATE TABLE source (seller_id INT, id INT, status INT, rating INT, note VARCHAR(1000), PRIMARY KEY (seller_id, id),
-		KEY (seller_id, status, rating)) PARTITION BY KEY (seller_id)`)
+		KEY (seller_id, ` + indexColumns + `)) PARTITION BY KEY (seller_id)`)
+	c.mustRunAll("CREATE TABLE bounds (low INT PRIMARY KEY, high INT)", "INSERT INTO bounds VALUES (1, 2)")
 	c.mustRun("CREATE TABLE target (id INT PRIMARY KEY)")
 	for first := 0; first < rowCount; first += 1000 {
 		c.mustRun(fmt.Sprintf(`INSERT INTO source WITH RECURSIVE n (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 999)
 			SELECT 1, %[1]d + i, 2, %[1]d + i, REPEAT('x', 1000) FROM n`, first))
 	}
 	copier.mustRun("SET hotsplit_insert_batch_rows = 100")
-	for condition, move := range map[string]string{"status IN (1, 2)": "status = 1", "status = 2": "rating = -1"} {
+	for condition, move := range movesByCondition {
 		c.mustRun("UPDATE source SET status = 2, rating = id WHERE seller_id = 1")
 		c.mustRun("DELETE FROM target")
 		c.mustRun("INSERT INTO target VALUES (150)")
@@ -61,7 +71,7 @@ func TestBatchedCopyReadsEachMovingRowOnce(t *testing.T) {
 		holder.mustRun("DELETE FROM moving.target WHERE id = 150") // The second batch waits for it.
 		result := make(chan error, 1)
 		go func() {
-			_, err := copier.run("INSERT INTO moving.target SELECT id FROM moving.source WHERE seller_id = 1 AND note <> '' AND " + condition)
+			_, err := copier.run("INSERT INTO moving.target SELECT id FROM moving.bounds STRAIGHT_JOIN moving.source WHERE seller_id = 1 AND note <> '' AND " + condition)
 			result <- err
 		}()
 		for len(result) == 0 && c.mustRun("SELECT COUNT(*) FROM target") != "101" {

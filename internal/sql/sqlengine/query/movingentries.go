@@ -72,7 +72,7 @@ func (t *table) collectValidatedRows(path *accessPath, tableScan scan.Scan, rese
 	return rows, t.rangeTransaction.Commit(t.Context)
 }
 
-// hasFixedEntries reports whether a row keeps its key in index for as long as it matches alternatives with the same rows of other tables.
+// hasFixedEntries reports whether a row keeps its key in index for as long as it matches alternatives.
 // Otherwise a scan that is no snapshot can miss the row, or read it twice.
 func (t *table) hasFixedEntries(index *rowcodec.Index, alternatives []alternative) bool {
 	return !slices.ContainsFunc(index.KeyColumns, func(columnIndex int) bool {
@@ -84,8 +84,7 @@ func (t *table) hasFixedEntries(index *rowcodec.Index, alternatives []alternativ
 				return !alternatives[0].requiresNull(columnIndex)
 			}
 			first, span := alternatives[0].getInterval(t.schema, columnIndex), current.getInterval(t.schema, columnIndex)
-			return !span.isPoint || !first.isPoint ||
-				!current.isJoined(columnIndex) && t.schema.Columns[columnIndex].Compare(first.lower.Value, span.lower.Value) != 0
+			return !span.isPoint || !first.isPoint || t.schema.Columns[columnIndex].Compare(first.lower.Value, span.lower.Value) != 0
 		})
 	})
 }
