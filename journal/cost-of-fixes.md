@@ -26,3 +26,19 @@ Each cell lists the runs in order. The host withheld CPUs in every run, and that
 - With lists, two old runs and one new run were overloaded. The new one was the worst of all, and its stores never became even. Its cause is not known.
 
 The runs do not separate the fixes, nor the importer's commit that preceded them.
+
+## After the follow-up fixes
+
+The same commands, on a host that withheld more. Only the new code ran `many-routers 10000 --hold 5s --preload 50000`, at 494, 556 and 583 µs a request.
+
+| | 088bac11 | e2df5584 |
+|---|---|---|
+| CPUs withheld | 6.2, 2.3, 2.7 | 2.1, 2.3, 3.8 |
+| Step at 60,000/s: held | no, no, no | yes, no, no |
+| Read p99, ms | 26, 23, 15 | 9.6, 22, 23 |
+| CPU µs a request | 260, 251, 262 | 273, 266, 263 |
+| 10% lists at 45,000/s: held | no, no, no | no, no, no |
+| Read p99, ms | 3,113, 158, 73 | **516, 549, 3,047** |
+| CPU µs a request | 672, 401, 422 | 429, 433, 547 |
+
+The plain step costs 2% more in the median. With lists and about 2.3 CPUs withheld, the new code's reads are three to seven times slower at p99, so that load is now further past its limit.
