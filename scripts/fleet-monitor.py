@@ -57,6 +57,9 @@ def read_machine_counters(data_directory: Path) -> Counters:
     counters = {name: count / TICKS_PER_SECOND for name, count in zip(("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"), ticks)}
     names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
     counters |= {"segments": int(values[names.index("OutSegs")]), "retransmissions": int(values[names.index("RetransSegs")])}
+    for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
+        interface, _, fields = line.partition(":")
+        counters[f"packets_{interface.strip()}"] = int(fields.split()[9])  # Sent.
     device = data_directory.stat().st_dev
     disk_path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
     if disk_path.exists():  # tmpfs has no device.

@@ -14,7 +14,7 @@ from fleet_phases import Phase, count_requests, find_phases  # noqa: E402
 from fleet_profiles import classify_profiles  # noqa: E402
 from fleet_run import Run, Window, get_latency_percentile, get_percentile, sum_field, sum_histograms  # noqa: E402
 
-ROLES: tuple[str, ...] = ("store", "router", "controller", "feed", "generator")
+ROLES: tuple[str, ...] = ("store", "router", "controller", "feed", "generator", "monitor", "tunnel")
 BUSY_FIELDS: tuple[str, ...] = ("user", "nice", "system", "irq", "softirq")
 LAST_FINISHER_COUNT: int = 3
 
@@ -76,7 +76,8 @@ def print_machines(run: Run, role: str, window: Window) -> None:
     print_row("", f"their {len(machines)} machines: busy CPUs {format_percentiles(sum(rates[name] for name in BUSY_FIELDS) for rates in machines)}, "
               f"steal {format_percentiles(rates['steal'] for rates in machines)}; mean " +
               ", ".join(f"{name} {total[name] / len(machines):.2f}" for name in ("idle", "iowait", "steal", "disk_busy_seconds")) +
-              f"; a second: {total['segments'] / len(machines):.0f} segments, {total['retransmissions'] / len(machines):.0f} resent, "
+              "; a second: " + "".join(f"{count / len(machines):.0f} {name}, " for name, count in sorted(total.items()) if name.startswith("packets_")) +
+              f"{total['segments'] / len(machines):.0f} segments, {total['retransmissions'] / len(machines):.0f} resent, "
               f"{total['disk_writes'] / len(machines):.0f} disk writes of {1e3 * total['disk_write_seconds'] / max(total['disk_writes'], 1):.2f} ms, "
               f"{total['disk_written_bytes'] / len(machines) / 2**20:.0f} MiB")
 

@@ -13,7 +13,7 @@ import subprocess
 import sys
 import time
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 SCRIPT_DIRECTORY: Path = Path(__file__).resolve().parent
@@ -117,6 +117,19 @@ def save_profiles(options: argparse.Namespace, _: list[str]) -> None:
         list(executor.map(save_profile, paths))
 
 
+def count_iterations(seconds: float) -> int:
+    deadline, iteration_count = time.monotonic() + seconds, 0
+    while time.monotonic() < deadline:
+        json.loads(json.dumps(list(range(1000))))
+        iteration_count += 1
+    return iteration_count
+
+
+def measure_speed(options: argparse.Namespace, _: list[str]) -> None:
+    with ProcessPoolExecutor() as executor:
+        print(round(sum(executor.map(count_iterations, [options.seconds] * len(os.sched_getaffinity(0)))) / options.seconds))
+
+
 def build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--host", required=True, help="name at which the other machines reach this one")
@@ -124,6 +137,10 @@ def build_parser() -> argparse.ArgumentParser:
     parser.add_argument("--data-directory", required=True, type=Path)
     parser.add_argument("--output-directory", required=True, type=Path, help="receives logs, samples and results")
     commands = parser.add_subparsers(required=True)
+
+    speed = commands.add_parser("speed", help="print the iterations a second of a loop on all CPUs, from which to choose --count and --shard-weight")
+    speed.add_argument("--seconds", type=float, default=3)
+    speed.set_defaults(function=measure_speed)
 
     start = commands.add_parser("start", help="start nodes, or start them again on their data; stores need -- --zone NAME")
     start.add_argument("role", choices=FIRST_PORTS)

@@ -84,6 +84,7 @@ is 1 after a wrong answer.`,
 	flags.BoolVar(&f.config.KeepSchema, "no-create", false, "use the empty tables from --create-only; implied by --shard")
 	f.config.Shard.Count = 1
 	flags.Var(&f.config.Shard, "shard", "run part i of n of the rate and the preload")
+	flags.Float64Var(&f.config.ShardWeight, "shard-weight", 1, "multiply this shard's rate; the weights of all shards should average 1")
 	flags.StringVar(&f.startAt, "start-at", "", "start the load at this `time`, in Unix seconds or RFC 3339")
 	f.report.addFlags(command)
 	return command

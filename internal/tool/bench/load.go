@@ -72,7 +72,7 @@ func (r *Run) waitForStart(ctx context.Context) error {
 // never waits for a connection behind slow writes.
 func (r *Run) startWorkers(group *sync.WaitGroup) (writeQueue, readQueue chan request) {
 	workload := &r.config.Workload
-	queueLength := min(int(float64(workload.Rate/r.config.Shard.Count+100)*r.config.RequestTimeout.Seconds()), maxQueueLength)
+	queueLength := min(int((r.config.getShardRate()+100)*r.config.RequestTimeout.Seconds()), maxQueueLength)
 	writeQueue, readQueue = make(chan request, queueLength), make(chan request, queueLength)
 	for index, w := range r.workers[:r.config.ConnectionCount] {
 		queue := readQueue

@@ -26,6 +26,8 @@ type Config struct {
 	Workload Workload
 	// Shard defaults to the only shard.
 	Shard Shard
+	// ShardWeight multiplies the rate of this shard, so that a slower machine offers less. The default is 1.
+	ShardWeight float64
 	// ConnectionCount is divided between a pool for writes and one for reads. Zero
 	// selects one for every 25 requests per second, within 64 to 2,048.
 	ConnectionCount int
@@ -59,6 +61,10 @@ type Config struct {
 	ObserveRequest func(FinishedRequest)
 	// Output, if set, receives progress and the timeline.
 	Output io.Writer
+}
+
+func (c *Config) getShardRate() float64 {
+	return c.ShardWeight * float64(c.Workload.Rate) / float64(c.Shard.Count)
 }
 
 // FinishedRequest describes one request. Its times are from Result.StartTime.
@@ -95,8 +101,11 @@ func NewRun(driver Driver, config Config) (*Run, error) {
 	if err := errors.Join(config.Workload.Validate(), config.Reports.validate(&config.Workload)); err != nil {
 		return nil, err
 	}
+	if config.ShardWeight == 0 {
+		config.ShardWeight = 1
+	}
 	if config.ConnectionCount == 0 {
-		config.ConnectionCount = min(max(config.Workload.Rate/config.Shard.Count/25, 64), 2048)
+		config.ConnectionCount = min(max(int(config.getShardRate()/25), 64), 2048)
 	}
 	if config.RequestTimeout == 0 {
 		config.RequestTimeout = defaultRequestTimeout
@@ -105,6 +114,8 @@ func NewRun(driver Driver, config Config) (*Run, error) {
 		config.Output = io.Discard
 	}
 	switch {
+	case !(config.ShardWeight > 0 && config.ShardWeight <= float64(config.Shard.Count)):
+		return nil, fmt.Errorf("invalid --shard-weight %g: expected more than 0 and at most the shard count %d", config.ShardWeight, config.Shard.Count)
 	case config.ConnectionCount < 2 || config.ConnectionCount > maxConnectionCount:
 		return nil, fmt.Errorf("invalid --connections %d: expected 2 to %d", config.ConnectionCount, maxConnectionCount)
 	case config.RequestTimeout <= MaxDelay:
@@ -113,6 +124,7 @@ func NewRun(driver Driver, config Config) (*Run, error) {
 	r := &Run{driver: driver, config: config}
 	r.dataset = newDataset(config.Workload.getRowFormat(), config.Shard)
 	r.generator = newGenerator(&r.config.Workload, config.Shard)
+	r.generator.meanGap /= config.ShardWeight
 	if err := r.loadState(); err != nil {
 		return nil, fmt.Errorf("invalid --state %s: %w", config.StatePath, err)
 	}

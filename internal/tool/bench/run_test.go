@@ -200,6 +200,21 @@ func TestShardsMerge(t *testing.T) {
 	})
 }
 
+func TestShardWeightScalesTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newTestConfig()
+		config.Shard, config.ShardWeight = Shard{0, 2}, 1.5
+		if rate := executeRun(t, newMemoryDriver(""), config).Summary.RequestsPerSecond; math.Abs(rate-750) > 30 {
+			t.Errorf("got %.0f requests/s, expected 750", rate)
+		}
+		for _, config.ShardWeight = range []float64{-1, 2.5, math.NaN()} {
+			if _, err := NewRun(newMemoryDriver(""), config); err == nil {
+				t.Errorf("weight %g was accepted, expected an error", config.ShardWeight)
+			}
+		}
+	})
+}
+
 func TestSearchHeldRate(t *testing.T) {
 	for _, capacity := range []int{37, 1000, 12_345} {
 		result, err := SearchHeldRate(t.Context(), 1000, 0.05, func(_ context.Context, rate int) (*Result, error) {
