@@ -161,14 +161,38 @@ func TestFeedWaitsForUnwritableArchive(t *testing.T) {
 	load.stop()
 	f.Execute(f.db, "CREATE TABLE dropped (id INT PRIMARY KEY)", "DROP TABLE dropped")
 	f.waitForStatus("not a directory")
-	f.waitForReportedLag()
 	require.NoError(t, os.Remove(f.archive))
 	f.waitForStatus("lacks its last segment")
 	f.Collectors[0].Kill()
 	require.NoError(t, errors.Join(os.RemoveAll(f.archive), os.Rename(f.archive+".saved", f.archive)))
 	f.Restart(f.Collectors[0])
+	consumer := newShopConsumer()
+	require.NoError(t, consumer.consumeUntil(f, f.readStatus(f.db)))
+	consumer.requireEqualTables(t, f)
+}
+
+func TestUnwritableArchiveIsReportedAsLag(t *testing.T) {
+	t.Parallel()
+	f := startSmallFixture(t)
+	f.createShop()
+	f.readStatus(f.db)
+	f.Collectors[0].Kill()
+	require.NoError(t, errors.Join(os.Rename(f.archive, f.archive+".saved"), os.WriteFile(f.archive, nil, 0o600)))
+	f.Restart(f.Collectors[0])
+	f.Execute(f.db, "CREATE TABLE dropped (id INT PRIMARY KEY)", "DROP TABLE dropped")
+	f.waitForStatus("not a directory")
+	f.waitForReportedLag()
+}
+
+func TestConsumerCatchesUpWithoutStore(t *testing.T) {
+	t.Parallel()
+	f := startSmallFixture(t)
+	f.createShop()
+	load := f.startLoad()
+	load.waitForCommits(t, 50)
+	load.stop()
 	consumer, end := newShopConsumer(), f.readStatus(f.db)
-	f.Stores[0].Kill() // A consumer that catches up needs no store.
+	f.Stores[0].Kill()
 	require.NoError(t, consumer.consumeUntil(f, end))
 	f.Restart(f.Stores[0])
 	consumer.requireEqualTables(t, f)

@@ -82,7 +82,6 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	// The old router must be able to use a table that a new one creates.
 	c.Execute(c.OpenDatabase(0, "shop"), "CREATE TABLE mixed (id INT AUTO_INCREMENT PRIMARY KEY)", "INSERT INTO mixed VALUES ()")
 	c.Execute(c.OpenDatabase(1, "shop"), "ALTER TABLE mixed ADD n INT", "INSERT INTO mixed VALUES ()")
-	verifyRevocations(t, c)
 	snapshots.runAround(true, func() { // These transactions begin at the old version, and end at the new one.
 		upgradeNodes(t, c, c.Routers[1])
 		waitForVersion(t, c, clusterversion.Latest, 0)
@@ -125,6 +124,19 @@ func upgradeNodes(t *testing.T, c *clustertest.Cluster, nodes ...*cluster.Node) 
 		c.Restart(node)
 		time.Sleep(stageDuration)
 	}
+}
+
+func TestRevocationsBesideOldestRouter(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Executable: buildRelease(t, clusterversion.Oldest), ControllerCount: 1, RouterCount: 2})
+	c.Execute(c.OpenDatabase(0, "shop"), "CREATE TABLE t (id BIGINT PRIMARY KEY)", "CREATE USER reader IDENTIFIED BY 'example'", "GRANT SELECT ON shop.* TO reader")
+	for _, node := range slices.Concat(c.Controllers, c.Stores, c.Routers[:1]) {
+		require.NoError(t, node.Stop())
+		node.Command[0] = clustertest.BuildBinary(t)
+		c.Restart(node)
+	}
+	waitForVersion(t, c, clusterversion.Oldest, 1)
+	verifyRevocations(t, c)
 }
 
 // verifyRevocations requires that each of two routers enforces a REVOKE through the other as soon as it returns.

@@ -58,7 +58,7 @@ func TestControllerDuringZoneOutage(t *testing.T) {
 	if *stalledReadCount == 0 {
 		t.Skip("needs -stalled-reads")
 	}
-	e := startExperiment(t)
+	e := startExperiment(t, 3*time.Second) // The timeout of a real store.
 	e.stores.writesPerSecond.Store(partitionWriteRate)
 	var zoneStoreIDs []uint64
 	for _, store := range e.getStatus().Stores {

@@ -61,7 +61,7 @@ type experiment struct {
 // and real catalog watchers, each on its own TCP connection. It checks that
 // every change reaches every watcher, and logs delays and CPU use.
 func TestControllerAtScale(t *testing.T) {
-	e := startExperiment(t)
+	e := startExperiment(t, 0)
 	stopRouters := e.startRouters()
 	e.measurePhase("idle", func() { time.Sleep(*phaseDuration) })
 
@@ -81,8 +81,9 @@ func TestControllerAtScale(t *testing.T) {
 }
 
 // startExperiment starts the controllers and the stores, and creates the table.
-func startExperiment(t *testing.T) *experiment {
+func startExperiment(t *testing.T, heartbeatTimeout time.Duration) *experiment {
 	e := &experiment{t: t, stores: newStoreModel(), splitTimes: map[uint64]time.Time{}}
+	e.stores.heartbeatTimeout = heartbeatTimeout
 	e.stores.onSplit = func(partitionID uint64) {
 		e.mu.Lock()
 		defer e.mu.Unlock()

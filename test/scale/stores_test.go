@@ -33,6 +33,8 @@ type storeModel struct {
 	// downIDs are the stores that neither send heartbeats nor answer.
 	downIDs map[uint64]bool
 	onSplit func(partitionID uint64)
+	// Unless heartbeatTimeout is 0, a heartbeat fails after it, and the next one is no full report.
+	heartbeatTimeout time.Duration
 }
 
 func newStoreModel() *storeModel {
@@ -131,6 +133,15 @@ func (m *storeModel) setDownStores(storeIDs []uint64) {
 	}
 }
 
+func (m *storeModel) sendHeartbeat(ctx context.Context, client *controlclient.Client, request *protocol.StoreHeartbeatRequest) (*protocol.StoreHeartbeatResponse, error) {
+	if m.heartbeatTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, m.heartbeatTimeout)
+		defer cancel()
+	}
+	return client.SendHeartbeat(ctx, request)
+}
+
 // startStore registers one store and sends its heartbeats as a real store does.
 func (m *storeModel) startStore(t *testing.T, index int, controllerAddresses []string) {
 	listener, err := transport.TCP{}.Listen("127.0.0.1:0")
@@ -167,10 +178,8 @@ func (m *storeModel) startStore(t *testing.T, index int, controllerAddresses []s
 				continue
 			}
 			sendTime = time.Now()
-			callContext, cancel := context.WithTimeout(ctx, 3*time.Second)
-			response, err := client.SendHeartbeat(callContext, request)
-			cancel()
-			if hasFailed = err != nil; hasFailed || response.FullReportRequired {
+			response, err := m.sendHeartbeat(ctx, client, request)
+			if hasFailed = err != nil && m.heartbeatTimeout > 0; err != nil || response.FullReportRequired {
 				fullReportTime = time.Time{}
 			} else if request.Full {
 				fullReportTime = time.Now().Add(15*time.Second + rand.N(30*time.Second))

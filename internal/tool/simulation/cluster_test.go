@@ -31,6 +31,8 @@ type clusterOptions struct {
 	// checksTimestamps adds the workloads with barriers and reads of the past. They pause the stores and
 	// make them write their logs, which would disturb the scripts that measure latencies or count records.
 	checksTimestamps bool
+	// defersIncrements sends the counters' writes through a sqlConnection.
+	defersIncrements bool
 
 	controllerCount, storeCount, routerCount, zoneCount int
 	partitionCount                                      uint32

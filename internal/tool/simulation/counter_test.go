@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 
@@ -10,20 +11,27 @@ import (
 // counterWorkload checks that an increment is applied once and returns its first
 // result. A counter has one writer at a time, and is retired after an unknown
 // outcome, so its expected value is always exact or one of two.
-type counterWorkload struct{ counters []*counter }
+type counterWorkload struct {
+	counters         []*counter
+	defersIncrements bool
+}
 
 type counter struct {
 	id                rowID
 	acknowledgedCount int64
 	// isPending is set during an increment, and stays set if its outcome is unknown.
-	isPending  bool
-	connection sqlConnection
+	isPending bool
+	// connection is nil unless the cluster has defersIncrements.
+	connection *sqlConnection
 }
 
 func (w *counterWorkload) runStep(r *router) bool {
 	idle := slices.DeleteFunc(slices.Clone(w.counters), func(c *counter) bool { return c.isPending })
 	if len(idle) < 4 {
 		created := &counter{id: rowID{table: "counters", seller: drawSeller(), id: int64(len(w.counters))}}
+		if w.defersIncrements {
+			created.connection = new(sqlConnection)
+		}
 		w.counters, idle = append(w.counters, created), append(idle, created)
 	}
 	switch rand.IntN(6) {
@@ -51,7 +59,7 @@ func (w *counterWorkload) listNewestCounters(r *router) bool {
 
 func (c *counter) increment(r *router) outcome {
 	c.isPending = true
-	result, err := c.connection.mutate(r, r.newMutation(kvclient.Upsert, c.id, 1))
+	result, err := c.mutate(r, r.newMutation(kvclient.Upsert, c.id, 1))
 	switch outcome := r.classify(err); outcome {
 	case acknowledged:
 		// MySQL counts 1 for an inserted row and 2 for an updated one.
@@ -65,6 +73,13 @@ func (c *counter) increment(r *router) outcome {
 	default:
 		return outcome
 	}
+}
+
+func (c *counter) mutate(r *router, mutation kvclient.Mutation) (kvclient.Result, error) {
+	if c.connection != nil {
+		return c.connection.mutate(r, mutation)
+	}
+	return r.client.Mutate(context.Background(), mutation)
 }
 
 func (c *counter) read(r *router) bool {

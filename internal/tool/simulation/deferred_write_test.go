@@ -114,3 +114,15 @@ func TestOnlyTransactionsThatLockNewRowsAreDeferrable(t *testing.T) {
 		}
 	})
 }
+
+func TestDeferredIncrementsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 2, func() {
+		options := drawOptions()
+		options.defersIncrements = true
+		j := startInjector(options)
+		j.injectFaults(drawFaults(), faultPeriod)
+		j.forgetLostDisksIfBlocked()
+		j.verifyAndReport()
+	})
+}

@@ -24,9 +24,10 @@ import (
 
 // runBackup is the command "hotsplit backup", which is killed after timeout.
 func (f *feedRun) runBackup(timeout time.Duration) error {
-	return f.runBackupWithParallelism(timeout, chooseOne(1, 4))
+	return f.runBackupWithParallelism(timeout, 0)
 }
 
+// runBackupWithParallelism draws parallelism if it is 0.
 func (f *feedRun) runBackupWithParallelism(timeout time.Duration, parallelism int) error {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
@@ -37,6 +38,9 @@ func (f *feedRun) runBackupWithParallelism(timeout time.Duration, parallelism in
 	stores := kvclient.New(kvclient.Config{Pool: f.pool, Directory: controlclient.NewDirectory(f.control)})
 	defer stores.Close()
 	feed := archive.Feed{Bucket: f.bucket, ClusterID: f.pool.GetClusterID(), Epoch: status.GetRecord().GetEpoch()}
+	if parallelism == 0 {
+		parallelism = chooseOne(1, 4)
+	}
 	_, err = (&fullbackup.Runner{Controller: f.control, Stores: stores, Feed: feed, Parallelism: parallelism}).Run(ctx)
 	return err
 }

@@ -47,21 +47,16 @@ func (c *cluster) startLoad() *loadRun {
 		create := &protocol.CreateTable{Table: table, GroupName: group, PartitionCount: 2}
 		requireSuccess("create a table", c.control.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateTable{CreateTable: create}}))
 	}
-	l.readTables()
+	definition, err := c.control.GetCatalog(ctx)
+	requireSuccess("read the catalog", err)
+	l.compileTables(definition)
 	for index := range loadSourceCount {
 		l.sources = append(l.sources, l.drawSource(index))
 	}
 	return l
 }
 
-func (l *loadRun) readTables() {
-	var definition *protocol.Catalog
-	waitUntil("read the catalog", faultPeriod+recoveryTimeout, func() (err error) {
-		ctx, cancel := newCallContext()
-		defer cancel()
-		definition, err = l.control.GetCatalog(ctx)
-		return err
-	})
+func (l *loadRun) compileTables(definition *protocol.Catalog) {
 	// A loader that does not know the other tables has its files linked beside their writes and backfills.
 	if rand.IntN(2) == 0 {
 		definition.Tables = slices.DeleteFunc(definition.Tables, func(table *protocol.Table) bool { return table.LoadId == 0 })
@@ -98,8 +93,19 @@ func (l *loadRun) correctStaleLoad(tasks *sync.WaitGroup, fileBytes int) {
 		}
 	})
 	time.Sleep(rand.N(faultPeriod / 4))
-	l.publishTables(true, faultPeriod+recoveryTimeout)
-	l.readTables()
+	waitUntil("publish the tables", faultPeriod+recoveryTimeout, func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
+		defer cancel()
+		return l.publishTables(ctx, true)
+	})
+	var definition *protocol.Catalog
+	waitUntil("read the catalog", faultPeriod+recoveryTimeout, func() (err error) {
+		ctx, cancel := newCallContext()
+		defer cancel()
+		definition, err = l.control.GetCatalog(ctx)
+		return err
+	})
+	l.compileTables(definition)
 	waitUntil("correct the load", faultPeriod+recoveryTimeout, func() error {
 		corrections := l.newLoader().NewCorrections()
 		defer corrections.Close()
@@ -114,13 +120,9 @@ func (l *loadRun) correctStaleLoad(tasks *sync.WaitGroup, fileBytes int) {
 	})
 }
 
-func (l *loadRun) publishTables(continuesLoad bool, timeout time.Duration) {
+func (l *loadRun) publishTables(ctx context.Context, continuesLoad bool) error {
 	publish := &protocol.PublishTables{TableIds: []uint32{l.tables[0].Table.Id, l.tables[1].Table.Id}, ContinuesLoad: continuesLoad}
-	waitUntil("publish the tables", timeout, func() error {
-		ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
-		defer cancel()
-		return l.control.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_PublishTables{PublishTables: publish}})
-	})
+	return l.control.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_PublishTables{PublishTables: publish}})
 }
 
 func (l *loadRun) drawSource(sourceIndex int) ingest.Source {
@@ -171,14 +173,19 @@ func (l *loadRun) runWorker(sources []ingest.Source, counts ingest.Counts) {
 func (l *loadRun) loadUnderFaults(staleFileBytes int, injectFaults func()) {
 	var tasks sync.WaitGroup
 	counts := ingest.Counts{}
-	tasks.Go(func() {
-		if staleFileBytes > 0 {
-			l.correctStaleLoad(&tasks, staleFileBytes)
-		}
+	startWorkers := func() {
 		for sources := range slices.Chunk(l.sources, loadSourceCount/2) {
 			tasks.Go(func() { l.runWorker(sources, counts) })
 		}
-	})
+	}
+	if staleFileBytes == 0 {
+		startWorkers()
+	} else {
+		tasks.Go(func() {
+			l.correctStaleLoad(&tasks, staleFileBytes)
+			startWorkers()
+		})
+	}
 	tasks.Go(func() {
 		groupIDs := []uint32{l.tables[1].Table.GroupId, l.tables[1].GlobalIndexes[0].Global.Entries.Table.GroupId}
 		repeatFor(faultPeriod, map[time.Duration]func(){500 * time.Millisecond: func() { l.reshapeGroup(chooseOne(groupIDs...)) }})
@@ -188,7 +195,7 @@ func (l *loadRun) loadUnderFaults(staleFileBytes int, injectFaults func()) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*recoveryTimeout)
 	defer cancel()
 	requireSuccess("verify the load", l.newLoader().Verify(ctx, l.tables, counts, l.sources))
-	l.publishTables(false, recoveryTimeout)
+	waitUntil("publish the tables", recoveryTimeout, func() error { return l.publishTables(ctx, false) })
 	if _, err := l.newLoader().Load(ctx, l.sources[:1]); err == nil {
 		failf("a load succeeded after the publication of its tables")
 	}
@@ -210,34 +217,48 @@ func (l *loadRun) verifyRows() {
 	}
 }
 
+func runBulkLoadUnderRandomFaults(staleFileBytes int) {
+	c := startCluster(drawOptions())
+	l, j := c.startLoad(), &injector{cluster: c, isBusy: map[string]bool{}, dataLosses: map[string]*node{}}
+	c.workloads.start(100 * time.Millisecond)
+	l.loadUnderFaults(staleFileBytes, func() {
+		j.injectFaults(drawFaults(), faultPeriod)
+		j.forgetLostDisksIfBlocked()
+	})
+	c.verifyMore = l.verifyRows
+	c.verifyAndReport()
+}
+
 func TestBulkLoadUnderRandomFaults(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, 2, func() {
-		c := startCluster(drawOptions())
-		l, j := c.startLoad(), &injector{cluster: c, isBusy: map[string]bool{}, dataLosses: map[string]*node{}}
-		c.workloads.start(100 * time.Millisecond)
-		l.loadUnderFaults(chooseOne(0, 4<<10, 32<<10), func() {
-			j.injectFaults(drawFaults(), faultPeriod)
-			j.forgetLostDisksIfBlocked()
-		})
-		c.verifyMore = l.verifyRows
-		c.verifyAndReport()
-	})
+	runSeeds(t, 2, func() { runBulkLoadUnderRandomFaults(0) })
+}
+
+func TestResumedLoadUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() { runBulkLoadUnderRandomFaults(chooseOne(4<<10, 32<<10)) })
 }
 
 // The feed starts during the load. It must get each row that was not saved before its start, and only once.
+func runChangeFeedDuringBulkLoad(staleFileBytes int) {
+	c := startCluster(drawOptions())
+	l := c.startLoad()
+	l.loadUnderFaults(staleFileBytes, func() { runFeedUnderFaults(c, map[time.Duration]func(){}) })
+	verifyFeed := c.verifyMore
+	c.verifyMore = func() {
+		l.verifyRows()
+		verifyFeed()
+	}
+	c.verifyAndReport()
+}
+
 func TestChangeFeedDuringBulkLoad(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, 1, func() {
-		c := startCluster(drawOptions())
-		l := c.startLoad()
-		const unlinkedFileBytes = 1 << 30 // The monitor knows no old value from a linked file.
-		l.loadUnderFaults(chooseOne(0, unlinkedFileBytes), func() { runFeedUnderFaults(c, map[time.Duration]func(){}) })
-		verifyFeed := c.verifyMore
-		c.verifyMore = func() {
-			l.verifyRows()
-			verifyFeed()
-		}
-		c.verifyAndReport()
-	})
+	runSeeds(t, 1, func() { runChangeFeedDuringBulkLoad(0) })
+}
+
+func TestChangeFeedDuringResumedLoad(t *testing.T) {
+	t.Parallel()
+	const unlinkedFileBytes = 1 << 30 // The monitor knows no old value from a linked file.
+	runSeeds(t, 1, func() { runChangeFeedDuringBulkLoad(unlinkedFileBytes) })
 }

@@ -40,7 +40,7 @@ func newWorkloads(c *cluster) *workloads {
 	bank, orders, checkouts := new(bankWorkload), new(orderWorkload), new(checkoutWorkload)
 	w := &workloads{
 		cluster: c, bank: bank, orders: orders, checkouts: checkouts,
-		all: []workload{new(registerWorkload), new(counterWorkload), orders, bank, new(skewWorkload), checkouts},
+		all: []workload{new(registerWorkload), &counterWorkload{defersIncrements: c.options.defersIncrements}, orders, bank, new(skewWorkload), checkouts},
 	}
 	if c.options.checksTimestamps {
 		w.all = append(w.all, new(historyWorkload), new(commitOrderWorkload))
