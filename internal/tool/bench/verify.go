@@ -16,7 +16,7 @@ import (
 const (
 	// lookupCount scanned orders are also read by key.
 	lookupCount       = 5000
-	lookupParallelism = 128
+	lookupParallelism = 512
 	// A scan's deadline moves forward after this many rows.
 	scanProgressRows = 4096
 )
