@@ -37,6 +37,8 @@ type clientConnection struct {
 	cluster  Cluster
 	target   Target
 	accounts *atomic.Pointer[AccountsReport]
+	duplex   *atomic.Pointer[DuplexReceiver]
+	progress frameProgress
 	// readCount counts the reads that returned bytes.
 	readCount atomic.Uint64
 	// hasReadGreeting is set during the read that has it. Used only by the reader goroutine.
@@ -55,6 +57,7 @@ type clientConnection struct {
 	segments            segmentCounter
 	accountsVersion     uint64 // The latest that was reported.
 	isConnected         bool
+	isDuplex            bool   // The server has been told so.
 	hasSent             bool   // A message was queued since the last probe.
 	probedReadCount     uint64 // readCount at the last probe.
 	silentProbes        int
@@ -94,7 +97,11 @@ func (c *clientConnection) dialAndRun(network Network, relayAddress string) {
 			}
 			return nil
 		}
-		c.run(socket, &frameReader{handle: c.handleFrame}, connect, c.countRead)
+		reader := &frameReader{handle: c.handleFrame}
+		c.run(socket, reader, connect, func() {
+			c.countRead()
+			c.progress.recordRead(reader)
+		})
 	}
 	c.failCalls()
 }
@@ -144,6 +151,7 @@ func (c *clientConnection) startRequest(method protocol.Method, request Message,
 		return 0, err
 	}
 	if done == nil {
+		c.announceDuplexLocked()
 		return 0, c.enqueueLocked(Header{Kind: KindOneWay, Method: method}, request)
 	}
 	if len(c.calls) >= maxPendingCalls {
@@ -200,6 +208,7 @@ func (c *clientConnection) handleFrame(header Header, payload []byte) {
 	case KindWrongNode:
 		payload, err = nil, newCallError(c.target.Address, fmt.Errorf("%w: %s", ErrWrongNode, payload), false)
 	default:
+		c.handleDuplexFrame(header, payload)
 		return
 	}
 	c.hasReadGreeting = false

@@ -86,6 +86,8 @@ const (
 
 	KindBinaryVersion Kind = 12 // Follows the greeting. The call id is the newest cluster version that the sender supports.
 	KindClock         Kind = 13 // The call id is the sender's hlc.Clock.
+
+	KindDuplex Kind = 20 // The client accepts one-way messages; see DuplexReceiver.
 )
 
 // Header describes a frame.

@@ -25,6 +25,7 @@ type Pool struct {
 	cancel   context.CancelCauseFunc // Called with mu held, so that no goroutine starts afterwards.
 	group    sync.WaitGroup
 	accounts atomic.Pointer[AccountsReport]
+	duplex   atomic.Pointer[DuplexReceiver]
 
 	mu          sync.RWMutex
 	cluster     Cluster                      // Guarded by mu.
@@ -231,6 +232,7 @@ func (p *Pool) dial(target Target) (*clientConnection, error) {
 func (p *Pool) startConnectionLocked(target Target, relayAddress string, backoff time.Duration) *clientConnection {
 	connection := &clientConnection{cluster: p.cluster, target: target, accounts: &p.accounts, backoff: backoff, calls: map[uint64]pendingCall{}}
 	connection.initialize(p.ctx, maxRequestQueueBytes)
+	connection.duplex = &p.duplex
 	p.group.Go(func() { connection.dialAndRun(p.network, relayAddress) })
 	return connection
 }

@@ -65,11 +65,12 @@ type serverConnection struct {
 	server *Server
 	clock  atomic.Pointer[hlc.Clock] // Nil until the server's identity has admitted a request.
 
-	partialFrameTime atomic.Pointer[time.Time] // See Sender.
+	progress                frameProgress
+	isDuplex                atomic.Bool
+	reportedAccountsVersion uint64 // Guarded by mu.
 
 	// Used only by the reader goroutine.
 	reader          frameReader
-	frameStepCount  int       // Of the incomplete frame after the previous read.
 	greeting        *nodeName // The node that the client means. Nil if it has named none.
 	hasRequest      bool      // The current read contained a request.
 	hasTurn         bool      // The current read has passed server.clientReads.
@@ -123,6 +124,8 @@ func (c *serverConnection) handleFrame(header Header, payload []byte) {
 		c.accountsVersion = header.CallID
 	case KindBinaryVersion:
 		c.peerVersion = clusterversion.Version(header.CallID)
+	case KindDuplex:
+		c.isDuplex.Store(true)
 	case KindClock:
 		c.peerClock = hlc.Timestamp(header.CallID)
 	}
@@ -161,9 +164,6 @@ func (c *serverConnection) acknowledgeRead() {
 		c.lastPongTime = time.Now()
 		_ = c.send(Header{Kind: KindPong}, Bytes(nil)) // Queued replies serve the same purpose.
 	}
-	stepCount := len(c.reader.buffer) / frameStepBytes
-	if stepCount > c.frameStepCount {
-		c.partialFrameTime.Store(new(time.Now()))
-	}
-	c.hasRequest, c.hasTurn, c.frameStepCount = false, false, stepCount
+	c.progress.recordRead(&c.reader)
+	c.hasRequest, c.hasTurn = false, false
 }

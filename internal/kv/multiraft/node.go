@@ -176,6 +176,7 @@ func (n *Node) Start(server *transport.Server) {
 	server.RelayTunnels(n.config.Network, n.findRelayTarget)
 	n.rejoin = rejoinState{deadline: time.Now().Add(rejoinQuietTime), hasBacklog: len(n.groups) > 0}
 	n.pool.ReportAccounts(transport.AccountsReport{GetVersion: server.GetMinAccountsVersion})
+	n.pool.EnableDuplex(transport.DuplexReceiver{Server: server, Method: protocol.MethodRaft, Handle: n.receiveBatch})
 	server.Handle(protocol.MethodRaft, n.handleBatch)
 	server.Handle(protocol.MethodConfirm, n.handleConfirm)
 	server.Handle(protocol.MethodReportTerm, n.handleReportTerm)

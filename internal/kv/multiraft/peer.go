@@ -168,7 +168,7 @@ func (n *Node) sendBatch(p *peer) {
 			}
 		}
 		batch.Messages, rest = rest[:count], rest[count:]
-		p.unreachable = !n.pool.Send(p.getTarget(), protocol.MethodRaft, batch)
+		p.unreachable = !n.transmitBatch(p)
 		batch.Notices, batch.Performance = resetSlice(batch.Notices), nil
 		if len(rest) == 0 {
 			break
@@ -184,6 +184,14 @@ func (n *Node) sendBatch(p *peer) {
 	if p.unreachable && p.live {
 		n.ticks.requestTick()
 	}
+}
+
+// transmitBatch reports whether it has queued p.output. Two stores share the connection that the one with the lower id has dialed.
+func (n *Node) transmitBatch(p *peer) bool {
+	if p.storeID < n.config.Identity.StoreId && p.sender.IsDuplex() && n.lastTick.Sub(p.lastHeard) < transport.MaxSilence {
+		return p.sender.Send(protocol.MethodRaft, &p.output)
+	}
+	return n.pool.Send(p.getTarget(), protocol.MethodRaft, &p.output)
 }
 
 func (n *Node) sendHeartbeats() {

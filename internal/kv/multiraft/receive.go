@@ -26,10 +26,12 @@ type earlyMessage struct {
 	arrival time.Time
 }
 
-func (n *Node) handleBatch(call transport.Call) {
+func (n *Node) handleBatch(call transport.Call) { n.receiveBatch(call.Payload, call.GetSender()) }
+
+func (n *Node) receiveBatch(payload []byte, sender transport.Sender) {
 	var batch protocol.RaftBatch
 	identity := n.config.Identity
-	if batch.UnmarshalVTUnsafe(call.Payload) != nil || batch.ClusterId != identity.ClusterId ||
+	if batch.UnmarshalVTUnsafe(payload) != nil || batch.ClusterId != identity.ClusterId ||
 		batch.ToStoreId != identity.StoreId || batch.FromStoreId == identity.StoreId {
 		return
 	}
@@ -47,7 +49,7 @@ func (n *Node) handleBatch(call transport.Call) {
 	if p == nil {
 		p = n.getPeer(batch.FromStoreId, strings.Clone(batch.FromAddress))
 	}
-	p.sender = call.GetSender()
+	p.sender = sender
 	n.hearPeer(p, &batch)
 	for _, wire := range batch.Messages {
 		n.receiveMessage(p, wire)
