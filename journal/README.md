@@ -126,6 +126,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Continuous backup](continuous-backup.md)
 - [What the archive takes for evidence](archive-evidence.md)
 - [Several streams of the change feed](feed-streams.md)
+- [The change feed at 60,000 partitions](feed-at-scale.md)
 - [What grows with the fleet](fleet-limits.md)
 - [Power loss, a zone and 51 stores on separate machines](fleet-runs.md)
 - [Zones, reboots and crash loops](fleet-liveness.md)

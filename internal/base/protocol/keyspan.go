@@ -3,6 +3,7 @@ package protocol
 import (
 	"bytes"
 	"slices"
+	"sort"
 )
 
 // SubtractSpans returns the parts of spans, which are ascending and disjoint, that are in none of removed. It sorts removed.
@@ -27,4 +28,10 @@ func SubtractSpans(spans, removed []*KeySpan) (rest []*KeySpan) {
 		keepUpTo(span.End)
 	}
 	return rest
+}
+
+// OverlapsSpans reports whether [start, end) has a key of spans, which are ascending and disjoint.
+func OverlapsSpans(spans []*KeySpan, start, end []byte) bool {
+	index := sort.Search(len(spans), func(index int) bool { return bytes.Compare(spans[index].End, start) > 0 })
+	return index < len(spans) && bytes.Compare(spans[index].Start, end) < 0
 }

@@ -165,7 +165,16 @@ type StoreChangesRequest struct {
 	// The response ends with the page that passes max_bytes.
 	MaxBytes uint64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// The controller's mark of the store, if any.
-	Mark          *DiskMark `protobuf:"bytes,5,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark *DiskMark `protobuf:"bytes,5,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The following fields require cluster version 5.
+	// Unless it is empty, only the partitions that overlap these ascending, disjoint spans are read.
+	Spans []*KeySpan `protobuf:"bytes,6,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The entries of the store's previous response that have a cursor, without their commits.
+	Continued []*PartitionChanges `protobuf:"bytes,7,rep,name=continued,proto3" json:"continued,omitempty"`
+	// How long the store waits for confirmations, entries and prepared writes.
+	WaitMs uint32 `protobuf:"varint,8,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Unless it is zero, a partition in another epoch of recording has a page.
+	Epoch         uint64 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,13 +244,43 @@ func (x *StoreChangesRequest) GetMark() *DiskMark {
 	return nil
 }
 
-// StoreChangesResponse omits the partitions that could not answer at once.
+func (x *StoreChangesRequest) GetSpans() []*KeySpan {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *StoreChangesRequest) GetContinued() []*PartitionChanges {
+	if x != nil {
+		return x.Continued
+	}
+	return nil
+}
+
+func (x *StoreChangesRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *StoreChangesRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// StoreChangesResponse omits the partitions that could not answer in time.
 type StoreChangesResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Partitions   []*PartitionChanges    `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	ClockJumpEnd uint64                 `protobuf:"fixed64,2,opt,name=clock_jump_end,json=clockJumpEnd,proto3" json:"clock_jump_end,omitempty"`
 	// It follows the commits of the pages. Its boot_id is zero if the store could not save its BootHistory.
-	Mark          *DiskMark `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark *DiskMark `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The response ended at max_bytes.
+	IsTruncated   bool `protobuf:"varint,4,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,12 +336,19 @@ func (x *StoreChangesResponse) GetMark() *DiskMark {
 	return nil
 }
 
-// PartitionChanges has the first page of the anchors in [start, end).
+func (x *StoreChangesResponse) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
+}
+
+// PartitionChanges has consecutive pages of the anchors in [start, end).
 type PartitionChanges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	// Absent if it has no commit and no merge above the interval's end.
+	// Absent if it has no commit, no cursor, and no merge above the interval's end.
 	Page          *ChangePage `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -363,7 +409,7 @@ var File_storechanges_proto protoreflect.FileDescriptor
 
 const file_storechanges_proto_rawDesc = "" +
 	"\n" +
-	"\x12storechanges.proto\x12\bhotsplit\x1a\x12changerecord.proto\"\xd4\x01\n" +
+	"\x12storechanges.proto\x12\bhotsplit\x1a\x12changerecord.proto\x1a\rcommand.proto\"\xd4\x01\n" +
 	"\bDiskMark\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12#\n" +
@@ -372,19 +418,24 @@ const file_storechanges_proto_rawDesc = "" +
 	"\ris_recovering\x18\x05 \x01(\bR\fisRecovering\x12$\n" +
 	"\x0epeer_store_ids\x18\x06 \x03(\x04R\fpeerStoreIds\"7\n" +
 	"\vBootHistory\x12(\n" +
-	"\x05boots\x18\x01 \x03(\v2\x12.hotsplit.DiskMarkR\x05boots\"\xc9\x01\n" +
+	"\x05boots\x18\x01 \x03(\v2\x12.hotsplit.DiskMarkR\x05boots\"\xdb\x02\n" +
 	"\x13StoreChangesRequest\x12'\n" +
 	"\x0fafter_timestamp\x18\x01 \x01(\x06R\x0eafterTimestamp\x12'\n" +
 	"\x0funtil_timestamp\x18\x02 \x01(\x06R\x0euntilTimestamp\x12\x1b\n" +
 	"\tgroup_ids\x18\x03 \x03(\rR\bgroupIds\x12\x1b\n" +
 	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\x12&\n" +
-	"\x04mark\x18\x05 \x01(\v2\x12.hotsplit.DiskMarkR\x04mark\"\xa0\x01\n" +
+	"\x04mark\x18\x05 \x01(\v2\x12.hotsplit.DiskMarkR\x04mark\x12'\n" +
+	"\x05spans\x18\x06 \x03(\v2\x11.hotsplit.KeySpanR\x05spans\x128\n" +
+	"\tcontinued\x18\a \x03(\v2\x1a.hotsplit.PartitionChangesR\tcontinued\x12\x17\n" +
+	"\await_ms\x18\b \x01(\rR\x06waitMs\x12\x14\n" +
+	"\x05epoch\x18\t \x01(\x04R\x05epoch\"\xc3\x01\n" +
 	"\x14StoreChangesResponse\x12:\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1a.hotsplit.PartitionChangesR\n" +
 	"partitions\x12$\n" +
 	"\x0eclock_jump_end\x18\x02 \x01(\x06R\fclockJumpEnd\x12&\n" +
-	"\x04mark\x18\x03 \x01(\v2\x12.hotsplit.DiskMarkR\x04mark\"d\n" +
+	"\x04mark\x18\x03 \x01(\v2\x12.hotsplit.DiskMarkR\x04mark\x12!\n" +
+	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\"d\n" +
 	"\x10PartitionChanges\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12(\n" +
@@ -409,19 +460,22 @@ var file_storechanges_proto_goTypes = []any{
 	(*StoreChangesRequest)(nil),  // 2: hotsplit.StoreChangesRequest
 	(*StoreChangesResponse)(nil), // 3: hotsplit.StoreChangesResponse
 	(*PartitionChanges)(nil),     // 4: hotsplit.PartitionChanges
-	(*ChangePage)(nil),           // 5: hotsplit.ChangePage
+	(*KeySpan)(nil),              // 5: hotsplit.KeySpan
+	(*ChangePage)(nil),           // 6: hotsplit.ChangePage
 }
 var file_storechanges_proto_depIdxs = []int32{
 	0, // 0: hotsplit.BootHistory.boots:type_name -> hotsplit.DiskMark
 	0, // 1: hotsplit.StoreChangesRequest.mark:type_name -> hotsplit.DiskMark
-	4, // 2: hotsplit.StoreChangesResponse.partitions:type_name -> hotsplit.PartitionChanges
-	0, // 3: hotsplit.StoreChangesResponse.mark:type_name -> hotsplit.DiskMark
-	5, // 4: hotsplit.PartitionChanges.page:type_name -> hotsplit.ChangePage
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 2: hotsplit.StoreChangesRequest.spans:type_name -> hotsplit.KeySpan
+	4, // 3: hotsplit.StoreChangesRequest.continued:type_name -> hotsplit.PartitionChanges
+	4, // 4: hotsplit.StoreChangesResponse.partitions:type_name -> hotsplit.PartitionChanges
+	0, // 5: hotsplit.StoreChangesResponse.mark:type_name -> hotsplit.DiskMark
+	6, // 6: hotsplit.PartitionChanges.page:type_name -> hotsplit.ChangePage
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_storechanges_proto_init() }
@@ -430,6 +484,7 @@ func file_storechanges_proto_init() {
 		return
 	}
 	file_changerecord_proto_init()
+	file_command_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -37,6 +37,8 @@ const (
 	retryInterval   = 200 * time.Millisecond
 	syncTimeout     = 10 * time.Second
 	maxSegmentScale = 8
+	// storesPerSegmentScale stores write about as much as one stream carries.
+	storesPerSegmentScale = 32
 	// DefaultSegmentBytes is the default of Config.MaxSegmentBytes.
 	DefaultSegmentBytes = 32 << 20
 )
@@ -53,8 +55,8 @@ type Config struct {
 	// FormatChange returns the statements that turn one catalog into the next.
 	FormatChange  func(previous, next *catalog.Snapshot) []*protocol.SchemaStatement
 	NewZoneFinder func() archive.ZoneFinder
-	// MaxSegmentBytes times the streams, up to maxSegmentScale, limits a segment before compression, unless
-	// its commits have one timestamp. The Collector needs up to eight times the size of a segment in memory.
+	// MaxSegmentBytes times the streams or the stores per storesPerSegmentScale, up to maxSegmentScale, limits a segment
+	// before compression, apart from its largest commit. The Collector needs up to eight times the size of a segment in memory.
 	MaxSegmentBytes int
 	Logger          *slog.Logger
 }
@@ -126,9 +128,11 @@ type session struct {
 	highestEpoch uint64
 	// repeatedCheckpoint is the last one whose counters a segment of this session has, or nil.
 	repeatedCheckpoint *protocol.FeedCheckpoint
-	// maxLength limits an interval while the feed catches up.
-	maxLength hlc.Timestamp
-	list      storeList
+	// membership is the last response with the lease, for its stores and their marks.
+	membership atomic.Pointer[protocol.SyncFeedResponse]
+	marks      diskMarks // Those of the taken reads that no call has reported.
+	// isPositionReported is false if the next call must report position.
+	isPositionReported bool
 }
 
 func (c *Collector) runSession(ctx context.Context) error {
@@ -138,14 +142,13 @@ func (c *Collector) runSession(ctx context.Context) error {
 	}
 	c.lease.beginStep()
 	defer c.lease.endSession()
-	s := &session{Collector: c, streamCount: int(response.Status.Record.StreamCount), maxLength: hlc.Timestamp(time.Second)}
-	s.list = storeList{stores: response.Stores, marks: response.Status.Record.DiskMarks, timeoutTimes: map[uint64]time.Time{}}
+	s := &session{Collector: c, streamCount: int(response.Status.Record.StreamCount), marks: diskMarks{}}
+	s.membership.Store(response)
 	if err := s.open(ctx, response.Status); err != nil {
 		return err
 	}
 	for err == nil {
-		c.lease.beginStep()
-		err = s.archiveInterval(ctx)
+		err = s.archiveCatalogVersion(ctx)
 	}
 	return err
 }
@@ -174,7 +177,7 @@ func (s *session) open(ctx context.Context, status *protocol.FeedStatus) error {
 		return err
 	}
 	// Invariant: the controller has a segment's position before the next segment is published.
-	if _, err := s.syncFeed(ctx, &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Position: s.position}); err != nil {
+	if _, err := s.report(ctx, &protocol.SyncFeedRequest{}); err != nil {
 		return err
 	}
 	definition, err := s.feed.ReadCatalog(ctx, s.position.CatalogVersion)
@@ -235,8 +238,13 @@ func (s *session) startEpoch(ctx context.Context) (*protocol.FeedStatus, error) 
 		return response.GetStatus(), err
 	}
 	now := s.getClock()
-	read := &intervalRead{stores: s.config.Stores, after: now, until: now, list: &storeList{}, epoch: s.feed.Epoch, maxBytes: s.config.MaxSegmentBytes}
-	if err := read.readTables(ctx, catalog.GetPermanentPart(definition).Tables, response.NamedGroupIds...); err != nil {
+	readCtx, cancelRead := context.WithCancel(ctx)
+	defer cancelRead()
+	read := &intervalRead{stores: newStoreSet(readCtx, s.config.Stores), after: now, until: now, epoch: s.feed.Epoch, maxBytes: s.config.MaxSegmentBytes}
+	if read.canRepeatRequests = hasVersion5(definition); read.canRepeatRequests {
+		read.stores.update(response)
+	}
+	if err := read.readTables(readCtx, catalog.GetPermanentPart(definition).Tables, response.NamedGroupIds...); err != nil {
 		return nil, err
 	} else if read.hasOtherEpoch {
 		return nil, errSuperseded
@@ -256,38 +264,63 @@ func hasVersion5(definition *protocol.Catalog) bool {
 
 func (s *session) getClock() hlc.Timestamp { return s.config.Stores.Config.Pool.GetClock().Get() }
 
-// archiveInterval advances the position. Once that has reached the present, it waits for the next interval.
-func (s *session) archiveInterval(ctx context.Context) error {
-	startTime := time.Now()
-	now, after := s.getClock(), hlc.Timestamp(s.position.Timestamp)
-	if now < after { // Only another collector has seen that timestamp so far.
-		s.config.Stores.Config.Pool.GetClock().Raise(after)
-		now = after
-	}
-	read := &intervalRead{stores: s.config.Stores, after: after, until: after + min(now-after, s.maxLength), list: &s.list}
-	read.maxBytes = s.config.MaxSegmentBytes * min(s.streamCount, maxSegmentScale)
-	err := read.readTables(ctx, s.catalog.Catalog.Tables)
-	if read.hasRolledBackStore() { // That may be why the read has failed.
-		if _, err := s.syncFeed(ctx, s.newReport(read)); err != nil {
+// archiveCatalogVersion publishes segments until the position has the next catalog. The stores are read meanwhile.
+func (s *session) archiveCatalogVersion(ctx context.Context) error {
+	reader := s.startReader(ctx)
+	defer reader.stop()
+	for version := s.position.CatalogVersion; version == s.position.CatalogVersion; {
+		s.lease.beginStep()
+		read, err := reader.takeReads(ctx, s.marks)
+		if s.marks.hasRolledBackStore() { // That may be why the read has failed.
+			if _, err := s.report(ctx, &protocol.SyncFeedRequest{}); err != nil {
+				return err
+			}
+		}
+		if err == nil {
+			err = s.archiveInterval(ctx, read)
+		}
+		// The first call of the next interval can report the position.
+		if err == nil && (version != s.position.CatalogVersion || !reader.hasReads()) {
+			_, err = s.report(ctx, &protocol.SyncFeedRequest{})
+		}
+		if err != nil {
 			return err
 		}
 	}
-	switch {
-	case errors.Is(err, errTooLarge):
-		s.maxLength = max((read.until-after)/4, 1)
-		return nil
-	case err != nil:
-		return err
-	case read.byteCount < read.maxBytes/3 && read.until < now:
-		s.maxLength *= 2
-	}
-	request := &protocol.SyncFeedRequest{Epoch: s.feed.Epoch}
-	if read.byteCount > 0 {
-		request = s.newReservation(read)
-	}
-	request.UntilTimestamp, request.CatalogVersion = uint64(read.until), s.position.CatalogVersion
+	return nil
+}
+
+// report sends request with the position and the marks.
+func (s *session) report(ctx context.Context, request *protocol.SyncFeedRequest) (*protocol.SyncFeedResponse, error) {
+	request.Epoch, request.Position, request.DiskMarks, request.HighestArchivedEpoch = s.feed.Epoch, s.position, s.marks.list(), s.highestEpoch
 	response, err := s.syncFeed(ctx, request)
 	if err != nil {
+		return nil, err
+	} else if !response.HasLease { // The controller has ignored the marks.
+		return nil, errSuperseded
+	}
+	clear(s.marks)
+	s.isPositionReported = true
+	s.membership.Store(response)
+	s.recordLease(response.Status)
+	return response, nil
+}
+
+// archiveInterval advances the position to the end of read, or to the first catalog change before that.
+func (s *session) archiveInterval(ctx context.Context, read *intervalRead) error {
+	request := &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, UntilTimestamp: uint64(read.until), CatalogVersion: s.position.CatalogVersion}
+	call := s.report
+	if read.byteCount > 0 {
+		request.ReservedSegmentId = newSegmentID()
+	} else if s.isPositionReported { // The call then needs no commit.
+		call = s.syncFeed
+	}
+	var builders []*archive.SegmentBuilder
+	var buildErr error
+	var building sync.WaitGroup
+	building.Go(func() { builders, buildErr = s.buildStreams(read, read.until) }) // Most intervals have no catalog change.
+	response, err := call(ctx, request)
+	if building.Wait(); err != nil {
 		return err
 	}
 	// Invariant: a read is published only if the controller has released none of its interval by now. Otherwise a store may have deleted a part of it.
@@ -297,34 +330,38 @@ func (s *session) archiveInterval(ctx context.Context) error {
 	if slices.Contains(response.Status.Record.ReservedSegmentIds, request.ReservedSegmentId) {
 		read.segmentID = request.ReservedSegmentId
 	}
-	if err := s.publish(ctx, read, response.Change); err != nil {
+	if response.Change != nil {
+		builders, buildErr = s.buildStreams(read, hlc.Timestamp(response.Change.Timestamp))
+	}
+	if read.pages = nil; buildErr != nil {
+		return buildErr
+	} else if err := s.publish(ctx, read, builders, response.Change); err != nil {
 		return err
 	}
+	s.isPositionReported = false
 	s.lastError.Store(new(""))
-	report := s.newReport(read)
-	if read.until == now && response.Change == nil {
-		report.WaitNanoseconds = int64(segmentInterval - time.Since(startTime))
-	}
-	if response, err = s.syncFeed(ctx, report); err != nil {
-		return err
-	}
-	s.recordLease(response.Status)
-	s.list.stores, s.list.marks = response.Stores, response.Status.Record.DiskMarks
 	return nil
 }
 
-func (s *session) newReport(read *intervalRead) *protocol.SyncFeedRequest {
-	return &protocol.SyncFeedRequest{Epoch: s.feed.Epoch, Position: s.position, DiskMarks: read.marks, HighestArchivedEpoch: s.highestEpoch}
-}
+func newSegmentID() uint64 { return rand.Uint64() | 1 }
 
-func (s *session) newReservation(read *intervalRead) *protocol.SyncFeedRequest {
-	request := s.newReport(read)
-	request.ReservedSegmentId = rand.Uint64() | 1
-	return request
+// buildStreams orders and compresses the commits of read up to limit. It returns nil if there are none.
+func (s *session) buildStreams(read *intervalRead, limit hlc.Timestamp) ([]*archive.SegmentBuilder, error) {
+	// A batch has at least 1/128 of a segment for each stream, because smaller blocks compress less.
+	batchBytes := s.config.MaxSegmentBytes / 128 * max(s.streamCount, 8)
+	batches, err := changefeed.DivideParts(read.pages, limit, read.byteCount/batchBytes+1)
+	if err != nil {
+		return nil, err
+	}
+	newZoneFinder := s.config.NewZoneFinder
+	if !hasVersion5(s.catalog.Catalog) { // A router of an earlier release would compute other positions.
+		newZoneFinder = nil
+	}
+	return archive.BuildStreams(s.catalog, batches, s.streamCount, newZoneFinder)
 }
 
 // publish advances the position to change or, if that is nil, to the end of read. An empty interval needs no segment, unless it shows a clock jump.
-func (s *session) publish(ctx context.Context, read *intervalRead, change *protocol.CatalogChange) (err error) {
+func (s *session) publish(ctx context.Context, read *intervalRead, builders []*archive.SegmentBuilder, change *protocol.CatalogChange) (err error) {
 	header, nextCatalog := &protocol.SegmentHeader{Start: s.position, End: s.position.CloneVT()}, s.catalog
 	end := header.End
 	end.ClockJumpEnd = max(end.ClockJumpEnd, read.clockJumpEnd)
@@ -333,23 +370,9 @@ func (s *session) publish(ctx context.Context, read *intervalRead, change *proto
 			return err
 		}
 	}
-	// A batch has at least 1/128 of a segment for each stream, because smaller blocks compress less.
-	batchBytes := s.config.MaxSegmentBytes / 128 * max(s.streamCount, 8)
-	batches, err := changefeed.DivideParts(read.pages, hlc.Timestamp(end.Timestamp), read.byteCount/batchBytes+1)
-	if err != nil {
-		return err
-	}
-	newZoneFinder := s.config.NewZoneFinder
-	if !hasVersion5(s.catalog.Catalog) { // A router of an earlier release would compute other positions.
-		newZoneFinder = nil
-	}
-	builders, err := archive.BuildStreams(s.catalog, batches, s.streamCount, newZoneFinder)
-	if err != nil {
-		return err
-	}
 	var writeDuration time.Duration
 	defer func() { s.segmentWrite.Store(int64(writeDuration)) }()
-	if len(batches) > 0 || change != nil || end.ClockJumpEnd > s.position.ClockJumpEnd {
+	if len(builders) > 0 || change != nil || end.ClockJumpEnd > s.position.ClockJumpEnd {
 		end.Sequence++
 		commitCount := s.countTransactions(header, builders)
 		s.addCounters(header)
@@ -408,8 +431,8 @@ func (s *session) reserveSegment(ctx context.Context, read *intervalRead) (uint6
 	if read.segmentID != 0 {
 		return read.segmentID, nil
 	}
-	request := s.newReservation(read)
-	response, err := s.syncFeed(ctx, request)
+	request := &protocol.SyncFeedRequest{ReservedSegmentId: newSegmentID()}
+	response, err := s.report(ctx, request)
 	if err == nil && !slices.Contains(response.Status.Record.ReservedSegmentIds, request.ReservedSegmentId) {
 		err = errSuperseded
 	}

@@ -1,41 +1,41 @@
 package collector
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/data/hashvector"
-	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/changefeed"
 )
-
-const maxConcurrentReads = 128
 
 var errTooLarge = errors.New("the interval has too many changes for one segment")
 
 // intervalRead collects the change records of the commits in (after, until].
 type intervalRead struct {
-	stores       *kvclient.Client
+	stores       *storeSet
 	after, until hlc.Timestamp
-	epoch        uint64 // For hasOtherEpoch.
+	epoch        uint64 // For hasOtherEpoch, unless it is zero.
 	maxBytes     int
-	segmentID    uint64     // Set once the controller has reserved it.
-	list         *storeList // Empty to read each partition singly.
+	// canRepeatRequests says that the stores know the fields of cluster version 5. Otherwise what a first request omits is read singly.
+	canRepeatRequests bool
 
-	mu            sync.Mutex // Guards the rest.
 	pages         [][]byte
 	byteCount     int
 	hasOtherEpoch bool
 	clockJumpEnd  uint64
-	marks         []*protocol.DiskMark
 	// mergedGroupIDs are the table groups in which a merge is above until.
 	mergedGroupIDs map[uint32]bool
+	// commitBytes divides the first measuredCount pages by timestamp, once they exceed maxBytes.
+	commitBytes                       map[hlc.Timestamp]int
+	measuredCount, largestCommitBytes int
+
+	marks     diskMarks // Set by the intervalReader, like err.
+	err       error
+	segmentID uint64 // Set once the controller has reserved it.
 }
 
 // readTables reads the table groups of tables, and those of otherGroupIDs.
@@ -61,74 +61,48 @@ func (r *intervalRead) readTables(ctx context.Context, tables []*protocol.Table,
 	return nil
 }
 
-// pendingSpan is a span of anchors to read, from cursor on.
-type pendingSpan struct {
-	*protocol.KeySpan
-	cursor []byte
-}
-
-// readGroups asks each store for the partitions that it leads, and then reads the rest singly.
-func (r *intervalRead) readGroups(ctx context.Context, groupIDs []uint32) error {
-	answers, failedStores := r.askStores(ctx, r.list.stores, groupIDs)
-	var groups, answered []*protocol.KeySpan
-	var pending []pendingSpan
-	for _, answer := range answers {
-		span := &protocol.KeySpan{Start: answer.Start, End: answer.End}
-		if answered = append(answered, span); answer.Page == nil {
-			continue
-		} else if err := r.addPage(hashvector.GetGroupID(span.Start), &protocol.ReadResponse{ChangePage: answer.Page}); err != nil {
-			return err
-		} else if len(answer.Page.Cursor) > 0 {
-			pending = append(pending, pendingSpan{span, answer.Page.Cursor})
-		}
-	}
-	for _, groupID := range groupIDs {
-		start, end := hashvector.GetGroupSpan(groupID)
-		groups = append(groups, &protocol.KeySpan{Start: start, End: end})
-	}
-	for _, gap := range protocol.SubtractSpans(groups, answered) {
-		pieces, err := r.stores.DivideSpan(ctx, gap.Start, gap.End)
-		if err != nil {
-			return err
-		}
-		for _, piece := range pieces {
-			pending = append(pending, pendingSpan{KeySpan: piece})
-		}
-	}
-	err := kvclient.RunOnWorkers(len(pending), maxConcurrentReads, func(index int) error { return r.readSpan(ctx, pending[index]) })
-	r.askStores(ctx, failedStores, nil) // One that has started meanwhile may have an old disk.
-	return err
-}
-
-func (r *intervalRead) readSpan(ctx context.Context, span pendingSpan) (err error) {
-	query := &protocol.ChangeQuery{AfterTimestamp: uint64(r.after), End: span.End, Cursor: span.cursor}
-	request := &protocol.ReadRequest{Key: span.Start, ReadTimestamp: uint64(r.until), ChangeQuery: query}
-	for err == nil && bytes.Compare(request.Key, span.End) < 0 {
-		response := &protocol.ReadResponse{}
-		if err = r.stores.SendRead(r.stores.NewOperation(ctx), nil, request, response); err == nil {
-			err = r.addPage(hashvector.GetGroupID(span.Start), response)
-		}
-		if query.Cursor = response.ChangePage.GetCursor(); err == nil && len(query.Cursor) == 0 {
-			request.Key, err = kvclient.GetResumeKey(request.Key, response.ResumeKey)
-		}
-	}
-	return err
-}
-
-func (r *intervalRead) addPage(groupID uint32, response *protocol.ReadResponse) error {
-	page := response.ChangePage
-	if page == nil {
-		return errors.New("a store has answered without a page")
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.byteCount += len(page.Commits); r.byteCount > r.maxBytes && r.until > r.after+1 {
-		return errTooLarge
-	}
-	r.pages, r.clockJumpEnd = append(r.pages, page.Commits), max(r.clockJumpEnd, response.ClockJumpEnd)
-	r.hasOtherEpoch = r.hasOtherEpoch || page.Recording.GetEpoch() != r.epoch
+// addPage returns errTooLarge once the pages exceed maxBytes without their largest commit, which no shorter interval could divide.
+func (r *intervalRead) addPage(groupID uint32, page *protocol.ChangePage) error {
+	r.pages, r.byteCount = append(r.pages, page.Commits), r.byteCount+len(page.Commits)
+	r.hasOtherEpoch = r.hasOtherEpoch || r.epoch != 0 && page.Recording.GetEpoch() != r.epoch
 	if hlc.Timestamp(page.Recording.GetMergeTimestamp()) > r.until {
 		r.mergedGroupIDs[groupID] = true
 	}
+	if r.byteCount <= r.maxBytes {
+		return nil
+	} else if r.commitBytes == nil {
+		r.commitBytes = map[hlc.Timestamp]int{}
+	}
+	for ; r.measuredCount < len(r.pages); r.measuredCount++ {
+		for rest := r.pages[r.measuredCount]; len(rest) > 0; {
+			part, next, err := changefeed.ReadCommit(rest)
+			if err != nil {
+				return err
+			}
+			r.commitBytes[part.Timestamp] += len(rest) - len(next)
+			r.largestCommitBytes, rest = max(r.largestCommitBytes, r.commitBytes[part.Timestamp]), next
+		}
+	}
+	if r.byteCount-r.largestCommitBytes > r.maxBytes {
+		return errTooLarge
+	}
 	return nil
+}
+
+// findShorterEnd follows errTooLarge. It returns the last timestamp, above after, up to which the pages have half of maxBytes without their largest commit.
+func (r *intervalRead) findShorterEnd() hlc.Timestamp {
+	byteCount, largestBytes := 0, 0
+	for _, timestamp := range slices.Sorted(maps.Keys(r.commitBytes)) {
+		byteCount, largestBytes = byteCount+r.commitBytes[timestamp], max(largestBytes, r.commitBytes[timestamp])
+		if byteCount-largestBytes > r.maxBytes/2 {
+			return timestamp - 1
+		}
+	}
+	return r.until
+}
+
+// extend appends next, which starts at r.until.
+func (r *intervalRead) extend(next *intervalRead) {
+	r.until, r.clockJumpEnd = next.until, max(r.clockJumpEnd, next.clockJumpEnd)
+	r.pages, r.byteCount = append(r.pages, next.pages...), r.byteCount+next.byteCount
 }

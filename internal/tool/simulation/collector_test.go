@@ -202,6 +202,9 @@ func TestEpochStartsOnlyOnceEmptyTableGroupsRecord(t *testing.T) {
 		f.intercept = func(frame simnet.Frame) bool {
 			if frame.Method == protocol.MethodRead && frame.Kind == transport.KindRequest && strings.HasPrefix(frame.From, "collector") {
 				isRead = isRead || hashvector.GetGroupID(decodePayload[protocol.ReadRequest](frame).Key) == table.GroupId
+			} else if frame.Method == protocol.MethodReadStoreChanges && frame.Kind == transport.KindRequest {
+				request := decodePayload[protocol.StoreChangesRequest](frame)
+				isRead = isRead || request.Epoch != 0 && slices.Contains(request.GroupIds, table.GroupId)
 			}
 			return false
 		}

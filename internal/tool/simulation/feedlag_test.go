@@ -1,0 +1,131 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/control/collector"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
+)
+
+// startCountedFeed waits for the first backup, and then counts the collector's single reads and the bytes that it receives.
+func (c *cluster) startCountedFeed() *feedRun {
+	f := c.startFeed(1)
+	f.waitForFeed("complete the first backup", func(status *protocol.FeedStatus) bool { return status.Backups.GetFirstUnixNanoseconds() != 0 })
+	c.intercept = func(frame simnet.Frame) bool {
+		if strings.HasPrefix(frame.From, "collector") && frame.Method == protocol.MethodRead && frame.Kind == transport.KindRequest {
+			c.counts["single-reads"]++
+		} else if strings.HasPrefix(frame.To, "collector") && strings.HasPrefix(frame.From, "store") {
+			c.counts["received-bytes"] += len(frame.Payload)
+		}
+		return false
+	}
+	c.verifyMore = f.verifyFeed
+	return f
+}
+
+// requireLag fails if the feed's lag exceeds maxLag during action.
+func (f *feedRun) requireLag(name string, maxLag time.Duration, action func()) {
+	var longestLag time.Duration
+	stopSampling := runInBackground(func() {
+		longestLag = max(longestLag, time.Duration(f.waitForStart().LagNanoseconds))
+		time.Sleep(20 * time.Millisecond)
+	})
+	action()
+	stopSampling()
+	if f.counts[name+"-lag-ms"] = int(longestLag.Milliseconds()); longestLag > maxLag {
+		failf("%s: the feed lagged by %v, expected at most %v", name, longestLag, maxLag)
+	}
+}
+
+// Round trips take 50 to 100 ms. The collector reads no partition singly, also while leaders move.
+func TestFeedKeepsUpOnASlowNetwork(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		options := newDefaultOptions()
+		useThreeZones(&options)
+		options.partitionCount, options.segmentBytes = 64, collector.DefaultSegmentBytes
+		c := startCluster(options)
+		f := c.startCountedFeed()
+		r := c.routers[0].current.router
+		c.network.SetConditions(simnet.Conditions{Delay: 25 * time.Millisecond})
+		write := func() {
+			_, _ = r.client.Mutate(context.Background(), r.newMutation(kvclient.Replace, rowID{"counters", saleSeller, -2 - rand.Int64N(4096), 0}, rand.Int64N(100)))
+		}
+		transferLeader := func() {
+			partition := chooseOne(c.listPartitions()...).Route.Partition
+			_ = c.changePartitions(newMoveRequest(partition.PartitionId, c.stores[chooseOne(partition.Replicas...).StoreId-1]), stepTimeout)
+		}
+		f.requireLag("transfers", 1500*time.Millisecond, func() {
+			repeatFor(3*time.Second, map[time.Duration]func(){50 * time.Millisecond: write, 60 * time.Millisecond: transferLeader})
+		})
+		if count := c.counts["single-reads"]; count > 0 {
+			failf("the collector has read %d partitions singly", count)
+		}
+		heal := c.cut(listZone(c.stores, "zone0"), append(c.listNodes(), f.collectors...))
+		f.requireLag("failover", 3*time.Second, func() { repeatFor(3*time.Second, map[time.Duration]func(){50 * time.Millisecond: write}) })
+		f.requireLag("outage", 1500*time.Millisecond, func() { repeatFor(2*time.Second, map[time.Duration]func(){50 * time.Millisecond: write}) })
+		heal()
+		c.network.SetConditions(simnet.Conditions{})
+		c.workloads.start(100 * time.Millisecond)
+		c.verifyAndReport()
+	})
+}
+
+// writeLargeCommit writes rowCount rows of one seller in one transaction.
+func (r *router) writeLargeCommit(rowCount int64) {
+	var mutations []kvclient.Mutation
+	for index := range rowCount {
+		mutations = append(mutations, r.newMutation(kvclient.Replace, rowID{"counters", saleSeller, -2 - index, 0}, 127))
+	}
+	_, err := r.client.Mutate(context.Background(), mutations...)
+	requireSuccess("write the large commit", err)
+}
+
+// The commit has several pages, and hundreds of times the size of a segment.
+func TestFeedReadsALargeCommitOnce(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		options := newDefaultOptions()
+		options.segmentBytes = 4 << 10
+		c := startCluster(options)
+		f := c.startCountedFeed()
+		c.network.SetConditions(simnet.Conditions{Delay: 5 * time.Millisecond})
+		f.requireLag("commit", time.Second, func() {
+			c.routers[0].current.router.writeLargeCommit(5000)
+			f.waitForPresent()
+		})
+		if byteCount := c.counts["received-bytes"]; byteCount < 800<<10 || byteCount > 1200<<10 {
+			failf("the collector has received %d bytes, expected 800 to 1,200 KiB", byteCount)
+		}
+		c.workloads.start(100 * time.Millisecond)
+		c.verifyAndReport()
+	})
+}
+
+// The partition is split, merged or moved between the pages of the commit.
+func TestFeedContinuesALargeCommitWhilePartitionsChange(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 2, func() {
+		options := newDefaultOptions()
+		options.storeCount, options.partitionCount, options.segmentBytes = 4, 2, 4<<10
+		c := startCluster(options)
+		f := c.startCountedFeed()
+		c.intercept = func(frame simnet.Frame) bool {
+			if strings.HasPrefix(frame.To, "collector") && len(frame.Payload) > 100<<10 {
+				frame.StallConnection(rand.N(time.Second))
+			}
+			return false
+		}
+		c.routers[0].current.router.writeLargeCommit(5000)
+		repeatFor(2*time.Second, map[time.Duration]func(){200 * time.Millisecond: c.reshapeRandomly, 2 * time.Second: f.injectFeedFault})
+		c.workloads.start(100 * time.Millisecond)
+		c.verifyAndReport()
+	})
+}
