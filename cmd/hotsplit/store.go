@@ -39,6 +39,7 @@ type storeFlags struct {
 	memoryBytes      byteSize
 	allowsDiskFaults bool
 	leaseReads       bool
+	usesDatagrams    bool
 	copyRate         byteSize
 	minLogInterval   time.Duration
 }
@@ -63,6 +64,7 @@ new store, and any earlier store at its address counts as lost.`,
 	flags.Var(&f.memoryBytes, "memory", "memory budget of the process; one below 256MiB can be exceeded")
 	flags.Var(&f.copyRate, "copy-rate", "bytes per second at which the store receives routine moves (default 64MiB)")
 	flags.BoolVar(&f.leaseReads, "lease-reads", false, "serve reads under a lease, which trusts clock rates; set it on all stores or on none")
+	flags.BoolVar(&f.usesDatagrams, "datagrams", true, "accept small requests on the UDP port of --listen, which saves packets; routers use TCP where UDP does not pass")
 	flags.DurationVar(&f.minLogInterval, "min-log-interval", defaultMinLogInterval, "collect the writes of connections that write seldom for this long, which saves CPU time and disk syncs")
 	flags.BoolVar(&f.allowsDiskFaults, chaos.DiskFaultFlag, false, `let "hotsplit chaos" throttle the disk`)
 	flags.Lookup(chaos.DiskFaultFlag).Hidden = true
@@ -111,6 +113,11 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	ctx, stop := context.WithCancelCause(signalContext)
 	defer stop(nil)
 	server := transport.NewServer(n.logger)
+	if f.usesDatagrams {
+		if err := server.ServeDatagrams(n.network, listener.Addr()); err != nil {
+			n.logger.Warn("cannot listen for datagrams; all requests use TCP", "error", err)
+		}
+	}
 	link := &controllerLink{
 		server: server, serve: sync.OnceFunc(func() { server.Serve(listener) }),
 		client: controlclient.New(pool, f.joinAddresses), logger: n.logger, stop: stop, warnings: rate.Sometimes{Interval: controllerWarningInterval},

@@ -53,6 +53,12 @@ func (c *clientConnection) reportAccountsLocked() error {
 	return nil
 }
 
+// hasNewAccountsLocked reports whether the next request needs a KindAccountsVersion frame.
+func (c *clientConnection) hasNewAccountsLocked() bool {
+	report := c.accounts.Load()
+	return report != nil && report.GetVersion() > c.accountsVersion
+}
+
 func (c *clientConnection) newStaleAccountsError() error {
 	if report := c.accounts.Load(); report != nil && report.OnRefusal != nil {
 		report.OnRefusal(c.target)

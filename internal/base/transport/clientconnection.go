@@ -55,6 +55,7 @@ type clientConnection struct {
 	abandonedAnswerTime time.Time
 	dialDuration        time.Duration
 	segments            segmentCounter
+	datagrams           datagramState
 	accountsVersion     uint64 // The latest that was reported.
 	isConnected         bool
 	isDuplex            bool   // The server has been told so.
@@ -69,6 +70,12 @@ type pendingCall struct {
 	done        func(payload []byte, err error)
 	writeCount  uint64 // Of the connection when the request was queued.
 	queueOffset int
+	isDatagram  bool // The request was sent as one, so the two fields above are unset.
+}
+
+// isQueued reports whether no byte of the request has left a connection with writeCount.
+func (p pendingCall) isQueued(writeCount uint64) bool {
+	return !p.isDatagram && p.writeCount == writeCount
 }
 
 func (c *clientConnection) dialAndRun(network Network, relayAddress string) {
@@ -94,6 +101,7 @@ func (c *clientConnection) dialAndRun(network Network, relayAddress string) {
 			c.isConnected, c.dialDuration = true, dialDuration
 			if relayAddress == "" {
 				c.segments = newSegmentCounter(socket)
+				c.datagrams.path = connectionPath{toAddrPort(socket.LocalAddr()), toAddrPort(socket.RemoteAddr())}
 			}
 			return nil
 		}
@@ -123,7 +131,7 @@ func (c *clientConnection) failCalls() {
 	}
 	c.mu.Unlock()
 	for _, call := range calls {
-		call.done(nil, newCallError(c.target.Address, context.Cause(c.ctx), call.writeCount != writeCount))
+		call.done(nil, newCallError(c.target.Address, context.Cause(c.ctx), !call.isQueued(writeCount)))
 	}
 }
 
@@ -144,6 +152,7 @@ func (c *clientConnection) startRequest(method protocol.Method, request Message,
 	c.mu.Lock()
 	defer c.unlockAndFlush()
 	c.hasSent = true
+	c.repeatDatagramsLocked()
 	if err := c.reportAccountsLocked(); err != nil {
 		return 0, err
 	}
@@ -173,7 +182,7 @@ func (c *clientConnection) cancelCall(callID uint64) (wasPending, wasSent bool) 
 	defer c.mu.Unlock()
 	call, wasPending := c.calls[callID]
 	delete(c.calls, callID)
-	if wasPending && call.writeCount == c.writeCount {
+	if wasPending && call.isQueued(c.writeCount) {
 		cancelFrame(c.queue[call.queueOffset:])
 		c.hasCanceledFrames = true
 		return true, false
@@ -195,6 +204,9 @@ func (c *clientConnection) handleFrame(header Header, payload []byte) {
 	case KindClock:
 		c.cluster.Clock.Raise(hlc.Timestamp(header.CallID))
 		return
+	case KindSessionOffer:
+		c.acceptSession(payload)
+		return
 	case KindResponse:
 		if !c.cluster.admitsBinary(c.peerVersion) {
 			payload, err = nil, newCallError(c.target.Address, errNoClock, true)
@@ -213,15 +225,22 @@ func (c *clientConnection) handleFrame(header Header, payload []byte) {
 	}
 	c.hasReadGreeting = false
 	c.mu.Lock()
-	call, isPending := c.calls[header.CallID]
-	delete(c.calls, header.CallID)
+	done := c.finishCallLocked(header.CallID)
+	c.mu.Unlock()
+	if done != nil {
+		done(payload, err)
+	}
+}
+
+// finishCallLocked counts an answer, and returns its call's done function, or nil if the call was canceled.
+func (c *clientConnection) finishCallLocked(callID uint64) func([]byte, error) {
+	call, isPending := c.calls[callID]
+	delete(c.calls, callID)
+	c.datagrams.recordAnswer(callID)
 	if c.answeredCount++; !isPending && c.abandonedCount > 0 {
 		c.abandonedCount, c.abandonedAnswerTime = c.abandonedCount-1, time.Now()
 	}
-	c.mu.Unlock()
-	if isPending {
-		call.done(payload, err)
-	}
+	return call.done
 }
 
 // probe closes the connection if it is idle or its peer is silent.
@@ -229,6 +248,7 @@ func (c *clientConnection) probe() {
 	c.mu.Lock()
 	isActive := c.hasSent || len(c.calls) > 0
 	c.hasSent = false
+	c.datagrams.countProbe(c.lastCallID + 1)
 	if c.idleProbes++; isActive {
 		c.idleProbes = 0
 	}

@@ -87,6 +87,10 @@ const (
 	KindBinaryVersion Kind = 12 // Follows the greeting. The call id is the newest cluster version that the sender supports.
 	KindClock         Kind = 13 // The call id is the sender's hlc.Clock.
 
+	KindSessionRequest Kind = 14 // Asks for datagrams. The call id is the client's UDP port, and the payload its connectionPath.
+	KindSessionOffer   Kind = 15 // The payload is the session's id and key.
+	KindRepeat         Kind = 16 // A request that was also sent as a datagram.
+
 	KindDuplex Kind = 20 // The client accepts one-way messages; see DuplexReceiver.
 )
 

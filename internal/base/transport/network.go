@@ -6,8 +6,8 @@
 // are queued together share one write.
 //
 // No function blocks on a slow or dead peer, except Pool.Call, which waits
-// until its context ends. Frames of one connection arrive in order and at most
-// once; the transport never resends. An error that wraps ErrNotSent means that
+// until its context ends. The requests and messages of one connection reach their handlers
+// in order and at most once, also those that travel as datagrams. An error that wraps ErrNotSent means that
 // no handler saw the request. Every other error leaves the outcome unknown.
 package transport
 

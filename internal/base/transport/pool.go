@@ -20,12 +20,13 @@ const (
 // Pool keeps one lazily dialed connection for each Target. Separate Pools use
 // separate connections. It is safe for concurrent use.
 type Pool struct {
-	network  Network
-	ctx      context.Context
-	cancel   context.CancelCauseFunc // Called with mu held, so that no goroutine starts afterwards.
-	group    sync.WaitGroup
-	accounts atomic.Pointer[AccountsReport]
-	duplex   atomic.Pointer[DuplexReceiver]
+	network   Network
+	ctx       context.Context
+	cancel    context.CancelCauseFunc // Called with mu held, so that no goroutine starts afterwards.
+	group     sync.WaitGroup
+	accounts  atomic.Pointer[AccountsReport]
+	endpoints *clientEndpoints // Nil if network carries no datagrams.
+	duplex    atomic.Pointer[DuplexReceiver]
 
 	mu          sync.RWMutex
 	cluster     Cluster                      // Guarded by mu.
@@ -37,7 +38,7 @@ func NewPool(network Network) *Pool { return NewClusterPool(network, Cluster{}) 
 
 // NewClusterPool returns an empty Pool that reaches only the nodes of cluster.
 func NewClusterPool(network Network, cluster Cluster) *Pool {
-	p := &Pool{network: network, cluster: cluster.withClock(), connections: map[Target]*clientConnection{}}
+	p := &Pool{network: network, endpoints: newClientEndpoints(network), cluster: cluster.withClock(), connections: map[Target]*clientConnection{}}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	p.group.Go(p.probeConnections)
 	return p
@@ -111,6 +112,18 @@ func (p *Pool) CallAsync(target Target, method protocol.Method, request Message,
 	return AsyncCall{connection: connection, id: callID, readCount: connection.readCount.Load()}
 }
 
+// CallSmall is CallAsync for a request whose handler usually answers within milliseconds, in under a kilobyte.
+// On a sparse connection it travels as a datagram, with the same guarantees.
+func (p *Pool) CallSmall(target Target, method protocol.Method, request Message, done func(payload []byte, err error)) AsyncCall {
+	if connection := p.findConnection(target); connection != nil {
+		readCount := connection.readCount.Load()
+		if callID := connection.tryStartDatagram(method, request, done); callID != 0 {
+			return AsyncCall{connection: connection, id: callID, readCount: readCount}
+		}
+	}
+	return p.CallAsync(target, method, request, done)
+}
+
 // AsyncCall is a call that CallAsync started. The caller may discard it.
 type AsyncCall struct {
 	connection *clientConnection // Nil if the request was not queued.
@@ -159,9 +172,7 @@ type CallCounts struct {
 
 // GetCallCounts returns the zero value if there is no connection to target.
 func (p *Pool) GetCallCounts(target Target) CallCounts {
-	p.mu.RLock()
-	c := p.connections[target]
-	p.mu.RUnlock()
+	c := p.findConnection(target)
 	if c == nil {
 		return CallCounts{}
 	}
@@ -190,12 +201,18 @@ func (p *Pool) Close() {
 	p.cancel(ErrClosed)
 	p.mu.Unlock()
 	p.group.Wait()
+	p.endpoints.close()
+}
+
+// findConnection returns nil if there is none. The result may be closed.
+func (p *Pool) findConnection(target Target) *clientConnection {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return p.connections[target]
 }
 
 func (p *Pool) startRequest(target Target, method protocol.Method, request Message, done func([]byte, error)) (*clientConnection, uint64, error) {
-	p.mu.RLock()
-	connection := p.connections[target]
-	p.mu.RUnlock()
+	connection := p.findConnection(target)
 	if connection == nil || connection.ctx.Err() != nil {
 		var err error
 		if connection, err = p.dial(target); err != nil {
@@ -231,6 +248,7 @@ func (p *Pool) dial(target Target) (*clientConnection, error) {
 // startConnectionLocked dials target, through a tunnel unless relayAddress is empty.
 func (p *Pool) startConnectionLocked(target Target, relayAddress string, backoff time.Duration) *clientConnection {
 	connection := &clientConnection{cluster: p.cluster, target: target, accounts: &p.accounts, backoff: backoff, calls: map[uint64]pendingCall{}}
+	connection.datagrams.endpoints = p.endpoints
 	connection.initialize(p.ctx, maxRequestQueueBytes)
 	connection.duplex = &p.duplex
 	p.group.Go(func() { connection.dialAndRun(p.network, relayAddress) })

@@ -40,9 +40,7 @@ func (c *segmentCounter) takeCounts() (sentCount, lostCount uint32) {
 // TakeSegmentCounts returns how many TCP segments were sent to target since the previous call, and how many of them
 // were lost. Both are zero for a tunnel, whose losses are those of its relay, and on other systems than Linux.
 func (p *Pool) TakeSegmentCounts(target Target) (sentCount, lostCount uint32) {
-	p.mu.RLock()
-	c := p.connections[target]
-	p.mu.RUnlock()
+	c := p.findConnection(target)
 	if c == nil {
 		return 0, 0
 	}

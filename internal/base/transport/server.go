@@ -28,6 +28,7 @@ type Server struct {
 	handlers    [256]atomic.Pointer[func(Call)]
 	identity    atomic.Pointer[serverIdentity]
 	relay       atomic.Pointer[relayConfig]
+	datagrams   atomic.Pointer[datagramEndpoint]
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	group       sync.WaitGroup
@@ -67,7 +68,7 @@ func (s *Server) SetControllerIdentity(cluster Cluster, nodeID uint64) {
 }
 
 // Handle sets the handler of method, before or after Serve. The handler runs on
-// the connection's reader goroutine and must not block. Calls to a method that
+// a goroutine that reads requests and must not block. Calls to a method that
 // has no handler fail with ErrNotSent.
 func (s *Server) Handle(method protocol.Method, handler func(Call)) {
 	s.handlers[method].Store(&handler)
@@ -133,6 +134,9 @@ func (s *Server) Close() {
 		connection.drain()
 	}
 	s.mu.Unlock()
+	if endpoint := s.datagrams.Load(); endpoint != nil {
+		endpoint.socket.Close()
+	}
 	timer := time.AfterFunc(drainTimeout, func() { s.cancel(ErrClosed) })
 	s.group.Wait()
 	timer.Stop()
@@ -164,7 +168,7 @@ func (s *Server) addConnection(socket net.Conn) bool {
 	if s.isClosed || len(s.connections) >= maxServerConnections {
 		return false
 	}
-	connection := &serverConnection{server: s}
+	connection := &serverConnection{server: s, path: connectionPath{toAddrPort(socket.RemoteAddr()), toAddrPort(socket.LocalAddr())}}
 	connection.initialize(context.WithValue(s.ctx, connectionKey{}, connection), maxReplyQueueBytes)
 	s.acceptedCount++
 	number := s.acceptedCount

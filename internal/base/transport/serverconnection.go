@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +53,10 @@ func (c Call) answer(kind Kind, message Message) error {
 		return nil
 	}
 	c.connection.mu.Lock()
+	if c.connection.tryAnswerByDatagramLocked(c.id, kind, message) {
+		c.connection.mu.Unlock()
+		return nil
+	}
 	defer c.connection.unlockAndFlush()
 	if err := c.connection.reportClockLocked(c.connection.clock.Load()); err != nil {
 		return err
@@ -69,17 +74,25 @@ type serverConnection struct {
 	isDuplex                atomic.Bool
 	reportedAccountsVersion uint64 // Guarded by mu.
 
-	// Used only by the reader goroutine.
-	reader          frameReader
+	path    connectionPath
+	session *serverSession // Nil unless the client has asked for datagrams. Set once, under mu.
+
+	// receiveMu orders the requests that arrive as frames and as datagrams. It is taken before mu.
+	receiveMu sync.Mutex
+	// Guarded by receiveMu.
 	greeting        *nodeName // The node that the client means. Nil if it has named none.
-	hasRequest      bool      // The current read contained a request.
-	hasTurn         bool      // The current read has passed server.clientReads.
-	lastPongTime    time.Time
 	accountsVersion uint64
 	peerVersion     clusterversion.Version
 	peerClock       hlc.Timestamp
-	upstream        *connection // Set in a tunnel.
-	countRelayed    func()      // Set in a tunnel whose target is known.
+	lastCallID      uint64 // The highest that was handled.
+
+	// Used only by the reader goroutine.
+	reader       frameReader
+	hasRequest   bool // The current read contained a request.
+	hasTurn      bool // The current read has passed server.clientReads.
+	lastPongTime time.Time
+	upstream     *connection // Set in a tunnel.
+	countRelayed func()      // Set in a tunnel whose target is known.
 }
 
 func (c *serverConnection) serve(socket net.Conn) {
@@ -110,6 +123,13 @@ func (c *serverConnection) handleFrame(header Header, payload []byte) {
 		c.copyTo(c.upstream)(header, payload)
 		return
 	}
+	if !c.hasTurn && (header.Method == protocol.MethodRead || header.Method == protocol.MethodWrite) {
+		c.server.clientReads.waitForTurn()
+		c.hasTurn = true
+	}
+	c.hasRequest = c.hasRequest || header.Kind == KindRequest
+	c.receiveMu.Lock()
+	defer c.receiveMu.Unlock()
 	if header.Kind == KindGreeting {
 		var err error
 		if c.greeting, err = decodeNodeName(payload); err != nil {
@@ -128,11 +148,22 @@ func (c *serverConnection) handleFrame(header Header, payload []byte) {
 		c.isDuplex.Store(true)
 	case KindClock:
 		c.peerClock = hlc.Timestamp(header.CallID)
+	case KindSessionRequest:
+		c.offerSession(header.CallID, payload)
+	case KindRequest, KindOneWay:
+		c.handleRequest(header, payload)
+	case KindRepeat:
+		if c.hasRequest = true; header.CallID <= c.lastCallID {
+			c.moveToConnection(header.CallID)
+		} else {
+			c.handleRequest(header, payload)
+		}
 	}
-	if header.Kind != KindRequest && header.Kind != KindOneWay {
-		return
-	}
-	c.hasRequest = c.hasRequest || header.Kind == KindRequest
+}
+
+// handleRequest also takes one-way messages. The caller holds receiveMu.
+func (c *serverConnection) handleRequest(header Header, payload []byte) {
+	c.lastCallID = max(c.lastCallID, header.CallID)
 	call := Call{Payload: payload, connection: c, id: header.CallID}
 	// Each frame is checked, because a controller gets its identity while it serves.
 	identity := c.server.identity.Load()
@@ -144,10 +175,6 @@ func (c *serverConnection) handleFrame(header Header, payload []byte) {
 	if !c.admitByAccounts(header.Method) {
 		call.answerText(KindStaleAccounts, "")
 		return
-	}
-	if !c.hasTurn && (header.Method == protocol.MethodRead || header.Method == protocol.MethodWrite) {
-		c.server.clientReads.waitForTurn()
-		c.hasTurn = true
 	}
 	if handler := c.server.handlers[header.Method].Load(); handler != nil {
 		(*handler)(call)

@@ -251,7 +251,11 @@ func (e *exchange) sendAttempt(op *Operation, store *partitionmap.Store, now tim
 	e.pending[e.pendingCount], e.sendTimes[e.pendingCount] = store, now
 	target := store.GetTarget()
 	target.IsBulk, e.activityTime = e.isLargeWrite && !store.HasTunnel.Load(), now
-	e.pendingCalls[e.pendingCount] = e.client.Config.Pool.CallAsync(target, e.method, e.request, callback)
+	if read, isRead := e.request.(*protocol.ReadRequest); e.isLargeWrite || isRead && !isPointRead(read) {
+		e.pendingCalls[e.pendingCount] = e.client.Config.Pool.CallAsync(target, e.method, e.request, callback)
+	} else {
+		e.pendingCalls[e.pendingCount] = e.client.Config.Pool.CallSmall(target, e.method, e.request, callback)
+	}
 	e.pendingCount++
 }
 

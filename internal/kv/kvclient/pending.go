@@ -120,7 +120,7 @@ func (p *PendingCall) sendAttempt(method protocol.Method, request transport.Mess
 	p.timeout = min(AttemptTimeout, p.client.Config.Timeout)
 	p.timer.Reset(p.timeout)
 	p.mu.Unlock()
-	p.attempt = p.client.Config.Pool.CallAsync(p.leader.GetTarget(), method, request, p.onReply)
+	p.attempt = p.client.Config.Pool.CallSmall(p.leader.GetTarget(), method, request, p.onReply)
 }
 
 func (p *PendingCall) newCallback(adoptionCount uint64) func([]byte, error) {

@@ -38,3 +38,8 @@ func (c *Client) SendRead(op Operation, schema *rowcodec.Schema, request *protoc
 		}
 	}
 }
+
+// isPointRead reports whether request asks only for the rows of its keys.
+func isPointRead(request *protocol.ReadRequest) bool {
+	return request.Scan == nil && request.List == nil && request.Watch == nil && request.ChangeQuery == nil && request.Pin == nil && !request.IsBulk
+}

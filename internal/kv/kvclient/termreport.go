@@ -41,7 +41,7 @@ func (p *PendingCall) startReportCall() uint64 {
 	p.reportCall = call
 	p.mu.Unlock()
 	request := &protocol.TermReport{PartitionId: p.entry.PartitionID}
-	p.client.Config.Pool.CallAsync(follower.GetTarget(), protocol.MethodReportTerm, request, func(payload []byte, err error) {
+	p.client.Config.Pool.CallSmall(follower.GetTarget(), protocol.MethodReportTerm, request, func(payload []byte, err error) {
 		follower.EndReport()
 		p.mu.Lock()
 		if err != nil || call.report.UnmarshalVTUnsafe(payload) != nil {

@@ -40,6 +40,7 @@ type clusterOptions struct {
 	storeConfig                                         store.Config // Only the tuning fields are read.
 	syncDelay                                           time.Duration
 	reportsLatencies                                    bool    // Routers report the stores' response times.
+	usesDatagrams                                       bool    // Small requests on sparse connections travel as datagrams.
 	segmentBytes                                        int     // Of the change feed. Zero draws a size.
 	usedCoreCount                                       float64 // What a store reports unless it is saturated. The planner takes zero for unknown.
 }
@@ -90,6 +91,9 @@ func startCluster(options clusterOptions) *cluster {
 	c.workloads, logStateAtTimeout = newWorkloads(c), c.logState
 	c.elections.allowsOmittedWrites = options.settings.LogVoterMode != protocol.LogVoterMode_LOG_VOTER_NONE
 	c.network.SetInterceptor(c.observeFrame)
+	if options.usesDatagrams {
+		c.network.EnableDatagrams()
+	}
 	c.controllers = c.createNodes("controller", options.controllerCount, runController)
 	c.stores = c.createNodes("store", options.storeCount, runStore)
 	c.routers = c.createNodes("router", options.routerCount, runRouter)

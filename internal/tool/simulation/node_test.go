@@ -303,6 +303,11 @@ func (i *instance) serve(running service, server *transport.Server) error {
 	if err != nil {
 		return err
 	}
+	if i.cluster.options.usesDatagrams {
+		if err := server.ServeDatagrams(i.host, listener.Addr()); err != nil {
+			return err
+		}
+	}
 	server.Serve(listener)
 	i.isReady = running.IsReady
 	select {

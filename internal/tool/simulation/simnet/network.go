@@ -13,7 +13,9 @@ import (
 	"hash/crc64"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -33,7 +35,7 @@ type Conditions struct {
 	// DuplicateRate is the fraction of one-way messages and responses that arrive
 	// again up to ReorderDelay later.
 	DuplicateRate float64
-	// LossRate is the fraction of one-way messages that never arrive.
+	// LossRate is the fraction of one-way messages and datagrams that never arrive.
 	LossRate float64
 }
 
@@ -86,6 +88,11 @@ type Network struct {
 	listeners   map[string]*listener
 	sockets     []*socket // In creation order, so that faults replay.
 	traceHash   uint64
+
+	datagramSockets    map[netip.AddrPort]*datagramSocket // Nil until EnableDatagrams.
+	datagramFilter     func(from, to string, data []byte) bool
+	datagramConditions *Conditions
+	lastDatagramPort   uint16
 }
 
 // New returns a network without faults and with a delay of 100 to 200 µs.
@@ -165,9 +172,10 @@ func (n *Network) drawDelayLocked() time.Duration {
 
 // Host is the transport.Network of one run of one process.
 type Host struct {
-	network  *Network
-	name     string
-	isClosed bool
+	network         *Network
+	name            string
+	isClosed        bool
+	datagramSockets []*datagramSocket
 }
 
 // NewHost returns a host. A restarted process takes a new Host with the same name.
@@ -180,6 +188,9 @@ func (h *Host) Close() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	h.isClosed = true
+	for _, s := range h.datagramSockets {
+		s.closeLocked()
+	}
 	for _, l := range n.listeners {
 		if l.host == h {
 			l.closeLocked()
@@ -201,6 +212,9 @@ func (h *Host) Listen(address string) (net.Listener, error) {
 		return nil, fmt.Errorf("listen on %s: %w", address, syscall.EADDRINUSE)
 	}
 	l := &listener{host: h, address: address, backlog: make(chan *socket, listenBacklog), closed: make(chan struct{})}
+	_, portText, _ := net.SplitHostPort(address)
+	port, _ := strconv.ParseUint(portText, 10, 16) // Only datagrams need a valid one.
+	l.port = uint16(port)
 	n.listeners[address] = l
 	return l, nil
 }
@@ -243,6 +257,8 @@ func (h *Host) tryDial(remoteName, address string) (net.Conn, error) {
 	methods := map[uint64]protocol.Method{}
 	client := &socket{host: h, outgoing: newPipe(n, outbound), incoming: newPipe(n, inbound), methods: methods}
 	server := &socket{host: l.host, outgoing: client.incoming, incoming: client.outgoing, methods: methods}
+	client.localAddress, server.localAddress = n.newAddressLocked(h.name, h.name, 1), n.newAddressLocked(remoteName, remoteName, l.port)
+	client.remoteAddress, server.remoteAddress = server.localAddress, client.localAddress
 	n.sockets = append(n.sockets, client, server)
 	l.backlog <- server
 	return client, nil

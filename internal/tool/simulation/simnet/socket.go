@@ -21,11 +21,16 @@ func (a address) String() string { return string(a) }
 type listener struct {
 	host    *Host
 	address string
+	port    uint16
 	backlog chan *socket
 	closed  chan struct{}
 }
 
-func (l *listener) Addr() net.Addr { return address(l.address) }
+func (l *listener) Addr() net.Addr {
+	l.host.network.mu.Lock()
+	defer l.host.network.mu.Unlock()
+	return l.host.network.newAddressLocked(l.address, l.host.name, l.port)
+}
 
 func (l *listener) Accept() (net.Conn, error) {
 	select {
@@ -62,14 +67,15 @@ func (l *listener) closeLocked() {
 // socket is one end of a connection. It expects the handshake and then whole
 // frames in each Write, and supports no deadlines.
 type socket struct {
-	host               *Host
-	incoming, outgoing *pipe
-	methods            map[uint64]protocol.Method // By call id; shared with the other end.
-	hasSentHandshake   bool
+	host                        *Host
+	incoming, outgoing          *pipe
+	methods                     map[uint64]protocol.Method // By call id; shared with the other end.
+	hasSentHandshake            bool
+	localAddress, remoteAddress net.Addr
 }
 
-func (s *socket) LocalAddr() net.Addr              { return address(s.outgoing.from) }
-func (s *socket) RemoteAddr() net.Addr             { return address(s.outgoing.to) }
+func (s *socket) LocalAddr() net.Addr              { return s.localAddress }
+func (s *socket) RemoteAddr() net.Addr             { return s.remoteAddress }
 func (s *socket) SetDeadline(time.Time) error      { return errors.ErrUnsupported }
 func (s *socket) SetReadDeadline(time.Time) error  { return errors.ErrUnsupported }
 func (s *socket) SetWriteDeadline(time.Time) error { return errors.ErrUnsupported }
@@ -109,7 +115,7 @@ func (s *socket) trackMethod(header transport.Header) (protocol.Method, Intercep
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	switch header.Kind {
-	case transport.KindRequest:
+	case transport.KindRequest, transport.KindRepeat:
 		s.methods[header.CallID] = header.Method
 	case transport.KindResponse, transport.KindError, transport.KindRefusal:
 		header.Method = s.methods[header.CallID]
