@@ -5,8 +5,12 @@ import (
 	"unsafe"
 )
 
-// maxUnindexedWrites is the size up to which a linear search beats a map.
-const maxUnindexedWrites = 12
+const (
+	// maxUnindexedWrites is the size up to which a linear search beats a map.
+	maxUnindexedWrites = 12
+	// A map that once had over maxSparseness times its entries is dropped, because it is slow to search and to clear.
+	maxSparseness = 16
+)
 
 // Write is a pending change of one key, with the caller's annotation.
 type Write[Annotation any] struct {
@@ -23,7 +27,8 @@ type Buffer[Annotation any] struct {
 
 	// latest maps keys to indexes into Writes while there are more than
 	// maxUnindexedWrites. The strings alias the writes' keys.
-	latest map[string]int
+	latest          map[string]int
+	maxIndexedCount int // The largest size that latest has had before a call of Truncate.
 }
 
 // Find returns the index of the latest write of key, or -1.
@@ -69,6 +74,7 @@ func (b *Buffer[Annotation]) indexWrite(index int) {
 // Truncate undoes all but the first count writes.
 func (b *Buffer[Annotation]) Truncate(count int) {
 	staysIndexed := count > maxUnindexedWrites
+	b.maxIndexedCount = max(b.maxIndexedCount, len(b.latest))
 	for index := len(b.Writes) - 1; index >= count; index-- {
 		undone := &b.Writes[index]
 		if undone.Previous >= 0 {
@@ -81,7 +87,9 @@ func (b *Buffer[Annotation]) Truncate(count int) {
 		}
 	}
 	if !staysIndexed && len(b.Writes) > maxUnindexedWrites {
-		clear(b.latest)
+		if clear(b.latest); len(b.Writes)*maxSparseness < b.maxIndexedCount {
+			b.latest, b.maxIndexedCount = nil, 0
+		}
 	}
 	clear(b.Writes[count:])
 	b.Writes = b.Writes[:count]

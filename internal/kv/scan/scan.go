@@ -286,6 +286,9 @@ func (s *Scanner) Next() (Row, bool) {
 			return Row{}, false
 		}
 		if s.list != nil && !s.list.reads.IsAbandoned() {
+			if s.list.rows == nil {
+				s.list.rows = make([]Row, 0, 1+len(s.stored))
+			}
 			s.list.rows = append(s.list.rows, next.Row)
 		}
 		if s.err = s.cacheListedRow(next.Row); s.err != nil {

@@ -213,6 +213,7 @@ func (r *round) addPage(rows []scannedRow, response *protocol.ReadResponse) {
 	if last := response.LastSuffix; len(last) > 0 && !r.isPastFrontier(last) {
 		r.frontier = last
 	}
+	r.rows = slices.Grow(r.rows, len(rows))
 	for _, row := range rows {
 		if !r.isPastFrontier(row.sortKey) {
 			r.rows = append(r.rows, row)

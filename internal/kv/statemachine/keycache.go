@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -20,6 +21,9 @@ import (
 // keyCacheDivisor gives the keyCache its share of a RowCache's memory. A key is about a fifth of a narrow row.
 const keyCacheDivisor = 6
 
+// recentScanCount is about the number of small sellers whose rows a RowCache of the default size can hold.
+const recentScanCount = 4096
+
 // keyCache holds the keys that ordered scans have read lately, merged over their hash vectors,
 // for all partitions of a store. On disk a seller's keys are in order only within each of 256
 // hash vectors, so an uncached page costs a seek for each. Apply keeps the cached ranges
@@ -30,6 +34,20 @@ type keyCache struct {
 	mu        sync.Mutex
 	usedBytes int       // Guarded by mu.
 	runs      list.List // Of *keyRun, the last one read first. Guarded by mu.
+	// recentScans has the hashes of the key index ids that were scanned lately, each at the index of its low bits. Guarded by mu.
+	recentScans [recentScanCount]uint32
+}
+
+// admitScan reports whether a cheap scan of id is worth caching: if it was also made lately, or evicts nothing.
+// Among very many sellers, most are not listed again before their eviction.
+func (c *keyCache) admitScan(id string) bool {
+	hash := xxh3.HashString(id)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	recent := &c.recentScans[hash%recentScanCount]
+	isRepeated := *recent == uint32(hash>>32)
+	*recent = uint32(hash >> 32)
+	return isRepeated || c.usedBytes < c.capacityBytes/2
 }
 
 // cachedKeys is one State's part of a keyCache. The runs of a replaced one wait for eviction.

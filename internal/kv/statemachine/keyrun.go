@@ -23,6 +23,8 @@ type keyRun struct {
 	lower, upper []byte
 	vectorLength int
 	isIndex      bool // An entry then also has its value, which names the row.
+	// isCheapToScan says that the scan which found the keys also read their rows, for less than a seek each.
+	isCheapToScan bool
 	// data is only appended to, so a read may keep its keys without a lock.
 	data    []byte
 	entries []runEntry
@@ -134,7 +136,15 @@ func (r *keyRun) getSuffix(entry runEntry) []byte {
 	return r.data[int(entry.start)+r.vectorLength : entry.keyEnd]
 }
 
+// search tries the ends first, where most lists start and most keys are inserted, since each probe can miss the processor's cache.
 func (r *keyRun) search(suffix []byte) (index int, found bool) {
+	if count := len(r.entries); count == 0 {
+		return 0, false
+	} else if bytes.Compare(suffix, r.getSuffix(r.entries[count-1])) > 0 {
+		return count, false
+	} else if order := bytes.Compare(suffix, r.getSuffix(r.entries[0])); order <= 0 {
+		return 0, order == 0
+	}
 	return slices.BinarySearchFunc(r.entries, suffix, func(entry runEntry, suffix []byte) int {
 		return bytes.Compare(r.getSuffix(entry), suffix)
 	})
@@ -193,7 +203,7 @@ func (r *keyRun) copyRange(lower, upper []byte) *keyRun {
 		dataBytes += entry.end - entry.start
 	}
 	part := &keyRun{
-		lower: bytes.Clone(lower), upper: bytes.Clone(upper), vectorLength: r.vectorLength, isIndex: r.isIndex,
+		lower: bytes.Clone(lower), upper: bytes.Clone(upper), vectorLength: r.vectorLength, isIndex: r.isIndex, isCheapToScan: r.isCheapToScan,
 		data: make([]byte, 0, dataBytes), entries: make([]runEntry, len(entries)),
 	}
 	for index, entry := range entries {

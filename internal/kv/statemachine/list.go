@@ -24,6 +24,7 @@ type listPlan struct {
 	scans    []*orderedScan // Nil for one that is refused.
 	missing  []missingRow
 	response *protocol.ReadResponse
+	buffer   pageBuffer
 	// changedRows has the rows that were written after the cursor, by key, if the step has a timestamp.
 	changedRows map[string]changedRow
 }
@@ -214,7 +215,7 @@ func (p *listPlan) checkKeys(s *State, changes []change) {
 
 func (p *listPlan) prepareKeys(s *State) {
 	p.response.List.KeyStates = make([]byte, len(p.step.Keys))
-	toucher := rowToucher{rows: &s.rows}
+	toucher := rowToucher{rows: &s.rows, touchesValues: true}
 	for _, key := range p.step.Keys[min(int(p.step.KnownKeyCount), len(p.step.Keys)):] {
 		toucher.addKey(key)
 	}
@@ -256,7 +257,7 @@ func (p *listPlan) addValue(keyIndex int, value []byte) {
 		return
 	}
 	if newCount := len(p.step.Keys) - int(p.step.KnownKeyCount); result.Rows == nil && newCount > 0 {
-		result.Rows = make([]byte, 0, min(newCount*(len(value)*9/8+4), maxPageBytes))
+		result.Rows = p.buffer.allocateRows(min(newCount*estimateValueBytes(value), maxPageBytes))
 	}
 	result.Rows = protocol.AppendPackedRow(result.Rows, protocol.PackedRow{Value: value})
 	result.KeyStates[keyIndex] |= protocol.KeyHasValue

@@ -50,7 +50,9 @@ func (s *State) TouchRows(requests []*protocol.WriteRequest) {
 	toucher := rowToucher{rows: &s.rows}
 	for _, request := range requests {
 		for _, encoded := range request.Mutations {
-			toucher.addKey(encoded.Key)
+			if toucher.addKey(encoded.Key); encoded.Kind == protocol.MutationKind_MUTATION_INSERT {
+				toucher.addCeiling(encoded.Key)
+			}
 		}
 	}
 	toucher.flush()

@@ -1,21 +1,41 @@
 package statemachine
 
-import "runtime"
+import (
+	"encoding/binary"
+	"runtime"
+)
 
-// touchBatchSize is about the number of cache misses that a processor can have in progress.
-const touchBatchSize = 16
+const (
+	// touchBatchSize is about the number of cache misses that a processor can have in progress.
+	touchBatchSize = 16
+	// The processor prefetches the rest of a row that is longer than maxTouchedBytes.
+	maxTouchedBytes = 1024
+)
 
 // rowToucher loads the processor's cache for lookups that are about to follow. A lookup misses that cache
 // twice in sequence, for its bucket and its entry, and its lock keeps the next lookup from starting.
 // Here the misses of a batch of keys overlap. See journal/store-cpu.md.
 type rowToucher struct {
-	rows   *cachedRows
-	hashes [touchBatchSize]uint64
-	count  int
+	rows *cachedRows
+	// touchesValues extends that to whole rows, for a caller that copies them.
+	touchesValues bool
+	hashes        [touchBatchSize]uint64
+	count         int
 }
 
 func (t *rowToucher) addKey(key []byte) {
-	t.hashes[t.count] = hashEntry(t.rows.epoch.Load(), key)
+	t.addHash(hashEntry(t.rows.epoch.Load(), key))
+}
+
+// addCeiling adds the entry that an insertion of key raises.
+func (t *rowToucher) addCeiling(key []byte) {
+	if prefix := getCeilingPrefix(t.rows.layout, key); prefix != nil {
+		t.addHash(hashEntry(t.rows.epoch.Load()|ceilingEpochBit, prefix))
+	}
+}
+
+func (t *rowToucher) addHash(hash uint64) {
+	t.hashes[t.count] = hash
 	if t.count++; t.count == touchBatchSize {
 		t.flush()
 	}
@@ -47,6 +67,14 @@ func (t *rowToucher) flush() {
 	for _, entry := range entries {
 		if len(entry) > cacheLineBytes { // Two lines hold the key and the first columns.
 			sum += uint64(entry[0] + entry[cacheLineBytes])
+		}
+	}
+	for index := 0; t.touchesValues && index < len(hashes); index++ {
+		if entry := entries[index]; len(entry) > entryHeaderBytes {
+			size := entryHeaderBytes + int(binary.LittleEndian.Uint16(entry[8:])) + int(binary.LittleEndian.Uint16(entry[10:]))
+			for offset := min(size, len(entry), maxTouchedBytes) - 1; offset > cacheLineBytes; offset -= cacheLineBytes {
+				sum += uint64(entry[offset])
+			}
 		}
 	}
 	runtime.KeepAlive(sum)

@@ -24,16 +24,20 @@ const (
 	maxReadAheadKeys = 1024
 	// stepsPerSeek is about what a seek costs.
 	stepsPerSeek = 10
+	// maxRescannedKeys limits the runs whose uncached rows are scanned instead of being sought one by one.
+	maxRescannedKeys = 256
 )
 
 // orderedScan builds one page in suffix order: from the keys that are cached, and then from the tables.
 type orderedScan struct {
 	pageBuilder
+	buffer       pageBuffer
 	selection    *protocol.Selection // What follows the cached keys.
 	keyBudget    int                 // The keys that may still be examined.
 	lastKey      []byte              // The last one that was.
 	isEnded      bool
 	hasTriedTail bool // See newTailCursor.
+	rescansKeys  bool // The next keys are cached, but a scan of the tables is the cheapest way to their rows.
 
 	keys           *cachedKeys // Nil if the cache cannot hold the selection.
 	indexID        string
@@ -107,17 +111,31 @@ func (o *orderedScan) readCaches(state *State, partition *protocol.Descriptor) e
 		if run == nil {
 			break
 		}
+		lower, upper := o.selection.Lower, o.selection.Upper
 		keys := run.takeKeys(o.scan.Order, o.selection)
 		maxKeyCount -= len(keys.entries)
 		if err := o.readRun(run, &keys); err != nil {
 			return err
 		}
-		if len(keys.entries) > 0 && !o.isEnded {
+		switch {
+		case len(keys.entries) == 0 || o.isEnded:
+		case o.shouldRescan(run):
+			if o.selection.Lower, o.selection.Upper, o.rescansKeys = lower, upper, true; o.lastKey != nil {
+				o.selection.StartAfterSuffix(o.scan.Order, o.lastKey[o.selection.VectorLength:])
+			}
+			return nil
+		default:
 			keys.entries = slices.Clone(keys.entries) // Apply moves those of the run.
 			o.cached = append(o.cached, keys)
 		}
 	}
 	return nil
+}
+
+// shouldRescan reports whether readRun has stopped at an uncached row of a small seller. The cache evicts
+// the oldest rows first, so the next ones are probably missing too.
+func (o *orderedScan) shouldRescan(run *keyRun) bool {
+	return run.isCheapToScan && len(run.entries) <= maxRescannedKeys && len(o.cached) == 0 && o.inlineRowCount <= maxInlineRows
 }
 
 // readRun consumes keys for as long as that is quick, unless earlier ones wait for readStorage.
@@ -183,7 +201,7 @@ func (o *orderedScan) addCachedKeys(keys *keySlice, onKey func()) (err error) {
 }
 
 func (o *orderedScan) touchRows(keys *keySlice) {
-	toucher := rowToucher{rows: o.rows.rows}
+	toucher := rowToucher{rows: o.rows.rows, touchesValues: !o.omitsValues && (len(o.filter) == 0 || keys.isRejected != nil)}
 	for index, keyCount := 0, 0; index < len(keys.entries) && keyCount < touchBatchSize; index++ {
 		if !keys.isRejectedAt(index) {
 			toucher.addKey(o.locateRow(keys.get(index)).Key)
@@ -200,10 +218,14 @@ func (o *orderedScan) reserveRows(first protocol.PackedRow, keyCount int) {
 	}
 	size := len(first.Key) + len(first.IndexKey) + 4
 	if !o.omitsValues {
-		size += len(first.Value) * 9 / 8
+		size += estimateValueBytes(first.Value)
 	}
-	o.response.Rows = make([]byte, 0, min(size*min(keyCount, o.getRowLimit()), maxPageBytes))
+	o.response.Rows = o.buffer.allocateRows(min(size*min(keyCount, o.getRowLimit()), maxPageBytes))
 }
+
+// estimateValueBytes returns what to reserve for each row of a page that starts with first. Text columns vary
+// in length, and a surplus of pooled memory costs less than a copy of the page.
+func estimateValueBytes(first []byte) int { return 2*len(first) + 256 }
 
 // readStorage completes the page. It calls onKey, which may be nil, for each key that it visits.
 func (o *orderedScan) readStorage(iterator *storage.Iterator, onKey func()) (err error) {
@@ -222,7 +244,7 @@ func (o *orderedScan) readStorage(iterator *storage.Iterator, onKey func()) (err
 // findKeys takes the next keys from the cache if another scan has added them since this one was planned, or is
 // about to. Otherwise each list that arrives before the first has ended would scan the same keys.
 func (o *orderedScan) findKeys(onKey func()) (err error) {
-	if o.keys == nil {
+	if o.keys == nil || o.rescansKeys {
 		return o.scanKeys(onKey)
 	}
 	isFound := false
@@ -256,7 +278,7 @@ func (o *orderedScan) getCandidateCount() int {
 
 // openCursor returns the cursor of the next scan, and the part of o.selection that it covers.
 func (o *orderedScan) openCursor() (*cursor, *protocol.Selection, error) {
-	if !o.hasTriedTail && o.schema != nil && o.scan.Order == protocol.ScanOrder_ORDER_DESCENDING && len(o.filter) == 0 {
+	if !o.hasTriedTail && !o.rescansKeys && o.schema != nil && o.scan.Order == protocol.ScanOrder_ORDER_DESCENDING && len(o.filter) == 0 {
 		o.hasTriedTail = true
 		// The surplus covers a few deleted rows.
 		return newTailCursor(o.rowReader.Source, o.selection, o.getRowLimit()*9/8+1)
@@ -290,14 +312,9 @@ func (o *orderedScan) scanKeys(onKey func()) error {
 		o.endPage() // The earlier keys come from all hash vectors, and these from only some.
 		return nil
 	}
-	// A page from cached keys can cost a seek for each row, which the scan of a small seller does not.
-	isExpensive := c.visitedCount+stepsPerSeek*c.seekCount > stepsPerSeek*min(o.keyBudget, len(top.candidates))
-	if o.keys != nil && c.resumeKey == nil &&
-		(isExpensive || scanned != o.selection || o.omitsValues || o.lastKey != nil) {
-		o.keys.addRun(&o.rows, o.indexID, newKeyRun(scanned, top))
-	}
+	fillsRows := o.keys != nil && c.resumeKey == nil && o.cacheKeys(scanned, top)
 	o.response.ResumeKey = c.getResumeKey(false)
-	switch err := o.addCandidates(top.candidates); {
+	switch err := o.addCandidates(top.candidates, fillsRows); {
 	case err != nil || o.isEnded:
 		return err
 	case len(top.candidates) < top.capacity && scanned != o.selection:
@@ -312,10 +329,24 @@ func (o *orderedScan) scanKeys(onKey func()) error {
 	return nil
 }
 
-func (o *orderedScan) addCandidates(candidates []candidate) error {
-	for _, next := range candidates {
+// cacheKeys caches the keys that top has collected from scanned, and reports whether it did.
+func (o *orderedScan) cacheKeys(scanned *protocol.Selection, top *topKeys) bool {
+	c := top.cursor
+	isCheap := scanned == o.selection && c.visitedCount+stepsPerSeek*c.seekCount <= stepsPerSeek*min(o.keyBudget, len(top.candidates))
+	if isCheap && !o.omitsValues && o.lastKey == nil && !o.rescansKeys && !o.rows.rows.cache.keys.admitScan(o.indexID) {
+		return false
+	}
+	if run := newKeyRun(scanned, top); run != nil {
+		run.isCheapToScan = isCheap && !o.isIndex && !slices.ContainsFunc(top.candidates, func(c candidate) bool { return !c.hasValue })
+		o.keys.addRun(&o.rows, o.indexID, run)
+	}
+	return true
+}
+
+// addCandidates adds their rows to the page and, if fillsRows, to the row cache.
+func (o *orderedScan) addCandidates(candidates []candidate, fillsRows bool) (err error) {
+	for index, next := range candidates {
 		var value []byte
-		var err error
 		if next.hasValue {
 			value = next.data[next.keyLength:]
 		} else if o.isIndex {
@@ -323,13 +354,43 @@ func (o *orderedScan) addCandidates(candidates []candidate) error {
 				return err
 			}
 		}
-		row, err := o.readRow(next.getKey(), value)
-		if err == nil {
+		row := o.locateRow(next.getKey(), value)
+		if !o.isIndex {
+			row.Value = value
+		}
+		addValue := func(value []byte) {
+			row.Value = value
+			o.reserveRows(row, len(candidates)-index)
 			err = o.addRow(row)
+		}
+		if !o.needsValues() {
+			addValue(nil)
+		} else if seekErr := o.visitValue(row.Key, row.Value, fillsRows, addValue); seekErr != nil {
+			return seekErr
 		}
 		if o.countKey(next.getKey()); err != nil || o.isEnded {
 			return err
 		}
 	}
+	return nil
+}
+
+// visitValue calls visit with the row at key. value is that row if the scan has copied it, and otherwise nil.
+func (o *orderedScan) visitValue(key, value []byte, fillsRows bool, visit func(value []byte)) (err error) {
+	var miss CacheMiss
+	if isHit := false; o.keys != nil && (fillsRows || value == nil) {
+		if miss, isHit = o.rows.get(key, visit); isHit {
+			return nil
+		}
+	}
+	if value == nil {
+		if value, err = o.seekRow(key); err != nil {
+			return err
+		}
+	}
+	if fillsRows {
+		miss.fill(o.schema.Table.Layout, value)
+	}
+	visit(value)
 	return nil
 }

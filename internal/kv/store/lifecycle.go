@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,6 +13,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/workerpool"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 )
+
+const idleWorkersPerCPU = 4
 
 // lifecycle is what all parts of a store share: its configuration, its CPUs, its tasks and its failure.
 // It is safe for concurrent use.
@@ -29,10 +32,13 @@ type lifecycle struct {
 	tasksMu  sync.RWMutex // Orders enter against waitForTasks.
 	isClosed bool
 	tasks    sync.WaitGroup
+
+	idleWorkers     chan func() // Unbuffered; see runOnWorker.
+	idleWorkerCount atomic.Int32
 }
 
 func newLifecycle(config Config) *lifecycle {
-	l := &lifecycle{config: config, logger: config.Logger, start: time.Now(), failed: make(chan error, 1)}
+	l := &lifecycle{config: config, logger: config.Logger, start: time.Now(), failed: make(chan error, 1), idleWorkers: make(chan func())}
 	l.workers = workerpool.NewScheduler(config.CPUCount)
 	l.cpu = cpushare.NewScheduler(cpushare.Config{
 		CPULimit: config.CPULimit, GetCPUTime: config.GetCPUTime, Yield: config.Yield, CountDiskReads: l.workers.CountDiskReads,
@@ -75,6 +81,33 @@ func (l *lifecycle) spawn(task func()) bool {
 		task()
 	}()
 	return true
+}
+
+// runOnWorker is tasks.Go on a reused goroutine, because a new one would copy its stack several
+// times on the way into Pebble. The caller has entered the store.
+func (l *lifecycle) runOnWorker(task func()) {
+	select {
+	case l.idleWorkers <- task:
+	default:
+		l.tasks.Go(func() {
+			for next := task; next != nil; next = l.waitForTask() {
+				task = nil
+				next()
+			}
+		})
+	}
+}
+
+// waitForTask returns nil if the store stops, or if enough workers are idle to keep its CPUs busy.
+func (l *lifecycle) waitForTask() (task func()) {
+	defer l.idleWorkerCount.Add(-1)
+	if int(l.idleWorkerCount.Add(1)) <= idleWorkersPerCPU*l.config.CPUCount {
+		select {
+		case task = <-l.idleWorkers:
+		case <-l.ctx.Done():
+		}
+	}
+	return task
 }
 
 // waitForTasks refuses new tasks, and returns once the others have ended.

@@ -194,7 +194,10 @@ func (q *read) complete(plan statemachine.ReadPlan, iterator *storage.Iterator, 
 	if response.Failure == nil {
 		response.PartitionId, response.AppliedIndex = q.replica.id, q.changeIndex
 	}
-	q.finish(response)
+	isSerialized := q.local == nil && q.lockCall == nil
+	if q.finish(response); isSerialized {
+		plan.ReleaseResponse()
+	}
 }
 
 // isDeferrable reports whether planning the read can examine hundreds of cached rows, which point reads should not wait for.

@@ -22,7 +22,7 @@ func (q *read) enqueue(queue *readQueue) {
 	if queue.reads = append(queue.reads, q); !queue.isServing {
 		queue.isServing = true
 		r := q.replica
-		r.store.tasks.Go(func() {
+		r.store.runOnWorker(func() {
 			for reads := queue.takeReads(); reads != nil; reads = queue.takeReads() {
 				if queue != &r.readsAfterPoll {
 					r.executeReads(reads, queue == &r.readsAfterCommit)

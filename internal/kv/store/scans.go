@@ -48,7 +48,7 @@ func (q *read) submitScan(plan statemachine.ReadPlan, iterator *storage.Iterator
 
 // Admit implements admission.Owner. Its caller is a task of the store, so the store is not closed.
 func (p *plannedScan) Admit() {
-	p.read.store.tasks.Go(func() {
+	p.read.store.runOnWorker(func() {
 		p.plan.OnScannedKey = p.countKey
 		p.task.Checkpoint()
 		p.read.complete(p.plan, p.iterator, nil, nil)

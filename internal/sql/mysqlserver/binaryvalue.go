@@ -14,8 +14,11 @@ import (
 // column. Numbers are converted directly, because the text of a FLOAT is rounded.
 func appendBinaryValue(buffer []byte, column *Column, value rowcodec.Value) ([]byte, error) {
 	switch kind := value.Kind(); {
-	case column.Type == TypeLongLong && kind.IsInteger() && (value.Int() >= 0 || (kind == rowcodec.KindUint) == (column.Flags&FlagUnsigned != 0)):
-		return binary.LittleEndian.AppendUint64(buffer, value.Uint()), nil
+	case kind.IsInteger() && fitsIntegerColumn(column, value):
+		return binary.LittleEndian.AppendUint64(buffer, value.Uint())[:len(buffer)+getIntegerWidth(column.Type)], nil
+	case kind.HasDate() && (column.Type == TypeDateTime || column.Type == TypeTimestamp || column.Type == TypeDate):
+		fields, microseconds := splitDateTime(value)
+		return appendDateTimeFields(buffer, fields, microseconds), nil
 	case column.Type == TypeFloat && kind == rowcodec.KindFloat:
 		return binary.LittleEndian.AppendUint32(buffer, math.Float32bits(float32(value.Float()))), nil
 	case column.Type == TypeDouble && (kind == rowcodec.KindFloat || kind == rowcodec.KindDouble):
@@ -30,6 +33,36 @@ func appendBinaryValue(buffer []byte, column *Column, value rowcodec.Value) ([]b
 	}
 	return buffer, nil
 }
+
+// fitsIntegerColumn takes a value of an integer kind.
+func fitsIntegerColumn(column *Column, value rowcodec.Value) bool {
+	width, isNegative := getIntegerWidth(column.Type), value.Kind() == rowcodec.KindInt && value.Int() < 0
+	switch {
+	case width == 0:
+		return false
+	case column.Flags&FlagUnsigned != 0:
+		return !isNegative && value.Uint()>>(8*width) == 0
+	case isNegative:
+		return value.Int()>>(8*width-1) == -1
+	}
+	return value.Uint()>>(8*width-1) == 0
+}
+
+// splitDateTime returns what parseTemporalFields finds in the text of value, which has a date.
+func splitDateTime(value rowcodec.Value) (fields [6]uint32, microseconds uint32) {
+	wallClock := value.Time()
+	year, month, day := wallClock.Date()
+	if value.Kind() == rowcodec.KindDate {
+		return [6]uint32{uint32(year), uint32(month), uint32(day)}, 0
+	}
+	hour, minute, second := wallClock.Clock()
+	microseconds = uint32(wallClock.Nanosecond() / 1000)
+	microseconds -= microseconds % microsecondsPerDigit[min(value.Scale(), len(microsecondsPerDigit)-1)]
+	return [6]uint32{uint32(year), uint32(month), uint32(day), uint32(hour), uint32(minute), uint32(second)}, microseconds
+}
+
+// microsecondsPerDigit is indexed by the number of fractional digits.
+var microsecondsPerDigit = [...]uint32{1e6, 1e5, 1e4, 1e3, 100, 10, 1}
 
 func appendBinaryFromText(buffer []byte, column *Column, text []byte) (result []byte, isValid bool) {
 	if width := getIntegerWidth(column.Type); width > 0 {
@@ -65,6 +98,10 @@ func parseInteger(text []byte, bitCount int, isUnsigned bool) (uint64, error) {
 // appendBinaryDateTime converts "YYYY-MM-DD[ hh:mm:ss[.ffffff]]".
 func appendBinaryDateTime(buffer, text []byte) (result []byte, isValid bool) {
 	fields, microseconds, isValid := parseTemporalFields(text, "-- ::")
+	return appendDateTimeFields(buffer, fields, microseconds), isValid
+}
+
+func appendDateTimeFields(buffer []byte, fields [6]uint32, microseconds uint32) []byte {
 	length := 11
 	if microseconds == 0 {
 		length = 7
@@ -75,7 +112,7 @@ func appendBinaryDateTime(buffer, text []byte) (result []byte, isValid bool) {
 	end := len(buffer) + 1 + length
 	buffer = binary.LittleEndian.AppendUint16(append(buffer, byte(length)), uint16(fields[0]))
 	buffer = append(buffer, byte(fields[1]), byte(fields[2]), byte(fields[3]), byte(fields[4]), byte(fields[5]))
-	return binary.LittleEndian.AppendUint32(buffer, microseconds)[:end], isValid
+	return binary.LittleEndian.AppendUint32(buffer, microseconds)[:end]
 }
 
 // appendBinaryTime converts "[-]hhh:mm:ss[.ffffff]".

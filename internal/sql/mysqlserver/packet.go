@@ -55,6 +55,8 @@ type packetStream struct {
 	inputLimit int
 
 	output []byte
+	// smallOutput is the buffer that reserveOutput has replaced for the current command.
+	smallOutput []byte
 	// pooled carries the buffers between bufferPool and this stream.
 	pooled *buffers
 	// parameters holds the values of the running COM_STMT_EXECUTE.
@@ -316,7 +318,7 @@ func (s *packetStream) releaseLargeBuffers() {
 		if cap(s.output) <= maxPooledOutputBytes {
 			largeOutputPool.Put(new(s.output[:0]))
 		}
-		s.output = nil
+		s.output, s.smallOutput = s.smallOutput, nil
 	}
 	if cap(s.input) > maxIdleBufferBytes && s.inputOffset == len(s.input) {
 		s.input, s.inputOffset = nil, 0
@@ -338,13 +340,20 @@ var bufferPool = sync.Pool{New: func() any { return &buffers{} }}
 // largeOutputPool holds empty *[]byte above maxIdleBufferBytes. Growing a buffer for each list was a third of a router's garbage.
 var largeOutputPool sync.Pool
 
-// reserveOutput moves a buffered result that is about to exceed maxIdleBufferBytes into a pooled buffer, if there is one.
-func (s *packetStream) reserveOutput() {
-	if len(s.output) < maxIdleBufferBytes*3/4 || cap(s.output) > maxIdleBufferBytes {
-		return
-	}
-	if large, isPooled := largeOutputPool.Get().(*[]byte); isPooled {
-		s.output = append(*large, s.output...)
+// reserveOutput makes room for byteCount bytes without losing a buffer that is kept between
+// commands. A result that exceeds maxIdleBufferBytes moves into a pooled buffer.
+func (s *packetStream) reserveOutput(byteCount int) {
+	neededBytes := len(s.output) + byteCount
+	switch {
+	case neededBytes <= cap(s.output) || cap(s.output) > maxIdleBufferBytes:
+	case neededBytes <= maxIdleBufferBytes:
+		s.output = append(make([]byte, 0, min(2*neededBytes, maxIdleBufferBytes)), s.output...)
+	default:
+		large, isPooled := largeOutputPool.Get().(*[]byte)
+		if !isPooled {
+			large = new(make([]byte, 0, 2*maxIdleBufferBytes))
+		}
+		s.output, s.smallOutput = append(*large, s.output...), s.output[:0]
 	}
 }
 

@@ -53,7 +53,11 @@ func (w *ResultWriter) WriteRow(values []rowcodec.Value) (err error) {
 	if len(values) != len(columns) {
 		return fmt.Errorf("write row: %d values for %d columns", len(values), len(columns))
 	}
-	c.reserveOutput()
+	rowBytes := headerLength + maxScalarTextLength*len(values)
+	for index := range values {
+		rowBytes += len(values[index].Text())
+	}
+	c.reserveOutput(rowBytes)
 	offset := c.beginPacket()
 	output := c.output
 	bitmapOffset := len(output) + 1
