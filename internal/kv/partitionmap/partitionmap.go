@@ -9,7 +9,6 @@ package partitionmap
 import (
 	"maps"
 	"slices"
-	"sort"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kv/admission"
 )
 
@@ -80,22 +80,38 @@ type Entry struct {
 	Stores      []*Store
 	Windows     *Windows // Shared by the successive entries of the partition.
 
-	leader           atomic.Pointer[Store]
-	leaderTerm       atomic.Uint64
-	minimumTimestamp atomic.Int64
-	isRefreshed      atomic.Bool
-	isConfirmed      atomic.Bool
-	nextRoundTime    atomic.Pointer[time.Time] // Nil unless the partition is paced.
+	leader        atomic.Pointer[Store]
+	leaderTerm    atomic.Uint64
+	recovery      atomic.Pointer[recoveryState] // Nil until getRecoveryState.
+	nextRoundTime atomic.Pointer[time.Time]     // Nil unless the partition is paced.
+}
+
+// recoveryState is the part of an Entry that only failed requests change. Most entries never need its memory.
+type recoveryState struct {
+	minimumTimestamp         atomic.Int64
+	isRefreshed, isConfirmed atomic.Bool
+}
+
+func (e *Entry) getRecoveryState() *recoveryState {
+	if e.recovery.Load() == nil {
+		e.recovery.CompareAndSwap(nil, &recoveryState{})
+	}
+	return e.recovery.Load()
 }
 
 // ClaimRefresh returns true to its first caller only.
-func (e *Entry) ClaimRefresh() bool { return e.isRefreshed.CompareAndSwap(false, true) }
+func (e *Entry) ClaimRefresh() bool {
+	return e.getRecoveryState().isRefreshed.CompareAndSwap(false, true)
+}
 
 // Confirm records that a lookup in the directory has left the entry unchanged.
-func (e *Entry) Confirm() { e.isConfirmed.Store(true) }
+func (e *Entry) Confirm() { e.getRecoveryState().isConfirmed.Store(true) }
 
 // IsConfirmed reports whether Confirm was called.
-func (e *Entry) IsConfirmed() bool { return e.isConfirmed.Load() }
+func (e *Entry) IsConfirmed() bool {
+	recovery := e.recovery.Load()
+	return recovery != nil && recovery.isConfirmed.Load()
+}
 
 // ContainsKey reports whether key is in the entry's span.
 func (e *Entry) ContainsKey(key []byte) bool {
@@ -116,12 +132,15 @@ func (e *Entry) ConfirmLeader(store *Store) {
 
 // AdjustTimestamp raises a UnixNano timestamp to one that the partition accepts.
 func (e *Entry) AdjustTimestamp(timestamp int64) int64 {
-	return max(timestamp, e.minimumTimestamp.Load())
+	if recovery := e.recovery.Load(); recovery != nil {
+		return max(timestamp, recovery.minimumTimestamp.Load())
+	}
+	return max(timestamp, 0)
 }
 
 // SetMinimumTimestamp records that the partition's clock is ahead of the caller's.
 func (e *Entry) SetMinimumTimestamp(timestamp int64) {
-	e.minimumTimestamp.Store(timestamp)
+	e.getRecoveryState().minimumTimestamp.Store(timestamp)
 }
 
 // updateLeader takes the hint of a newer term only: followers keep naming a
@@ -164,25 +183,43 @@ type Map struct {
 
 // entryList is sorted and disjoint. An entry is replaced in place by one with the
 // same span, and entries are appended in place; any other change copies the list.
-type entryList []atomic.Pointer[Entry]
+type entryList struct {
+	items []atomic.Pointer[Entry]
+	ends  []uint64 // The abbreviation of each End, so that a search loads few entries.
+}
 
 func (m *Map) loadEntries() entryList {
 	if entries := m.entries.Load(); entries != nil {
 		return *entries
 	}
-	return nil
+	return entryList{}
 }
 
 // search returns the index of the first entry that ends after key.
 func (l entryList) search(key []byte) int {
-	return sort.Search(len(l), func(index int) bool { return l[index].Load().End > string(key) })
+	return hashvector.SearchBoundaries(l.ends, key, func(index int) bool { return l.items[index].Load().End > string(key) })
+}
+
+// replaceSpans puts the spans of replacements in place of the entries [first, end). The caller stores the entries.
+func (l entryList) replaceSpans(first, end int, replacements []*Entry) entryList {
+	l.items = slices.Replace(l.items, first, end, make([]atomic.Pointer[Entry], len(replacements))...)
+	l.ends = slices.Replace(l.ends, first, end, make([]uint64, len(replacements))...)
+	for index, entry := range replacements {
+		l.ends[first+index] = hashvector.Abbreviate(entry.End)
+	}
+	return l
+}
+
+func (l entryList) clone(spareCount int) entryList {
+	capacity := len(l.items) + spareCount
+	return entryList{append(make([]atomic.Pointer[Entry], 0, capacity), l.items...), append(make([]uint64, 0, capacity), l.ends...)}
 }
 
 // Find returns the entry that contains key, or nil.
 func (m *Map) Find(key []byte) *Entry {
 	entries := m.loadEntries()
-	if index := entries.search(key); index < len(entries) {
-		if entry := entries[index].Load(); entry.Start <= string(key) {
+	if index := entries.search(key); index < len(entries.items) {
+		if entry := entries.items[index].Load(); entry.Start <= string(key) {
 			return entry
 		}
 	}
@@ -196,10 +233,10 @@ func (m *Map) FindGap(key, start, end []byte) (gapStart, gapEnd string) {
 	index := entries.search(key)
 	gapStart, gapEnd = string(start), string(end)
 	if index > 0 {
-		gapStart = max(gapStart, entries[index-1].Load().End)
+		gapStart = max(gapStart, entries.items[index-1].Load().End)
 	}
-	if index < len(entries) {
-		nextStart := entries[index].Load().Start
+	if index < len(entries.items) {
+		nextStart := entries.items[index].Load().Start
 		if nextStart <= string(key) {
 			return gapStart, gapStart
 		}
@@ -209,7 +246,7 @@ func (m *Map) FindGap(key, start, end []byte) (gapStart, gapEnd string) {
 }
 
 // Len returns the number of entries.
-func (m *Map) Len() int { return len(m.loadEntries()) }
+func (m *Map) Len() int { return len(m.loadEntries().items) }
 
 // Insert adds routes wherever they are newer than the entries.
 func (m *Map) Insert(routes []*protocol.Route) { m.insert(routes, true) }
@@ -222,42 +259,42 @@ func (m *Map) insert(routes []*protocol.Route, addsUnknown bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	entries, isCopy := m.loadEntries(), false
-	initialCount := len(entries)
+	initialCount := len(entries.items)
 	var overlapping, replacements []*Entry
 	for _, route := range routes {
 		partition := route.GetPartition()
 		if len(partition.ListDataReplicas()) == 0 || string(partition.Start) >= string(partition.End) {
 			continue
 		}
-		first := len(entries)
-		if first > 0 && entries[first-1].Load().End > string(partition.Start) {
+		first := len(entries.items)
+		if first > 0 && entries.items[first-1].Load().End > string(partition.Start) {
 			first = entries.search(partition.Start)
 		}
 		overlapping = overlapping[:0]
-		for index := first; index < len(entries) && entries[index].Load().Start < string(partition.End); index++ {
-			overlapping = append(overlapping, entries[index].Load())
+		for index := first; index < len(entries.items) && entries.items[index].Load().Start < string(partition.End); index++ {
+			overlapping = append(overlapping, entries.items[index].Load())
 		}
 		if len(overlapping) == 0 && !addsUnknown {
 			continue
 		}
 		var start string
-		if first > 0 && entries[first-1].Load().End == string(partition.Start) {
-			start = entries[first-1].Load().End // Neighbours share their boundary's memory.
+		if first > 0 && entries.items[first-1].Load().End == string(partition.Start) {
+			start = entries.items[first-1].Load().End // Neighbours share their boundary's memory.
 		} else {
 			start = string(partition.Start)
 		}
 		replacements = appendOverlay(replacements[:0], overlapping, m.newEntry(route, start, overlapping), route)
 		if !slices.EqualFunc(replacements, overlapping, hasSameSpan) {
-			if !isCopy && first < len(entries) {
-				entries, isCopy = append(make(entryList, 0, len(entries)+len(routes)), entries...), true
+			if !isCopy && first < len(entries.items) {
+				entries, isCopy = entries.clone(len(routes)), true
 			}
-			entries = slices.Replace(entries, first, first+len(overlapping), make(entryList, len(replacements))...)
+			entries = entries.replaceSpans(first, first+len(overlapping), replacements)
 		}
 		for index, entry := range replacements {
-			entries[first+index].Store(entry)
+			entries.items[first+index].Store(entry)
 		}
 	}
-	if isCopy || len(entries) != initialCount {
+	if isCopy || len(entries.items) != initialCount {
 		m.entries.Store(new(entries))
 	}
 }

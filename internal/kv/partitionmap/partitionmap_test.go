@@ -95,3 +95,22 @@ func TestLargeMapIsSmall(t *testing.T) {
 	t.Logf("%d entries use %d bytes", m.Len(), usedBytes)
 	require.Less(t, usedBytes, int64(12<<20))
 }
+
+// BenchmarkFind alternates between maps, as the routers of one machine do, so that none stays in the processor's cache.
+func BenchmarkFind(b *testing.B) {
+	const entryCount, spacing = 60000, 1 << 47
+	maps, routes := make([]Map, 12), make([]*protocol.Route, entryCount)
+	for index := range routes {
+		routes[index] = newRoute(index*spacing, (index+1)*spacing, 1)
+	}
+	for index := range maps {
+		maps[index].Insert(routes)
+	}
+	random, key := rand.New(rand.NewPCG(1, 1)), getKey(0)
+	for b.Loop() {
+		binary.BigEndian.PutUint64(key[4:], random.Uint64N(entryCount*spacing))
+		if maps[random.IntN(len(maps))].Find(key) == nil {
+			b.Fatalf("no entry for key %x", key)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 )
 
 // maxDepartedCount bounds the descriptors kept to redirect stale routers.
@@ -15,7 +16,7 @@ const maxDepartedCount = 1024
 
 // replicaSet finds a store's replicas by key or id. Their spans never overlap.
 type replicaSet struct {
-	sorted atomic.Pointer[[]*replica] // By start key. Copied on write, under mu.
+	sorted atomic.Pointer[replicaList] // Copied on write, under mu.
 
 	mu   sync.RWMutex
 	byID map[uint64]*replica
@@ -25,27 +26,44 @@ type replicaSet struct {
 	departed []*protocol.Descriptor
 }
 
+// replicaList is sorted by start key, and immutable.
+type replicaList struct {
+	replicas []*replica
+	starts   []uint64 // The abbreviation of each start key.
+}
+
+// search returns the index of the first replica that starts at or after key.
+func (l *replicaList) search(key []byte) (index int, isStart bool) {
+	index = hashvector.SearchBoundaries(l.starts, key, func(index int) bool { return bytes.Compare(l.replicas[index].start, key) >= 0 })
+	return index, index < len(l.starts) && l.starts[index] == hashvector.Abbreviate(key) && bytes.Equal(l.replicas[index].start, key)
+}
+
+// withReplicas returns a copy that has added in place of the replicas [first, end).
+func (l *replicaList) withReplicas(first, end int, added ...*replica) *replicaList {
+	starts := make([]uint64, len(added))
+	for index, r := range added {
+		starts[index] = hashvector.Abbreviate(r.start)
+	}
+	return &replicaList{slices.Concat(l.replicas[:first], added, l.replicas[end:]), slices.Concat(l.starts[:first], starts, l.starts[end:])}
+}
+
 func (s *replicaSet) initialize() {
-	s.sorted.Store(new([]*replica))
+	s.sorted.Store(&replicaList{})
 	s.byID, s.reserved = map[uint64]*replica{}, map[uint64]*protocol.Descriptor{}
 }
 
 // list returns the replicas in key order. The caller must not modify the slice.
-func (s *replicaSet) list() []*replica { return *s.sorted.Load() }
-
-func searchReplicas(sorted []*replica, key []byte) (int, bool) {
-	return slices.BinarySearchFunc(sorted, key, func(r *replica, key []byte) int { return bytes.Compare(r.start, key) })
-}
+func (s *replicaSet) list() []*replica { return s.sorted.Load().replicas }
 
 // find returns the replica that owns key, or nil.
 func (s *replicaSet) find(key []byte) *replica {
-	sorted := s.list()
-	index, isStart := searchReplicas(sorted, key)
+	sorted := s.sorted.Load()
+	index, isStart := sorted.search(key)
 	if isStart {
-		return sorted[index]
+		return sorted.replicas[index]
 	}
-	if index > 0 && bytes.Compare(key, sorted[index-1].getPartition().End) < 0 {
-		return sorted[index-1]
+	if index > 0 && bytes.Compare(key, sorted.replicas[index-1].getPartition().End) < 0 {
+		return sorted.replicas[index-1]
 	}
 	return nil
 }
@@ -60,31 +78,31 @@ func (s *replicaSet) get(partitionID uint64) *replica {
 func (s *replicaSet) put(r *replica) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sorted := s.list()
-	index, isReplacement := searchReplicas(sorted, r.start)
-	rest := sorted[index:]
+	sorted := s.sorted.Load()
+	index, isReplacement := sorted.search(r.start)
+	end := index
 	if isReplacement {
-		rest = rest[1:]
+		end++
 	}
-	s.sorted.Store(new(slices.Concat(sorted[:index], []*replica{r}, rest)))
+	s.sorted.Store(sorted.withReplicas(index, end, r))
 	s.byID[r.id] = r
 }
 
 func (s *replicaSet) remove(r *replica) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sorted := s.list()
-	index, _ := searchReplicas(sorted, r.start)
-	s.sorted.Store(new(slices.Concat(sorted[:index], sorted[index+1:])))
+	sorted := s.sorted.Load()
+	index, _ := sorted.search(r.start)
+	s.sorted.Store(sorted.withReplicas(index, index+1))
 	delete(s.byID, r.id)
 }
 
 // listOverlapping returns the replicas of other partitions that overlap partition.
 func (s *replicaSet) listOverlapping(partition *protocol.Descriptor) []*replica {
-	sorted := s.list()
-	first, _ := searchReplicas(sorted, partition.Start)
-	end, _ := searchReplicas(sorted, partition.End)
-	return slices.DeleteFunc(slices.Clone(sorted[max(first-1, 0):end]), func(r *replica) bool {
+	sorted := s.sorted.Load()
+	first, _ := sorted.search(partition.Start)
+	end, _ := sorted.search(partition.End)
+	return slices.DeleteFunc(slices.Clone(sorted.replicas[max(first-1, 0):end]), func(r *replica) bool {
 		return r.id == partition.PartitionId || !r.getPartition().Overlaps(partition)
 	})
 }
