@@ -7,4 +7,5 @@
 - **Rejected by reasoning:** An exclusive lock for every constant, which would also serialize checkouts that assign `NOW()` within one second, or one state.
 - **Cost:** Checkouts that assign `NOW(6)` now hold a hot row one at a time. In one run each of 3 s, with 24 clients that pause 5 ms before `COMMIT`, they fell from 980 to 130 a second.
   Carts of two such items in random order fell from 140 to 60 a second, and 155 deadlocked instead of none. Checkouts with `NOW()`, an `ON UPDATE` column or no constant varied only within the noise of the shared machine.
+  [That cost is gone](now_serializes_checkouts.md) for `NOW()` in UTC.
 - **Test:** `TestIncrementsWithDifferentConstantsKeepTheirOrder` replaces `TestSharedIncrementStoresAllItsConstants`, which required the second statement not to wait.

@@ -1,6 +1,7 @@
 package expression
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -49,6 +50,42 @@ func ChooseUpdateTime(limiter UpdateTimeLimiter, statementTime, stored rowcodec.
 func mayReorderTimes(schema *rowcodec.Schema, column *rowcodec.Column) bool {
 	return column.ValueKind == rowcodec.KindDateTime &&
 		slices.ContainsFunc(schema.Columns, func(other *rowcodec.Column) bool { return other.Definition.OnUpdateSql != "" })
+}
+
+// ShareClockColumns returns the assignments of an increment that has read lockedRow under a shared lock. Their constants for
+// clockColumns become ON UPDATE values, so they do not replace the NOW() of an increment that starts later and commits earlier.
+// A time that lockedRow already has is still replaced. AnalyzeAssignments must have found Increments, so their order is irrelevant.
+func (e *Evaluator) ShareClockColumns(
+	schema *rowcodec.Schema, assignments []byte, clockColumns rowcodec.ColumnSet, lockedRow []byte,
+) ([]byte, error) {
+	e.schema, e.err = schema, nil
+	c := compiler{schema: schema}
+	var updateTimes []byte
+	for code := assignments; len(code) > 0 && e.err == nil; {
+		start := code
+		columnIndex := int(e.readUvarint(&code) >> 1)
+		if !clockColumns.Contains(columnIndex) {
+			if Operator(code[0]) == opConstant {
+				e.evaluateUnmetered(&code, 0)
+			} else {
+				e.readCall(&code)
+			}
+			c.code = append(c.code, start[:len(start)-len(code)]...)
+			continue
+		}
+		column, now := schema.Columns[columnIndex], e.evaluateUnmetered(&code, 0)
+		updateTimes = rowcodec.AppendValue(append(binary.AppendUvarint(updateTimes, uint64(columnIndex)<<1|1), byte(opConstant)), now)
+		if locked := e.keepError(schema.DecodeColumn(lockedRow, columnIndex)); !locked.IsNull() && locked.Time().After(now.Time()) {
+			stored := NewColumn(columnIndex)
+			c.compileTarget(columnIndex, 0)
+			c.compileAssignedValue(column, NewCall(If, NewCall(Equal, stored, NewConstant(locked)), NewConstant(now), stored))
+		}
+	}
+	if e.err != nil {
+		return nil, e.err
+	}
+	c.code = append(c.code, updateTimes...)
+	return c.finish()
 }
 
 // AdvanceUpdateTimes returns update, or a copy, whose increments have the ON UPDATE values that its assignments give on row.

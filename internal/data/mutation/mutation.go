@@ -24,6 +24,8 @@ type Mutation struct {
 	Row         []byte // From Schema.AppendRow; nil for update and delete.
 	Filter      []byte // From expression.CompileFilter; only for update and delete.
 	Assignments []byte // From expression.CompileAssignments; only for update and upsert.
+	// ClockColumns are those to which an update assigns NOW() in UTC, with their number of digits. Stores do not get it.
+	ClockColumns rowcodec.ColumnSet
 	// ChangesKey marks a delete after which the next mutation inserts the same row with another primary key.
 	ChangesKey bool
 }

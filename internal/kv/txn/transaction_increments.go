@@ -39,18 +39,23 @@ func hasAnyColumn(index *rowcodec.Index, columns rowcodec.ColumnSet) bool {
 }
 
 // markForReplay applies to a mutation that has made the last write and the last read.
-func (t *Transaction) markForReplay(m *kvclient.Mutation, readColumns rowcodec.ColumnSet) {
+// sharedAssignments, if not nil, are those from lockIncrement.
+func (t *Transaction) markForReplay(m *kvclient.Mutation, sharedAssignments []byte, readColumns rowcodec.ColumnSet) {
 	if m.Kind != kvclient.Update {
 		return
 	}
-	analysis := t.expressions.AnalyzeAssignments(m.Schema, m.Assignments)
+	assignments := m.Assignments
+	if sharedAssignments != nil {
+		assignments = sharedAssignments
+	}
+	analysis := t.expressions.AnalyzeAssignments(m.Schema, assignments)
 	if changesIndexEntries(m.Schema, analysis.Assigned) {
 		return
 	}
 	last := len(t.rowChecks) - 1
-	t.size.byteCount += len(m.Filter) + len(m.Assignments)
+	t.size.byteCount += len(m.Filter) + len(assignments)
 	replayed := &replay{
-		filter: bytes.Clone(m.Filter), assignments: bytes.Clone(m.Assignments),
+		filter: bytes.Clone(m.Filter), assignments: bytes.Clone(assignments),
 		assigned: analysis.Assigned, check: t.rowChecks[last], readColumns: readColumns,
 	}
 	isChanged := func(index *rowcodec.Index) bool { return hasAnyColumn(index, analysis.Assigned) }
@@ -96,24 +101,30 @@ func (t *Transaction) getReadColumns(key []byte) rowcodec.ColumnSet {
 
 // lockIncrement takes a lock that other increments share, if m increments columns that the
 // transaction has not touched, and changes the row whichever of the others commit.
-func (t *Transaction) lockIncrement(ctx context.Context, m *kvclient.Mutation) (isLocked bool, err error) {
+// It returns the assignments that the commit is to evaluate, or nil if m needs an exclusive lock.
+func (t *Transaction) lockIncrement(ctx context.Context, m *kvclient.Mutation) (assignments []byte, err error) {
 	if m.Kind != kvclient.Update || t.writes.Find(m.Key) >= 0 || t.locks.findLock(m.Key).isHeld {
-		return false, nil
+		return nil, nil
 	}
 	analysis, readColumns := t.expressions.AnalyzeAssignments(m.Schema, m.Assignments), t.getReadColumns(m.Key)
 	if analysis.Increments == nil || readColumns&analysis.Assigned != 0 || changesIndexEntries(m.Schema, analysis.Assigned) {
-		return false, nil
+		return nil, nil
 	}
 	request := newLockRequest(m.Schema, rowlock.Increment, forRead)
-	request.Increments, request.ConfirmsLeadership = omitUpdateTimes(m.Schema, analysis.Increments), false // The client does not see the row.
+	request.Increments, request.ConfirmsLeadership = describeIncrements(m, analysis.Increments), false // The client does not see the row.
 	rows, err := t.acquireRows(ctx, m.Schema, request, Wait, m.Key)
 	if err != nil || len(rows) == 0 {
-		return false, err
+		return nil, err
 	}
 	lock := t.locks.findLock(m.Key)
 	bounds := t.expressions.ComputeBounds(m.Schema, rows[0].Value, lock.otherIncrements)
 	if !t.expressions.ChangesBothBounds(m.Schema, m.Filter, m.Assignments, bounds) {
-		return false, nil
+		return nil, nil
+	}
+	if assignments = m.Assignments; m.ClockColumns != 0 {
+		if assignments, err = t.expressions.ShareClockColumns(m.Schema, assignments, m.ClockColumns, rows[0].Value); err != nil {
+			return nil, nil //nolint:nilerr // An exclusive lock needs no other assignments.
+		}
 	}
 	if lock.contention > 0 {
 		lock.prepareKey = replaceIndexID(m.Schema.Table, m.Key, ^m.Schema.Table.Id)
@@ -121,20 +132,29 @@ func (t *Transaction) lockIncrement(ctx context.Context, m *kvclient.Mutation) (
 	}
 	if _, wasRead := t.reads[string(m.Key)]; wasRead {
 		if t.recordRead(m.Schema, rows[0], readColumns, false) != nil {
-			return false, nil //nolint:nilerr // The isolation level decides under the exclusive lock.
+			return nil, nil //nolint:nilerr // The isolation level decides under the exclusive lock.
 		}
 		delete(t.reads, string(m.Key)) // Its check stays, and must not be widened.
 	}
-	return true, t.recordRead(m.Schema, rows[0], rowcodec.AllColumns, true)
+	return assignments, t.recordRead(m.Schema, rows[0], rowcodec.AllColumns, true)
 }
 
-// omitUpdateTimes leaves out the constants of ON UPDATE columns. Those never go back, so different ones may share a lock.
-func omitUpdateTimes(schema *rowcodec.Schema, increments []*protocol.ColumnIncrement) []*protocol.ColumnIncrement {
-	for _, column := range schema.Columns {
-		if column.Definition.OnUpdateSql != "" {
-			increments = slices.DeleteFunc(slices.Clone(increments), func(increment *protocol.ColumnIncrement) bool {
-				return increment.ColumnId == column.Definition.Id && len(increment.Constant) > 0
-			})
+// clockConstant stands for any NOW() in a lock request. It equals no other constant of a DATETIME or TIMESTAMP column.
+var clockConstant = rowcodec.AppendValue(nil, rowcodec.NewInt(0))
+
+// describeIncrements returns increments for a lock request. It leaves out the constants of ON UPDATE columns, and gives
+// m.ClockColumns one constant. Neither kind goes back, so different times may share a lock.
+func describeIncrements(m *kvclient.Mutation, increments []*protocol.ColumnIncrement) []*protocol.ColumnIncrement {
+	for index, column := range m.Schema.Columns {
+		isClock := m.ClockColumns.Contains(index)
+		if !isClock && column.Definition.OnUpdateSql == "" {
+			continue
+		}
+		increments = slices.DeleteFunc(slices.Clone(increments), func(increment *protocol.ColumnIncrement) bool {
+			return increment.ColumnId == column.Definition.Id && len(increment.Constant) > 0
+		})
+		if isClock {
+			increments = append(increments, &protocol.ColumnIncrement{ColumnId: column.Definition.Id, Constant: clockConstant})
 		}
 	}
 	return increments
@@ -258,6 +278,7 @@ func (b *commitBuffers) findBlockedIncrement() (m kvclient.Mutation, isFound boo
 	}
 	only := b.work.mutations[0]
 	m = kvclient.Mutation{Kind: only.Kind, Schema: b.schemas[0], Key: only.Key, Filter: only.Filter, Assignments: only.Assignments}
+	m.ClockColumns = b.work.clockColumns
 	if m.Kind != kvclient.Update {
 		return m, false
 	}

@@ -39,13 +39,14 @@ func (t *Transaction) Mutate(ctx context.Context, mutations ...kvclient.Mutation
 	defer func() { err = t.resolveDuplicates(ctx, mutations, err) }()
 	t.firstRead.Disprove()
 	t.hasLeftSnapshot = true
-	isIncrement, readColumns := false, rowcodec.ColumnSet(0)
+	sharedAssignments, readColumns := []byte(nil), rowcodec.ColumnSet(0)
 	if t.options.LocksRows && len(mutations) == 1 {
 		readColumns = t.getReadColumns(mutations[0].Key)
-		if isIncrement, err = t.lockIncrement(ctx, &mutations[0]); err != nil {
+		if sharedAssignments, err = t.lockIncrement(ctx, &mutations[0]); err != nil {
 			return kvclient.Result{}, err
 		}
 	}
+	isIncrement := sharedAssignments != nil
 	lockRows := func() (err error) {
 		if t.options.LocksRows && len(mutations) > 0 && !isIncrement {
 			err = t.lockMutations(ctx, mutations)
@@ -73,7 +74,7 @@ func (t *Transaction) Mutate(ctx context.Context, mutations ...kvclient.Mutation
 		return kvclient.Result{}, err
 	}
 	if len(mutations) == 1 && (isIncrement || len(t.reads) == readCount+1) && total.AffectedRows == 1 {
-		t.markForReplay(&mutations[0], readColumns)
+		t.markForReplay(&mutations[0], sharedAssignments, readColumns)
 	}
 	if t.options.ChecksInserts {
 		if err := t.checkInsertsSince(ctx, savepoint); err != nil {

@@ -6,16 +6,18 @@ import (
 	"sort"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
 )
 
 // workload is what a commit verifies and applies, or the part of that in one partition.
 type workload struct {
-	mutations   []*protocol.Mutation
-	rowChecks   []*protocol.RowCheck
-	rangeChecks []*protocol.RangeCheck // The pieces of one check share its Digest.
-	emptyKey    []byte                 // Set only if there is nothing else: the key of a bare commit.
+	clockColumns rowcodec.ColumnSet // Of the last mutation.
+	mutations    []*protocol.Mutation
+	rowChecks    []*protocol.RowCheck
+	rangeChecks  []*protocol.RangeCheck // The pieces of one check share its Digest.
+	emptyKey     []byte                 // Set only if there is nothing else: the key of a bare commit.
 }
 
 func (w *workload) addMutation(m *kvclient.Mutation) {
@@ -23,6 +25,7 @@ func (w *workload) addMutation(m *kvclient.Mutation) {
 	encoded := w.mutations[len(w.mutations)-1]
 	encoded.Kind, encoded.TableId, encoded.TableVersion = m.Kind, m.Schema.Table.Id, m.Schema.Table.Version
 	encoded.Key, encoded.Row, encoded.Filter, encoded.Assignments = m.Key, m.Row, m.Filter, m.Assignments
+	w.clockColumns = m.ClockColumns
 }
 
 // getFirstKey returns a key of w, preferably a written one.

@@ -28,7 +28,7 @@ func (u *updateOperation) run(ctx context.Context, e *execution) (result mysqlse
 		return result, err
 	}
 	if u.Assignments != nil {
-		mutation.Kind = kvclient.Update
+		mutation.Kind, mutation.ClockColumns = kvclient.Update, u.ClockColumns
 		if mutation.Assignments, err = e.compileAssignments(u.Assignments); err != nil {
 			return result, err
 		}

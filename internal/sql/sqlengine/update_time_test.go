@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -110,4 +111,43 @@ func TestIncrementWithExplicitTimeIsNotOvertaken(t *testing.T) {
 		first.mustRun("COMMIT")
 		first.expect("SELECT "+condition+" FROM stock", "1")
 	}
+}
+
+func TestIncrementsThatAssignNowShareTheirLock(t *testing.T) {
+	const checkout = "UPDATE shop.stock SET sold_at = NOW(6), quantity = quantity - 1 WHERE id = 1 AND quantity > 0"
+	f := startFixture(t)
+	first, second := f.connectToNewDatabase(t, "shop"), f.connect(t, 0, "root")
+	first.mustRunAll("CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, sold_at DATETIME(6))",
+		"CREATE TABLE totals (name CHAR(1) PRIMARY KEY, total INT, sold_at TIMESTAMP(6) NULL)", "INSERT INTO totals VALUES ('a', 0, NULL)")
+	second.mustRun("SET innodb_lock_wait_timeout = 1")
+	for _, initialTime := range []string{"NULL", "NOW(6)", "'2038-01-01'"} {
+		for _, variant := range []struct{ isTwoPhase, readsOwnWrite, isAutocommit bool }{{}, {isTwoPhase: true}, {readsOwnWrite: true}, {isAutocommit: true}} {
+			first.mustRunAll("REPLACE INTO stock VALUES (1, 100, "+initialTime+")", "UPDATE totals SET sold_at = "+initialTime)
+			for _, c := range []*client{first, second} {
+				if c == first || !variant.isAutocommit {
+					c.mustRun("BEGIN")
+				}
+				if c.mustRunAll("SET @start = NOW(6)", checkout); variant.isTwoPhase { // One of the two rows is prepared.
+					c.mustRun("UPDATE shop.totals SET total = total + 1, sold_at = NOW(6) WHERE name = 'a'")
+				}
+			}
+			if second.mustRun("COMMIT"); variant.readsOwnWrite {
+				first.mustRun("SELECT sold_at FROM stock WHERE id = 1")
+			}
+			first.mustRun("COMMIT")
+			second.expect("SELECT quantity FROM shop.stock WHERE sold_at BETWEEN @start AND NOW(6)", "98")
+			if variant.isTwoPhase {
+				second.expect("SELECT COUNT(*) FROM shop.totals WHERE sold_at BETWEEN @start AND NOW(6)", "1")
+			}
+		}
+	}
+	// A time that the row already had is replaced, although it has passed at the commit.
+	first.mustRunAll("UPDATE stock SET sold_at = NOW(6) + INTERVAL 200000 MICROSECOND", "BEGIN", checkout, "SET @end = NOW(6)", "DO SLEEP(0.2)", "COMMIT")
+	first.expect("SELECT quantity FROM stock WHERE sold_at <= @end", "97")
+	// These times are not comparable with a clock in UTC, or are rounded.
+	first.mustRunAll("BEGIN", checkout)
+	second.expect(strings.Replace(checkout, "NOW(6)", "NOW(3)", 1), "error 1205")
+	second.mustRun("SET time_zone = '+09:00'")
+	second.expect(checkout, "error 1205")
+	first.mustRun("COMMIT")
 }

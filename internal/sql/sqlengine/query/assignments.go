@@ -21,6 +21,8 @@ type assignment struct {
 	value       *scalar.Expression
 	// readColumns are the columns of the statement's tables that value refers to, also in subqueries.
 	readColumns []termID
+	// isClock says that value is NOW(), and that the column stores it unchanged.
+	isClock bool
 }
 
 // target is a table whose rows a statement updates or deletes.
@@ -62,7 +64,9 @@ func (s *scope) compileAssignments(nodes []ast.Assignment, candidates []*table) 
 			added.value = s.compileDefault(owner.schema.Columns[column.ColumnIndex])
 		} else {
 			s.refuseGeneratedValue(owner.schema, column.ColumnIndex)
-			added.value = s.compileForColumn(node.Value, owner.schema.Columns[column.ColumnIndex])
+			stored := owner.schema.Columns[column.ColumnIndex]
+			scale, isClock := scalar.GetClockScale(node.Value)
+			added.value, added.isClock = s.compileForColumn(node.Value, stored), isClock && stored.ValueKind == rowcodec.KindDateTime && scale == stored.Scale
 		}
 		s.observeColumn = nil
 		targets[targetIndex].assignments = append(targets[targetIndex].assignments, added)
@@ -113,6 +117,16 @@ func (t *target) compileUncheckedAssignments(inserted *scalar.Source) []byte {
 		return nil
 	}
 	return code
+}
+
+// getClockColumns returns kvclient.Mutation.ClockColumns.
+func (t *target) getClockColumns() (columns rowcodec.ColumnSet) {
+	for _, current := range t.assignments {
+		if current.isClock && t.IsUTC() && !rowcodec.ColumnSet(0).With(current.columnIndex).Contains(current.columnIndex+1) { // Later columns share a bit.
+			columns = columns.With(current.columnIndex)
+		}
+	}
+	return columns
 }
 
 func hasOnUpdate(column *rowcodec.Column) bool { return column.Definition.OnUpdateSql != "" }

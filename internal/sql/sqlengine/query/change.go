@@ -188,6 +188,7 @@ func (c *change) buildBlindMutations() (mutations []kvclient.Mutation, ok bool, 
 		if mutation.Kind, mutation.Assignments = kvclient.Update, only.compileUncheckedAssignments(nil); mutation.Assignments == nil {
 			return nil, false, nil
 		}
+		mutation.ClockColumns = only.getClockColumns()
 	}
 	filter, conditions, residual, err := only.compileFilterNodes(path)
 	if err != nil || len(residual) > 0 || len(path.ranges) > 1 && (len(c.matches.order) > 0 || len(filter)*len(path.ranges) > maxTotalFilterBytes) {

@@ -55,8 +55,9 @@ type InsertTemplate struct {
 
 // ChangeTemplate updates one row by its primary key, or deletes it if there are no assignments.
 type ChangeTemplate struct {
-	Key         *KeyCondition
-	Assignments []expression.Assignment
+	Key          *KeyCondition
+	Assignments  []expression.Assignment
+	ClockColumns rowcodec.ColumnSet // See kvclient.Mutation.
 }
 
 // SelectTemplate reads columns of one table.

@@ -170,7 +170,7 @@ func (b *templateBuilder) buildChange(c *change, hasOrderOrLimit bool) {
 	only := c.targets[0]
 	key := b.findPrimaryKey(only.table, b.translateConditions(only.table))
 	b.require(key != nil)
-	b.Change = &ChangeTemplate{Key: key, Assignments: b.translateAssignments(only, nil)}
+	b.Change = &ChangeTemplate{Key: key, Assignments: b.translateAssignments(only, nil), ClockColumns: only.getClockColumns()}
 }
 
 func (b *templateBuilder) buildInsert(
