@@ -23,7 +23,28 @@ Segments without runs keep their events and positions.
   stored columns plain, and those constraints `NOT ENFORCED`. The replica keeps equal rows, and loses the rules.
 - Rules that two statements add can hold in two zones. So the second statement detaches its own rules too.
 
+## Rows that need two offsets
+
+No offset reproduces exact local times on both sides of a change to summer time. A segment with such a row now starts with the statements that detach its table's rules.
+
+| Option | Result |
+|---|---|
+| Send the writer's named zone | A replica may lack its tables, and a row can have values of two writers |
+| Detach once for each table | A replica from a later dump has the rules again |
+| Detach before each such transaction | A statement for each row, in every consumer's schema history |
+| **Detach at the start of each such segment** | Chosen. The statements can be repeated, and are then no work for the replica |
+
+## Indexes of virtual columns
+
+A replica rebuilds such an index in one zone, and then looks for each entry in the zone of its row. So before an `ALTER TABLE` that may build one, the feed replaces it by a
+plain index of the same name on its other columns, or on any column. That is valid whether or not the replica has done so before, and so are later statements that name the index.
+
+Rejected by reasoning: a plain column on the replica, because MySQL cannot convert a virtual one, and a replica from a dump would need other statements; and always applying these rows in UTC, which
+gives a replica's readers in the writers' zone an index of other values.
+
+The cluster's own column keeps its writer's zone. MySQL returns that value from the index and the reader's from the row, so no answer equals both, and the reader's would leave the index unusable.
+
 ## What remains
 
-- No offset reproduces a row whose rules need two, as for exact local times on both sides of a change to summer time. It is sent with the previous offset.
+- A replica whose dump's position is inside such a segment misses its leading statements, and one from a dump has built its indexes of virtual columns in UTC, as with a dump of MySQL.
 - A dump has no generated values, so its load computes them in UTC, as with a dump of MySQL.

@@ -64,7 +64,7 @@ func runCollector(ctx context.Context, f *nodeFlags) error {
 		FormatChange: func(previous, next *catalog.Snapshot) []*protocol.SchemaStatement {
 			return ddl.FormatCatalogChange(previous, next, query.HasCollationConflict)
 		},
-		NewZoneFinder: query.NewZoneFinder, MaxSegmentBytes: collector.DefaultSegmentBytes, Logger: n.logger,
+		NewZoneFinder: query.NewZoneFinder, FormatRuleRemoval: ddl.FormatZoneRuleRemoval, MaxSegmentBytes: collector.DefaultSegmentBytes, Logger: n.logger,
 	})
 	n.metrics.MustRegister(
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "hotsplit_feed_transactions_total", Help: "Transactions that this collector has archived, once for each stream with rows of them."},

@@ -188,10 +188,12 @@ func TestConsumerCatchesUpWithoutStore(t *testing.T) {
 	t.Parallel()
 	f := startSmallFixture(t)
 	f.createShop()
+	consumer := newShopConsumer()
+	require.NoError(t, consumer.consumeUntil(f, f.readStatus(f.db))) // Without a store, each segment takes 2 s.
 	load := f.startLoad()
 	load.waitForCommits(t, 50)
 	load.stop()
-	consumer, end := newShopConsumer(), f.readStatus(f.db)
+	end := f.readStatus(f.db)
 	f.Stores[0].Kill()
 	require.NoError(t, consumer.consumeUntil(f, end))
 	f.Restart(f.Stores[0])

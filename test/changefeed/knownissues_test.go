@@ -24,12 +24,6 @@ func (r *replica) findViolation(f *fixture, queries ...string) error {
 func TestKnownIssuesOfTimeZones(t *testing.T) {
 	t.Parallel()
 	f, r := startFollowedFixture(t)
-	t.Run("two offsets", func(t *testing.T) {
-		f.Execute(f.db, "SET time_zone = 'Europe/Berlin'",
-			"CREATE TABLE stays (id INT PRIMARY KEY, arrival TIMESTAMP NULL, departure TIMESTAMP NULL, hours CHAR(5) AS (CONCAT(HOUR(arrival), '-', HOUR(departure))) STORED)",
-			"INSERT INTO stays (id, arrival, departure) VALUES (1, '2024-03-30 15:00:00', '2024-04-01 11:00:00')")
-		knownissue.Expect(t, "replica_differs_in_row_with_two_offsets", func() error { return r.findViolation(f, "SELECT hours FROM shop.stays") })
-	})
 	t.Run("indexed virtual column", func(t *testing.T) {
 		f.Execute(f.db, "SET time_zone = '+09:00'", "CREATE TABLE events (id INT PRIMARY KEY, created_at TIMESTAMP NULL, hour INT AS (HOUR(created_at)), KEY (hour))",
 			"INSERT INTO events (id, created_at) VALUES (1, '2024-01-01 10:00:00')")

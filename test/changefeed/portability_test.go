@@ -79,7 +79,7 @@ var portabilityCases = map[string][]string{
 	"index of a virtual column outside UTC": {
 		"SET time_zone = '+09:00'", "CREATE TABLE events (id INT PRIMARY KEY, note INT, created_at TIMESTAMP NULL, hour INT AS (HOUR(created_at)))",
 		"INSERT INTO events (id, created_at) VALUES (1, '2024-01-01 10:00:00')", "ALTER TABLE events ADD UNIQUE KEY (hour)", "ALTER TABLE events MODIFY note BIGINT",
-		"INSERT INTO events (id, created_at) VALUES (2, '2024-01-01 01:00:00')", "DELETE FROM events",
+		"INSERT INTO events (id, created_at) VALUES (2, '2024-01-01 01:00:00')", "DELETE FROM events", "ALTER TABLE events DROP KEY hour", // The replica has replaced it.
 	},
 	"strings with a UTC offset": {
 		"CREATE TABLE events (id INT PRIMARY KEY, document JSON, created_at DATETIME AS (document->>'$.time') STORED)",

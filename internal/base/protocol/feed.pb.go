@@ -129,10 +129,12 @@ type FeedRecord struct {
 	DiskMarks []*DiskMark `protobuf:"bytes,6,rep,name=disk_marks,json=diskMarks,proto3" json:"disk_marks,omitempty"`
 	// At least 1 while the feed is on.
 	StreamCount uint32 `protobuf:"varint,7,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
-	// The last earlier epoch with a segment, or zero if the feed has been off since. It requires cluster version 5.
+	// The last earlier epoch with a segment at the location, or zero. It requires cluster version 5.
 	ContinuedEpoch uint64 `protobuf:"varint,8,opt,name=continued_epoch,json=continuedEpoch,proto3" json:"continued_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// While the feed is off: the location of continued_epoch.
+	ContinuedLocation string `protobuf:"bytes,9,opt,name=continued_location,json=continuedLocation,proto3" json:"continued_location,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FeedRecord) Reset() {
@@ -219,6 +221,13 @@ func (x *FeedRecord) GetContinuedEpoch() uint64 {
 		return x.ContinuedEpoch
 	}
 	return 0
+}
+
+func (x *FeedRecord) GetContinuedLocation() string {
+	if x != nil {
+		return x.ContinuedLocation
+	}
+	return ""
 }
 
 // FeedStatus describes the feed.
@@ -747,8 +756,10 @@ type SegmentHeader struct {
 	// that the previous segments lack. Unlike a checkpoint, a segment is found without a listing.
 	CheckpointTimestamp uint64            `protobuf:"fixed64,9,opt,name=checkpoint_timestamp,json=checkpointTimestamp,proto3" json:"checkpoint_timestamp,omitempty"`
 	NextAutoIncrements  map[uint32]uint64 `protobuf:"bytes,10,rep,name=next_auto_increments,json=nextAutoIncrements,proto3" json:"next_auto_increments,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From cluster version 5: statements before the commits. They turn off a replica's rules in tables with a row that no time zone reproduces.
+	LeadingStatements []*SchemaStatement `protobuf:"bytes,11,rep,name=leading_statements,json=leadingStatements,proto3" json:"leading_statements,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SegmentHeader) Reset() {
@@ -840,6 +851,13 @@ func (x *SegmentHeader) GetCheckpointTimestamp() uint64 {
 func (x *SegmentHeader) GetNextAutoIncrements() map[uint32]uint64 {
 	if x != nil {
 		return x.NextAutoIncrements
+	}
+	return nil
+}
+
+func (x *SegmentHeader) GetLeadingStatements() []*SchemaStatement {
+	if x != nil {
+		return x.LeadingStatements
 	}
 	return nil
 }
@@ -1025,7 +1043,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x12transaction_counts\x18\x04 \x03(\x04R\x11transactionCounts\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x05 \x01(\x06R\tsegmentId\x12$\n" +
-	"\x0eclock_jump_end\x18\x06 \x01(\x06R\fclockJumpEnd\"\xcc\x02\n" +
+	"\x0eclock_jump_end\x18\x06 \x01(\x06R\fclockJumpEnd\"\xfb\x02\n" +
 	"\n" +
 	"FeedRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1036,7 +1054,8 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"disk_marks\x18\x06 \x03(\v2\x12.hotsplit.DiskMarkR\tdiskMarks\x12!\n" +
 	"\fstream_count\x18\a \x01(\rR\vstreamCount\x12'\n" +
-	"\x0fcontinued_epoch\x18\b \x01(\x04R\x0econtinuedEpoch\"\xb6\x02\n" +
+	"\x0fcontinued_epoch\x18\b \x01(\x04R\x0econtinuedEpoch\x12-\n" +
+	"\x12continued_location\x18\t \x01(\tR\x11continuedLocation\"\xb6\x02\n" +
 	"\n" +
 	"FeedStatus\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.hotsplit.FeedRecordR\x06record\x123\n" +
@@ -1083,7 +1102,7 @@ const file_feed_proto_rawDesc = "" +
 	"\thas_lease\x18\x02 \x01(\bR\bhasLease\x12/\n" +
 	"\x06change\x18\x03 \x01(\v2\x17.hotsplit.CatalogChangeR\x06change\x12)\n" +
 	"\x06stores\x18\x04 \x03(\v2\x11.hotsplit.ReplicaR\x06stores\x12&\n" +
-	"\x0fnamed_group_ids\x18\x05 \x03(\rR\rnamedGroupIds\"\x9c\x04\n" +
+	"\x0fnamed_group_ids\x18\x05 \x03(\rR\rnamedGroupIds\"\xe6\x04\n" +
 	"\rSegmentHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
@@ -1097,7 +1116,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x17change_unix_nanoseconds\x18\b \x01(\x06R\x15changeUnixNanoseconds\x121\n" +
 	"\x14checkpoint_timestamp\x18\t \x01(\x06R\x13checkpointTimestamp\x12a\n" +
 	"\x14next_auto_increments\x18\n" +
-	" \x03(\v2/.hotsplit.SegmentHeader.NextAutoIncrementsEntryR\x12nextAutoIncrements\x1aE\n" +
+	" \x03(\v2/.hotsplit.SegmentHeader.NextAutoIncrementsEntryR\x12nextAutoIncrements\x12H\n" +
+	"\x12leading_statements\x18\v \x03(\v2\x19.hotsplit.SchemaStatementR\x11leadingStatements\x1aE\n" +
 	"\x17NextAutoIncrementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xec\x01\n" +
@@ -1163,11 +1183,12 @@ var file_feed_proto_depIdxs = []int32{
 	9,  // 13: hotsplit.SegmentHeader.statements:type_name -> hotsplit.SchemaStatement
 	8,  // 14: hotsplit.SegmentHeader.blocks:type_name -> hotsplit.SegmentBlock
 	10, // 15: hotsplit.SegmentHeader.next_auto_increments:type_name -> hotsplit.SegmentHeader.NextAutoIncrementsEntry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 16: hotsplit.SegmentHeader.leading_statements:type_name -> hotsplit.SchemaStatement
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }

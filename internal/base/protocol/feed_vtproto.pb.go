@@ -58,6 +58,7 @@ func (m *FeedRecord) CloneVT() *FeedRecord {
 	r.Position = m.Position.CloneVT()
 	r.StreamCount = m.StreamCount
 	r.ContinuedEpoch = m.ContinuedEpoch
+	r.ContinuedLocation = m.ContinuedLocation
 	if rhs := m.ReservedSegmentIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -255,6 +256,13 @@ func (m *SegmentHeader) CloneVT() *SegmentHeader {
 		}
 		r.NextAutoIncrements = tmpContainer
 	}
+	if rhs := m.LeadingStatements; rhs != nil {
+		tmpContainer := make([]*SchemaStatement, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LeadingStatements = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -413,6 +421,9 @@ func (this *FeedRecord) EqualVT(that *FeedRecord) bool {
 		return false
 	}
 	if this.ContinuedEpoch != that.ContinuedEpoch {
+		return false
+	}
+	if this.ContinuedLocation != that.ContinuedLocation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -735,6 +746,23 @@ func (this *SegmentHeader) EqualVT(that *SegmentHeader) bool {
 			return false
 		}
 	}
+	if len(this.LeadingStatements) != len(that.LeadingStatements) {
+		return false
+	}
+	for i, vx := range this.LeadingStatements {
+		vy := that.LeadingStatements[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &SchemaStatement{}
+			}
+			if q == nil {
+				q = &SchemaStatement{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -938,6 +966,13 @@ func (m *FeedRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ContinuedLocation) > 0 {
+		i -= len(m.ContinuedLocation)
+		copy(dAtA[i:], m.ContinuedLocation)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ContinuedLocation)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.ContinuedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContinuedEpoch))
@@ -1519,6 +1554,18 @@ func (m *SegmentHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LeadingStatements) > 0 {
+		for iNdEx := len(m.LeadingStatements) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LeadingStatements[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
 	if len(m.NextAutoIncrements) > 0 {
 		for k := range m.NextAutoIncrements {
 			v := m.NextAutoIncrements[k]
@@ -1849,6 +1896,10 @@ func (m *FeedRecord) SizeVT() (n int) {
 	if m.ContinuedEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContinuedEpoch))
 	}
+	l = len(m.ContinuedLocation)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2091,6 +2142,12 @@ func (m *SegmentHeader) SizeVT() (n int) {
 			_ = v
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
+		}
+	}
+	if len(m.LeadingStatements) > 0 {
+		for _, e := range m.LeadingStatements {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -2612,6 +2669,38 @@ func (m *FeedRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuedLocation", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContinuedLocation = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4272,6 +4361,40 @@ func (m *SegmentHeader) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NextAutoIncrements[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadingStatements", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeadingStatements = append(m.LeadingStatements, &SchemaStatement{})
+			if err := m.LeadingStatements[len(m.LeadingStatements)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5285,6 +5408,42 @@ func (m *FeedRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuedLocation", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ContinuedLocation = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6964,6 +7123,40 @@ func (m *SegmentHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NextAutoIncrements[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadingStatements", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeadingStatements = append(m.LeadingStatements, &SchemaStatement{})
+			if err := m.LeadingStatements[len(m.LeadingStatements)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -26,6 +26,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/archive"
 	"github.com/hotsplit/hotsplit/internal/kv/changefeed"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
@@ -55,6 +56,8 @@ type Config struct {
 	// FormatChange returns the statements that turn one catalog into the next.
 	FormatChange  func(previous, next *catalog.Snapshot) []*protocol.SchemaStatement
 	NewZoneFinder func() archive.ZoneFinder
+	// FormatRuleRemoval returns the statements that precede a row of schema for which the ZoneFinder has no offset.
+	FormatRuleRemoval func(schema *rowcodec.Schema) []*protocol.SchemaStatement
 	// MaxSegmentBytes times the streams or the stores per storesPerSegmentScale, up to maxSegmentScale, limits a segment
 	// before compression, apart from its largest commit. The Collector needs up to eight times the size of a segment in memory.
 	MaxSegmentBytes int
@@ -370,6 +373,9 @@ func (s *session) publish(ctx context.Context, read *intervalRead, builders []*a
 			return err
 		}
 	}
+	for _, schema := range archive.ListUnmatchedTables(builders) {
+		header.LeadingStatements = append(header.LeadingStatements, s.config.FormatRuleRemoval(schema)...)
+	}
 	var writeDuration time.Duration
 	defer func() { s.segmentWrite.Store(int64(writeDuration)) }()
 	if len(builders) > 0 || change != nil || end.ClockJumpEnd > s.position.ClockJumpEnd {
@@ -403,7 +409,7 @@ func (s *session) publish(ctx context.Context, read *intervalRead, builders []*a
 func (s *session) countTransactions(header *protocol.SegmentHeader, builders []*archive.SegmentBuilder) (commitCount uint64) {
 	counts := make([]uint64, s.streamCount)
 	for index := range counts {
-		counts[index] = header.Start.GetTransactionCount(index) + uint64(len(header.Statements))
+		counts[index] = header.Start.GetTransactionCount(index) + uint64(len(header.LeadingStatements)+len(header.Statements))
 	}
 	for _, builder := range builders {
 		counts[builder.StreamIndex] += builder.CommitCount

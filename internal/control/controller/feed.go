@@ -116,12 +116,25 @@ func (u *update) beginEpoch(location string, streamCount uint32, takenEpoch uint
 		definition.FeedEpoch = epoch
 	}
 	record := &protocol.FeedRecord{Epoch: epoch, Location: location, StreamCount: streamCount, Position: &protocol.FeedPosition{Timestamp: u.state.advanceClock()}}
-	if previous := u.state.feed.record; location == previous.GetLocation() && u.state.getClusterVersion() >= clusterversion.V5 {
-		if record.ContinuedEpoch = previous.GetContinuedEpoch(); previous.GetPosition().GetSequence() > 0 {
-			record.ContinuedEpoch = previous.Epoch
+	switch previous := u.state.feed.record; {
+	case u.state.getClusterVersion() < clusterversion.V5:
+	case location == "":
+		// Otherwise an empty mount point would pass for a new archive. Turning a failing archive off is the way to abandon it.
+		if u.state.feed.holder.GetError() == "" {
+			record.ContinuedLocation, record.ContinuedEpoch = previous.GetLocation(), getLastArchivedEpoch(previous)
 		}
+	case location == cmp.Or(previous.GetLocation(), previous.GetContinuedLocation()):
+		record.ContinuedEpoch = getLastArchivedEpoch(previous)
 	}
 	u.putFeed(record)
+}
+
+// getLastArchivedEpoch returns the FeedRecord.ContinuedEpoch of the successor of record, which may be nil.
+func getLastArchivedEpoch(record *protocol.FeedRecord) uint64 {
+	if record.GetPosition().GetSequence() > 0 {
+		return record.Epoch
+	}
+	return record.GetContinuedEpoch()
 }
 
 // restartFeed begins an epoch at the same location, and reports the gap.

@@ -18,7 +18,7 @@ type ChangeForm int32
 const Hidden ChangeForm = math.MinInt16
 
 // ZoneFinder returns the UTC offset in minutes, if possible preferredOffset, at which a replica stores row unchanged.
-type ZoneFinder = func(schema *rowcodec.Schema, row []byte, preferredOffset int) int
+type ZoneFinder = func(schema *rowcodec.Schema, row []byte, preferredOffset int) (offset int, isFound bool)
 
 // formChooser chooses the forms of consecutive changes.
 type formChooser struct {
@@ -27,6 +27,7 @@ type formChooser struct {
 	offset               int
 	changes              []changefeed.Change
 	oldValues, newValues []rowcodec.Value
+	unmatchedTables      []*rowcodec.Schema // See ListUnmatchedTables.
 }
 
 // chooseForms returns changes, in which it may have split updates, and their forms, which it appends to forms. It appends none without c.findZone.
@@ -43,7 +44,7 @@ func (c *formChooser) chooseForms(changes []changefeed.Change, forms []ChangeFor
 		}
 		form := c.chooseForm(schema, change)
 		if form != Hidden && change.GetKind() == changefeed.Update && recomputesOldRows(schema.Table) {
-			if oldOffset := c.findZone(schema, change.OldRow, c.offset); oldOffset != c.offset {
+			if oldOffset := c.findOffset(schema, change.OldRow); oldOffset != c.offset {
 				changes, forms = append(changes, changefeed.Change{Key: change.Key, OldRow: change.OldRow}), append(forms, ChangeForm(oldOffset))
 				change.OldRow = nil
 			}
@@ -69,8 +70,28 @@ func (c *formChooser) chooseForm(schema *rowcodec.Schema, change changefeed.Chan
 	if row == nil {
 		row = change.OldRow
 	}
-	c.offset = c.findZone(schema, row, c.offset)
+	c.offset = c.findOffset(schema, row)
 	return ChangeForm(c.offset)
+}
+
+func (c *formChooser) findOffset(schema *rowcodec.Schema, row []byte) int {
+	offset, isFound := c.findZone(schema, row, c.offset)
+	if !isFound && !slices.Contains(c.unmatchedTables, schema) {
+		c.unmatchedTables = append(c.unmatchedTables, schema)
+	}
+	return offset
+}
+
+// ListUnmatchedTables returns the tables of which builders have a row that a replica reproduces at no offset.
+func ListUnmatchedTables(builders []*SegmentBuilder) (tables []*rowcodec.Schema) {
+	for _, builder := range builders {
+		for _, schema := range builder.unmatchedTables {
+			if !slices.Contains(tables, schema) {
+				tables = append(tables, schema)
+			}
+		}
+	}
+	return tables
 }
 
 // hasEqualImages leaves a malformed row to the router that sends it.

@@ -13,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/changefeed"
 )
 
@@ -39,6 +40,8 @@ type SegmentBuilder struct {
 	// The runs of the pending block.
 	runLengths []uint32
 	runForms   []int32
+	// unmatchedTables are those of the whole batch, in its first stream.
+	unmatchedTables []*rowcodec.Schema
 }
 
 // AddCommit adds the next commit of the serial order. Either all changes of a segment have forms, or none.

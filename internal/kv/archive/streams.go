@@ -88,6 +88,7 @@ func buildBatch(known *catalog.Snapshot, parts []changefeed.Commit, streams []*S
 		}
 		return nil
 	})
+	streams[0].unmatchedTables = chooser.unmatchedTables
 	for _, stream := range streams {
 		stream.endBlock()
 		stream.pending = nil

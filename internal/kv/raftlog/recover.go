@@ -5,7 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 )
+
+// maxUnreadableBlocks bounds the slow reads of one segment on a failing disk.
+const maxUnreadableBlocks = 64
 
 // segmentContent is a segment file in memory.
 type segmentContent struct {
@@ -163,18 +167,45 @@ func (s *segment) readHeader() error {
 // readContent reuses the memory of content.
 func (s *segment) readContent(content *segmentContent) error {
 	content.data = slices.Grow(content.data[:0], int(s.size))[:s.size]
-	if readBytes, err := s.file.ReadAt(content.data, 0); readBytes < len(content.data) {
-		return err
+	unreadableOffset, readErr := s.readBlocks(content.data)
+	if readErr != nil && !errors.Is(readErr, syscall.EIO) {
+		return readErr
 	}
 	content.records = content.records[:0]
 	for {
 		decoded, isIntact := decodeRecord(content.data, int(s.endOffset), s.salt)
 		if !isIntact {
+			// An unreadable block is unused only if it is certain that no record starts after the intact ones.
+			if readErr != nil && (unreadableOffset < s.endOffset+saltBytes || salt(content.data[s.endOffset:]) == s.salt) {
+				return readErr
+			}
 			return s.verifyTail(content.data)
 		}
 		content.records = append(content.records, decoded)
 		s.endOffset += int64(len(decoded.data))
 	}
+}
+
+// readBlocks fills data, and returns the offset and the error of the first block that it could not read. After an EIO, such blocks are zero.
+func (s *segment) readBlocks(data []byte) (unreadableOffset int64, firstErr error) {
+	if readBytes, err := s.file.ReadAt(data, 0); readBytes == len(data) {
+		return 0, nil
+	} else if !errors.Is(err, syscall.EIO) {
+		return 0, err
+	}
+	unreadableCount := int64(0)
+	for offset := int64(0); offset < s.size; offset += blockBytes {
+		block := data[offset : offset+blockBytes]
+		readBytes, err := s.file.ReadAt(block, offset)
+		if readBytes == len(block) {
+			continue
+		} else if unreadableCount++; !errors.Is(err, syscall.EIO) || unreadableCount > maxUnreadableBlocks {
+			return 0, err
+		} else if clear(block); firstErr == nil {
+			unreadableOffset, firstErr = offset, err
+		}
+	}
+	return unreadableOffset, firstErr
 }
 
 // verifyTail checks that no intact record follows the end of s. A record is

@@ -264,28 +264,38 @@ func (w *transactionWriter) writeSegment(
 			return err
 		}
 	}
-	number, err := w.writeCommits(ctx, segment, beginTransaction)
+	number := segment.Start.GetTransactionCount(w.StreamIndex)
+	writeStatements := func(statements []*protocol.SchemaStatement, timestamp uint64) error {
+		for _, statement := range statements {
+			number++
+			if err := beginTransaction(number, hlc.Timestamp(timestamp)); err != nil {
+				return err
+			} else if err := w.writeStatement(number, statement); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	w.timestamp = hlc.Timestamp(segment.Start.Timestamp)
+	err := writeStatements(segment.LeadingStatements, segment.Start.Timestamp+1)
+	if err == nil {
+		number, err = w.writeCommits(ctx, segment, number, beginTransaction)
+	}
+	if err == nil {
+		w.timestamp = hlc.Timestamp(max(segment.End.Timestamp, segment.ChangeUnixNanoseconds))
+		err = writeStatements(segment.Statements, segment.End.Timestamp)
+	}
 	if err != nil {
 		return err
-	}
-	w.timestamp = hlc.Timestamp(max(segment.End.Timestamp, segment.ChangeUnixNanoseconds))
-	for _, statement := range segment.Statements {
-		number++
-		if err := beginTransaction(number, hlc.Timestamp(segment.End.Timestamp)); err != nil {
-			return err
-		} else if err := w.writeStatement(number, statement); err != nil {
-			return err
-		}
-	}
-	if expected := segment.End.GetTransactionCount(w.StreamIndex); number != expected {
+	} else if expected := segment.End.GetTransactionCount(w.StreamIndex); number != expected {
 		return newFatalError("segment %d ends at transaction %d, expected %d", segment.End.Sequence, number, expected)
 	}
 	return nil
 }
 
-// writeCommits returns the number of the last commit of segment.
-func (w *transactionWriter) writeCommits(ctx context.Context, segment archive.Segment, beginTransaction func(uint64, hlc.Timestamp) error) (uint64, error) {
-	number, current := segment.Start.GetTransactionCount(w.StreamIndex), changefeed.Commit{}
+// writeCommits returns the number of the last commit of segment. Its first one follows number.
+func (w *transactionWriter) writeCommits(ctx context.Context, segment archive.Segment, number uint64, beginTransaction func(uint64, hlc.Timestamp) error) (uint64, error) {
+	current := changefeed.Commit{}
 	endCurrent := func() error {
 		if current.Timestamp == 0 {
 			return nil

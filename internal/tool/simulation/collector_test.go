@@ -245,3 +245,37 @@ func TestEpochAfterAGapWaitsForTheArchiveOfItsPredecessor(t *testing.T) {
 		f.waitForStart()
 	})
 }
+
+func TestArchiveThatIsTurnedOnAgainWaitsForItsEarlierEpoch(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		f := startCluster(newDefaultOptions()).startFeed(1)
+		location, objects := f.waitForPresent().Record.Location, f.bucket.objects
+		turnOffAndOn := func(objects map[string][]byte) {
+			f.changeArchiveSettings(func(settings *protocol.ClusterSettings) { settings.ArchiveLocation = "" })
+			time.Sleep(3 * time.Second)
+			f.bucket.objects = objects
+			f.changeArchiveSettings(func(settings *protocol.ClusterSettings) { settings.ArchiveLocation = location })
+		}
+		waitForError := func(text string) {
+			f.waitForFeed("report that the archive "+text, func(status *protocol.FeedStatus) bool { return strings.Contains(status.CollectorError, text) })
+		}
+		turnOffAndOn(map[string][]byte{})
+		waitForError("lacks the previous epoch")
+		if len(f.bucket.objects) > 0 {
+			failf("%d objects were written under the mount point", len(f.bucket.objects))
+		}
+		f.bucket.objects = objects
+		f.waitForPresent()
+		// After either error, the operator can abandon the archive.
+		turnOffAndOn(map[string][]byte{})
+		waitForError("lacks the previous epoch")
+		turnOffAndOn(map[string][]byte{})
+		f.waitForPresent()
+		f.bucket.objects = map[string][]byte{}
+		f.replaceDatedRow(1)
+		waitForError("lacks its last segment")
+		turnOffAndOn(map[string][]byte{})
+		f.waitForPresent()
+	})
+}

@@ -131,7 +131,7 @@ func (c *cluster) startFeed(collectorCount int) *feedRun {
 			Stores:        kvclient.New(kvclient.Config{Pool: pool, Directory: controlclient.NewDirectory(control), Now: i.getTime, Logger: i.logger}),
 			OpenBucket:    func(string) (archive.Bucket, error) { return f.bucket, nil },
 			FormatChange:  func(_, _ *catalog.Snapshot) []*protocol.SchemaStatement { return []*protocol.SchemaStatement{{}, {}} },
-			NewZoneFinder: func() archive.ZoneFinder { return func(*rowcodec.Schema, []byte, int) int { return 0 } },
+			NewZoneFinder: func() archive.ZoneFinder { return func(*rowcodec.Schema, []byte, int) (int, bool) { return 0, true } },
 		}).Run(i.stopped)
 		return nil
 	})

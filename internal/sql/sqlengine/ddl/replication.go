@@ -154,7 +154,8 @@ func (l *statementList) addAlteration(old, schema *rowcodec.Schema) {
 	l.addTableChanges(old, schema, location)
 	// InnoDB orders a table without a primary key by a unique index, if it can.
 	dropsUniqueIndex := slices.ContainsFunc(old.AllIndexes, func(index *rowcodec.Index) bool { return index.Unique && schema.FindIndex(index.ID) == nil })
-	if slices.ContainsFunc((*l)[firstIndex:], mayCopyTable) || dropsUniqueIndex && old.Table.HasRowID() || changesColumnsBesideVirtual(old.Table, schema.Table) {
+	buildsZoneIndex := (catalog.IndexesZoneColumn(old.Table) || catalog.IndexesZoneColumn(schema.Table)) && len(listIndexClauses(old, schema)) > 0
+	if slices.ContainsFunc((*l)[firstIndex:], mayCopyTable) || dropsUniqueIndex && old.Table.HasRowID() || changesColumnsBesideVirtual(old.Table, schema.Table) || buildsZoneIndex {
 		*l = (*l)[:firstIndex]
 		detachedOld, detached := l.detachZoneRules(old, schema)
 		l.addTableChanges(detachedOld, detached, location)
@@ -210,6 +211,7 @@ func (l *statementList) detachZoneRules(old, schema *rowcodec.Schema) (_, _ *row
 			columnClauses = append(columnClauses, "MODIFY COLUMN "+formatColumn(detached.Table, column, collation, time.UTC))
 		}
 	}
+	l.replaceZoneIndexes(old)
 	l.addAlter(old.Table, checkClauses...)
 	l.addAlter(old.Table, columnClauses...)
 	return detached, editSchema(schema, detach)
@@ -273,11 +275,11 @@ func readsDroppedColumn(old, table *protocol.Table, name string) bool {
 	})
 }
 
-// findRuleZone returns the zone in which a replica must evaluate the rules that table adds to old, and the virtual columns of its indexes.
+// findRuleZone returns the zone in which a replica must evaluate the rules that table adds to old.
 // A named zone becomes UTC unless they depend on it, because a replica may lack the tables of named zones.
 func findRuleZone(old, table *protocol.Table) *time.Location {
 	location, isKnown := temporal.LoadZone(cmp.Or(table.AlterTimeZone, "UTC"))
-	if _, isOffset := temporal.ParseOffset(table.AlterTimeZone); isKnown && (isOffset || AddsZoneRule(old, table) || catalog.IndexesZoneColumn(table)) {
+	if _, isOffset := temporal.ParseOffset(table.AlterTimeZone); isKnown && (isOffset || AddsZoneRule(old, table)) {
 		return location
 	}
 	return time.UTC
@@ -361,13 +363,18 @@ func listIndexClauses(old, schema *rowcodec.Schema) (clauses []string) {
 	for _, oldIndex := range append([]*rowcodec.Index{old.Primary}, old.AllIndexes...) {
 		if index := schema.FindIndex(oldIndex.ID); index == nil {
 			clauses = append(clauses, "DROP INDEX "+ast.QuoteName(oldIndex.Name))
+		} else if replacement := formatIndexReplacement(schema, index); replacement != formatIndexReplacement(old, oldIndex) {
+			if position := slices.Index(schema.AllIndexes, index); position >= 0 {
+				replacement = cmp.Or(replacement, formatIndex(schema, position))
+			}
+			clauses = append(clauses, "DROP INDEX "+ast.QuoteName(oldIndex.Name), "ADD "+replacement)
 		} else if index.Name != oldIndex.Name && (index != schema.Primary || old.Table.PromotedKeyName != "" && schema.Table.PromotedKeyName != "") {
 			clauses = append(clauses, "RENAME INDEX "+ast.QuoteName(oldIndex.Name)+" TO "+ast.QuoteName(index.Name))
 		}
 	}
 	for position, index := range schema.AllIndexes {
 		if old.FindIndex(index.ID) == nil {
-			clauses = append(clauses, "ADD "+formatIndex(schema, position))
+			clauses = append(clauses, "ADD "+cmp.Or(formatIndexReplacement(schema, index), formatIndex(schema, position)))
 		}
 	}
 	return clauses

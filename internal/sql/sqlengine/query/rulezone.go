@@ -29,12 +29,12 @@ type zoneSearch struct {
 }
 
 // NewZoneFinder returns a function for one goroutine. Its result is a UTC offset, in minutes, at which the rules of schema yield
-// the generated columns of row and accept it. That is preferredOffset if it does so, or if no offset does.
-func NewZoneFinder() func(schema *rowcodec.Schema, row []byte, preferredOffset int) int {
+// the generated columns of row and accept it. That is preferredOffset if it does so. If no offset does, it is preferredOffset and false.
+func NewZoneFinder() func(schema *rowcodec.Schema, row []byte, preferredOffset int) (offset int, isFound bool) {
 	return zoneFinder{map[*rowcodec.Schema]*zoneSearch{}}.findOffset
 }
 
-func (f zoneFinder) findOffset(schema *rowcodec.Schema, row []byte, preferredOffset int) int {
+func (f zoneFinder) findOffset(schema *rowcodec.Schema, row []byte, preferredOffset int) (offset int, isFound bool) {
 	search, isKnown := f.tables[schema]
 	if !isKnown {
 		if catalog.HasZoneRule(schema.Table) {
@@ -43,24 +43,24 @@ func (f zoneFinder) findOffset(schema *rowcodec.Schema, row []byte, preferredOff
 		f.tables[schema] = search
 	}
 	if search == nil {
-		return preferredOffset
+		return preferredOffset, true
 	}
 	var err error
 	if search.stored, err = schema.DecodeRow(search.stored[:0], row); err != nil || search.matches(preferredOffset) {
-		return preferredOffset // The router that sends the row reports err.
+		return preferredOffset, true // The router that sends the row reports err.
 	} else if index := slices.IndexFunc(search.knownOffsets, search.matches); index >= 0 {
-		return search.knownOffsets[index]
+		return search.knownOffsets[index], true
 	}
 	for _, step := range [...]int{60, 15, 1} {
 		for offset := maxZoneOffset; offset >= minZoneOffset && (step > 1 || !search.hasFailed); offset -= step {
 			if search.matches(offset) {
 				search.knownOffsets = append(search.knownOffsets, offset)
-				return offset
+				return offset, true
 			}
 		}
 	}
 	search.hasFailed = true
-	return preferredOffset
+	return preferredOffset, false
 }
 
 // matches reports whether a replica that applies z.stored at offset stores the same row.
