@@ -156,6 +156,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Scheduling classes](scheduling-classes.md)
 - [Temporary tables and CREATE TABLE ... SELECT](session-tables.md)
 - [One Go processor for a lightly loaded process](single-processor.md)
+- [Fewer wake-ups for sparse traffic](wake-ups.md)
 - [Snapshot transactions](snapshot-transactions.md)
 - [Statement summaries of all routers](statement-summaries.md)
 - [Reads on busy stores](busy-reads.md)

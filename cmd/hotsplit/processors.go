@@ -40,6 +40,9 @@ type processorSizer struct {
 	maxCount int
 	// longWorkCount is the minimum while long work runs, so that it does not delay the requests.
 	longWorkCount int
+	// Long work is minYieldCount yields in one sample period. A processor goes once it was not needed for releaseDelay.
+	minYieldCount int64
+	releaseDelay  time.Duration
 	lastNeeded    time.Time
 	yieldCount    atomic.Int64 // Since the last sample.
 	hasLongWork   chan struct{}
@@ -49,14 +52,17 @@ type processorSizer struct {
 }
 
 func newProcessorSizer(longWorkCount int) *processorSizer {
-	return &processorSizer{maxCount: runtime.GOMAXPROCS(0), longWorkCount: longWorkCount, hasLongWork: make(chan struct{}, 1)}
+	return &processorSizer{
+		maxCount: runtime.GOMAXPROCS(0), longWorkCount: longWorkCount, hasLongWork: make(chan struct{}, 1),
+		minYieldCount: minLongWorkYields, releaseDelay: processorReleaseDelay,
+	}
 }
 
 // newYield returns an osutil.NewYield that also reports the long work of its callers.
 func (s *processorSizer) newYield() func() {
 	yield := osutil.NewYield()
 	return func() {
-		if s.yieldCount.Add(1) == minLongWorkYields {
+		if s.yieldCount.Add(1) == s.minYieldCount {
 			wait.Notify(s.hasLongWork)
 		}
 		yield()
@@ -65,8 +71,8 @@ func (s *processorSizer) newYield() func() {
 
 // reportLongWork lets run add the processors before its caller continues.
 func (s *processorSizer) reportLongWork() {
-	if s.yieldCount.Load() < minLongWorkYields {
-		s.yieldCount.Add(minLongWorkYields)
+	if s.yieldCount.Load() < s.minYieldCount {
+		s.yieldCount.Add(s.minYieldCount)
 		wait.Notify(s.hasLongWork)
 		runtime.Gosched()
 	}
@@ -104,7 +110,7 @@ func (s *processorSizer) run(ctx context.Context, visit func(usedCPUs float64)) 
 		case <-timer.C:
 			now, cpuTime := time.Now(), osutil.GetProcessCPUTime()
 			usedCPUs = float64(cpuTime-lastCPUTime) / float64(now.Sub(lastSample))
-			s.resize(s.countProcessors(usedCPUs, s.yieldCount.Swap(0) >= minLongWorkYields))
+			s.resize(s.countProcessors(usedCPUs, s.yieldCount.Swap(0) >= s.minYieldCount))
 			visit(usedCPUs)
 			period := loadSamplePeriod
 			if usedCPUs < minActiveCPUs {
@@ -129,7 +135,7 @@ func (s *processorSizer) countProcessors(usedCPUs float64, hasLongWork bool) int
 }
 
 func (s *processorSizer) resize(neededCount int) {
-	if !isProcessorCountFixed && (neededCount >= runtime.GOMAXPROCS(0) || time.Since(s.lastNeeded) > processorReleaseDelay) {
+	if !isProcessorCountFixed && (neededCount >= runtime.GOMAXPROCS(0) || time.Since(s.lastNeeded) > s.releaseDelay) {
 		s.lastNeeded = time.Now()
 		runtime.GOMAXPROCS(neededCount)
 	}

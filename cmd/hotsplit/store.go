@@ -41,6 +41,7 @@ type storeFlags struct {
 	leaseReads       bool
 	usesDatagrams    bool
 	copyRate         byteSize
+	maxPollInterval  time.Duration
 	minLogInterval   time.Duration
 }
 
@@ -66,6 +67,7 @@ new store, and any earlier store at its address counts as lost.`,
 	flags.BoolVar(&f.leaseReads, "lease-reads", false, "serve reads under a lease, which trusts clock rates; set it on all stores or on none")
 	flags.BoolVar(&f.usesDatagrams, "datagrams", true, "accept small requests on the UDP port of --listen, which saves packets; routers use TCP where UDP does not pass")
 	flags.DurationVar(&f.minLogInterval, "min-log-interval", defaultMinLogInterval, "collect the writes of connections that write seldom for this long, which saves CPU time and disk syncs")
+	flags.DurationVar(&f.maxPollInterval, "max-poll-interval", defaultMaxPollInterval, "let a message wait up to this long for others while many connections each send seldom, which saves CPU time")
 	flags.BoolVar(&f.allowsDiskFaults, chaos.DiskFaultFlag, false, `let "hotsplit chaos" throttle the disk`)
 	flags.Lookup(chaos.DiskFaultFlag).Hidden = true
 	command.AddCommand(newStoreAdminCommands()...)
@@ -85,6 +87,9 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	if f.minLogInterval < 0 || f.minLogInterval > maxMinLogInterval {
 		return fmt.Errorf("invalid --min-log-interval %v: expected 0 to %v", f.minLogInterval, maxMinLogInterval)
 	}
+	if f.maxPollInterval < 0 || f.maxPollInterval > maxMaxPollInterval {
+		return fmt.Errorf("invalid --max-poll-interval %v: expected 0 to %v", f.maxPollInterval, maxMaxPollInterval)
+	}
 	if f.memoryBytes < minStoreMemory {
 		return fmt.Errorf("invalid --memory %s: expected at least 64MiB", &f.memoryBytes)
 	}
@@ -93,9 +98,10 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 		return err
 	}
 	heapBudget := getHeapBudget(int64(f.memoryBytes))
-	sizer := newProcessorSizer(storeLongWorkProcessorCount)
+	sizer := newStoreProcessorSizer()
 	cpuCount := tuneStoreRuntime(signalContext, heapBudget, sizer)
 	startBusyPolling(signalContext, n.metrics)
+	startCoalescing(signalContext, f.maxPollInterval, n.metrics)
 	if err := (releaseCheck{n.network, n.logger, f.joinAddresses}).checkDirectory(signalContext, f.dataDirectory, f.listenAddress); err != nil {
 		return ignoreCancellation(signalContext, err)
 	}

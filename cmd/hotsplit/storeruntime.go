@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"time"
 )
 
 const (
@@ -29,7 +30,17 @@ const (
 	minQuotaCPUCount = 2
 	// A store with long work has a processor each for it, the requests and the log.
 	storeLongWorkProcessorCount = 3
+	// A store always has some short scans and bursts, and coalesces its wake-ups only on one processor. So it takes
+	// further ones only after about 24 ms of long work, and returns them sooner than a router. See journal/wake-ups.md.
+	minStoreLongWorkYields     = 96
+	storeProcessorReleaseDelay = 250 * time.Millisecond
 )
+
+func newStoreProcessorSizer() *processorSizer {
+	sizer := newProcessorSizer(storeLongWorkProcessorCount)
+	sizer.minYieldCount, sizer.releaseDelay = minStoreLongWorkYields, storeProcessorReleaseDelay
+	return sizer
+}
 
 // cpuUsage holds mean numbers of CPUs.
 type cpuUsage struct{ busyCount, idleCount float64 }

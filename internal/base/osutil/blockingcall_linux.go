@@ -10,6 +10,8 @@ import (
 //
 //go:uintptrescapes
 func callBlocking(number, first, second, third, fourth uintptr) (result uintptr, errno syscall.Errno) {
+	resumingCount.Add(1)
+	defer resumingCount.Add(-1)
 	for errno = syscall.EINTR; errno == syscall.EINTR; {
 		result, errno = callWithoutProcessor(number, first, second, third, fourth)
 	}

@@ -37,6 +37,8 @@ func NewNetworkYield() func() {
 			event = os.NewFile(uintptr(descriptor), "yield")
 		}
 		defer events.Put(event)
+		resumingCount.Add(1)
+		defer resumingCount.Add(-1)
 		isSignaled := false
 		connection, _ := event.SyscallConn() // Fails only for a nil file.
 		_ = connection.Read(func(descriptor uintptr) (isDone bool) {

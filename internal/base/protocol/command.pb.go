@@ -2471,7 +2471,9 @@ type ReadRequest struct {
 	// As in WriteRequest.
 	IsRetry bool `protobuf:"varint,160,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
 	// If nonzero, the sender waits only this long. After that the store refuses the read instead of executing it.
-	TimeoutMs     uint32 `protobuf:"varint,161,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,161,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// A point read whose connection reads seldom, so that a short delay costs it no throughput; see package coalesce.
+	IsDeferrable  bool `protobuf:"varint,13,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2707,6 +2709,13 @@ func (x *ReadRequest) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetIsDeferrable() bool {
+	if x != nil {
+		return x.IsDeferrable
+	}
+	return false
 }
 
 // PreparedQuery reads prepared_transactions or, with a transaction_id, that one's prepared_writes.
@@ -3825,7 +3834,7 @@ const file_command_proto_rawDesc = "" +
 	"\x10PartialAggregate\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x04R\n" +
 	"valueCount\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xa7\t\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xcc\t\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -3859,7 +3868,8 @@ const file_command_proto_rawDesc = "" +
 	"\x11max_store_percent\x18\x8d\x01 \x01(\rR\x0fmaxStorePercent\x12\x1a\n" +
 	"\bis_retry\x18\xa0\x01 \x01(\bR\aisRetry\x12\x1e\n" +
 	"\n" +
-	"timeout_ms\x18\xa1\x01 \x01(\rR\ttimeoutMs\"6\n" +
+	"timeout_ms\x18\xa1\x01 \x01(\rR\ttimeoutMs\x12#\n" +
+	"\ris_deferrable\x18\r \x01(\bR\fisDeferrable\"6\n" +
 	"\rPreparedQuery\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\"S\n" +
 	"\tWatchStep\x12.\n" +

@@ -802,6 +802,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.MaxStorePercent = m.MaxStorePercent
 	r.IsRetry = m.IsRetry
 	r.TimeoutMs = m.TimeoutMs
+	r.IsDeferrable = m.IsDeferrable
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2404,6 +2405,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 		return false
 	}
 	if !this.ChangeCheck.EqualVT(that.ChangeCheck) {
+		return false
+	}
+	if this.IsDeferrable != that.IsDeferrable {
 		return false
 	}
 	if this.FollowerStoreId != that.FollowerStoreId {
@@ -5271,6 +5275,16 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.IsDeferrable {
+		i--
+		if m.IsDeferrable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.ChangeCheck != nil {
 		size, err := m.ChangeCheck.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7134,6 +7148,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.ChangeCheck != nil {
 		l = m.ChangeCheck.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsDeferrable {
+		n += 2
 	}
 	if m.FollowerStoreId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FollowerStoreId))
@@ -12493,6 +12510,26 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferrable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeferrable = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FollowerStoreId", wireType)
@@ -20249,6 +20286,26 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferrable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeferrable = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FollowerStoreId", wireType)

@@ -17,6 +17,9 @@ import (
 // A client that sends each write as soon as the previous one has ended stays below it, and so loses no throughput.
 const minDeferrableWriteGap = 25 * time.Millisecond
 
+// minDeferrableReadGap is the same for point reads, which are shorter.
+const minDeferrableReadGap = 10 * time.Millisecond
+
 // PendingCall sends the first attempt of one request at a time, without a goroutine that waits for it.
 // After a Start method has sent it, notify runs once, when the leader has answered or the attempt has
 // timed out. The caller must then repeat the request under the result of NewOperation, which adopts the attempt.
@@ -27,6 +30,7 @@ type PendingCall struct {
 	timer   *time.Timer
 	// lastWriteTime is the startTime of the latest write, or zero.
 	lastWriteTime time.Time
+	lastReadTime  time.Time // Likewise.
 
 	mu sync.Mutex
 	// Guarded by mu.
@@ -64,7 +68,9 @@ func (p *PendingCall) StartRead(request *protocol.ReadRequest) bool {
 		return false
 	}
 	request.FollowerStoreId = p.startReportCall()
+	request.IsDeferrable = !request.IsUrgent && time.Since(p.lastReadTime) >= minDeferrableReadGap
 	p.sendAttempt(protocol.MethodRead, request)
+	p.lastReadTime = p.startTime
 	return true
 }
 

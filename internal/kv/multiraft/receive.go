@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/coalesce"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 )
@@ -158,6 +159,7 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 			g.node.skipPacing()
 		}
 		if len(wire.Entries) > 0 && !wire.IsDeferrable {
+			coalesce.RecordRequest(false)
 			g.immediateIndex = max(g.immediateIndex, wire.Index+uint64(len(wire.Entries)))
 		}
 		return !g.node.stalled.Load() && g.hasSpaceForAppend(wire)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/coalesce"
 	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -89,6 +90,9 @@ func (q *read) start(payload []byte) {
 	// The first pages of a large scan are not marked as bulk.
 	if scan := q.request.Scan; !q.request.IsBulk && (scan == nil || scan.Order != protocol.ScanOrder_ORDER_STORAGE) {
 		q.store.cpu.RecordRequest()
+	}
+	if statemachine.IsPointRead(&q.request) && q.request.Pin == nil && q.request.Watch == nil {
+		coalesce.RecordRequest(q.request.IsDeferrable)
 	}
 	if q.request.Pin != nil {
 		q.startPinStep()

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 
+	"github.com/hotsplit/hotsplit/internal/base/coalesce"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
@@ -102,6 +103,7 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 			r.recordWrite(&w.request, len(payload))
 		}
 	}
+	coalesce.RecordRequest(w.request.IsDeferrable && !w.request.IsUrgent)
 	s.recordRouterTime(w.request.IssuedAt) // A lock can pass its row on before the write is applied.
 	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w, IsUrgent: w.request.IsUrgent, IsDeferrable: w.request.IsDeferrable}
 	if s.diskFull.Load() && !s.config.WritesBelowReserve && !isAllowedOnFullDisk(&w.request) {
