@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -21,28 +23,58 @@ type multipleMessageHeader struct {
 	receivedBytes uint32
 }
 
+// datagramBatch is the memory of one recvmmsg call.
+type datagramBatch struct {
+	headers [datagramsPerRead]multipleMessageHeader
+	vectors [datagramsPerRead]unix.Iovec
+}
+
+func newDatagramBatch(maxBytes int) *datagramBatch {
+	b, buffer := &datagramBatch{}, make([]byte, datagramsPerRead*maxBytes)
+	for index := range b.headers {
+		b.vectors[index] = unix.Iovec{Base: &buffer[index*maxBytes], Len: uint64(maxBytes)}
+		b.headers[index].Iov, b.headers[index].Iovlen = &b.vectors[index], 1
+	}
+	return b
+}
+
+func (b *datagramBatch) handleFirst(count int, handle func([]byte)) {
+	for index := range count {
+		handle(unsafe.Slice(b.vectors[index].Base, b.headers[index].receivedBytes))
+	}
+}
+
 // ReceiveDatagrams calls handle for each datagram, cut to maxBytes, until socket closes. handle must not keep its argument.
 // One system call reads a batch, and a short batch shows that the socket is empty, so no call ends in EAGAIN.
+// Full batches are handled concurrently, on up to all Go processors.
 func ReceiveDatagrams(socket *net.UDPConn, maxBytes int, handle func([]byte)) {
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return
 	}
-	buffer := make([]byte, datagramsPerRead*maxBytes)
-	vectors, headers := make([]unix.Iovec, datagramsPerRead), make([]multipleMessageHeader, datagramsPerRead)
-	for index := range headers {
-		vectors[index] = unix.Iovec{Base: &buffer[index*maxBytes], Len: uint64(maxBytes)}
-		headers[index].Iov, headers[index].Iovlen = &vectors[index], 1
-	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	var workerCount atomic.Int64
+	spareBatches := sync.Pool{New: func() any { return newDatagramBatch(maxBytes) }}
+	batch := newDatagramBatch(maxBytes)
 	readBatch := func(descriptor uintptr) (mayHaveMore bool) {
-		count, _, errno := syscall.RawSyscall6(unix.SYS_RECVMMSG, descriptor, uintptr(unsafe.Pointer(&headers[0])), datagramsPerRead, 0, 0, 0)
+		count, _, errno := syscall.RawSyscall6(unix.SYS_RECVMMSG, descriptor, uintptr(unsafe.Pointer(&batch.headers)), datagramsPerRead, 0, 0, 0)
 		if errno != 0 {
 			return errno == syscall.EINTR
 		}
-		for index := range int(count) {
-			handle(buffer[index*maxBytes:][:headers[index].receivedBytes])
+		if count < datagramsPerRead || int(workerCount.Load()) >= runtime.GOMAXPROCS(0)-1 {
+			batch.handleFirst(int(count), handle)
+			return count == datagramsPerRead
 		}
-		return count == datagramsPerRead
+		full := batch
+		batch, _ = spareBatches.Get().(*datagramBatch)
+		workerCount.Add(1)
+		workers.Go(func() {
+			full.handleFirst(datagramsPerRead, handle)
+			spareBatches.Put(full)
+			workerCount.Add(-1)
+		})
+		return true
 	}
 	for raw.Read(readBatch) == nil {
 		runtime.Gosched() // Otherwise a saturated socket would delay all other goroutines until a preemption.

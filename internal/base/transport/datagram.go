@@ -20,7 +20,7 @@ import (
 //
 // Invariant: handlers see the requests of a connection in order and at most once, whichever way they travel.
 //   - The client sends a datagram only after an answer has shown that the server has handled all of its frames.
-//   - The server handles a datagram only if its call id is the next.
+//   - The server handles a datagram only when its call id is the next.
 //   - Before the client queues any other message, it repeats its unanswered datagrams as KindRepeat frames.
 //   - The server handles a KindRepeat frame only if its call id is new, and answers it on the connection in any case.
 //
@@ -65,7 +65,7 @@ type datagramSession struct {
 	id       uint64
 	aead     cipher.AEAD
 	transmit func([]byte)
-	// handle runs on the endpoint's goroutine, and may keep the payload.
+	// handle runs on the endpoint's goroutines, and may keep the payload.
 	handle       func(datagram)
 	lastSequence uint64 // Guarded by the connection's mu.
 }
@@ -104,7 +104,7 @@ func encodePayload(buffer []byte, message Message, size int) ([]byte, error) {
 
 // DatagramSocket is a UDP socket.
 type DatagramSocket interface {
-	// Receive calls handle for each datagram until the socket closes.
+	// Receive calls handle for each datagram, perhaps concurrently, until the socket closes.
 	Receive(handle func([]byte))
 	// NewSender returns a function that does not block, and does not keep its argument.
 	NewSender(destination netip.AddrPort) func([]byte)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -232,6 +233,44 @@ func TestLostDatagramPausesDatagramsAndLateAnswerDoesNot(t *testing.T) {
 		datagramCount, _, _ = f.takeCounts()
 		require.Equal(t, 2, datagramCount, "expected none after the one whose answer reports the loss")
 	})
+}
+
+func TestReorderedDatagramsNeedNoRepeat(t *testing.T) {
+	runWithDatagrams(t, func(f *datagramFixture) {
+		f.network.SetDatagramConditions(&simnet.Conditions{ReorderRate: 1, ReorderDelay: 3 * time.Millisecond})
+		for range 10 {
+			for range 10 {
+				f.pool.CallSmall(serverTarget, methodEcho, transport.Bytes(nil), func([]byte, error) {})
+			}
+			time.Sleep(sparseInterval)
+		}
+		datagramCount, frameCount, repeatCount := f.takeCounts()
+		require.Equal(t, []int{100, 0, 0}, []int{datagramCount, frameCount, repeatCount})
+		require.Zero(t, f.pool.GetCallCounts(serverTarget).UnansweredCount)
+	})
+}
+
+// One-way delays have a median of 3.5 ms and a 99th percentile of 35 ms, and change every 50 ms.
+func TestVaryingDelayKeepsDatagrams(t *testing.T) {
+	for _, interval := range []time.Duration{25 * time.Millisecond, 300 * time.Millisecond} {
+		runWithDatagrams(t, func(f *datagramFixture) {
+			const callCount = 2000
+			random := rand.New(rand.NewPCG(1, 2))
+			var changeTime time.Time
+			for range callCount {
+				if time.Since(changeTime) >= 50*time.Millisecond {
+					changeTime = time.Now()
+					f.network.SetConditions(simnet.Conditions{Delay: time.Duration(math.Exp(random.NormFloat64()) * float64(2300*time.Microsecond))})
+				}
+				f.pool.CallSmall(serverTarget, methodEcho, transport.Bytes(nil), func([]byte, error) {})
+				time.Sleep(time.Duration(random.ExpFloat64() * float64(interval)))
+			}
+			datagramCount, frameCount, repeatCount := f.takeCounts()
+			t.Logf("interval %v: %d datagrams, %d frames, %d repeats", interval, datagramCount, frameCount, repeatCount)
+			require.Greater(t, datagramCount, callCount*8/10)
+			require.Less(t, repeatCount, callCount/25)
+		})
+	}
 }
 
 func TestDelayCausesFewRepeats(t *testing.T) {

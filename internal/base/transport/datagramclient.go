@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -64,10 +65,11 @@ type sentCall struct {
 
 // datagramState is the part of a clientConnection that decides between datagrams and frames. It is guarded by mu.
 type datagramState struct {
-	endpoints *clientEndpoints  // Nil once a session has been requested.
-	path      connectionPath    // Zero in a tunnel, and until the connection is established.
-	endpoint  *datagramEndpoint // Set once a session has been requested.
-	session   *clientSession    // Nil until the server has offered it.
+	endpoints           *clientEndpoints // Nil if the Network carries no datagrams.
+	hasRequestedSession bool
+	path                connectionPath    // Zero in a tunnel, and until the connection is established.
+	endpoint            *datagramEndpoint // Nil until then, and if no socket could be opened.
+	session             *clientSession    // Nil until the server has offered it.
 	// The server has handled all frames once answeredCallID, the highest, reaches barrierCallID.
 	answeredCallID, barrierCallID uint64
 	messageCount                  int // Since the last probe.
@@ -75,8 +77,10 @@ type datagramState struct {
 
 // clientEndpoints holds a Pool's UDP sockets, one for each local address of its connections.
 type clientEndpoints struct {
-	network   DatagramNetwork
-	group     sync.WaitGroup
+	network                 DatagramNetwork
+	group                   sync.WaitGroup
+	sentCount, timeoutCount atomic.Uint64 // See GetDatagramCounts.
+
 	mu        sync.Mutex
 	endpoints map[netip.Addr]*datagramEndpoint // Guarded by mu. Nil after close.
 }
@@ -115,6 +119,14 @@ func (e *clientEndpoints) close() {
 	e.group.Wait()
 }
 
+// GetDatagramCounts returns how many requests were sent as datagrams, and how often a timeout made a connection repeat some.
+func (p *Pool) GetDatagramCounts() (sentCount, timeoutCount uint64) {
+	if p.endpoints == nil {
+		return 0, 0
+	}
+	return p.endpoints.sentCount.Load(), p.endpoints.timeoutCount.Load()
+}
+
 // tryStartDatagram is startRequest by datagram. It returns zero if the request must be queued instead.
 func (c *clientConnection) tryStartDatagram(method protocol.Method, request Message, done func([]byte, error)) (callID uint64) {
 	c.mu.Lock()
@@ -145,6 +157,7 @@ func (c *clientConnection) tryStartDatagram(method protocol.Method, request Mess
 	c.lastCallID, c.calls[callID] = callID, pendingCall{done: done, isDatagram: true}
 	c.hasSent, s.hasSent = true, true
 	d.messageCount++
+	d.endpoints.sentCount.Add(1)
 	if s.unansweredCount++; s.unansweredCount == 1 {
 		s.timer.Reset(s.timeout)
 	}
@@ -155,10 +168,11 @@ func (c *clientConnection) tryStartDatagram(method protocol.Method, request Mess
 // requestSessionLocked asks once. The frame shares the write of the request that follows, and a server without datagrams ignores it.
 func (c *clientConnection) requestSessionLocked() {
 	d := &c.datagrams
-	if d.endpoints == nil || !d.path.client.IsValid() {
+	if d.endpoints == nil || d.hasRequestedSession || !d.path.client.IsValid() {
 		return
 	}
-	if d.endpoint, d.endpoints = d.endpoints.openEndpoint(d.path.client.Addr()), nil; d.endpoint != nil {
+	d.hasRequestedSession = true
+	if d.endpoint = d.endpoints.openEndpoint(d.path.client.Addr()); d.endpoint != nil {
 		port := toAddrPort(d.endpoint.socket.LocalAddr()).Port()
 		_ = c.enqueueLocked(Header{Kind: KindSessionRequest, CallID: uint64(port)}, Bytes(d.path.String())) // That request reports the error.
 	}
@@ -248,6 +262,7 @@ func (c *clientConnection) checkRepeatTimeout() {
 		return
 	}
 	defer c.unlockAndFlush()
+	c.datagrams.endpoints.timeoutCount.Add(1)
 	s.timeout = min(2*s.timeout, maxRepeatTimeout)
 	if s.timeoutCount++; s.timeoutCount >= maxConsecutiveTimeouts {
 		s.isReachable = false

@@ -11,7 +11,13 @@ import (
 // serverSession is the accepting end of a datagram session.
 type serverSession struct {
 	datagramSession
-	receivedSequence uint64 // The highest. Used only by the endpoint's goroutine.
+
+	// Guarded by the connection's receiveMu.
+	pingSequence uint64
+	// accountedCount is how many of the client's datagrams have arrived, or are in lostCount. A duplicate can hide a loss.
+	accountedCount uint64
+	// earlyRequests holds those that have overtaken another, at the index of their call id modulo datagramWindow.
+	earlyRequests [datagramWindow]*datagram
 
 	// Guarded by the connection's mu.
 	lostCount uint32
@@ -62,30 +68,52 @@ func (c *serverConnection) offerSession(clientPort uint64, clientPath []byte) {
 }
 
 func (c *serverConnection) handleDatagram(d datagram) {
-	session := c.session
-	if d.kind != KindRequest && d.kind != KindPing || d.sequence <= session.receivedSequence || c.ctx.Err() != nil {
-		return
-	}
-	missingCount := d.sequence - session.receivedSequence - 1
-	session.receivedSequence = d.sequence
 	c.receiveMu.Lock()
 	defer c.receiveMu.Unlock()
-	isNext := d.kind == KindRequest && d.callID == c.lastCallID+1
-	c.mu.Lock()
-	if d.kind == KindPing { // The datagrams before it may have been blocked, which is no packet loss.
+	session := c.session
+	switch {
+	case c.ctx.Err() != nil:
+	case d.kind == KindPing && d.sequence > session.pingSequence:
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		// The datagrams before it may have been blocked, which is no packet loss.
+		session.pingSequence, session.accountedCount = d.sequence, d.sequence
 		session.sendLocked(datagram{kind: KindPong, callID: d.callID, lostCount: session.lostCount})
-	} else {
-		session.lostCount += uint32(missingCount)
+	case d.kind != KindRequest:
+	case d.callID == c.lastCallID+1:
+		session.accountedCount++
+		for next := &d; next != nil; next = session.takeEarlyRequest(c.lastCallID + 1) {
+			c.handleNextDatagram(next)
+		}
+	default:
+		session.accountedCount++
+		if d.callID > c.lastCallID && d.callID <= c.lastCallID+datagramWindow {
+			session.earlyRequests[d.callID%datagramWindow] = new(d)
+		}
 	}
-	if isNext {
-		call := &session.calls[d.callID%datagramWindow]
-		call.id, call.isAnswered = d.callID, false
+}
+
+// takeEarlyRequest returns nil unless the datagram of callID has arrived.
+func (s *serverSession) takeEarlyRequest(callID uint64) *datagram {
+	d := s.earlyRequests[callID%datagramWindow]
+	if s.earlyRequests[callID%datagramWindow] = nil; d == nil || d.callID != callID {
+		return nil
 	}
+	return d
+}
+
+// handleNextDatagram takes the request that follows lastCallID. Each earlier datagram has arrived by then, or was repeated.
+func (c *serverConnection) handleNextDatagram(d *datagram) {
+	session := c.session
+	c.mu.Lock()
+	if d.sequence > session.accountedCount {
+		session.lostCount, session.accountedCount = session.lostCount+uint32(d.sequence-session.accountedCount), d.sequence
+	}
+	call := &session.calls[d.callID%datagramWindow]
+	call.id, call.isAnswered = d.callID, false
 	c.mu.Unlock()
-	if isNext {
-		c.peerClock = max(c.peerClock, d.clock)
-		c.handleRequest(Header{Kind: KindRequest, Method: d.method, CallID: d.callID}, d.payload)
-	}
+	c.peerClock = max(c.peerClock, d.clock)
+	c.handleRequest(Header{Kind: KindRequest, Method: d.method, CallID: d.callID}, d.payload)
 }
 
 // findDatagramCallLocked returns nil unless the call's answer may be, or was, a datagram.

@@ -97,6 +97,7 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	defer stopRefusing()
 	pool := transport.NewPool(config.Network)
 	r.closers = append(r.closers, pool.Close)
+	registerDatagramMetrics(config.Metrics, pool)
 	controller := controlclient.New(pool, config.Controllers)
 	memoryBytes := cmp.Or(config.MemoryBytes, 1<<30)
 	memory := memorybudget.New(memoryBytes)
