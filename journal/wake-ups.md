@@ -10,8 +10,8 @@ sending and receiving. [Timed polling](single-processor.md) had saved the most o
 A store on one Go processor that has nothing to run sleeps in `nanosleep` without releasing the processor. No thread then waits in `epoll`, so a message wakes nobody.
 After the sleep, the runtime's own poller finds everything at once. TCP, TLS, datagrams, the sync thread and timers need no code for it.
 
-- **Only for deferrable requests.** The store [cannot tell](request-cost.md#deferrable-writes) a closed-loop client, but its router can. A point read is deferrable if its connection's previous one started
-  at least 10 ms earlier. Any other point read or write, and a follower's append of such a write, ends the sleeps for 5 ms. That covers the request's further messages and the client's next request.
+- **Only for deferrable requests.** The store [cannot tell](request-cost.md#deferrable-writes) a closed-loop client, but its router can. A point read counts as deferrable if its connection's previous one started
+  at least 10 ms earlier. A quicker one, a write that is not deferrable, and a follower's append of such a write each end the sleeps for 5 ms. Probes, lists and retries count as neither. That covers the request's further messages and the client's next request.
 - **The interval is the time in which two requests arrive,** from 0.33 to 1 ms (`store --max-poll-interval`). Below 1,333 requests/s it is off. Work counts against the interval, so a saturated store never sleeps.
 - **No sleep while other work needs the idle time:** a task that has yielded, a blocking disk call, or the collector's marking.
 

@@ -200,6 +200,58 @@ func (AggregateFunction) EnumDescriptor() ([]byte, []int) {
 	return file_command_proto_rawDescGZIP(), []int{2}
 }
 
+// ClientLoop says whether a short delay of a point read costs its SQL connection throughput; see package coalesce.
+type ClientLoop int32
+
+const (
+	ClientLoop_LOOP_UNKNOWN ClientLoop = 0
+	// The connection reads seldom.
+	ClientLoop_LOOP_OPEN ClientLoop = 1
+	// It sends each read soon after the previous one.
+	ClientLoop_LOOP_CLOSED ClientLoop = 2
+)
+
+// Enum value maps for ClientLoop.
+var (
+	ClientLoop_name = map[int32]string{
+		0: "LOOP_UNKNOWN",
+		1: "LOOP_OPEN",
+		2: "LOOP_CLOSED",
+	}
+	ClientLoop_value = map[string]int32{
+		"LOOP_UNKNOWN": 0,
+		"LOOP_OPEN":    1,
+		"LOOP_CLOSED":  2,
+	}
+)
+
+func (x ClientLoop) Enum() *ClientLoop {
+	p := new(ClientLoop)
+	*p = x
+	return p
+}
+
+func (x ClientLoop) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ClientLoop) Descriptor() protoreflect.EnumDescriptor {
+	return file_command_proto_enumTypes[3].Descriptor()
+}
+
+func (ClientLoop) Type() protoreflect.EnumType {
+	return &file_command_proto_enumTypes[3]
+}
+
+func (x ClientLoop) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ClientLoop.Descriptor instead.
+func (ClientLoop) EnumDescriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{3}
+}
+
 type TransactionStep_Action int32
 
 const (
@@ -256,11 +308,11 @@ func (x TransactionStep_Action) String() string {
 }
 
 func (TransactionStep_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_command_proto_enumTypes[3].Descriptor()
+	return file_command_proto_enumTypes[4].Descriptor()
 }
 
 func (TransactionStep_Action) Type() protoreflect.EnumType {
-	return &file_command_proto_enumTypes[3]
+	return &file_command_proto_enumTypes[4]
 }
 
 func (x TransactionStep_Action) Number() protoreflect.EnumNumber {
@@ -2471,9 +2523,8 @@ type ReadRequest struct {
 	// As in WriteRequest.
 	IsRetry bool `protobuf:"varint,160,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
 	// If nonzero, the sender waits only this long. After that the store refuses the read instead of executing it.
-	TimeoutMs uint32 `protobuf:"varint,161,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	// A point read whose connection reads seldom, so that a short delay costs it no throughput; see package coalesce.
-	IsDeferrable  bool `protobuf:"varint,13,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
+	TimeoutMs     uint32     `protobuf:"varint,161,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	ClientLoop    ClientLoop `protobuf:"varint,13,opt,name=client_loop,json=clientLoop,proto3,enum=hotsplit.ClientLoop" json:"client_loop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2711,11 +2762,11 @@ func (x *ReadRequest) GetTimeoutMs() uint32 {
 	return 0
 }
 
-func (x *ReadRequest) GetIsDeferrable() bool {
+func (x *ReadRequest) GetClientLoop() ClientLoop {
 	if x != nil {
-		return x.IsDeferrable
+		return x.ClientLoop
 	}
-	return false
+	return ClientLoop_LOOP_UNKNOWN
 }
 
 // PreparedQuery reads prepared_transactions or, with a transaction_id, that one's prepared_writes.
@@ -3834,7 +3885,7 @@ const file_command_proto_rawDesc = "" +
 	"\x10PartialAggregate\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x04R\n" +
 	"valueCount\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xcc\t\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xde\t\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -3868,8 +3919,9 @@ const file_command_proto_rawDesc = "" +
 	"\x11max_store_percent\x18\x8d\x01 \x01(\rR\x0fmaxStorePercent\x12\x1a\n" +
 	"\bis_retry\x18\xa0\x01 \x01(\bR\aisRetry\x12\x1e\n" +
 	"\n" +
-	"timeout_ms\x18\xa1\x01 \x01(\rR\ttimeoutMs\x12#\n" +
-	"\ris_deferrable\x18\r \x01(\bR\fisDeferrable\"6\n" +
+	"timeout_ms\x18\xa1\x01 \x01(\rR\ttimeoutMs\x125\n" +
+	"\vclient_loop\x18\r \x01(\x0e2\x14.hotsplit.ClientLoopR\n" +
+	"clientLoop\"6\n" +
 	"\rPreparedQuery\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\"S\n" +
 	"\tWatchStep\x12.\n" +
@@ -3977,7 +4029,12 @@ const file_command_proto_rawDesc = "" +
 	"\x0fAGGREGATE_COUNT\x10\x00\x12\x11\n" +
 	"\rAGGREGATE_SUM\x10\x01\x12\x11\n" +
 	"\rAGGREGATE_MIN\x10\x02\x12\x11\n" +
-	"\rAGGREGATE_MAX\x10\x03B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\rAGGREGATE_MAX\x10\x03*>\n" +
+	"\n" +
+	"ClientLoop\x12\x10\n" +
+	"\fLOOP_UNKNOWN\x10\x00\x12\r\n" +
+	"\tLOOP_OPEN\x10\x01\x12\x0f\n" +
+	"\vLOOP_CLOSED\x10\x02B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_command_proto_rawDescOnce sync.Once
@@ -3991,151 +4048,153 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_command_proto_goTypes = []any{
 	(MutationKind)(0),           // 0: hotsplit.MutationKind
 	(ScanOrder)(0),              // 1: hotsplit.ScanOrder
 	(AggregateFunction)(0),      // 2: hotsplit.AggregateFunction
-	(TransactionStep_Action)(0), // 3: hotsplit.TransactionStep.Action
-	(*Mutation)(nil),            // 4: hotsplit.Mutation
-	(*KeySpan)(nil),             // 5: hotsplit.KeySpan
-	(*Selection)(nil),           // 6: hotsplit.Selection
-	(*Digest)(nil),              // 7: hotsplit.Digest
-	(*RowCheck)(nil),            // 8: hotsplit.RowCheck
-	(*RangeCheck)(nil),          // 9: hotsplit.RangeCheck
-	(*TransactionRef)(nil),      // 10: hotsplit.TransactionRef
-	(*TransactionStep)(nil),     // 11: hotsplit.TransactionStep
-	(*IndexStep)(nil),           // 12: hotsplit.IndexStep
-	(*HistoryStep)(nil),         // 13: hotsplit.HistoryStep
-	(*WriteCost)(nil),           // 14: hotsplit.WriteCost
-	(*WriteRequest)(nil),        // 15: hotsplit.WriteRequest
-	(*LockHolder)(nil),          // 16: hotsplit.LockHolder
-	(*LockHorizon)(nil),         // 17: hotsplit.LockHorizon
-	(*FailureDetail)(nil),       // 18: hotsplit.FailureDetail
-	(*TransactionRecord)(nil),   // 19: hotsplit.TransactionRecord
-	(*WriteResponse)(nil),       // 20: hotsplit.WriteResponse
-	(*ScanRequest)(nil),         // 21: hotsplit.ScanRequest
-	(*Aggregation)(nil),         // 22: hotsplit.Aggregation
-	(*Aggregate)(nil),           // 23: hotsplit.Aggregate
-	(*RowGroup)(nil),            // 24: hotsplit.RowGroup
-	(*PartialAggregate)(nil),    // 25: hotsplit.PartialAggregate
-	(*ReadRequest)(nil),         // 26: hotsplit.ReadRequest
-	(*PreparedQuery)(nil),       // 27: hotsplit.PreparedQuery
-	(*WatchStep)(nil),           // 28: hotsplit.WatchStep
-	(*ChangeCursor)(nil),        // 29: hotsplit.ChangeCursor
-	(*ChangeCheck)(nil),         // 30: hotsplit.ChangeCheck
-	(*ReadResponse)(nil),        // 31: hotsplit.ReadResponse
-	(*PinResult)(nil),           // 32: hotsplit.PinResult
-	(*PreparedWrite)(nil),       // 33: hotsplit.PreparedWrite
-	(*PreparedIncrement)(nil),   // 34: hotsplit.PreparedIncrement
-	(*CommittedIncrement)(nil),  // 35: hotsplit.CommittedIncrement
-	(*PreparedFragment)(nil),    // 36: hotsplit.PreparedFragment
-	nil,                         // 37: hotsplit.ReadResponse.KeyCountsEntry
-	nil,                         // 38: hotsplit.PinResult.TableVersionsEntry
-	(*ColumnIncrement)(nil),     // 39: hotsplit.ColumnIncrement
-	(*Table)(nil),               // 40: hotsplit.Table
-	(*RecordingStep)(nil),       // 41: hotsplit.RecordingStep
-	(*IngestStep)(nil),          // 42: hotsplit.IngestStep
-	(*BarrierStep)(nil),         // 43: hotsplit.BarrierStep
-	(*CeilingStep)(nil),         // 44: hotsplit.CeilingStep
-	(*TableLockStep)(nil),       // 45: hotsplit.TableLockStep
-	(*Failure)(nil),             // 46: hotsplit.Failure
-	(*BarrierResult)(nil),       // 47: hotsplit.BarrierResult
-	(*ScanJoin)(nil),            // 48: hotsplit.ScanJoin
-	(*ListStep)(nil),            // 49: hotsplit.ListStep
-	(*PinStep)(nil),             // 50: hotsplit.PinStep
-	(*TableLockCheck)(nil),      // 51: hotsplit.TableLockCheck
-	(*ChangeQuery)(nil),         // 52: hotsplit.ChangeQuery
-	(*ExportRequest)(nil),       // 53: hotsplit.ExportRequest
-	(*TermReport)(nil),          // 54: hotsplit.TermReport
-	(*ListResult)(nil),          // 55: hotsplit.ListResult
-	(*ChangePage)(nil),          // 56: hotsplit.ChangePage
-	(*Descriptor)(nil),          // 57: hotsplit.Descriptor
+	(ClientLoop)(0),             // 3: hotsplit.ClientLoop
+	(TransactionStep_Action)(0), // 4: hotsplit.TransactionStep.Action
+	(*Mutation)(nil),            // 5: hotsplit.Mutation
+	(*KeySpan)(nil),             // 6: hotsplit.KeySpan
+	(*Selection)(nil),           // 7: hotsplit.Selection
+	(*Digest)(nil),              // 8: hotsplit.Digest
+	(*RowCheck)(nil),            // 9: hotsplit.RowCheck
+	(*RangeCheck)(nil),          // 10: hotsplit.RangeCheck
+	(*TransactionRef)(nil),      // 11: hotsplit.TransactionRef
+	(*TransactionStep)(nil),     // 12: hotsplit.TransactionStep
+	(*IndexStep)(nil),           // 13: hotsplit.IndexStep
+	(*HistoryStep)(nil),         // 14: hotsplit.HistoryStep
+	(*WriteCost)(nil),           // 15: hotsplit.WriteCost
+	(*WriteRequest)(nil),        // 16: hotsplit.WriteRequest
+	(*LockHolder)(nil),          // 17: hotsplit.LockHolder
+	(*LockHorizon)(nil),         // 18: hotsplit.LockHorizon
+	(*FailureDetail)(nil),       // 19: hotsplit.FailureDetail
+	(*TransactionRecord)(nil),   // 20: hotsplit.TransactionRecord
+	(*WriteResponse)(nil),       // 21: hotsplit.WriteResponse
+	(*ScanRequest)(nil),         // 22: hotsplit.ScanRequest
+	(*Aggregation)(nil),         // 23: hotsplit.Aggregation
+	(*Aggregate)(nil),           // 24: hotsplit.Aggregate
+	(*RowGroup)(nil),            // 25: hotsplit.RowGroup
+	(*PartialAggregate)(nil),    // 26: hotsplit.PartialAggregate
+	(*ReadRequest)(nil),         // 27: hotsplit.ReadRequest
+	(*PreparedQuery)(nil),       // 28: hotsplit.PreparedQuery
+	(*WatchStep)(nil),           // 29: hotsplit.WatchStep
+	(*ChangeCursor)(nil),        // 30: hotsplit.ChangeCursor
+	(*ChangeCheck)(nil),         // 31: hotsplit.ChangeCheck
+	(*ReadResponse)(nil),        // 32: hotsplit.ReadResponse
+	(*PinResult)(nil),           // 33: hotsplit.PinResult
+	(*PreparedWrite)(nil),       // 34: hotsplit.PreparedWrite
+	(*PreparedIncrement)(nil),   // 35: hotsplit.PreparedIncrement
+	(*CommittedIncrement)(nil),  // 36: hotsplit.CommittedIncrement
+	(*PreparedFragment)(nil),    // 37: hotsplit.PreparedFragment
+	nil,                         // 38: hotsplit.ReadResponse.KeyCountsEntry
+	nil,                         // 39: hotsplit.PinResult.TableVersionsEntry
+	(*ColumnIncrement)(nil),     // 40: hotsplit.ColumnIncrement
+	(*Table)(nil),               // 41: hotsplit.Table
+	(*RecordingStep)(nil),       // 42: hotsplit.RecordingStep
+	(*IngestStep)(nil),          // 43: hotsplit.IngestStep
+	(*BarrierStep)(nil),         // 44: hotsplit.BarrierStep
+	(*CeilingStep)(nil),         // 45: hotsplit.CeilingStep
+	(*TableLockStep)(nil),       // 46: hotsplit.TableLockStep
+	(*Failure)(nil),             // 47: hotsplit.Failure
+	(*BarrierResult)(nil),       // 48: hotsplit.BarrierResult
+	(*ScanJoin)(nil),            // 49: hotsplit.ScanJoin
+	(*ListStep)(nil),            // 50: hotsplit.ListStep
+	(*PinStep)(nil),             // 51: hotsplit.PinStep
+	(*TableLockCheck)(nil),      // 52: hotsplit.TableLockCheck
+	(*ChangeQuery)(nil),         // 53: hotsplit.ChangeQuery
+	(*ExportRequest)(nil),       // 54: hotsplit.ExportRequest
+	(*TermReport)(nil),          // 55: hotsplit.TermReport
+	(*ListResult)(nil),          // 56: hotsplit.ListResult
+	(*ChangePage)(nil),          // 57: hotsplit.ChangePage
+	(*Descriptor)(nil),          // 58: hotsplit.Descriptor
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
-	39, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
-	7,  // 2: hotsplit.RowCheck.digest:type_name -> hotsplit.Digest
-	6,  // 3: hotsplit.RangeCheck.selection:type_name -> hotsplit.Selection
-	7,  // 4: hotsplit.RangeCheck.digest:type_name -> hotsplit.Digest
-	3,  // 5: hotsplit.TransactionStep.action:type_name -> hotsplit.TransactionStep.Action
-	10, // 6: hotsplit.TransactionStep.transaction:type_name -> hotsplit.TransactionRef
-	5,  // 7: hotsplit.TransactionStep.prepared_spans:type_name -> hotsplit.KeySpan
-	4,  // 8: hotsplit.WriteRequest.mutations:type_name -> hotsplit.Mutation
-	8,  // 9: hotsplit.WriteRequest.row_checks:type_name -> hotsplit.RowCheck
-	9,  // 10: hotsplit.WriteRequest.range_checks:type_name -> hotsplit.RangeCheck
-	11, // 11: hotsplit.WriteRequest.step:type_name -> hotsplit.TransactionStep
-	40, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
-	12, // 13: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
-	12, // 14: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
-	13, // 15: hotsplit.WriteRequest.history:type_name -> hotsplit.HistoryStep
-	41, // 16: hotsplit.WriteRequest.recording:type_name -> hotsplit.RecordingStep
-	42, // 17: hotsplit.WriteRequest.ingest:type_name -> hotsplit.IngestStep
-	43, // 18: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
-	44, // 19: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
-	45, // 20: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
-	14, // 21: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
-	10, // 22: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
-	16, // 23: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
-	17, // 24: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
-	10, // 25: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
-	5,  // 26: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	46, // 27: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
-	18, // 28: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
-	7,  // 29: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
-	19, // 30: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
-	16, // 31: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
-	47, // 32: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
-	14, // 33: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
-	6,  // 34: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
+	40, // 1: hotsplit.Mutation.increments:type_name -> hotsplit.ColumnIncrement
+	8,  // 2: hotsplit.RowCheck.digest:type_name -> hotsplit.Digest
+	7,  // 3: hotsplit.RangeCheck.selection:type_name -> hotsplit.Selection
+	8,  // 4: hotsplit.RangeCheck.digest:type_name -> hotsplit.Digest
+	4,  // 5: hotsplit.TransactionStep.action:type_name -> hotsplit.TransactionStep.Action
+	11, // 6: hotsplit.TransactionStep.transaction:type_name -> hotsplit.TransactionRef
+	6,  // 7: hotsplit.TransactionStep.prepared_spans:type_name -> hotsplit.KeySpan
+	5,  // 8: hotsplit.WriteRequest.mutations:type_name -> hotsplit.Mutation
+	9,  // 9: hotsplit.WriteRequest.row_checks:type_name -> hotsplit.RowCheck
+	10, // 10: hotsplit.WriteRequest.range_checks:type_name -> hotsplit.RangeCheck
+	12, // 11: hotsplit.WriteRequest.step:type_name -> hotsplit.TransactionStep
+	41, // 12: hotsplit.WriteRequest.set_schema:type_name -> hotsplit.Table
+	13, // 13: hotsplit.WriteRequest.backfill:type_name -> hotsplit.IndexStep
+	13, // 14: hotsplit.WriteRequest.purge:type_name -> hotsplit.IndexStep
+	14, // 15: hotsplit.WriteRequest.history:type_name -> hotsplit.HistoryStep
+	42, // 16: hotsplit.WriteRequest.recording:type_name -> hotsplit.RecordingStep
+	43, // 17: hotsplit.WriteRequest.ingest:type_name -> hotsplit.IngestStep
+	44, // 18: hotsplit.WriteRequest.barrier:type_name -> hotsplit.BarrierStep
+	45, // 19: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
+	46, // 20: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
+	15, // 21: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
+	11, // 22: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
+	17, // 23: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
+	18, // 24: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
+	11, // 25: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
+	6,  // 26: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
+	47, // 27: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	19, // 28: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
+	8,  // 29: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
+	20, // 30: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
+	17, // 31: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
+	48, // 32: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
+	15, // 33: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
+	7,  // 34: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
 	1,  // 35: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
-	22, // 36: hotsplit.ScanRequest.aggregation:type_name -> hotsplit.Aggregation
-	48, // 37: hotsplit.ScanRequest.join:type_name -> hotsplit.ScanJoin
-	23, // 38: hotsplit.Aggregation.aggregates:type_name -> hotsplit.Aggregate
+	23, // 36: hotsplit.ScanRequest.aggregation:type_name -> hotsplit.Aggregation
+	49, // 37: hotsplit.ScanRequest.join:type_name -> hotsplit.ScanJoin
+	24, // 38: hotsplit.Aggregation.aggregates:type_name -> hotsplit.Aggregate
 	2,  // 39: hotsplit.Aggregate.function:type_name -> hotsplit.AggregateFunction
-	25, // 40: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
-	21, // 41: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
-	17, // 42: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
-	29, // 43: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
-	30, // 44: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	49, // 45: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
-	50, // 46: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
-	28, // 47: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
-	51, // 48: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
-	27, // 49: hotsplit.ReadRequest.prepared:type_name -> hotsplit.PreparedQuery
-	52, // 50: hotsplit.ReadRequest.change_query:type_name -> hotsplit.ChangeQuery
-	53, // 51: hotsplit.ReadRequest.export:type_name -> hotsplit.ExportRequest
-	29, // 52: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
-	29, // 53: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
-	6,  // 54: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	46, // 55: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	18, // 56: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	7,  // 57: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	29, // 58: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	54, // 59: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	55, // 60: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
-	24, // 61: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
-	32, // 62: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
-	56, // 63: hotsplit.ReadResponse.change_page:type_name -> hotsplit.ChangePage
-	37, // 64: hotsplit.ReadResponse.key_counts:type_name -> hotsplit.ReadResponse.KeyCountsEntry
-	10, // 65: hotsplit.ReadResponse.prepared_transactions:type_name -> hotsplit.TransactionRef
-	51, // 66: hotsplit.ReadResponse.table_lock_checks:type_name -> hotsplit.TableLockCheck
-	57, // 67: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
-	16, // 68: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
-	38, // 69: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
-	34, // 70: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
-	4,  // 71: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	35, // 72: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
-	39, // 73: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
-	10, // 74: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	33, // 75: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	6,  // 76: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	26, // 40: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
+	22, // 41: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
+	18, // 42: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
+	30, // 43: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
+	31, // 44: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
+	50, // 45: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	51, // 46: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
+	29, // 47: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
+	52, // 48: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
+	28, // 49: hotsplit.ReadRequest.prepared:type_name -> hotsplit.PreparedQuery
+	53, // 50: hotsplit.ReadRequest.change_query:type_name -> hotsplit.ChangeQuery
+	54, // 51: hotsplit.ReadRequest.export:type_name -> hotsplit.ExportRequest
+	3,  // 52: hotsplit.ReadRequest.client_loop:type_name -> hotsplit.ClientLoop
+	30, // 53: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
+	30, // 54: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
+	7,  // 55: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
+	47, // 56: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	19, // 57: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	8,  // 58: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	30, // 59: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
+	55, // 60: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	56, // 61: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	25, // 62: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
+	33, // 63: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
+	57, // 64: hotsplit.ReadResponse.change_page:type_name -> hotsplit.ChangePage
+	38, // 65: hotsplit.ReadResponse.key_counts:type_name -> hotsplit.ReadResponse.KeyCountsEntry
+	11, // 66: hotsplit.ReadResponse.prepared_transactions:type_name -> hotsplit.TransactionRef
+	52, // 67: hotsplit.ReadResponse.table_lock_checks:type_name -> hotsplit.TableLockCheck
+	58, // 68: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
+	17, // 69: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
+	39, // 70: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
+	35, // 71: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	5,  // 72: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	36, // 73: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
+	40, // 74: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
+	11, // 75: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	34, // 76: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	7,  // 77: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4172,7 +4231,7 @@ func file_command_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -802,7 +802,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.MaxStorePercent = m.MaxStorePercent
 	r.IsRetry = m.IsRetry
 	r.TimeoutMs = m.TimeoutMs
-	r.IsDeferrable = m.IsDeferrable
+	r.ClientLoop = m.ClientLoop
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2407,7 +2407,7 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 	if !this.ChangeCheck.EqualVT(that.ChangeCheck) {
 		return false
 	}
-	if this.IsDeferrable != that.IsDeferrable {
+	if this.ClientLoop != that.ClientLoop {
 		return false
 	}
 	if this.FollowerStoreId != that.FollowerStoreId {
@@ -5275,13 +5275,8 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
-	if m.IsDeferrable {
-		i--
-		if m.IsDeferrable {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.ClientLoop != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientLoop))
 		i--
 		dAtA[i] = 0x68
 	}
@@ -7149,8 +7144,8 @@ func (m *ReadRequest) SizeVT() (n int) {
 		l = m.ChangeCheck.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.IsDeferrable {
-		n += 2
+	if m.ClientLoop != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClientLoop))
 	}
 	if m.FollowerStoreId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FollowerStoreId))
@@ -12512,9 +12507,9 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferrable", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientLoop", wireType)
 			}
-			var v int
+			m.ClientLoop = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12524,12 +12519,11 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.ClientLoop |= ClientLoop(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsDeferrable = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FollowerStoreId", wireType)
@@ -20288,9 +20282,9 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferrable", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientLoop", wireType)
 			}
-			var v int
+			m.ClientLoop = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -20300,12 +20294,11 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.ClientLoop |= ClientLoop(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsDeferrable = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FollowerStoreId", wireType)

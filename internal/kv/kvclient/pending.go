@@ -17,8 +17,8 @@ import (
 // A client that sends each write as soon as the previous one has ended stays below it, and so loses no throughput.
 const minDeferrableWriteGap = 25 * time.Millisecond
 
-// minDeferrableReadGap is the same for point reads, which are shorter.
-const minDeferrableReadGap = 10 * time.Millisecond
+// minOpenLoopReadGap is the same for protocol.ClientLoop. Point reads are shorter than writes.
+const minOpenLoopReadGap = 10 * time.Millisecond
 
 // PendingCall sends the first attempt of one request at a time, without a goroutine that waits for it.
 // After a Start method has sent it, notify runs once, when the leader has answered or the attempt has
@@ -68,7 +68,9 @@ func (p *PendingCall) StartRead(request *protocol.ReadRequest) bool {
 		return false
 	}
 	request.FollowerStoreId = p.startReportCall()
-	request.IsDeferrable = !request.IsUrgent && time.Since(p.lastReadTime) >= minDeferrableReadGap
+	if request.ClientLoop = protocol.ClientLoop_LOOP_OPEN; time.Since(p.lastReadTime) < minOpenLoopReadGap {
+		request.ClientLoop = protocol.ClientLoop_LOOP_CLOSED
+	}
 	p.sendAttempt(protocol.MethodRead, request)
 	p.lastReadTime = p.startTime
 	return true

@@ -91,8 +91,8 @@ func (q *read) start(payload []byte) {
 	if scan := q.request.Scan; !q.request.IsBulk && (scan == nil || scan.Order != protocol.ScanOrder_ORDER_STORAGE) {
 		q.store.cpu.RecordRequest()
 	}
-	if statemachine.IsPointRead(&q.request) && q.request.Pin == nil && q.request.Watch == nil {
-		coalesce.RecordRequest(q.request.IsDeferrable)
+	if q.request.ClientLoop != protocol.ClientLoop_LOOP_UNKNOWN || q.request.IsUrgent {
+		coalesce.RecordRequest(q.request.ClientLoop == protocol.ClientLoop_LOOP_OPEN && !q.request.IsUrgent)
 	}
 	if q.request.Pin != nil {
 		q.startPinStep()

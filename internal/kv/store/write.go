@@ -103,7 +103,9 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 			r.recordWrite(&w.request, len(payload))
 		}
 	}
-	coalesce.RecordRequest(w.request.IsDeferrable && !w.request.IsUrgent)
+	if !w.request.IsRetry {
+		coalesce.RecordRequest(w.request.IsDeferrable && !w.request.IsUrgent)
+	}
 	s.recordRouterTime(w.request.IssuedAt) // A lock can pass its row on before the write is applied.
 	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w, IsUrgent: w.request.IsUrgent, IsDeferrable: w.request.IsDeferrable}
 	if s.diskFull.Load() && !s.config.WritesBelowReserve && !isAllowedOnFullDisk(&w.request) {
