@@ -160,10 +160,10 @@ func (s *suffixOrderSource) readFirstPages(r *round, scans []*protocol.ScanReque
 	for index, scan := range scans {
 		requests[index] = s.newPageRequest(scan)
 	}
-	var rows []scannedRow
 	pages := pageReads{reads: make([]RecordedRead, 0, len(scans))}
-	err := s.client.tryCurrentReads(s.ctx, requests, func(index int, response *protocol.ReadResponse) (err error) {
-		if rows, err = s.decodePage(rows[:0], &pages, requests[index], response); err != nil {
+	err := s.client.tryCurrentReads(s.ctx, requests, func(index int, response *protocol.ReadResponse) error {
+		rows, err := s.decodePage(nil, &pages, requests[index], response)
+		if err != nil {
 			return err
 		}
 		r.addPage(rows, response)
@@ -182,20 +182,17 @@ func isFinished(scan *protocol.ScanRequest) bool {
 }
 
 func (s *suffixOrderSource) readPiece(r *round, scan *protocol.ScanRequest, spent time.Duration) error {
-	var rows []scannedRow
 	for ; !isFinished(scan); spent = 0 {
 		if frontier := r.getFrontier(); frontier != nil {
 			scan.Selection.EndAtSuffix(s.order, frontier)
 		}
-		var response *protocol.ReadResponse
-		var err error
 		var pages pageReads
-		if rows, response, err = s.readPage(rows[:0], &pages, scan, spent); err != nil {
+		rows, response, err := s.readPage(nil, &pages, scan, spent)
+		if err != nil {
 			return err
 		}
 		s.recordPages(&pages, 0, nil)
 		r.addPage(rows, response)
-		clear(rows) // The round may drop them during the next request.
 		scan.Selection.Start = response.ResumeKey
 	}
 	return nil
@@ -207,18 +204,21 @@ func (r *round) getFrontier() []byte {
 	return r.frontier
 }
 
+// addPage takes ownership of rows.
 func (r *round) addPage(rows []scannedRow, response *protocol.ReadResponse) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if last := response.LastSuffix; len(last) > 0 && !r.isPastFrontier(last) {
 		r.frontier = last
 	}
-	r.rows = slices.Grow(r.rows, len(rows))
-	for _, row := range rows {
-		if !r.isPastFrontier(row.sortKey) {
-			r.rows = append(r.rows, row)
-			r.byteCount += len(row.Value)
-		}
+	rows = slices.DeleteFunc(rows, func(row scannedRow) bool { return r.isPastFrontier(row.sortKey) })
+	for index := range rows {
+		r.byteCount += len(rows[index].Value)
+	}
+	if r.rows == nil {
+		r.rows = rows
+	} else {
+		r.rows = append(r.rows, rows...)
 	}
 	r.examinedCount, r.matchCount = r.examinedCount+response.ExaminedCount, r.matchCount+response.RowCount
 	if len(r.rows) > max(4*r.rowLimit, 1024) || r.byteCount > 2*maxRoundBytes {

@@ -64,6 +64,7 @@ type cachedKeys struct {
 
 	// Guarded by changeLog.mu.
 	prefixLengths uint64 // Has the bit of each length of a hash prefix in runs.
+	indexIDs      uint64 // Has bit id%64 of each table or index in runs.
 	vectorLength  int
 }
 
@@ -185,6 +186,7 @@ func (k *cachedKeys) addRun(snapshot *snapshotRows, id string, run *keyRun) {
 	defer c.mu.Unlock()
 	k.cache.Store(c)
 	k.vectorLength, k.prefixLengths = run.vectorLength, k.prefixLengths|1<<len(prefix)
+	k.indexIDs |= getIndexIDBit([]byte(id[len(prefix):]))
 	k.fillGaps(id, run)
 	c.evictRuns()
 }
@@ -206,10 +208,12 @@ func (k *cachedKeys) fillGaps(id string, added *keyRun) {
 	}
 }
 
+func getIndexIDBit(suffix []byte) uint64 { return 1 << (suffix[rowcodec.IndexIDLength-1] % 64) }
+
 // recordChange must be called for each write, together with its addition to the changeLog.
 func (k *cachedKeys) recordChange(changed change) {
 	prefixLengths := k.prefixLengths
-	if prefixLengths == 0 || len(changed.key) < k.vectorLength+rowcodec.IndexIDLength {
+	if len(changed.key) < k.vectorLength+rowcodec.IndexIDLength || k.indexIDs&getIndexIDBit(changed.key[k.vectorLength:]) == 0 {
 		return
 	}
 	c := k.cache.Load()

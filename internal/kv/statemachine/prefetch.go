@@ -47,7 +47,7 @@ func (p *Prefetcher) Close() { p.workers.Close() }
 
 // TouchRows makes the following lookups of the rows that requests write cheaper. It may be called at any time.
 func (s *State) TouchRows(requests []*protocol.WriteRequest) {
-	toucher := rowToucher{rows: &s.rows}
+	toucher := rowToucher{rows: &s.rows, touchesVersions: true}
 	for _, request := range requests {
 		for _, encoded := range request.Mutations {
 			if toucher.addKey(encoded.Key); encoded.Kind == protocol.MutationKind_MUTATION_INSERT {

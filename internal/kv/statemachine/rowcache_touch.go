@@ -19,8 +19,10 @@ type rowToucher struct {
 	rows *cachedRows
 	// touchesValues extends that to whole rows, for a caller that copies them.
 	touchesValues bool
-	hashes        [touchBatchSize]uint64
-	count         int
+	// touchesVersions adds the counters that a write raises.
+	touchesVersions bool
+	hashes          [touchBatchSize]uint64
+	count           int
 }
 
 func (t *rowToucher) addKey(key []byte) {
@@ -51,9 +53,13 @@ func (t *rowToucher) flush() {
 	}
 	var buckets [touchBatchSize]*[slotsPerBucket]uint64
 	for index, hash := range hashes {
-		if shard := &cache.shards[hash%rowCacheShardCount]; shard.isAllocated.Load() {
+		shard, version := cache.locateHash(hash)
+		if shard.isAllocated.Load() {
 			buckets[index] = shard.getBucket(hash)
 			sum += buckets[index][0]
+		}
+		if t.touchesVersions {
+			sum += version.Load()
 		}
 	}
 	var entries [touchBatchSize][]byte

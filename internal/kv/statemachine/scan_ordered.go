@@ -294,6 +294,7 @@ func (o *orderedScan) scanKeys(onKey func()) error {
 		return err
 	}
 	top := &topKeys{cursor: c, order: o.scan.Order, capacity: o.getCandidateCount()}
+	defer top.release()
 	top.candidates, c.onKey = slices.Grow(top.candidates, min(top.capacity, 64)), onKey
 	if o.scan.FiltersFirst {
 		err = top.collectMatches(&o.pageBuilder)
@@ -314,7 +315,10 @@ func (o *orderedScan) scanKeys(onKey func()) error {
 	}
 	fillsRows := o.keys != nil && c.resumeKey == nil && o.cacheKeys(scanned, top)
 	o.response.ResumeKey = c.getResumeKey(false)
-	switch err := o.addCandidates(top.candidates, fillsRows); {
+	err = o.addCandidates(top.candidates, fillsRows)
+	// These outlive the candidates.
+	o.lastKey, o.response.LastSuffix = bytes.Clone(o.lastKey), bytes.Clone(o.response.LastSuffix)
+	switch {
 	case err != nil || o.isEnded:
 		return err
 	case len(top.candidates) < top.capacity && scanned != o.selection:

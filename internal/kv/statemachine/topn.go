@@ -13,6 +13,7 @@ const (
 	maxCandidateCount = 2048
 	// maxCandidateValueBytes is the largest value that is copied with its key.
 	maxCandidateValueBytes = 1024
+	candidateArenaBytes    = 16 << 10
 	// maxForwardMatches is how many keys of one hash vector a descending scan
 	// takes going forward before it seeks to the vector's last key instead.
 	maxForwardMatches = 4
@@ -36,7 +37,8 @@ type topKeys struct {
 	order      protocol.ScanOrder
 	capacity   int
 	candidates []candidate
-	arena      []byte // Backs the candidates' first buffers.
+	arena      []byte // Backs the candidates' next buffers.
+	buffers    []pageBuffer
 	bound      []byte // Reused buffer.
 }
 
@@ -65,7 +67,11 @@ func (t *topKeys) addCurrentKey() error {
 		value = nil
 	}
 	if len(t.candidates) == t.capacity {
-		added.data = append(append(t.candidates[0].data[:0], key...), value...)
+		buffer := t.candidates[0].data[:0]
+		if size := len(key) + len(value); cap(buffer) < size {
+			buffer = t.allocateBuffer(max(size, 2*cap(buffer))) // The doubling bounds the abandoned buffers.
+		}
+		added.data = append(append(buffer, key...), value...)
 		t.candidates[0] = added
 		heap.Fix(t, 0)
 	} else {
@@ -87,11 +93,20 @@ func (t *topKeys) addCurrentKey() error {
 
 func (t *topKeys) allocateBuffer(size int) []byte {
 	if len(t.arena) < size {
-		t.arena = make([]byte, size*min(16, t.capacity-len(t.candidates)))
+		t.buffers = append(t.buffers, pageBuffer{})
+		t.arena = t.buffers[len(t.buffers)-1].allocateRows(max(size, candidateArenaBytes))
+		t.arena = t.arena[:cap(t.arena)]
 	}
 	buffer := t.arena[:0:size]
 	t.arena = t.arena[size:]
 	return buffer
+}
+
+// release invalidates the candidates.
+func (t *topKeys) release() {
+	for index := range t.buffers {
+		t.buffers[index].release()
+	}
 }
 
 // collect visits the cursor's hash vectors and sorts the candidates.
