@@ -7,7 +7,7 @@
 - **Fix:** A batch already has its sender's monotonic time. The difference from its wall time changes with a step and not with a delay, so such a report now counts at once.
 - **The repeated times themselves** still gave the state of their first occurrence. Each store now compares its wall clock with its monotonic one, and reports a drop of over 5 ms.
   Steps of most live stores within an hour are recorded as a jump. For 800 ms after its own step, a store refuses reads without waiting for the others. A start far below the saved ceiling counts as a step.
-- **Cost:** Like any jump, such a step refuses all earlier wall times, so a restore of those needs a commit timestamp: the known issue `small_clock_step_refuses_earlier_times`. Each Raft batch reads the clocks three more times.
+- **Cost:** Such a step [at first refused all earlier wall times](small_clock_step_refuses_earlier_times.md). Each Raft batch reads the clocks three more times.
 - **Rejected by reasoning:** A list of refused intervals keeps the earlier times, but changes the log, the batches and the archive. Delaying commits until the wall clock has caught up would let a clock stop writes.
 - **What remains:** Steps of up to 5 ms, and those of a minority, are errors of the clocks that define a time.
 - **Tests:** `TestPastQueryIsExactAfterSmallClockStep`, `TestPastQueryInsideSmallClockStepIsExactOrRefused`.

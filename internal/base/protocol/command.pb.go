@@ -3025,8 +3025,10 @@ type ReadResponse struct {
 	KeyCounts map[uint32]uint64 `protobuf:"bytes,150,rep,name=key_counts,json=keyCounts,proto3" json:"key_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The latest clock of a router that may have written the rows, in UnixNano. Zero unless it is ahead of the store's.
 	RouterTime int64 `protobuf:"fixed64,51,opt,name=router_time,json=routerTime,proto3" json:"router_time,omitempty"`
-	// With ReadRequest.read_timestamp: the store's RaftBatch.clock_jump_end.
-	ClockJumpEnd uint64 `protobuf:"fixed64,121,opt,name=clock_jump_end,json=clockJumpEnd,proto3" json:"clock_jump_end,omitempty"`
+	// With ReadRequest.read_timestamp: the store's hlc.ClockJumps.
+	ClockJumpEnd       uint64 `protobuf:"fixed64,121,opt,name=clock_jump_end,json=clockJumpEnd,proto3" json:"clock_jump_end,omitempty"`
+	RepeatedTimesStart uint64 `protobuf:"fixed64,128,opt,name=repeated_times_start,json=repeatedTimesStart,proto3" json:"repeated_times_start,omitempty"`
+	RepeatedTimesEnd   uint64 `protobuf:"fixed64,129,opt,name=repeated_times_end,json=repeatedTimesEnd,proto3" json:"repeated_times_end,omitempty"`
 	// For PreparedQuery. Each write is text that names an operation, a table and a primary key.
 	PreparedTransactions []*TransactionRef `protobuf:"bytes,110,rep,name=prepared_transactions,json=preparedTransactions,proto3" json:"prepared_transactions,omitempty"`
 	PreparedWrites       []string          `protobuf:"bytes,111,rep,name=prepared_writes,json=preparedWrites,proto3" json:"prepared_writes,omitempty"`
@@ -3218,6 +3220,20 @@ func (x *ReadResponse) GetRouterTime() int64 {
 func (x *ReadResponse) GetClockJumpEnd() uint64 {
 	if x != nil {
 		return x.ClockJumpEnd
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetRepeatedTimesStart() uint64 {
+	if x != nil {
+		return x.RepeatedTimesStart
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetRepeatedTimesEnd() uint64 {
+	if x != nil {
+		return x.RepeatedTimesEnd
 	}
 	return 0
 }
@@ -3935,7 +3951,8 @@ const file_command_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x123\n" +
 	"\n" +
 	"selections\x18\x02 \x03(\v2\x13.hotsplit.SelectionR\n" +
-	"selectionsJ\x04\b\x03\x10\x04\"\xc9\t\n" +
+	"selectionsJ\x04\b\x03\x10\x04\"\xab\n" +
+	"\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12\x12\n" +
@@ -3964,7 +3981,9 @@ const file_command_proto_rawDesc = "" +
 	"key_counts\x18\x96\x01 \x03(\v2%.hotsplit.ReadResponse.KeyCountsEntryR\tkeyCounts\x12\x1f\n" +
 	"\vrouter_time\x183 \x01(\x10R\n" +
 	"routerTime\x12$\n" +
-	"\x0eclock_jump_end\x18y \x01(\x06R\fclockJumpEnd\x12M\n" +
+	"\x0eclock_jump_end\x18y \x01(\x06R\fclockJumpEnd\x121\n" +
+	"\x14repeated_times_start\x18\x80\x01 \x01(\x06R\x12repeatedTimesStart\x12-\n" +
+	"\x12repeated_times_end\x18\x81\x01 \x01(\x06R\x10repeatedTimesEnd\x12M\n" +
 	"\x15prepared_transactions\x18n \x03(\v2\x18.hotsplit.TransactionRefR\x14preparedTransactions\x12'\n" +
 	"\x0fprepared_writes\x18o \x03(\tR\x0epreparedWrites\x12D\n" +
 	"\x11table_lock_checks\x18Z \x03(\v2\x18.hotsplit.TableLockCheckR\x0ftableLockChecks\x12#\n" +

@@ -942,6 +942,8 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	r.ChangePage = m.ChangePage.CloneVT()
 	r.RouterTime = m.RouterTime
 	r.ClockJumpEnd = m.ClockJumpEnd
+	r.RepeatedTimesStart = m.RepeatedTimesStart
+	r.RepeatedTimesEnd = m.RepeatedTimesEnd
 	r.IsStoreBusy = m.IsStoreBusy
 	if rhs := m.Rows; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -2709,6 +2711,12 @@ func (this *ReadResponse) EqualVT(that *ReadResponse) bool {
 		return false
 	}
 	if this.ClockJumpEnd != that.ClockJumpEnd {
+		return false
+	}
+	if this.RepeatedTimesStart != that.RepeatedTimesStart {
+		return false
+	}
+	if this.RepeatedTimesEnd != that.RepeatedTimesEnd {
 		return false
 	}
 	if len(this.KeyCounts) != len(that.KeyCounts) {
@@ -5605,6 +5613,22 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
+	if m.RepeatedTimesEnd != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RepeatedTimesEnd))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x89
+	}
+	if m.RepeatedTimesStart != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RepeatedTimesStart))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.ClockJumpEnd != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClockJumpEnd))
@@ -7394,6 +7418,12 @@ func (m *ReadResponse) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ClockJumpEnd != 0 {
+		n += 10
+	}
+	if m.RepeatedTimesStart != 0 {
+		n += 10
+	}
+	if m.RepeatedTimesEnd != 0 {
 		n += 10
 	}
 	if len(m.KeyCounts) > 0 {
@@ -14240,6 +14270,26 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ClockJumpEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 128:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedTimesStart", wireType)
+			}
+			m.RepeatedTimesStart = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedTimesStart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 129:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedTimesEnd", wireType)
+			}
+			m.RepeatedTimesEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedTimesEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 150:
 			if wireType != 2 {
@@ -22005,6 +22055,26 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ClockJumpEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 128:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedTimesStart", wireType)
+			}
+			m.RepeatedTimesStart = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedTimesStart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 129:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedTimesEnd", wireType)
+			}
+			m.RepeatedTimesEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedTimesEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 150:
 			if wireType != 2 {

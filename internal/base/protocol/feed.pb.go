@@ -34,10 +34,12 @@ type FeedPosition struct {
 	TransactionCounts []uint64 `protobuf:"varint,4,rep,packed,name=transaction_counts,json=transactionCounts,proto3" json:"transaction_counts,omitempty"`
 	// Of the last segment. It is random, and tells that segment from one of another history of the cluster.
 	SegmentId uint64 `protobuf:"fixed64,5,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
-	// The highest RaftBatch.clock_jump_end of the stores so far. A wall time needs that of the newest segment.
-	ClockJumpEnd  uint64 `protobuf:"fixed64,6,opt,name=clock_jump_end,json=clockJumpEnd,proto3" json:"clock_jump_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The hlc.ClockJumps of the stores so far. A wall time needs those of the newest segment.
+	ClockJumpEnd       uint64 `protobuf:"fixed64,6,opt,name=clock_jump_end,json=clockJumpEnd,proto3" json:"clock_jump_end,omitempty"`
+	RepeatedTimesStart uint64 `protobuf:"fixed64,8,opt,name=repeated_times_start,json=repeatedTimesStart,proto3" json:"repeated_times_start,omitempty"`
+	RepeatedTimesEnd   uint64 `protobuf:"fixed64,9,opt,name=repeated_times_end,json=repeatedTimesEnd,proto3" json:"repeated_times_end,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FeedPosition) Reset() {
@@ -108,6 +110,20 @@ func (x *FeedPosition) GetSegmentId() uint64 {
 func (x *FeedPosition) GetClockJumpEnd() uint64 {
 	if x != nil {
 		return x.ClockJumpEnd
+	}
+	return 0
+}
+
+func (x *FeedPosition) GetRepeatedTimesStart() uint64 {
+	if x != nil {
+		return x.RepeatedTimesStart
+	}
+	return 0
+}
+
+func (x *FeedPosition) GetRepeatedTimesEnd() uint64 {
+	if x != nil {
+		return x.RepeatedTimesEnd
 	}
 	return 0
 }
@@ -1035,7 +1051,7 @@ var File_feed_proto protoreflect.FileDescriptor
 const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"feed.proto\x12\bhotsplit\x1a\rcatalog.proto\x1a\x0fpartition.proto\x1a\x12storechanges.proto\"\xe5\x01\n" +
+	"feed.proto\x12\bhotsplit\x1a\rcatalog.proto\x1a\x0fpartition.proto\x1a\x12storechanges.proto\"\xc5\x02\n" +
 	"\fFeedPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12'\n" +
@@ -1043,7 +1059,9 @@ const file_feed_proto_rawDesc = "" +
 	"\x12transaction_counts\x18\x04 \x03(\x04R\x11transactionCounts\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x05 \x01(\x06R\tsegmentId\x12$\n" +
-	"\x0eclock_jump_end\x18\x06 \x01(\x06R\fclockJumpEnd\"\xfb\x02\n" +
+	"\x0eclock_jump_end\x18\x06 \x01(\x06R\fclockJumpEnd\x120\n" +
+	"\x14repeated_times_start\x18\b \x01(\x06R\x12repeatedTimesStart\x12,\n" +
+	"\x12repeated_times_end\x18\t \x01(\x06R\x10repeatedTimesEnd\"\xfb\x02\n" +
 	"\n" +
 	"FeedRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +

@@ -31,6 +31,8 @@ func (m *FeedPosition) CloneVT() *FeedPosition {
 	r.CatalogVersion = m.CatalogVersion
 	r.SegmentId = m.SegmentId
 	r.ClockJumpEnd = m.ClockJumpEnd
+	r.RepeatedTimesStart = m.RepeatedTimesStart
+	r.RepeatedTimesEnd = m.RepeatedTimesEnd
 	if rhs := m.TransactionCounts; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -361,6 +363,12 @@ func (this *FeedPosition) EqualVT(that *FeedPosition) bool {
 		return false
 	}
 	if this.ClockJumpEnd != that.ClockJumpEnd {
+		return false
+	}
+	if this.RepeatedTimesStart != that.RepeatedTimesStart {
+		return false
+	}
+	if this.RepeatedTimesEnd != that.RepeatedTimesEnd {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -885,6 +893,18 @@ func (m *FeedPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RepeatedTimesEnd != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RepeatedTimesEnd))
+		i--
+		dAtA[i] = 0x49
+	}
+	if m.RepeatedTimesStart != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RepeatedTimesStart))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.ClockJumpEnd != 0 {
 		i -= 8
@@ -1857,6 +1877,12 @@ func (m *FeedPosition) SizeVT() (n int) {
 	if m.ClockJumpEnd != 0 {
 		n += 9
 	}
+	if m.RepeatedTimesStart != 0 {
+		n += 9
+	}
+	if m.RepeatedTimesEnd != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2396,6 +2422,26 @@ func (m *FeedPosition) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ClockJumpEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedTimesStart", wireType)
+			}
+			m.RepeatedTimesStart = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedTimesStart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedTimesEnd", wireType)
+			}
+			m.RepeatedTimesEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedTimesEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -5131,6 +5177,26 @@ func (m *FeedPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ClockJumpEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedTimesStart", wireType)
+			}
+			m.RepeatedTimesStart = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedTimesStart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedTimesEnd", wireType)
+			}
+			m.RepeatedTimesEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedTimesEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -133,8 +133,13 @@ type RaftBatch struct {
 	IsWallClockBehind bool `protobuf:"varint,41,opt,name=is_wall_clock_behind,json=isWallClockBehind,proto3" json:"is_wall_clock_behind,omitempty"`
 	// The hlc.Timestamp at which the last jump of most wall clocks ends, or zero.
 	ClockJumpEnd uint64 `protobuf:"fixed64,42,opt,name=clock_jump_end,json=clockJumpEnd,proto3" json:"clock_jump_end,omitempty"`
-	// The sender's hlc.Timestamp when it last found that its own wall clock had stepped back, or zero.
+	// The end of the times that the last backward step of the sender's own wall clock has repeated, or zero.
 	ClockStepEnd uint64 `protobuf:"fixed64,43,opt,name=clock_step_end,json=clockStepEnd,proto3" json:"clock_step_end,omitempty"`
+	// The first wall time that this step has repeated, or zero if that is unknown or the step was large.
+	ClockStepStart uint64 `protobuf:"fixed64,44,opt,name=clock_step_start,json=clockStepStart,proto3" json:"clock_step_start,omitempty"`
+	// The wall times that the last small step of most wall clocks has repeated. See hlc.ClockJumps.
+	RepeatedTimesStart uint64 `protobuf:"fixed64,45,opt,name=repeated_times_start,json=repeatedTimesStart,proto3" json:"repeated_times_start,omitempty"`
+	RepeatedTimesEnd   uint64 `protobuf:"fixed64,46,opt,name=repeated_times_end,json=repeatedTimesEnd,proto3" json:"repeated_times_end,omitempty"`
 	// Set while a reader of the whole cluster needs history: the hlc.Timestamp of its last renewal, and the remaining time.
 	HistoryLeaseVersion     uint64 `protobuf:"fixed64,50,opt,name=history_lease_version,json=historyLeaseVersion,proto3" json:"history_lease_version,omitempty"`
 	HistoryLeaseNanoseconds int64  `protobuf:"varint,51,opt,name=history_lease_nanoseconds,json=historyLeaseNanoseconds,proto3" json:"history_lease_nanoseconds,omitempty"`
@@ -308,6 +313,27 @@ func (x *RaftBatch) GetClockJumpEnd() uint64 {
 func (x *RaftBatch) GetClockStepEnd() uint64 {
 	if x != nil {
 		return x.ClockStepEnd
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetClockStepStart() uint64 {
+	if x != nil {
+		return x.ClockStepStart
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetRepeatedTimesStart() uint64 {
+	if x != nil {
+		return x.RepeatedTimesStart
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetRepeatedTimesEnd() uint64 {
+	if x != nil {
+		return x.RepeatedTimesEnd
 	}
 	return 0
 }
@@ -1077,7 +1103,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\x91\a\n" +
+	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\x9b\b\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1101,7 +1127,10 @@ const file_peer_proto_rawDesc = "" +
 	"\twall_time\x18( \x01(\x10R\bwallTime\x12/\n" +
 	"\x14is_wall_clock_behind\x18) \x01(\bR\x11isWallClockBehind\x12$\n" +
 	"\x0eclock_jump_end\x18* \x01(\x06R\fclockJumpEnd\x12$\n" +
-	"\x0eclock_step_end\x18+ \x01(\x06R\fclockStepEnd\x122\n" +
+	"\x0eclock_step_end\x18+ \x01(\x06R\fclockStepEnd\x12(\n" +
+	"\x10clock_step_start\x18, \x01(\x06R\x0eclockStepStart\x120\n" +
+	"\x14repeated_times_start\x18- \x01(\x06R\x12repeatedTimesStart\x12,\n" +
+	"\x12repeated_times_end\x18. \x01(\x06R\x10repeatedTimesEnd\x122\n" +
 	"\x15history_lease_version\x182 \x01(\x06R\x13historyLeaseVersion\x12:\n" +
 	"\x19history_lease_nanoseconds\x183 \x01(\x03R\x17historyLeaseNanoseconds\"\xc6\x04\n" +
 	"\vRaftMessage\x12!\n" +

@@ -44,6 +44,9 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.IsWallClockBehind = m.IsWallClockBehind
 	r.ClockJumpEnd = m.ClockJumpEnd
 	r.ClockStepEnd = m.ClockStepEnd
+	r.ClockStepStart = m.ClockStepStart
+	r.RepeatedTimesStart = m.RepeatedTimesStart
+	r.RepeatedTimesEnd = m.RepeatedTimesEnd
 	r.HistoryLeaseVersion = m.HistoryLeaseVersion
 	r.HistoryLeaseNanoseconds = m.HistoryLeaseNanoseconds
 	if rhs := m.Messages; rhs != nil {
@@ -383,6 +386,15 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 		return false
 	}
 	if this.ClockStepEnd != that.ClockStepEnd {
+		return false
+	}
+	if this.ClockStepStart != that.ClockStepStart {
+		return false
+	}
+	if this.RepeatedTimesStart != that.RepeatedTimesStart {
+		return false
+	}
+	if this.RepeatedTimesEnd != that.RepeatedTimesEnd {
 		return false
 	}
 	if this.HistoryLeaseVersion != that.HistoryLeaseVersion {
@@ -803,6 +815,30 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x91
+	}
+	if m.RepeatedTimesEnd != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RepeatedTimesEnd))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf1
+	}
+	if m.RepeatedTimesStart != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RepeatedTimesStart))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe9
+	}
+	if m.ClockStepStart != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClockStepStart))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe1
 	}
 	if m.ClockStepEnd != 0 {
 		i -= 8
@@ -1727,6 +1763,15 @@ func (m *RaftBatch) SizeVT() (n int) {
 	if m.ClockStepEnd != 0 {
 		n += 10
 	}
+	if m.ClockStepStart != 0 {
+		n += 10
+	}
+	if m.RepeatedTimesStart != 0 {
+		n += 10
+	}
+	if m.RepeatedTimesEnd != 0 {
+		n += 10
+	}
 	if m.HistoryLeaseVersion != 0 {
 		n += 10
 	}
@@ -2408,6 +2453,36 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ClockStepEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 44:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockStepStart", wireType)
+			}
+			m.ClockStepStart = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockStepStart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 45:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedTimesStart", wireType)
+			}
+			m.RepeatedTimesStart = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedTimesStart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 46:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedTimesEnd", wireType)
+			}
+			m.RepeatedTimesEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedTimesEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 50:
 			if wireType != 1 {
@@ -4631,6 +4706,36 @@ func (m *RaftBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ClockStepEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 44:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockStepStart", wireType)
+			}
+			m.ClockStepStart = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockStepStart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 45:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedTimesStart", wireType)
+			}
+			m.RepeatedTimesStart = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedTimesStart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 46:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedTimesEnd", wireType)
+			}
+			m.RepeatedTimesEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedTimesEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 50:
 			if wireType != 1 {

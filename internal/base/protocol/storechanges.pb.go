@@ -274,9 +274,11 @@ func (x *StoreChangesRequest) GetEpoch() uint64 {
 
 // StoreChangesResponse omits the partitions that could not answer in time.
 type StoreChangesResponse struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Partitions   []*PartitionChanges    `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	ClockJumpEnd uint64                 `protobuf:"fixed64,2,opt,name=clock_jump_end,json=clockJumpEnd,proto3" json:"clock_jump_end,omitempty"`
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Partitions         []*PartitionChanges    `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	ClockJumpEnd       uint64                 `protobuf:"fixed64,2,opt,name=clock_jump_end,json=clockJumpEnd,proto3" json:"clock_jump_end,omitempty"`
+	RepeatedTimesStart uint64                 `protobuf:"fixed64,12,opt,name=repeated_times_start,json=repeatedTimesStart,proto3" json:"repeated_times_start,omitempty"`
+	RepeatedTimesEnd   uint64                 `protobuf:"fixed64,13,opt,name=repeated_times_end,json=repeatedTimesEnd,proto3" json:"repeated_times_end,omitempty"`
 	// It follows the commits of the pages. Its boot_id is zero if the store could not save its BootHistory.
 	Mark *DiskMark `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
 	// The response ended at max_bytes.
@@ -325,6 +327,20 @@ func (x *StoreChangesResponse) GetPartitions() []*PartitionChanges {
 func (x *StoreChangesResponse) GetClockJumpEnd() uint64 {
 	if x != nil {
 		return x.ClockJumpEnd
+	}
+	return 0
+}
+
+func (x *StoreChangesResponse) GetRepeatedTimesStart() uint64 {
+	if x != nil {
+		return x.RepeatedTimesStart
+	}
+	return 0
+}
+
+func (x *StoreChangesResponse) GetRepeatedTimesEnd() uint64 {
+	if x != nil {
+		return x.RepeatedTimesEnd
 	}
 	return 0
 }
@@ -428,12 +444,14 @@ const file_storechanges_proto_rawDesc = "" +
 	"\x05spans\x18\x06 \x03(\v2\x11.hotsplit.KeySpanR\x05spans\x128\n" +
 	"\tcontinued\x18\a \x03(\v2\x1a.hotsplit.PartitionChangesR\tcontinued\x12\x17\n" +
 	"\await_ms\x18\b \x01(\rR\x06waitMs\x12\x14\n" +
-	"\x05epoch\x18\t \x01(\x04R\x05epoch\"\xc3\x01\n" +
+	"\x05epoch\x18\t \x01(\x04R\x05epoch\"\xa3\x02\n" +
 	"\x14StoreChangesResponse\x12:\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1a.hotsplit.PartitionChangesR\n" +
 	"partitions\x12$\n" +
-	"\x0eclock_jump_end\x18\x02 \x01(\x06R\fclockJumpEnd\x12&\n" +
+	"\x0eclock_jump_end\x18\x02 \x01(\x06R\fclockJumpEnd\x120\n" +
+	"\x14repeated_times_start\x18\f \x01(\x06R\x12repeatedTimesStart\x12,\n" +
+	"\x12repeated_times_end\x18\r \x01(\x06R\x10repeatedTimesEnd\x12&\n" +
 	"\x04mark\x18\x03 \x01(\v2\x12.hotsplit.DiskMarkR\x04mark\x12!\n" +
 	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\"d\n" +
 	"\x10PartitionChanges\x12\x14\n" +

@@ -116,6 +116,8 @@ func (m *StoreChangesResponse) CloneVT() *StoreChangesResponse {
 	}
 	r := new(StoreChangesResponse)
 	r.ClockJumpEnd = m.ClockJumpEnd
+	r.RepeatedTimesStart = m.RepeatedTimesStart
+	r.RepeatedTimesEnd = m.RepeatedTimesEnd
 	r.Mark = m.Mark.CloneVT()
 	r.IsTruncated = m.IsTruncated
 	if rhs := m.Partitions; rhs != nil {
@@ -343,6 +345,12 @@ func (this *StoreChangesResponse) EqualVT(that *StoreChangesResponse) bool {
 		return false
 	}
 	if this.IsTruncated != that.IsTruncated {
+		return false
+	}
+	if this.RepeatedTimesStart != that.RepeatedTimesStart {
+		return false
+	}
+	if this.RepeatedTimesEnd != that.RepeatedTimesEnd {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -658,6 +666,18 @@ func (m *StoreChangesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RepeatedTimesEnd != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RepeatedTimesEnd))
+		i--
+		dAtA[i] = 0x69
+	}
+	if m.RepeatedTimesStart != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RepeatedTimesStart))
+		i--
+		dAtA[i] = 0x61
+	}
 	if m.IsTruncated {
 		i--
 		if m.IsTruncated {
@@ -873,6 +893,12 @@ func (m *StoreChangesResponse) SizeVT() (n int) {
 	}
 	if m.IsTruncated {
 		n += 2
+	}
+	if m.RepeatedTimesStart != 0 {
+		n += 9
+	}
+	if m.RepeatedTimesEnd != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1637,6 +1663,26 @@ func (m *StoreChangesResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTruncated = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedTimesStart", wireType)
+			}
+			m.RepeatedTimesStart = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedTimesStart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedTimesEnd", wireType)
+			}
+			m.RepeatedTimesEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedTimesEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2551,6 +2597,26 @@ func (m *StoreChangesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsTruncated = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedTimesStart", wireType)
+			}
+			m.RepeatedTimesStart = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedTimesStart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedTimesEnd", wireType)
+			}
+			m.RepeatedTimesEnd = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepeatedTimesEnd = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

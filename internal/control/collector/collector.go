@@ -367,7 +367,8 @@ func (s *session) buildStreams(read *intervalRead, limit hlc.Timestamp) ([]*arch
 func (s *session) publish(ctx context.Context, read *intervalRead, builders []*archive.SegmentBuilder, change *protocol.CatalogChange) (err error) {
 	header, nextCatalog := &protocol.SegmentHeader{Start: s.position, End: s.position.CloneVT()}, s.catalog
 	end := header.End
-	end.ClockJumpEnd = max(end.ClockJumpEnd, read.clockJumpEnd)
+	jumps := hlc.DecodeClockJumps(end).Merge(read.clockJumps)
+	end.ClockJumpEnd, end.RepeatedTimesStart, end.RepeatedTimesEnd = jumps.Encode()
 	if end.Timestamp = uint64(read.until); change != nil {
 		if nextCatalog, err = s.addChange(header, change); err != nil {
 			return err
@@ -378,7 +379,7 @@ func (s *session) publish(ctx context.Context, read *intervalRead, builders []*a
 	}
 	var writeDuration time.Duration
 	defer func() { s.segmentWrite.Store(int64(writeDuration)) }()
-	if len(builders) > 0 || change != nil || end.ClockJumpEnd > s.position.ClockJumpEnd {
+	if len(builders) > 0 || change != nil || jumps != hlc.DecodeClockJumps(s.position) {
 		end.Sequence++
 		commitCount := s.countTransactions(header, builders)
 		s.addCounters(header)

@@ -26,7 +26,7 @@ type intervalRead struct {
 	pages         [][]byte
 	byteCount     int
 	hasOtherEpoch bool
-	clockJumpEnd  uint64
+	clockJumps    hlc.ClockJumps
 	// mergedGroupIDs are the table groups in which a merge is above until.
 	mergedGroupIDs map[uint32]bool
 	// commitBytes divides the first measuredCount pages by timestamp, once they exceed maxBytes.
@@ -103,6 +103,6 @@ func (r *intervalRead) findShorterEnd() hlc.Timestamp {
 
 // extend appends next, which starts at r.until.
 func (r *intervalRead) extend(next *intervalRead) {
-	r.until, r.clockJumpEnd = next.until, max(r.clockJumpEnd, next.clockJumpEnd)
+	r.until, r.clockJumps = next.until, r.clockJumps.Merge(next.clockJumps)
 	r.pages, r.byteCount = append(r.pages, next.pages...), r.byteCount+next.byteCount
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 )
@@ -187,7 +188,7 @@ func (p *readPass) takeAnswer(answer storeAnswer) error {
 		progress.isAwaited, p.awaitedCount = false, p.awaitedCount-1
 	}
 	progress.continued, progress.hasFailed = nil, response == nil
-	p.clockJumpEnd = max(p.clockJumpEnd, response.GetClockJumpEnd())
+	p.clockJumps = p.clockJumps.Merge(hlc.DecodeClockJumps(response))
 	for _, changes := range response.GetPartitions() {
 		if cursor := changes.Page.GetCursor(); len(cursor) > 0 {
 			progress.continued = append(progress.continued, &protocol.PartitionChanges{Start: changes.Start, End: changes.End, Page: &protocol.ChangePage{Cursor: cursor}})
@@ -219,7 +220,7 @@ func (p *readPass) takeSinglePage(page singlePage) error {
 		}
 		return page.err
 	}
-	p.clockJumpEnd, p.progressTime = max(p.clockJumpEnd, page.response.ClockJumpEnd), time.Now()
+	p.clockJumps, p.progressTime = p.clockJumps.Merge(hlc.DecodeClockJumps(page.response)), time.Now()
 	if len(page.response.ChangePage.Cursor) == 0 {
 		p.covered = append(p.covered, &protocol.KeySpan{Start: page.key, End: slices.Clone(page.response.ResumeKey)})
 	}

@@ -81,8 +81,8 @@ func sortByAge(ctx context.Context, feeds []Feed) ([]Feed, error) {
 				}
 				ends[other.Epoch] = end
 			}
-			// After a jump of the clocks, the timestamps are ahead of the wall time until ClockJumpEnd.
-			if end, otherEnd := ends[feed.Epoch], ends[other.Epoch].Timestamp; end.ClockJumpEnd < otherEnd && otherEnd < end.Timestamp {
+			// After a jump of the clocks, the timestamps are ahead of the wall time until its end.
+			if end, otherEnd := ends[feed.Epoch], ends[other.Epoch].Timestamp; max(end.ClockJumpEnd, end.RepeatedTimesEnd) < otherEnd && otherEnd < end.Timestamp {
 				newIndex = otherIndex
 			}
 		}

@@ -157,7 +157,7 @@ func newRecoveryPoint(ctx context.Context, state BackupState, target Target) (_ 
 		return nil, err
 	}
 	if !target.Time.IsZero() {
-		if _, err := hlc.ResolveWallTime(p.Timestamp.ToTime(), hlc.Timestamp(last.ClockJumpEnd)); err != nil {
+		if err := hlc.DecodeClockJumps(last).CheckWallTime(p.Timestamp); err != nil {
 			return nil, fmt.Errorf("%w, or a commit timestamp: %v is that time if the clocks were still correct then", err, p.Timestamp)
 		}
 	} else if target.Timestamp == 0 {

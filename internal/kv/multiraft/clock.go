@@ -25,16 +25,16 @@ type storeClock struct {
 	// Invariant: ceiling is durable, and at least every timestamp that the store has logged or confirmed.
 	// The clock restarts there. Otherwise a restarted voter could elect a leader that commits below a finished read.
 	ceiling atomic.Uint64
-	jumpEnd hlc.Clock // See GetClockJumpEnd. It is raised under Node.mu.
+	jumps   atomic.Pointer[hlc.ClockJumps] // See GetClockJumps. It is replaced under Node.mu.
 	// medianOrigin is the median of the wall times of the Node's start, as the store's and its
 	// peers' clocks imply them, in Unix nanoseconds. It is zero while no peer has reported a time. It is written under Node.mu.
 	medianOrigin atomic.Int64
 	steps        stepDetector
 
 	// The remaining fields are guarded by Node.mu.
-	waiters      []ceilingWaiter
-	savedJumpEnd hlc.Timestamp            // That of the last log write.
-	peerStepEnds map[uint64]hlc.Timestamp // RaftBatch.ClockStepEnd, by store id.
+	waiters    []ceilingWaiter
+	savedJumps hlc.ClockJumps       // That of the last log write.
+	peerSteps  map[uint64]clockStep // By store id.
 }
 
 type ceilingWaiter struct {
@@ -45,16 +45,16 @@ type ceilingWaiter struct {
 // restoreClock starts the clock at the saved ceiling. It waits for the wall time to reach that,
 // because all commits of the cluster would otherwise have timestamps in the future.
 func (n *Node) restoreClock() {
-	ceiling, jumpEnd := n.config.Log.GetClockCeiling()
+	ceiling, jumps := n.config.Log.GetClockCeiling()
 	if lead := ceiling.ToTime().Sub(n.config.Now()); lead > 0 && lead <= time.Duration(ceilingMargin)+maxClockOffset {
 		time.Sleep(lead)
 	} else if lead > 0 && !n.config.IgnoresPhysicalTime { // The wall clock has stepped back while the store was stopped.
-		n.clock.steps.end = ceiling
+		n.clock.steps.last = clockStep{end: ceiling}
 	}
 	n.clock.Raise(ceiling)
 	n.clock.ceiling.Store(uint64(ceiling))
-	n.clock.jumpEnd.Raise(jumpEnd)
-	n.clock.savedJumpEnd = jumpEnd
+	n.clock.jumps.Store(&jumps)
+	n.clock.savedJumps = jumps
 }
 
 // advanceClock reserves count consecutive timestamps and returns the first, or zero before cluster version 4.
@@ -111,7 +111,7 @@ func (n *Node) recordWallTime(p *peer, batch *protocol.RaftBatch, now time.Time)
 		return
 	}
 	origin, startWallTime := n.getOrigin(batch.WallTime), batch.WallTime-batch.Timestamp
-	isChanged := time.Duration(startWallTime-p.startWallTime).Abs() > maxClockOffset/2 || hlc.Timestamp(batch.ClockStepEnd) != n.clock.peerStepEnds[p.storeID]
+	isChanged := time.Duration(startWallTime-p.startWallTime).Abs() > maxClockOffset/2 || hlc.Timestamp(batch.ClockStepEnd) != n.clock.peerSteps[p.storeID].end
 	p.startWallTime = startWallTime
 	if !isChanged {
 		origin = max(origin, p.clockOrigin-int64(now.Sub(p.clockOriginTime)/driftDivisor))
@@ -153,12 +153,12 @@ func (n *Node) awaitCeiling(timestamp hlc.Timestamp, done func(isDurable bool)) 
 	n.requestLogWrite()
 }
 
-// renewCeiling adds a higher ceiling to the log write that is about to start, if the clock is near the current one or jumpEnd has risen.
+// renewCeiling adds a higher ceiling to the log write that is about to start, if the clock is near the current one or the jumps have changed.
 func (n *Node) renewCeiling(queue *logQueue) {
 	queue.ceiling = hlc.Timestamp(n.clock.ceiling.Load())
-	if clock, jumpEnd := n.clock.Get(), n.clock.jumpEnd.Get(); clock != 0 && clock+ceilingMargin/2 > queue.ceiling || jumpEnd != n.clock.savedJumpEnd {
-		queue.ceiling, n.clock.savedJumpEnd = clock+ceilingMargin, jumpEnd
-		queue.batch.SetClockCeiling(queue.ceiling, jumpEnd)
+	if clock, jumps := n.clock.Get(), n.GetClockJumps(); clock != 0 && clock+ceilingMargin/2 > queue.ceiling || jumps != n.clock.savedJumps {
+		queue.ceiling, n.clock.savedJumps = clock+ceilingMargin, jumps
+		queue.batch.SetClockCeiling(queue.ceiling, jumps)
 	}
 }
 

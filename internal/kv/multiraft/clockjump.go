@@ -18,8 +18,13 @@ const (
 	jumpEndMargin = 2 * ceilingMargin
 )
 
-// GetClockJumpEnd returns the argument of hlc.ResolveWallTime, or zero if no jump is known.
-func (n *Node) GetClockJumpEnd() hlc.Timestamp { return n.clock.jumpEnd.Get() }
+// GetClockJumps returns the zero value if no jump is known.
+func (n *Node) GetClockJumps() hlc.ClockJumps {
+	if jumps := n.clock.jumps.Load(); jumps != nil {
+		return *jumps
+	}
+	return hlc.ClockJumps{}
+}
 
 func (n *Node) isWallClockBehind(wallTime int64) bool {
 	return !n.config.IgnoresPhysicalTime && n.clock.Get() > hlc.Timestamp(max(wallTime, 0))+maxClockLead
@@ -30,7 +35,7 @@ func (n *Node) isWallClockBehind(wallTime int64) bool {
 func (n *Node) detectClockJump() {
 	n.recordMajorityStep()
 	clock := n.clock.Get()
-	if clock+jumpEndMargin/2 <= n.clock.jumpEnd.Get() || len(n.groups) == 0 || !n.isWallClockBehind(n.config.Now().UnixNano()) {
+	if clock+jumpEndMargin/2 <= n.GetClockJumps().End || len(n.groups) == 0 || !n.isWallClockBehind(n.config.Now().UnixNano()) {
 		return
 	}
 	liveCount, behindCount := 1, 1
@@ -42,32 +47,34 @@ func (n *Node) detectClockJump() {
 		}
 	}
 	if 2*behindCount > liveCount && (liveCount > 1 || len(n.peers) == 0) {
-		n.raiseClockJumpEnd(clock + jumpEndMargin)
+		n.addClockJumps(hlc.ClockJumps{End: clock + jumpEndMargin})
 	}
 }
 
-func (n *Node) raiseClockJumpEnd(jumpEnd hlc.Timestamp) {
-	if jumpEnd > n.clock.jumpEnd.Get() {
-		n.clock.jumpEnd.Raise(jumpEnd)
+func (n *Node) addClockJumps(added hlc.ClockJumps) {
+	known := n.GetClockJumps()
+	if merged := known.Merge(added); merged != known {
+		n.clock.jumps.Store(new(merged))
 		n.requestLogWrite()
 	}
 }
 
 func (n *Node) completeClockReport(batch *protocol.RaftBatch) {
 	batch.WallTime = n.config.Now().UnixNano()
-	batch.IsWallClockBehind, batch.ClockJumpEnd = n.isWallClockBehind(batch.WallTime), uint64(n.clock.jumpEnd.Get())
-	stepEnd, _ := n.detectOwnStep()
-	batch.ClockStepEnd = uint64(stepEnd)
+	batch.IsWallClockBehind = n.isWallClockBehind(batch.WallTime)
+	batch.ClockJumpEnd, batch.RepeatedTimesStart, batch.RepeatedTimesEnd = n.GetClockJumps().Encode()
+	step, _ := n.detectOwnStep()
+	batch.ClockStepStart, batch.ClockStepEnd = uint64(step.start), uint64(step.end)
 }
 
 func (n *Node) receiveClockReport(p *peer, batch *protocol.RaftBatch, now time.Time) {
 	n.recordWallTime(p, batch, now)
-	n.raiseClockJumpEnd(hlc.Timestamp(batch.ClockJumpEnd))
-	if stepEnd := hlc.Timestamp(batch.ClockStepEnd); stepEnd != n.clock.peerStepEnds[p.storeID] {
-		if n.clock.peerStepEnds == nil {
-			n.clock.peerStepEnds = map[uint64]hlc.Timestamp{}
+	n.addClockJumps(hlc.DecodeClockJumps(batch))
+	if step := (clockStep{hlc.Timestamp(batch.ClockStepStart), hlc.Timestamp(batch.ClockStepEnd)}); step != n.clock.peerSteps[p.storeID] {
+		if n.clock.peerSteps == nil {
+			n.clock.peerSteps = map[uint64]clockStep{}
 		}
-		n.clock.peerStepEnds[p.storeID] = stepEnd
+		n.clock.peerSteps[p.storeID] = step
 		n.recordMajorityStep()
 	}
 	wasBehind := p.isWallClockBehind

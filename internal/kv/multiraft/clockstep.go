@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 )
 
 // A backward step of the wall clocks repeats some times, even if it is too small for detectClockJump.
-// Each store finds its own steps with its monotonic clock, and those of a majority count as a jump.
+// Each store finds its own steps with its monotonic clock, and those of a majority are recorded.
 
 const (
 	// minClockStep exceeds the drift between a wall clock and the monotonic one within a heartbeat interval.
@@ -17,19 +18,32 @@ const (
 	stepWindow = hlc.Timestamp(time.Hour)
 )
 
+// clockStep has the times that one or more steps have repeated. start is zero if all earlier times are in doubt.
+type clockStep struct{ start, end hlc.Timestamp }
+
+// isInWindow reports whether s counts towards a majority at clock.
+func (s clockStep) isInWindow(clock hlc.Timestamp) bool {
+	return s.end != 0 && s.end+stepWindow > clock
+}
+
+func (s clockStep) toJumps() hlc.ClockJumps {
+	return hlc.ClockJumps{RepeatedStart: s.start, RepeatedEnd: s.end}
+}
+
 type stepDetector struct {
 	mu sync.Mutex
 	// minOrigin is a lower bound of the wall time of the Node's start, as the last reading implied it.
 	minOrigin     time.Time
-	end           hlc.Timestamp // The clock when the last step was found, or zero.
+	readingTime   time.Time // Of that reading, on the monotonic clock.
+	last          clockStep // Zero without a step.
 	detectionTime time.Time
 }
 
-// detectOwnStep returns the end of the last backward step of the store's wall clock. isRecent says that
+// detectOwnStep returns the last backward step of the store's wall clock. isRecent says that
 // the peers may yet report theirs. A pause between the readings only widens the bounds, so it is no step.
-func (n *Node) detectOwnStep() (end hlc.Timestamp, isRecent bool) {
+func (n *Node) detectOwnStep() (last clockStep, isRecent bool) {
 	if n.config.IgnoresPhysicalTime {
-		return 0, false
+		return last, false
 	}
 	d := &n.clock.steps
 	d.mu.Lock()
@@ -38,37 +52,48 @@ func (n *Node) detectOwnStep() (end hlc.Timestamp, isRecent bool) {
 	wallTime := n.config.Now().Round(0) // Without its monotonic reading.
 	now := time.Now()
 	if drop := d.minOrigin.Sub(wallTime.Add(-earlierAge)); drop > minClockStep {
-		d.end, d.detectionTime = n.clock.Get(), now
+		// The step followed the last reading. A large one may end a jump, whose start is unknown.
+		clock := n.clock.Get()
+		step := clockStep{hlc.FromTime(wallTime.Add(-now.Sub(d.readingTime))), clock}
+		if clock != 0 { // An idle store's clock lags its wall clock, which may also have been far ahead.
+			step.end = max(clock, min(hlc.FromTime(wallTime.Add(drop)), clock+ceilingMargin))
+		}
+		if hlc.Timestamp(drop) > maxClockLead {
+			step.start = 0
+		} else if d.last.isInWindow(step.end) {
+			step.start = min(step.start, d.last.start)
+		}
+		d.last, d.detectionTime = step, now
 	}
-	d.minOrigin = wallTime.Add(-now.Sub(n.ticks.startTime))
-	return d.end, now.Sub(d.detectionTime) < peerTimeout
+	d.minOrigin, d.readingTime = wallTime.Add(-now.Sub(n.ticks.startTime)), n.ticks.startTime.Add(earlierAge)
+	return d.last, now.Sub(d.detectionTime) < peerTimeout
 }
 
-// GetReadClockJumpEnd is GetClockJumpEnd for a read. It includes a step of this store that may turn out to be one of a majority.
-func (n *Node) GetReadClockJumpEnd() hlc.Timestamp {
-	if end, isRecent := n.detectOwnStep(); isRecent {
-		return max(end, n.GetClockJumpEnd())
+// GetReadClockJumps is GetClockJumps for a read. It includes a step of this store that may turn out to be one of a majority.
+func (n *Node) GetReadClockJumps() hlc.ClockJumps {
+	if step, isRecent := n.detectOwnStep(); isRecent {
+		return n.GetClockJumps().Merge(step.toJumps())
 	}
-	return n.GetClockJumpEnd()
+	return n.GetClockJumps()
 }
 
-// recordMajorityStep records a jump if the wall clocks of most live stores have stepped back within stepWindow.
+// recordMajorityStep records the repeated times if the wall clocks of most live stores have stepped back within stepWindow.
 func (n *Node) recordMajorityStep() {
 	var liveCount, stepCount int
-	var lastEnd hlc.Timestamp
-	addStore := func(end hlc.Timestamp) {
-		if liveCount++; end != 0 && end+stepWindow > n.clock.Get() {
-			stepCount, lastEnd = stepCount+1, max(lastEnd, end)
+	all := clockStep{start: math.MaxInt64}
+	addStore := func(step clockStep) {
+		if liveCount++; step.isInWindow(n.clock.Get()) {
+			stepCount, all = stepCount+1, clockStep{min(all.start, step.start), max(all.end, step.end)}
 		}
 	}
-	ownEnd, _ := n.detectOwnStep()
-	addStore(ownEnd)
+	own, _ := n.detectOwnStep()
+	addStore(own)
 	for _, p := range n.peers {
 		if time.Since(p.lastHeard) < peerTimeout {
-			addStore(n.clock.peerStepEnds[p.storeID])
+			addStore(n.clock.peerSteps[p.storeID])
 		}
 	}
 	if 2*stepCount > liveCount && len(n.groups) > 0 && (liveCount > 1 || len(n.peers) == 0) {
-		n.raiseClockJumpEnd(lastEnd)
+		n.addClockJumps(all.toJumps())
 	}
 }

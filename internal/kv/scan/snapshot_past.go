@@ -70,8 +70,8 @@ func (c *Reader) RunPastQuery(ctx context.Context, timestamp hlc.Timestamp, body
 }
 
 // checkWallTime follows each response, which has raised the clock. The lead covers a jump that the stores have yet to record.
-func (c *Reader) checkWallTime(timestamp, clockJumpEnd hlc.Timestamp) error {
-	if _, err := hlc.ResolveWallTime(timestamp.ToTime(), clockJumpEnd); err != nil {
+func (c *Reader) checkWallTime(timestamp hlc.Timestamp, jumps hlc.ClockJumps) error {
+	if err := jumps.CheckWallTime(timestamp); err != nil {
 		return sqlerror.New(sqlerror.WrongArguments, "AS OF TIMESTAMP: %v", err)
 	} else if lead := time.Until(c.Config.Pool.GetClock().Get().ToTime()); lead > maxClockLead {
 		return sqlerror.New(sqlerror.WrongArguments,

@@ -289,7 +289,7 @@ func (s *timestampSource) read(op kvclient.Operation, schema *rowcodec.Schema, r
 	if response.Failure.GetCode() == protocol.FailureCode_BELOW_HORIZON {
 		return errSnapshotLost
 	} else if s.isWallTime {
-		return cmp.Or(s.client.checkWallTime(s.timestamp, hlc.Timestamp(response.ClockJumpEnd)), err)
+		return cmp.Or(s.client.checkWallTime(s.timestamp, hlc.DecodeClockJumps(response)), err)
 	}
 	return err
 }

@@ -246,7 +246,7 @@ func (q *read) finish(response *protocol.ReadResponse) {
 	response.RequiredReport, response.RouterTime = q.requiredReport, q.store.getLeadingRouterTime()
 	response.IsStoreBusy = q.store.node.IsBusy()
 	if q.request.ReadTimestamp != 0 {
-		response.ClockJumpEnd = uint64(q.store.node.GetReadClockJumpEnd())
+		response.ClockJumpEnd, response.RepeatedTimesStart, response.RepeatedTimesEnd = q.store.node.GetReadClockJumps().Encode()
 	}
 	if response.Failure != nil {
 		q.store.completeFailure(response.Failure, q.request.Key)

@@ -79,7 +79,8 @@ func (s *Store) serveStoreChanges(ctx context.Context, request *protocol.StoreCh
 			break
 		}
 	}
-	b.response.ClockJumpEnd, b.response.Mark = uint64(s.node.GetClockJumpEnd()), s.renewDiskMark(request.Mark)
+	b.response.ClockJumpEnd, b.response.RepeatedTimesStart, b.response.RepeatedTimesEnd = s.node.GetClockJumps().Encode()
+	b.response.Mark = s.renewDiskMark(request.Mark)
 	return &b.response, ctx.Err()
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 var datedRow = rowID{table: "shifts", seller: hotSeller}
@@ -180,24 +179,31 @@ func TestPastQueryInsideSmallClockStepIsExactOrRefused(t *testing.T) {
 }
 
 func TestPastQueryBeforeSmallClockStepIsExact(t *testing.T) {
-	const symptom = "the read of a time before the step is refused"
 	t.Parallel()
-	output, err := runSeed(t, *firstSeed, func() {
+	runSeeds(t, 1, func() {
 		c := startClusterWithHistory()
+		f := c.startFeed(1)
+		f.waitForStart()
 		wallTime := c.writeDatedRow(1)
 		time.Sleep(3 * time.Second)
-		c.writeDatedRow(2)
+		repeatedTime := c.writeDatedRow(2).Add(-10 * time.Millisecond)
 		stepClocks(c.stores, -20*time.Millisecond)
-		time.Sleep(3 * time.Second)
-		if _, refusal := c.readDatedRow(wallTime); refusal != nil {
-			failf(symptom)
+		for range 2 { // The second round has only the stores' saved records.
+			time.Sleep(3 * time.Second)
+			c.requireDatedRow(wallTime, 1)
+			if _, refusal := c.readDatedRow(repeatedTime); refusal == nil {
+				failf("the read as of the repeated time %v succeeded", repeatedTime)
+			}
+			var restores []func()
+			for _, n := range c.stores {
+				restores = append(restores, n.cutPowerKeeping(0))
+			}
+			time.Sleep(time.Second)
+			combineFunctions(restores...)()
 		}
-		c.requireDatedRow(wallTime, 1)
-	})
-	knownissue.Expect(t, "small_clock_step_refuses_earlier_times", func() error {
-		if strings.Contains(output, symptom) {
-			return knownissue.NewViolation(symptom)
+		jumps := hlc.DecodeClockJumps(f.waitForPresent().Record.Position)
+		if jumps.CheckWallTime(hlc.FromTime(wallTime)) != nil || jumps.CheckWallTime(hlc.FromTime(repeatedTime)) == nil {
+			failf("the archive has the jumps %v, expected %v and not %v in them", jumps, repeatedTime, wallTime)
 		}
-		return err
 	})
 }

@@ -60,7 +60,7 @@ func (c *cluster) readFromAnyStore(request *protocol.ReadRequest) (*protocol.Rea
 			failures = errors.Join(failures, err)
 			continue
 		}
-		if response.ClockJumpEnd != 0 && !c.hadWrongClock {
+		if (response.ClockJumpEnd != 0 || response.RepeatedTimesEnd != 0) && !c.hadWrongClock {
 			failf("%s reports a clock jump that ends at %v, although all clocks were correct", n.name, hlc.Timestamp(response.ClockJumpEnd))
 		}
 		switch response.Failure.GetCode() {
