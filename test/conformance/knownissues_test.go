@@ -90,8 +90,16 @@ func TestRefusedUpdateKeepsCounter(t *testing.T) {
 func TestTimeColumnInListOfInvalidBoundNumbers(t *testing.T) {
 	c := startFixture(t).startComparison(t, "invalidtimes", `CREATE DATABASE ~; USE ~;
 		CREATE TABLE t (id INT PRIMARY KEY, opens TIME); INSERT INTO t VALUES (1, '10:20:30')`)
+	for _, query := range []string{"SELECT id FROM t WHERE opens NOT IN (?, ?)", "SELECT opens IN (?, ?, '1:00') FROM t"} {
+		assert.NoError(t, c.checkRows(t, query, 240305, 1714536000))
+		assert.NoError(t, c.checkRows(t, query, 61.5, 9999999))
+	}
+}
+
+func TestRowListWithBoundNull(t *testing.T) {
+	c := startFixture(t).startComparison(t, "boundnull", "CREATE DATABASE ~; USE ~; CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (3)")
 	knownissue.Expect(t, "residual_sweep_differences", func() error {
-		return c.checkRows(t, "SELECT id FROM t WHERE opens NOT IN (?, ?)", 240305, 1714536000)
+		return c.checkRows(t, "SELECT ('abc', id) IN ((?, 1), ('abc', 2)) FROM t", nil)
 	})
 }
 

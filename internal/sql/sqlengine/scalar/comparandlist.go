@@ -119,6 +119,11 @@ func (c Compiler) convertListOperands(operands []*Expression) {
 			operands[index] = c.toDateComparand(operand)
 		case comparesTimes && operand.Kind.IsString():
 			operands[index] = newUnaryFunction(fullTimeType, operand, c.readTimeCandidate)
+		case !comparesTimes && len(operands) > 2 && index > 0 && operand.Kind == rowcodec.KindTime && operand.isInvalidTemporal():
+			operands[index] = newUnaryFunction(fullTimeType, operand.boundValue, func(Value) (Value, error) {
+				converted, err := operand.Evaluate()
+				return cmp.Or(converted, unequalTime), err
+			})
 		}
 	}
 	if types == (typeSet{hasString: true}) && len(operands) > 2 && operands[0].Kind.IsString() {
@@ -128,13 +133,16 @@ func (c Compiler) convertListOperands(operands []*Expression) {
 	}
 }
 
+// unequalTime equals no valid time. Unlike NULL, it leaves NOT IN true.
+var unequalTime = rowcodec.NewTime(2*temporal.MaxTime, 0)
+
 // readTimeCandidate converts a string that is no time, or that has a date, to a value that equals no time.
 func (e *Environment) readTimeCandidate(value Value) (Value, error) {
 	converted, err := e.readTime(value)
 	if parsed, status := value.ReadDateTime(e.Location); status.HasValue() && parsed.Kind() == rowcodec.KindDateTime {
 		converted = Value{}
 	}
-	return cmp.Or(converted, rowcodec.NewTime(2*temporal.MaxTime, 0)), err
+	return cmp.Or(converted, unequalTime), err
 }
 
 // convertRowOperands applies convertListOperands to each pair of two rows of several values.
