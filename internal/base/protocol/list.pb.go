@@ -128,8 +128,12 @@ type ListStep struct {
 	Timestamp uint64 `protobuf:"fixed64,11,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// A transaction that was prepared at or before this hlc.Timestamp may have been acknowledged before the lists began.
 	StartTimestamp uint64 `protobuf:"fixed64,12,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Replaces all other ranges and the keys. It asks for the changes of this range after the cursor, and has no filter. If those are
+	// unknown or too large, ListResult.scans has the last row_limit rows of the range instead, with their values.
+	// The store raises timestamp to its own clock before it confirms its leadership.
+	View          *ListRange `protobuf:"bytes,13,opt,name=view,proto3" json:"view,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListStep) Reset() {
@@ -246,6 +250,208 @@ func (x *ListStep) GetStartTimestamp() uint64 {
 	return 0
 }
 
+func (x *ListStep) GetView() *ListRange {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
+// ViewChange is an applied or prepared write of a row that may be, or have been, in ListStep.view.
+type ViewChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Both are empty if the write leaves the row absent or outside the range.
+	SortKey []byte `protobuf:"bytes,2,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
+	Value   []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	// Bounds of the apply timestamp. A prepared write has only earliest.
+	Earliest uint64 `protobuf:"fixed64,4,opt,name=earliest,proto3" json:"earliest,omitempty"`
+	Latest   uint64 `protobuf:"fixed64,5,opt,name=latest,proto3" json:"latest,omitempty"`
+	// latest is the apply timestamp, and earliest that of the prepare, if there was one.
+	IsExact bool `protobuf:"varint,6,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
+	// The WriterID of a two-phase commit.
+	WriterId uint64 `protobuf:"fixed64,7,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
+	// Its position in the log of changes.
+	Position      uint64 `protobuf:"varint,8,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ViewChange) Reset() {
+	*x = ViewChange{}
+	mi := &file_list_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ViewChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ViewChange) ProtoMessage() {}
+
+func (x *ViewChange) ProtoReflect() protoreflect.Message {
+	mi := &file_list_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ViewChange.ProtoReflect.Descriptor instead.
+func (*ViewChange) Descriptor() ([]byte, []int) {
+	return file_list_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ViewChange) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ViewChange) GetSortKey() []byte {
+	if x != nil {
+		return x.SortKey
+	}
+	return nil
+}
+
+func (x *ViewChange) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *ViewChange) GetEarliest() uint64 {
+	if x != nil {
+		return x.Earliest
+	}
+	return 0
+}
+
+func (x *ViewChange) GetLatest() uint64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+func (x *ViewChange) GetIsExact() bool {
+	if x != nil {
+		return x.IsExact
+	}
+	return false
+}
+
+func (x *ViewChange) GetWriterId() uint64 {
+	if x != nil {
+		return x.WriterId
+	}
+	return 0
+}
+
+func (x *ViewChange) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+// ViewResult answers ListStep.view.
+type ViewResult struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Changes  []*ViewChange          `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	Prepared []*ViewChange          `protobuf:"bytes,2,rep,name=prepared,proto3" json:"prepared,omitempty"`
+	// A write that is neither applied nor prepared in this state will have a later apply timestamp.
+	ClosedTimestamp uint64 `protobuf:"fixed64,3,opt,name=closed_timestamp,json=closedTimestamp,proto3" json:"closed_timestamp,omitempty"`
+	// The highest timestamp of prepared, and of all writes after the request's cursor, in any table.
+	WriteTimestamp uint64 `protobuf:"fixed64,4,opt,name=write_timestamp,json=writeTimestamp,proto3" json:"write_timestamp,omitempty"`
+	// The range has prepared increments, or too many prepared writes. No other field is valid.
+	IsRefused bool `protobuf:"varint,5,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	// The store's clock after the read, or zero. The sender's own is at least as high.
+	ReadTimestamp uint64 `protobuf:"fixed64,6,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ViewResult) Reset() {
+	*x = ViewResult{}
+	mi := &file_list_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ViewResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ViewResult) ProtoMessage() {}
+
+func (x *ViewResult) ProtoReflect() protoreflect.Message {
+	mi := &file_list_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ViewResult.ProtoReflect.Descriptor instead.
+func (*ViewResult) Descriptor() ([]byte, []int) {
+	return file_list_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ViewResult) GetChanges() []*ViewChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ViewResult) GetPrepared() []*ViewChange {
+	if x != nil {
+		return x.Prepared
+	}
+	return nil
+}
+
+func (x *ViewResult) GetClosedTimestamp() uint64 {
+	if x != nil {
+		return x.ClosedTimestamp
+	}
+	return 0
+}
+
+func (x *ViewResult) GetWriteTimestamp() uint64 {
+	if x != nil {
+		return x.WriteTimestamp
+	}
+	return 0
+}
+
+func (x *ViewResult) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
+}
+
+func (x *ViewResult) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
 // ListKeys answers one ListRange with packed rows. The value of a phantom is its WriterID or, with a timestamp,
 // optionally its row; other rows have none.
 type ListKeys struct {
@@ -262,7 +468,7 @@ type ListKeys struct {
 
 func (x *ListKeys) Reset() {
 	*x = ListKeys{}
-	mi := &file_list_proto_msgTypes[2]
+	mi := &file_list_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +480,7 @@ func (x *ListKeys) String() string {
 func (*ListKeys) ProtoMessage() {}
 
 func (x *ListKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_list_proto_msgTypes[2]
+	mi := &file_list_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +493,7 @@ func (x *ListKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeys.ProtoReflect.Descriptor instead.
 func (*ListKeys) Descriptor() ([]byte, []int) {
-	return file_list_proto_rawDescGZIP(), []int{2}
+	return file_list_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListKeys) GetRows() []byte {
@@ -339,14 +545,15 @@ type ListResult struct {
 	// Some writes of other tables since the cursor are unknown, so two_phase_writer_ids is incomplete.
 	LacksWriterIds bool `protobuf:"varint,9,opt,name=lacks_writer_ids,json=lacksWriterIds,proto3" json:"lacks_writer_ids,omitempty"`
 	// The two-phase commits whose writes of the table are omitted because of their apply timestamps.
-	OmittedWriterIds []uint64 `protobuf:"fixed64,10,rep,packed,name=omitted_writer_ids,json=omittedWriterIds,proto3" json:"omitted_writer_ids,omitempty"`
+	OmittedWriterIds []uint64    `protobuf:"fixed64,10,rep,packed,name=omitted_writer_ids,json=omittedWriterIds,proto3" json:"omitted_writer_ids,omitempty"`
+	View             *ViewResult `protobuf:"bytes,11,opt,name=view,proto3" json:"view,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListResult) Reset() {
 	*x = ListResult{}
-	mi := &file_list_proto_msgTypes[3]
+	mi := &file_list_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +565,7 @@ func (x *ListResult) String() string {
 func (*ListResult) ProtoMessage() {}
 
 func (x *ListResult) ProtoReflect() protoreflect.Message {
-	mi := &file_list_proto_msgTypes[3]
+	mi := &file_list_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +578,7 @@ func (x *ListResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResult.ProtoReflect.Descriptor instead.
 func (*ListResult) Descriptor() ([]byte, []int) {
-	return file_list_proto_rawDescGZIP(), []int{3}
+	return file_list_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListResult) GetScans() []*ListKeys {
@@ -444,6 +651,13 @@ func (x *ListResult) GetOmittedWriterIds() []uint64 {
 	return nil
 }
 
+func (x *ListResult) GetView() *ViewResult {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
 var File_list_proto protoreflect.FileDescriptor
 
 const file_list_proto_rawDesc = "" +
@@ -455,7 +669,7 @@ const file_list_proto_rawDesc = "" +
 	"\x05upper\x18\x02 \x01(\fR\x05upper\x12\x16\n" +
 	"\x06filter\x18\x03 \x01(\fR\x06filter\x12\x1b\n" +
 	"\trow_limit\x18\x04 \x01(\rR\browLimit\x12.\n" +
-	"\x13omits_single_writes\x18\x05 \x01(\bR\x11omitsSingleWrites\"\xab\x03\n" +
+	"\x13omits_single_writes\x18\x05 \x01(\bR\x11omitsSingleWrites\"\xd4\x03\n" +
 	"\bListStep\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12)\n" +
@@ -470,14 +684,34 @@ const file_list_proto_rawDesc = "" +
 	"\fkeeps_values\x18\n" +
 	" \x01(\bR\vkeepsValues\x12\x1c\n" +
 	"\ttimestamp\x18\v \x01(\x06R\ttimestamp\x12'\n" +
-	"\x0fstart_timestamp\x18\f \x01(\x06R\x0estartTimestamp\"\x85\x01\n" +
+	"\x0fstart_timestamp\x18\f \x01(\x06R\x0estartTimestamp\x12'\n" +
+	"\x04view\x18\r \x01(\v2\x13.hotsplit.ListRangeR\x04view\"\xd7\x01\n" +
+	"\n" +
+	"ViewChange\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
+	"\bsort_key\x18\x02 \x01(\fR\asortKey\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1a\n" +
+	"\bearliest\x18\x04 \x01(\x06R\bearliest\x12\x16\n" +
+	"\x06latest\x18\x05 \x01(\x06R\x06latest\x12\x19\n" +
+	"\bis_exact\x18\x06 \x01(\bR\aisExact\x12\x1b\n" +
+	"\twriter_id\x18\a \x01(\x06R\bwriterId\x12\x1a\n" +
+	"\bposition\x18\b \x01(\x04R\bposition\"\x88\x02\n" +
+	"\n" +
+	"ViewResult\x12.\n" +
+	"\achanges\x18\x01 \x03(\v2\x14.hotsplit.ViewChangeR\achanges\x120\n" +
+	"\bprepared\x18\x02 \x03(\v2\x14.hotsplit.ViewChangeR\bprepared\x12)\n" +
+	"\x10closed_timestamp\x18\x03 \x01(\x06R\x0fclosedTimestamp\x12'\n" +
+	"\x0fwrite_timestamp\x18\x04 \x01(\x06R\x0ewriteTimestamp\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\x05 \x01(\bR\tisRefused\x12%\n" +
+	"\x0eread_timestamp\x18\x06 \x01(\x06R\rreadTimestamp\"\x85\x01\n" +
 	"\bListKeys\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x1f\n" +
 	"\vlast_suffix\x18\x02 \x01(\fR\n" +
 	"lastSuffix\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\x03 \x01(\bR\tisRefused\x12%\n" +
-	"\x0eexamined_count\x18\x04 \x01(\rR\rexaminedCount\"\x86\x03\n" +
+	"\x0eexamined_count\x18\x04 \x01(\rR\rexaminedCount\"\xb0\x03\n" +
 	"\n" +
 	"ListResult\x12(\n" +
 	"\x05scans\x18\x01 \x03(\v2\x12.hotsplit.ListKeysR\x05scans\x12.\n" +
@@ -491,7 +725,8 @@ const file_list_proto_rawDesc = "" +
 	"\x14two_phase_writer_ids\x18\b \x03(\x06R\x11twoPhaseWriterIds\x12(\n" +
 	"\x10lacks_writer_ids\x18\t \x01(\bR\x0elacksWriterIds\x12,\n" +
 	"\x12omitted_writer_ids\x18\n" +
-	" \x03(\x06R\x10omittedWriterIdsB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	" \x03(\x06R\x10omittedWriterIds\x12(\n" +
+	"\x04view\x18\v \x01(\v2\x14.hotsplit.ViewResultR\x04viewB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_list_proto_rawDescOnce sync.Once
@@ -505,23 +740,29 @@ func file_list_proto_rawDescGZIP() []byte {
 	return file_list_proto_rawDescData
 }
 
-var file_list_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_list_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_list_proto_goTypes = []any{
 	(*ListRange)(nil),  // 0: hotsplit.ListRange
 	(*ListStep)(nil),   // 1: hotsplit.ListStep
-	(*ListKeys)(nil),   // 2: hotsplit.ListKeys
-	(*ListResult)(nil), // 3: hotsplit.ListResult
+	(*ViewChange)(nil), // 2: hotsplit.ViewChange
+	(*ViewResult)(nil), // 3: hotsplit.ViewResult
+	(*ListKeys)(nil),   // 4: hotsplit.ListKeys
+	(*ListResult)(nil), // 5: hotsplit.ListResult
 }
 var file_list_proto_depIdxs = []int32{
 	0, // 0: hotsplit.ListStep.scans:type_name -> hotsplit.ListRange
 	0, // 1: hotsplit.ListStep.phantom_checks:type_name -> hotsplit.ListRange
-	2, // 2: hotsplit.ListResult.scans:type_name -> hotsplit.ListKeys
-	2, // 3: hotsplit.ListResult.phantoms:type_name -> hotsplit.ListKeys
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0, // 2: hotsplit.ListStep.view:type_name -> hotsplit.ListRange
+	2, // 3: hotsplit.ViewResult.changes:type_name -> hotsplit.ViewChange
+	2, // 4: hotsplit.ViewResult.prepared:type_name -> hotsplit.ViewChange
+	4, // 5: hotsplit.ListResult.scans:type_name -> hotsplit.ListKeys
+	4, // 6: hotsplit.ListResult.phantoms:type_name -> hotsplit.ListKeys
+	3, // 7: hotsplit.ListResult.view:type_name -> hotsplit.ViewResult
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_list_proto_init() }
@@ -535,7 +776,7 @@ func file_list_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_list_proto_rawDesc), len(file_list_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 )
 
@@ -33,6 +34,7 @@ type list struct {
 	done      chan error
 	// usesTimestamp requires cluster version 5.
 	usesTimestamp bool
+	hasUsedView   bool
 	// isRelayed marks a list on a store. Its expired locks end it with a lockError.
 	isRelayed  bool
 	isCanceled atomic.Bool
@@ -302,13 +304,17 @@ func (l *list) collectRows(table *rowTable) (err error) {
 	return nil
 }
 
+func findScannedIndex(schema *rowcodec.Schema, selection *protocol.Selection) *rowcodec.Index {
+	return schema.FindIndex(binary.BigEndian.Uint32(selection.Lower))
+}
+
 // getSortKey returns the suffix under which selection holds row, or nil if it does not.
 func (t *rowTable) getSortKey(selection *protocol.Selection, row Row) (_ []byte, err error) {
 	if row.Value == nil {
 		return nil, nil
 	}
 	key := row.Key
-	if index := t.schema.FindIndex(binary.BigEndian.Uint32(selection.Lower)); index != t.schema.Primary {
+	if index := findScannedIndex(t.schema, selection); index != t.schema.Primary {
 		if t.values, err = t.schema.DecodeRow(t.values[:0], row.Value); err != nil {
 			return nil, err
 		}

@@ -20,6 +20,10 @@ const (
 	minLocalListCount = 8
 	// A seller's lists grow with its pieces, and so do its relays.
 	piecesPerRelay = 16
+	// From cluster version 5, one in standbyFactor of those relays gets lists while it answers. Each view receives all changes.
+	standbyFactor = 3
+	// A router keeps a view itself if its lists of a span arrive more often than this, times the number of relays.
+	localListInterval = 10 * time.Millisecond
 	// A span of more pieces is wide. Its lists go to relays from the start, and stay there while those are late: own rounds
 	// and snapshots of a thousand routers would triple the stores' reads, and keep the relays late. See journal/wide-lists.md.
 	maxNarrowPieceCount = 32
@@ -30,10 +34,11 @@ type listDemand struct {
 	runningCount int
 	forwardUntil time.Time
 	localUntil   time.Time // Keeps a router near minLocalListCount from paying for both ways.
+	rate         rateMeter
 }
 
 // startList reports whether a new list should go to a ListRelay. The caller must call endList.
-func (s *listScheduler) startList(id listGroupID, pieceCount int) (shouldForward bool) {
+func (s *listScheduler) startList(id listGroupID, pieceCount int, hasViews bool) (shouldForward bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	demand, now := s.demands[id], time.Now()
@@ -41,7 +46,8 @@ func (s *listScheduler) startList(id listGroupID, pieceCount int) (shouldForward
 	if isWide {
 		localListCount = pieceCount / 2
 	}
-	if demand.runningCount++; demand.runningCount > localListCount {
+	isFrequent := hasViews && demand.rate.recordEvent(now, localListInterval*time.Duration(max(1, pieceCount/piecesPerRelay)))
+	if demand.runningCount++; demand.runningCount > localListCount || isFrequent {
 		demand.localUntil = now.Add(2 * maxCyclePause)
 	}
 	s.demands[id] = demand
@@ -56,7 +62,9 @@ func (s *listScheduler) endList(id listGroupID, forwardUntil time.Time) {
 	if demand.runningCount--; !forwardUntil.IsZero() {
 		demand.forwardUntil = forwardUntil
 	}
-	isIdle := func(_ listGroupID, d listDemand) bool { return d.runningCount == 0 && !now.Before(d.forwardUntil) }
+	isIdle := func(_ listGroupID, d listDemand) bool {
+		return d.runningCount == 0 && !now.Before(d.forwardUntil) && d.rate.isIdle(now)
+	}
 	if s.demands[id] = demand; isIdle(id, demand) {
 		delete(s.demands, id)
 	} else if now.Sub(s.sweepTime) > forwardPeriod {
@@ -71,7 +79,7 @@ func (s *listSource) runSharedList(l *list) (_ *list, err error) {
 	var forwardUntil time.Time
 	defer func() { scheduler.endList(id, forwardUntil) }()
 	call, pieces := &relayCall{}, s.listCachedPieces()
-	if scheduler.startList(id, len(pieces)) && pieces != nil {
+	if scheduler.startList(id, len(pieces), l.usesTimestamp && s.client.ViewPolicy != ViewsNever) && pieces != nil {
 		forwardUntil = time.Now()
 		if len(pieces) > maxNarrowPieceCount {
 			if call, err = s.runWideList(l, pieces); err != nil {
@@ -189,8 +197,15 @@ func (s *listSource) listCachedPieces() (entries []*partitionmap.Entry) {
 func (s *listSource) chooseRelay(entries []*partitionmap.Entry, failedRelay *partitionmap.Store) *partitionmap.Store {
 	var leaders, followers []*partitionmap.Store
 	relayCount := uint64(max(1, len(entries)/piecesPerRelay))
-	for offset := range relayCount {
-		entry := entries[(s.client.Session/2+offset)%relayCount*piecesPerRelay]
+	activeCount := relayCount
+	if s.client.hasApplyTimestamps() {
+		activeCount = max(1, relayCount/standbyFactor)
+	}
+	for index := range relayCount {
+		if index < activeCount {
+			index = (s.client.Session/2 + index) % activeCount
+		}
+		entry := entries[index*piecesPerRelay]
 		leader, _ := entry.GetLeader()
 		if leaders = append(leaders, leader); failedRelay != nil {
 			followers = append(followers, entry.Stores...)

@@ -54,11 +54,15 @@ func getListGroupID(selection *protocol.Selection) listGroupID {
 // listScheduler holds a Client's running listGroups.
 type listScheduler struct {
 	listCount, roundCount, holdCount, forwardCount prometheus.Counter
+	viewListCount, viewLoadCount                   prometheus.Counter
 
 	mu        sync.Mutex
 	groups    map[listGroupID]*listGroup // Guarded by mu.
 	demands   map[listGroupID]listDemand // Guarded by mu.
 	sweepTime time.Time                  // When idle demands were last removed. Guarded by mu.
+
+	viewDemands   map[viewID]*viewDemand // Guarded by mu, with their fields.
+	viewSweepTime time.Time              // Guarded by mu.
 }
 
 func newListScheduler(metrics promauto.Factory) *listScheduler {
@@ -66,8 +70,11 @@ func newListScheduler(metrics promauto.Factory) *listScheduler {
 		return metrics.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	return &listScheduler{
-		groups:  map[listGroupID]*listGroup{},
-		demands: map[listGroupID]listDemand{},
+		groups:        map[listGroupID]*listGroup{},
+		demands:       map[listGroupID]listDemand{},
+		viewDemands:   map[viewID]*viewDemand{},
+		viewListCount: newCounter("hotsplit_kv_view_lists_total", "Lists that this router answered from a view."),
+		viewLoadCount: newCounter("hotsplit_kv_view_loads_total", "Times that a piece sent a view its rows instead of its changes."),
 		forwardCount: newCounter(
 			"hotsplit_kv_lists_forwarded_total",
 			"Lists that a store ran with those of other routers.",
@@ -84,16 +91,14 @@ func newListScheduler(metrics promauto.Factory) *listScheduler {
 // listGroup runs the rounds of lists of one table under one hash prefix, on one goroutine.
 type listGroup struct {
 	rowTable
-	client  *Reader
-	id      listGroupID
-	span    *protocol.Selection
-	spanEnd string
-	waiting []*list // Guarded by listScheduler.mu.
+	listSpan
+	id       listGroupID
+	isShared bool
+	waiting  []*list // Guarded by listScheduler.mu.
 
 	memory         backgroundMemory // Has no limit in a private group, whose rows its Scanner has charged.
 	lists          []*list
-	snapshot       *listSnapshot // Nil below cluster version 5.
-	pieces         []*listPiece
+	snapshot       *listSnapshot              // Nil below cluster version 5.
 	scans          []*keyScan                 // Of the current round.
 	checks         []*phantomCheck            // Of the current round.
 	isCursorLost   bool                       // In the current round, by a piece that may have changed.
@@ -108,7 +113,7 @@ type listGroup struct {
 func (c *Reader) newListGroup(schema *rowcodec.Schema, selection *protocol.Selection, usesTimestamp bool) *listGroup {
 	g := &listGroup{
 		rowTable: rowTable{schema: schema, rows: map[string]*watchedRow{}, writes: map[string][]rowWrite{}, round: 1},
-		client:   c, span: selection, spanEnd: string(selection.End),
+		listSpan: c.newListSpan(selection),
 	}
 	if usesTimestamp {
 		g.snapshot = &listSnapshot{}
@@ -116,8 +121,14 @@ func (c *Reader) newListGroup(schema *rowcodec.Schema, selection *protocol.Selec
 	return g
 }
 
-// submitList adds l to the group of its span.
+// submitList adds l to a view, or else to the group of its span.
 func (c *Reader) submitList(schema *rowcodec.Schema, l *list) {
+	if !c.submitToView(schema, l) {
+		c.submitToGroup(schema, l)
+	}
+}
+
+func (c *Reader) submitToGroup(schema *rowcodec.Schema, l *list) {
 	id := getListGroupID(l.selection)
 	id.usesTimestamp = l.usesTimestamp
 	c.lists.mu.Lock()
@@ -133,7 +144,7 @@ func (c *Reader) submitList(schema *rowcodec.Schema, l *list) {
 // startShared makes g the group of id. The caller holds listScheduler.mu.
 func (g *listGroup) startShared(id listGroupID) {
 	c := g.client
-	g.id, c.lists.groups[id] = id, g
+	g.id, g.isShared, c.lists.groups[id] = id, true, g
 	if g.memory.initialize(c.Config.Memory); c.Config.ListMemory != nil {
 		g.memory.allowance = c.Config.ListMemory.NewAccount()
 	}

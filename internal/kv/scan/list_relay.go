@@ -21,10 +21,14 @@ import (
 const (
 	// maxRelayedRows limits the row limits of a relay's lists together, and so its CPU time and memory.
 	maxRelayedRows = 32_000
+	// viewRowsPerGroupRow discounts the lists that a view can answer, which cost nothing while they wait.
+	viewRowsPerGroupRow = 16
 	// maxRelayedListBytes limits one list's rows. Copying more costs the relay more than shared rounds save.
 	maxRelayedListBytes = 512 << 10
 	// A list above maxBackloggedListBytes is not added to a connection's backlog of replies.
 	maxBackloggedListBytes = 16 << 10
+	// minRelayViewBytes holds the loads of a wide view and a few of its rounds.
+	minRelayViewBytes = 1 << 20
 	// relayRoutePeriod is the interval at which a relay asks the routers for a span's routes again.
 	relayRoutePeriod = time.Second
 )
@@ -53,12 +57,15 @@ func (emptyDirectory) GetCatalog(context.Context) (*protocol.Catalog, error) {
 	return nil, errNoDirectory
 }
 
-// NewListRelay returns a relay that the caller must close before pool. Its lists hold at most memoryBytes of rows.
+// NewListRelay returns a relay that the caller must close before pool. Its views hold at most twice memoryBytes of rows, and its groups memoryBytes more.
 func NewListRelay(pool *transport.Pool, now func() time.Time, memoryBytes int64) *ListRelay {
 	client := kvclient.New(kvclient.Config{
 		Pool: pool, Directory: emptyDirectory{}, Now: now, Memory: memorybudget.New(memoryBytes),
+		ListMemory: memorybudget.New(max(2*memoryBytes, minRelayViewBytes)),
 	})
-	return &ListRelay{client: NewReader(client, nil), schemas: map[listGroupID]*rowcodec.Schema{}}
+	reader := NewReader(client, nil)
+	reader.ViewPolicy = ViewsAlways // It gets only frequent lists, and those of many pieces.
+	return &ListRelay{client: reader, schemas: map[listGroupID]*rowcodec.Schema{}}
 }
 
 // Close ends the lists in progress.
@@ -69,8 +76,12 @@ func (r *ListRelay) ServeList(
 	ctx context.Context,
 	request *protocol.RelayListRequest,
 ) (*protocol.RelayListResponse, error) {
-	defer r.rowCount.Add(-int64(request.RowLimit))
-	if r.rowCount.Add(int64(request.RowLimit)) > maxRelayedRows {
+	rowCount := int64(request.RowLimit)
+	if request.UsesTimestamp {
+		rowCount = rowCount/viewRowsPerGroupRow + 1
+	}
+	defer r.rowCount.Add(-rowCount)
+	if r.rowCount.Add(rowCount) > maxRelayedRows {
 		return nil, fmt.Errorf("the relay's lists have more than %d rows", maxRelayedRows)
 	}
 	if request.RowLimit == 0 || !isListSelection(request.Selection) {

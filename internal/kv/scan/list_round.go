@@ -1,13 +1,11 @@
 package scan
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -89,34 +87,6 @@ type listPiece struct {
 	latest    pieceCursor // Of its last response, in a group with a listSnapshot.
 }
 
-// updatePieces divides the span by the cached routes.
-func (g *listGroup) updatePieces() error {
-	op, count := g.client.NewOperation(g.client.Background), 0
-	for start := g.span.Start; bytes.Compare(start, g.span.End) < 0; count++ {
-		entry, err := g.client.FindRoute(&op, start)
-		if err != nil {
-			return err
-		}
-		for count < len(g.pieces) && bytes.Compare(g.pieces[count].start, start) < 0 {
-			g.pieces = slices.Delete(g.pieces, count, count+1)
-		}
-		end := min(entry.End, g.spanEnd)
-		if count == len(g.pieces) || !bytes.Equal(g.pieces[count].start, start) || string(g.pieces[count].end) != end {
-			piece := &listPiece{pieceCursor: pieceCursor{start: start, end: []byte(end)}}
-			piece.share = getSpanShare(g.span.Start, piece.start, piece.end)
-			g.pieces = slices.Insert(g.pieces, count, piece)
-		}
-		start, g.pieces[count].generation = g.pieces[count].end, entry.Generation
-	}
-	g.pieces = g.pieces[:count]
-	return nil
-}
-
-// findPiece returns the index of the piece that has key.
-func (g *listGroup) findPiece(key []byte) int {
-	return sort.Search(len(g.pieces)-1, func(index int) bool { return bytes.Compare(key, g.pieces[index].end) < 0 })
-}
-
 func (g *listGroup) listCursors() []pieceCursor {
 	cursors := make([]pieceCursor, len(g.pieces))
 	for index, piece := range g.pieces {
@@ -154,7 +124,7 @@ func (g *listGroup) runRound() error {
 	pieces, requests = append(pieces, slowPieces...), append(requests, slowRequests...)
 	retry := func(op kvclient.Operation, index int) (*protocol.ReadResponse, error) {
 		defer func(start time.Time) { pieces[index].isSlow = time.Since(start) >= kvclient.FanOutTimeout }(time.Now())
-		return g.readPiece(op, pieces[index], requests[index])
+		return g.readPiece(op, g.schema, requests[index], pieces[index].generation)
 	}
 	responses, err := g.client.readAll(g.client.Background, requests, len(slowRequests), &g.memory, retry)
 	if err != nil {
@@ -261,33 +231,6 @@ func (p *listPiece) getRow(index int) *watchedRow {
 	return p.newRows[index-len(p.knownRows)]
 }
 
-// readPiece sends request until it is answered. If piece has split, it learns
-// the routes of the parts and returns errStalePieces.
-func (g *listGroup) readPiece(op kvclient.Operation, piece *listPiece, request *protocol.ReadRequest) (*protocol.ReadResponse, error) {
-	response := &protocol.ReadResponse{}
-	for start := piece.start; bytes.Compare(start, piece.end) < 0; response.Reset() {
-		entry, err := g.client.FindRoute(&op, start)
-		if err != nil {
-			return nil, err
-		}
-		end := []byte(min(entry.End, string(piece.end)))
-		if bytes.Equal(start, piece.start) && bytes.Equal(end, piece.end) {
-			if _, err = g.client.ReadInto(op, g.schema, request, response); err == nil {
-				return response, nil
-			}
-		} else if entry.Generation == piece.generation {
-			// A part with a newer route is not probed: a store that has just split a hot seller has long queues.
-			_, err = g.client.ReadInto(op, g.schema, newListRequest(g.span, start, end), response)
-		}
-		if err == nil {
-			start = end
-		} else if response.Failure.GetCode() != protocol.FailureCode_SPANS_PARTITIONS {
-			return nil, err
-		}
-	}
-	return nil, errStalePieces
-}
-
 // takeRows updates the rows of piece.
 func (g *listGroup) takeRows(piece *listPiece, result *protocol.ListResult) (err error) {
 	if result == nil || len(result.KeyStates) != len(piece.knownRows)+len(piece.newRows) {
@@ -350,6 +293,9 @@ func (g *listGroup) advanceLists() {
 		}
 	}
 	if g.snapshot != nil {
+		if g.isCursorLost && g.isShared {
+			g.lists = slices.DeleteFunc(g.lists, func(l *list) bool { return l.hasLostCursor.Load() && g.client.submitToView(g.schema, l) })
+		}
 		g.advanceSnapshot()
 		return
 	}

@@ -28,6 +28,9 @@ type listSnapshot struct {
 // hasApplyTimestamps reports whether lists read at a timestamp.
 func (c *Reader) hasApplyTimestamps() bool { return c.GetClusterVersion() >= clusterversion.V5 }
 
+// getListTimestamp returns a nonzero timestamp that follows every write which a response has shown.
+func (c *Reader) getListTimestamp() hlc.Timestamp { return max(c.Config.Pool.GetClock().Get(), 1) }
+
 func (l *list) isReading() bool { return !l.needsScan }
 
 func (s *listSnapshot) completeStep(step *protocol.ListStep) {
@@ -62,7 +65,7 @@ func (s *listSnapshot) addWriters(ids []uint64, isShown bool) {
 
 // startSnapshot follows the scan of the group's lists.
 func (g *listGroup) startSnapshot() {
-	timestamp := max(g.client.Config.Pool.GetClock().Get(), 1)
+	timestamp := g.client.getListTimestamp()
 	*g.snapshot = listSnapshot{timestamp: timestamp, startTimestamp: timestamp}
 }
 
@@ -114,7 +117,7 @@ func (g *listGroup) finishScans() {
 // raiseTimestamp reads all rows again at a timestamp that follows the writes which were ambiguous.
 func (g *listGroup) raiseTimestamp() {
 	s := g.snapshot
-	s.timestamp, s.isWriterShown, s.hasPartialWriter = max(g.client.Config.Pool.GetClock().Get(), 1), nil, false
+	s.timestamp, s.isWriterShown, s.hasPartialWriter = g.client.getListTimestamp(), nil, false
 	s.timestampCount++
 	for _, piece := range g.pieces {
 		piece.isChecked = false

@@ -20,11 +20,13 @@ import (
 type Reader struct {
 	*kvclient.Client
 	// HashKey must stay secret from SQL clients, which could otherwise construct a change that validation misses.
-	HashKey   uint64
-	committer Committer
-	lists     *listScheduler
-	snapshots sharedSnapshots
-	barriers  *barrier.Client
+	HashKey uint64
+	// ViewPolicy must not change while lists run.
+	ViewPolicy ViewPolicy
+	committer  Committer
+	lists      *listScheduler
+	snapshots  sharedSnapshots
+	barriers   *barrier.Client
 
 	existenceReads *semaphore.Weighted
 }

@@ -39,6 +39,7 @@ type change struct {
 	applyTime
 	oldValue    []byte // Nil if the key was absent, or if the value is unknown.
 	isInsertion bool
+	position    uint64 // Set by visitChanges.
 }
 
 // changeLog holds the keys that a replica has written lately, so that a query can
@@ -186,10 +187,11 @@ func (l *changeLog) visitChangesLocked(logID, position uint64, visit func(change
 	for _, segment := range [][]byte{l.previous, l.current} {
 		skipped := min(offset, uint64(len(segment)))
 		for segment, offset = segment[skipped:], offset-skipped; len(segment) > 0; {
-			var changed change
-			if changed, segment, isKnown = decodeChange(segment); !isKnown {
+			changed, rest, isValid := decodeChange(segment)
+			if !isValid {
 				return false
 			}
+			changed.position, position, segment = position, position+uint64(len(segment)-len(rest)), rest
 			visit(changed)
 		}
 	}

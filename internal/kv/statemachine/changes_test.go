@@ -25,6 +25,7 @@ func TestChangeLogListsAllChangesOrNone(t *testing.T) {
 	var cursors []*protocol.ChangeCursor
 	for index := range uint64(20000) {
 		added := change{key: binary.BigEndian.AppendUint64(nil, index), isDeleted: true, writer: protocol.WriterID(index)}
+		added.position = log.getCursor().Position
 		changes, cursors = append(changes, added), append(cursors, log.getCursor())
 		log.addChange(added, 0)
 	}

@@ -44,6 +44,9 @@ func (s *State) planList(
 		return nil, err
 	}
 	p := &listPlan{schema: schema, step: step, response: &protocol.ReadResponse{List: &protocol.ListResult{}}}
+	if step.View != nil {
+		return p, p.planView(s, partition, span.WithRange(step.View))
+	}
 	result := p.response.List
 
 	// The writes of the table's rows in the span: first those that are prepared, then those since the cursor.

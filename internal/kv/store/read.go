@@ -87,6 +87,9 @@ func (q *read) start(payload []byte) {
 		q.refuse(newInvalidFailure(fmt.Errorf("read_timestamp %v is above the clock of the sender", q.confirmation.Timestamp)))
 		return
 	}
+	if step := q.request.List; step.GetView() != nil { // The confirmation raises the clocks of a quorum to it.
+		step.Timestamp = max(step.Timestamp, uint64(q.store.node.AdvanceClock()))
+	}
 	// The first pages of a large scan are not marked as bulk.
 	if scan := q.request.Scan; !q.request.IsBulk && (scan == nil || scan.Order != protocol.ScanOrder_ORDER_STORAGE) {
 		q.store.cpu.RecordRequest()
@@ -255,6 +258,9 @@ func (q *read) finish(response *protocol.ReadResponse) {
 		}
 	} else {
 		q.replica.listRate.countStep(response.List, q.store.start)
+		if view := response.List.GetView(); view != nil {
+			view.ReadTimestamp = uint64(q.store.clock.Get())
+		}
 	}
 	q.reply(response)
 }

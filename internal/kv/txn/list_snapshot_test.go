@@ -62,6 +62,10 @@ func newSnapshotListFixture(t *testing.T, orderCount, pieceCount int) (*fakeStor
 // The steps of transactions are applied between any two requests. Each list must equal that of one state during its run.
 func TestListIsSnapshot(t *testing.T) {
 	t.Parallel()
+	checkListSnapshots(t, scan.ViewsNever, 300)
+}
+
+func checkListSnapshots(t *testing.T, policy scan.ViewPolicy, listCount int) {
 	for name, test := range map[string]struct {
 		pieceCount, readerCount, repartitionPeriod int
 		hasSeller, lacksApplyTimestamps            bool
@@ -75,7 +79,7 @@ func TestListIsSnapshot(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			store, client := newSnapshotListFixture(t, 40, test.pieceCount)
-			if test.lacksApplyTimestamps {
+			if client.ViewPolicy = policy; test.lacksApplyTimestamps {
 				store.clock.getReportedTimestamp = func(hlc.Timestamp) hlc.Timestamp { return 0 }
 			}
 			initial := must(listedTable.collectOrders(client.Scan(t.Context(), listedTable.newScan(listedTable.Primary))))
@@ -105,7 +109,7 @@ func TestListIsSnapshot(t *testing.T) {
 			for seed := range uint64(test.readerCount) {
 				readers.Go(func() {
 					random := rand.New(rand.NewPCG(seed, 2))
-					for step := 0; step < 300/test.readerCount && !t.Failed(); step++ {
+					for step := 0; step < listCount/test.readerCount && !t.Failed(); step++ {
 						index := []*rowcodec.Index{listedTable.Indexes[0], listedTable.Primary}[random.IntN(2)]
 						tableScan, minimumCode := newList(index, 1+random.IntN(12)), []int64{0, 0, 300, 900}[random.IntN(4)]
 						if tableScan.Filter = listedTable.newFilter(columnCode, minimumCode); !test.hasSeller {

@@ -15,6 +15,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/store"
+	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/tool/check"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/deterministic"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
@@ -33,6 +34,8 @@ type clusterOptions struct {
 	checksTimestamps bool
 	// defersIncrements sends the counters' writes through a sqlConnection.
 	defersIncrements bool
+	// configureClient, unless nil, precedes the first request of each router.
+	configureClient func(*txn.Client)
 
 	controllerCount, storeCount, routerCount, zoneCount int
 	partitionCount                                      uint32

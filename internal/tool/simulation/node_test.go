@@ -326,6 +326,9 @@ func runRouter(i *instance) error {
 	pool := transport.NewPool(i.host)
 	control := controlclient.New(pool, i.cluster.listControllerAddresses())
 	r := &router{instance: i, client: txn.NewClient(kvclient.Config{Pool: pool, Directory: controlclient.NewDirectory(control), Now: i.getTime, Logger: i.logger})}
+	if configure := i.cluster.options.configureClient; configure != nil {
+		configure(r.client)
+	}
 	watcherConfig := controlclient.WatcherConfig{OnCatalog: r.client.UpdateClusterVersion, Logger: i.logger}
 	// The first router loads no map and gets no route updates, so it misses every
 	// route once, and every change leaves it stale.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
@@ -132,22 +130,14 @@ func runSlowWideLists(transferCount int) {
 	logf("longest-list-ms=%d", slices.Max(latencies).Milliseconds())
 }
 
-// A list waits for the round in progress, and then for two of its own.
 func TestWideListsOutlastSlowPieces(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, 1, func() { runSlowWideLists(0) })
 }
 
 func TestWideListsOutlastSlowPiecesAndTransfers(t *testing.T) {
-	const symptom = "list the seller: request timed out"
 	t.Parallel()
-	output, err := runSeed(t, *firstSeed, func() { runSlowWideLists(10) })
-	knownissue.Expect(t, "wide_list_fails_beside_slow_store_and_transfers", func() error {
-		if strings.Contains(output, symptom) {
-			return knownissue.NewViolation(symptom)
-		}
-		return err
-	})
+	runSeeds(t, 1, func() { runSlowWideLists(10) })
 }
 
 // Most rounds lose the cursor of some piece.
@@ -157,15 +147,8 @@ func TestListsDuringWavesOfTransfers(t *testing.T) {
 }
 
 func TestListsAreTimelyDuringWavesOfTransfers(t *testing.T) {
-	const symptom = "the longest list took"
 	t.Parallel()
-	output, err := runSeed(t, *firstSeed, func() { runSlowLists(100*time.Millisecond, 100, failoverLimit) })
-	knownissue.Expect(t, "list_restarts_at_each_new_leader", func() error {
-		if strings.Contains(output, symptom) {
-			return knownissue.NewViolation(symptom)
-		}
-		return err
-	})
+	runSeeds(t, 1, func() { runSlowLists(100*time.Millisecond, 100, failoverLimit) })
 }
 
 // Each router has too few lists to share their rounds. For 3 s, one store answers too late for any list. See journal/wide-lists.md.

@@ -1,0 +1,109 @@
+package scan
+
+import (
+	"math"
+	"slices"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
+
+// viewChange is a write that the rows of a view do not show yet. See protocol.ViewChange.
+type viewChange struct {
+	row              *viewRow
+	earliest, latest hlc.Timestamp
+	isExact          bool
+	writerID         uint64
+	// load replaces row. It stands for unknown writes from earliest to latest, so no timestamp in between has a state.
+	load *viewLoad
+}
+
+// viewLoad is the rows of the piece [start, end), down to frontier.
+type viewLoad struct {
+	start, end, frontier []byte
+	rows                 []*viewRow
+	byteCount            int
+	hasNewLog            bool // The piece has another leader or span. Otherwise it had too many changes.
+}
+
+func newViewChange(encoded *protocol.ViewChange) viewChange {
+	return viewChange{
+		row:      newViewRow(encoded.Key, encoded.SortKey, encoded.Value),
+		earliest: hlc.Timestamp(encoded.Earliest), latest: hlc.Timestamp(encoded.Latest), isExact: encoded.IsExact, writerID: encoded.WriterId,
+	}
+}
+
+func (c *viewChange) getSizeBytes() int {
+	if c.load != nil {
+		return c.load.byteCount
+	}
+	return c.row.getSizeBytes()
+}
+
+// viewQueue holds the changes after a view's timestamp. Those of one key are in order, and so are their timestamps.
+type viewQueue struct {
+	changes   []viewChange
+	loads     []viewChange // Copies of the changes that have a load.
+	byteCount int
+}
+
+func (q *viewQueue) addChange(change viewChange) {
+	if q.changes, q.byteCount = append(q.changes, change), q.byteCount+change.getSizeBytes(); change.load != nil {
+		q.loads = append(q.loads, change)
+	}
+}
+
+// findKnownTimestamp returns the highest timestamp up to limit at which no load hides the state of its piece.
+func (q *viewQueue) findKnownTimestamp(limit hlc.Timestamp) hlc.Timestamp {
+	for isLowered := true; isLowered; {
+		isLowered = false
+		for _, change := range q.loads {
+			if change.earliest <= limit && limit < change.latest {
+				limit, isLowered = change.earliest-1, true
+			}
+		}
+	}
+	return limit
+}
+
+// applyChanges moves the changes up to timestamp to rows. It returns the others that may have preceded timestamp.
+func (q *viewQueue) applyChanges(rows *viewRows, timestamp hlc.Timestamp) (uncertain []viewChange) {
+	var shownWriters map[uint64]bool
+	var loadTimestamp hlc.Timestamp
+	q.loads = slices.DeleteFunc(q.loads, func(change viewChange) bool { return change.latest <= timestamp })
+	q.changes = slices.DeleteFunc(q.changes, func(change viewChange) bool {
+		switch {
+		case change.latest > timestamp:
+			return false
+		case change.load != nil:
+			rows.replacePiece(change.load)
+			loadTimestamp = max(loadTimestamp, change.latest)
+		default:
+			if rows.putRow(change.row); change.writerID != 0 {
+				if shownWriters == nil {
+					shownWriters = map[uint64]bool{}
+				}
+				shownWriters[change.writerID] = true
+			}
+		}
+		q.byteCount -= change.getSizeBytes()
+		return true
+	})
+	for index := range q.changes {
+		if change := &q.changes[index]; change.earliest <= timestamp {
+			// A deposed leader can report a late apply timestamp for a commit of which rows has a part.
+			change.isExact = change.isExact && !shownWriters[change.writerID] && change.earliest > loadTimestamp
+			uncertain = append(uncertain, *change)
+		}
+	}
+	return uncertain
+}
+
+// unknownTimestamp is viewChange.latest of a prepared write.
+const unknownTimestamp = hlc.Timestamp(math.MaxUint64)
+
+// mayPrecede reports whether an uncertain change may have been visible at the view's timestamp, or
+// acknowledged before lists began whose first answers had no write after startTimestamp.
+func (c *viewChange) mayPrecede(startTimestamp hlc.Timestamp) bool {
+	return !c.isExact || c.earliest <= startTimestamp
+}

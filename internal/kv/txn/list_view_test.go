@@ -1,0 +1,86 @@
+package txn
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/scan"
+)
+
+func TestViewListIsSnapshot(t *testing.T) {
+	t.Parallel()
+	checkListSnapshots(t, scan.ViewsAlways, 60)
+}
+
+// newViewFixture is newSnapshotListFixture with a view for every list.
+func newViewFixture(t *testing.T, orderCount, pieceCount int) (*fakeStore, *Client) {
+	store, client := newSnapshotListFixture(t, orderCount, pieceCount)
+	client.ViewPolicy = scan.ViewsAlways
+	return store, client
+}
+
+// The lists need more rows than the first has loaded, and the rows then leave the view.
+func TestViewAnswersFiltersAndPages(t *testing.T) {
+	t.Parallel()
+	const orderCount = 400
+	store, client := newViewFixture(t, orderCount, 4)
+	var groupStepCount atomic.Int64
+	store.setReadHook(func(request *protocol.ReadRequest) {
+		if request.List.GetView() == nil {
+			groupStepCount.Add(1)
+		}
+	})
+	listIDs := func(tableScan scan.Scan) (ids []int64) {
+		for _, o := range runList(t, client, tableScan) {
+			ids = append(ids, o[columnID])
+		}
+		return ids
+	}
+	require.Equal(t, []int64{399, 398}, listIDs(newList(listedTable.Primary, 2)))
+	page := newList(listedTable.Primary, 2)
+	page.Range = page.Schema.NewRange(listedTable.Primary, []rowcodec.Value{rowcodec.NewInt(0)}, rowcodec.Bound{}, rowcodec.Bound{Value: rowcodec.NewInt(300)})
+	require.Equal(t, []int64{299, 298}, listIDs(page))
+
+	store.mu.Lock()
+	store.mutateLocked(listedTable.newMutation(kvclient.Replace, order{0, 3, 0, 7, 1000}))
+	store.mutateLocked(listedTable.newMutation(kvclient.Delete, order{0, 398}))
+	store.mu.Unlock()
+	filtered := newList(listedTable.Primary, 2)
+	filtered.Filter = listedTable.newFilter(columnCode, 7)
+	require.Equal(t, []int64{3}, listIDs(filtered))
+	require.Equal(t, []int64{3, 399, 397}, listIDs(newList(listedTable.Indexes[0], 3)))
+
+	store.mu.Lock()
+	store.mutateLocked(listedTable.newMutation(kvclient.Replace, order{0, 3, 0, 0, 0}))
+	store.mu.Unlock()
+	require.Empty(t, listIDs(filtered))
+	require.Equal(t, []int64{399, 397, 396}, listIDs(newList(listedTable.Indexes[0], 3)))
+	require.Zero(t, groupStepCount.Load())
+}
+
+// The primary is on another store, whose clock is ahead, and the list begins before the resolutions.
+func TestViewShowsAcknowledgedCommitWithLaterTimestamp(t *testing.T) {
+	t.Parallel()
+	store, client := newViewFixture(t, 100, 4)
+	store.split(getSellerPrefix(1))
+	store.split(append(getSellerPrefix(1), 255, 255))
+	runList(t, client, newList(listedTable.Primary, 1))
+	store.mu.Lock()
+	requests, decisionIndex := planSpanningInserts(store, order{1, 1})
+	store.applyAll(requests[:decisionIndex+1])
+	store.mu.Unlock()
+	store.clock.getReportedTimestamp = func(hlc.Timestamp) hlc.Timestamp { return store.clock.advance() }
+	pollCount := 0
+	store.setReadHook(func(*protocol.ReadRequest) {
+		if pollCount++; pollCount == 12 {
+			store.applyAll(requests[decisionIndex+1:])
+		}
+	})
+	require.Equal(t, []order{{0, 109}}, runList(t, client, newList(listedTable.Primary, 1)))
+}
