@@ -32,4 +32,4 @@ Only MySQL's mysqldump sees a database `mysql`. With `--add-drop-database`, a du
 Its first connection takes the lock and reads the position, and ignores errors. The workers' snapshots check the [lock's records](table-locks.md), but those vanish with their tables.
 So the first connection also holds two named locks, which `GET_LOCK` cannot name: one for its process, and one for that process and its catalog. A worker's snapshot fails if the first is held without the second.
 A failed connection keeps only the first. It also breaks its table lock, which needs no controller.
-If it reaches neither a controller nor the stores, or no controller with `--no-locks`, workers on another router can finish a dump that lacks its position.
+A router that reaches nobody can report nothing. So from cluster version 5, while the feed is on, the workers also require a third lock, which the first connection takes once it has its position.

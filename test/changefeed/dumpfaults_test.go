@@ -182,3 +182,14 @@ func TestParallelDumpFailsAfterTablesAreRecreated(t *testing.T) {
 		require.ErrorContains(t, err, "broken by a schema change")
 	}
 }
+
+// To the workers, a first connection whose router is cut off from all nodes is one that has sent nothing.
+func TestParallelDumpFailsWithoutItsPosition(t *testing.T) {
+	t.Parallel()
+	f := startSmallFixture(t)
+	f.Execute(f.db, "CREATE TABLE items (id INT PRIMARY KEY)")
+	for _, command := range [][]string{{"mydumper"}, {"mydumper", "--no-locks"}} {
+		_, err := runDump(t, f.startQueryProxy(t, func(query string) string { return strings.Replace(query, "SHOW MASTER STATUS", "DO 0", 1) }), command)
+		require.ErrorContains(t, err, "the first connection of its dump has failed")
+	}
+}

@@ -213,6 +213,13 @@ func TestReplicaFollowsDumpOfEarlierRelease(t *testing.T) {
 	}
 }
 
+func TestReplicaFollowsDumpOfDatabaseNamedSys(t *testing.T) {
+	t.Parallel()
+	f, r := startFollowedFixture(t)
+	f.Execute(f.db, "SET foreign_key_checks = 0", "CREATE DATABASE sys", "CREATE TABLE sys.jobs (id INT PRIMARY KEY)", "INSERT INTO sys.jobs VALUES (1)")
+	require.NoError(t, r.findViolation(f, "SELECT * FROM sys.jobs"))
+}
+
 func TestDumpWithNamesThatMySQLRefusesLoads(t *testing.T) {
 	t.Parallel()
 	f, r := startFollowedFixture(t)

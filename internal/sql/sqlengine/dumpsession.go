@@ -1,6 +1,7 @@
 package sqlengine
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -56,6 +57,8 @@ type dumpState struct {
 	tool dumpTool
 	// mayBeMydumper is set by mydumperFirstStatement.
 	mayBeMydumper bool
+	// isFirstConnection is set by the first of mydumperLaterStatements.
+	isFirstConnection bool
 	// err, once set, fails the later statements.
 	err error
 	// catalogLockName is the named lock of registerDumpLock, or empty.
@@ -73,7 +76,7 @@ func (s *Session) recognizeDumpTool(text string) {
 	} else if equalsText(mydumperFirstStatement) {
 		s.dump.mayBeMydumper = true
 	} else if s.dump.mayBeMydumper && slices.ContainsFunc(mydumperLaterStatements, equalsText) {
-		s.dump.tool = toolMydumper
+		s.dump.tool, s.dump.isFirstConnection = toolMydumper, s.dump.isFirstConnection || equalsText(mydumperLaterStatements[0])
 	}
 }
 
@@ -99,6 +102,7 @@ func (x *execution) runDumpStatement(prepared *PreparedStatement, statement *syn
 	err := x.dump.err
 	if err == nil || runsInFailedDump(statement) {
 		err = x.runPrepared(prepared, statement)
+		err = cmp.Or(x.registerDumpPosition(statement, err), err)
 	}
 	if x.dump.tool == toolMydumper && err == nil {
 		return x.registerDumpLock()

@@ -1,10 +1,13 @@
 package sqlengine
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
@@ -61,6 +64,20 @@ func (x *execution) registerDumpLock() error {
 	return nil
 }
 
+func (s *Session) formatPositionLockName() string { return s.formatGuardLockName() + " POSITION" }
+
+// registerDumpPosition follows a statement with its result. Once the first connection has its binlog position, or has learned that it may
+// not read one, it takes a third lock, which its workers require. A router that is cut off cannot report a failure, but it cannot take that either.
+func (x *execution) registerDumpPosition(statement *syntax.Statement, result error) error {
+	show, isShow := statement.Node.(*syntax.Show)
+	if !x.dump.isFirstConnection || !isShow || show.Kind != "binary log status" ||
+		result != nil && slices.Contains(dumpFailureCodes, sqlerror.From(convertError(result)).Code) {
+		return nil
+	}
+	_, err := x.namedLocks.Acquire(x.ctx, x.formatPositionLockName(), 0) // Another dump with the same user and _pid may have it.
+	return err
+}
+
 // failDumpWorkers keeps only the guard lock until the session ends. It also breaks the table locks, which needs no controller.
 func (s *Session) failDumpWorkers() {
 	for _, lock := range s.listHeldLocks() {
@@ -76,6 +93,11 @@ func (s *Session) failDumpWorkers() {
 func (x *execution) checkDumpGuard() error {
 	if x.dump.tool != toolMydumper {
 		return nil
+	}
+	if !x.dump.isFirstConnection && x.initialCatalog.Catalog.FeedEpoch != 0 && x.engine.kv.GetClusterVersion() >= clusterversion.V5 {
+		if holderID, err := x.namedLocks.FindHolder(x.ctx, x.formatPositionLockName()); err != nil || holderID == 0 {
+			return cmp.Or[error](err, errDumpGuard)
+		}
 	}
 	if holderID, err := x.namedLocks.FindHolder(x.ctx, x.formatCatalogLockName(x.initialCatalog)); err != nil || holderID != 0 {
 		return err

@@ -42,7 +42,7 @@ func FormatCatalogChange(previous, next *catalog.Snapshot, hasConflict ViewConfl
 	var statements statementList
 	for _, database := range next.Catalog.Databases {
 		if previous.GetDatabase(database.Name) == nil {
-			statements.add(database.Name, FormatCreateDatabase(database, false))
+			statements.add(database.Name, FormatCreateDatabase(database, strings.EqualFold(database.Name, "sys"))) // MySQL has that one.
 		}
 	}
 	for _, table := range previous.Catalog.Tables {
