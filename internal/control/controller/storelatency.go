@@ -35,10 +35,11 @@ func (s *clusterState) recordStoreLatencies(latencies []*protocol.StoreLatency) 
 	if hasNewSuspect { // This router would otherwise begin its probes a report later.
 		s.judgeStoreLatencies()
 	}
-	if s.stores.probeShare < 1 && rand.Float64() >= s.stores.probeShare {
+	t := &s.stores
+	if len(t.probeRequest.GetProbedStores()) == 0 || t.probeShare < 1 && rand.Float64() >= t.probeShare || !t.probeBudget.Allows(now, t.probeRequest.ProbeCount) {
 		return &protocol.RouterReportResponse{}
 	}
-	return s.stores.probeRequest
+	return t.probeRequest
 }
 
 // recordOverloads passes on the planner's list of overloaded stores. The caller holds mu.
@@ -68,11 +69,11 @@ func (s *clusterState) judgeStoreLatencies() {
 	}
 	t.lateBaseline, t.lacksCapacity = slowness.JudgeStores(now, judged)
 	t.probeRequest = &protocol.RouterReportResponse{}
-	t.probeRequest.ProbeCount, t.probeShare = slowness.DivideProbes(s.watchers.getRouterCount())
 	for index, state := range running {
 		if state.slownessVerdict = judged[index].Verdict; judged[index].NeedsProbes {
 			node := &protocol.NodeAddress{StoreId: state.record.StoreId, Address: state.record.Address}
 			t.probeRequest.ProbedStores = append(t.probeRequest.ProbedStores, node)
 		}
 	}
+	t.probeRequest.ProbeCount, t.probeShare = slowness.DivideProbes(s.watchers.getRouterCount(), len(t.probeRequest.ProbedStores), len(running))
 }

@@ -75,6 +75,7 @@ type storeTable struct {
 	lacksCapacity bool
 	probeRequest  *protocol.RouterReportResponse
 	probeShare    float64 // The fraction of the routers' reports that receive probeRequest.
+	probeBudget   slowness.ProbeBudget
 }
 
 // getLiveness returns the state of a store, ignoring a drain.

@@ -65,8 +65,12 @@ func (r *round) recordDisruption(stores ...*store) {
 func (r *round) isDisrupted(s *store) bool { return r.now < s.history.disruptionEndTime }
 
 // canBalance excludes a partition whose load is rising: its move would delay the split that it may need.
+// It also excludes a piece of a heavy set whose leader has CPU time to spare.
 func (r *round) canBalance(p *partition) bool {
 	if p.currentLoad.getTotal() > overloadFactor*p.history.averageLoad.getTotal()+minHotCost {
+		return false
+	}
+	if p.leader != nil && !p.leader.mayBeBusy() && r.isHeavy(p.set) {
 		return false
 	}
 	return r.now >= p.history.cooldownEndTime && r.isSettled(p) && p.isStable && p.leader != nil &&

@@ -76,9 +76,13 @@ func (r *round) countPieces(set *pieceSet) {
 		share := (count + storeCount - 1) / max(1, storeCount)
 		return int32(share + share/8)
 	}
+	leaderStoreCount := r.leaderStoreCount
+	if r.appliesProbations(set) {
+		leaderStoreCount -= r.probationStoreCount
+	}
 	set.limits = pieceCounts{
 		replicaCount: getShare(voterCount, len(r.activeStores)),
-		leaderCount:  getShare(pieceCount, r.leaderStoreCount),
+		leaderCount:  getShare(pieceCount, leaderStoreCount),
 	}
 }
 
@@ -109,7 +113,7 @@ func (r *round) keepsPiecesSpread(p *partition, target placement) bool {
 		return true
 	}
 	r.countPieces(set)
-	if target.leader != p.leader && set.getCounts(target.leader).leaderCount >= set.limits.leaderCount {
+	if target.leader != p.leader && (set.getCounts(target.leader).leaderCount >= set.limits.leaderCount || r.avoidsStore(set, target.leader)) {
 		return false
 	}
 	return !slices.ContainsFunc(target.voters, func(s *store) bool { return !r.hasRoomForPiece(p, s) })
@@ -121,5 +125,5 @@ func (r *round) hasRoomForPiece(p *partition, s *store) bool {
 		return true
 	}
 	r.countPieces(p.set)
-	return p.set.getCounts(s).replicaCount < p.set.limits.replicaCount
+	return p.set.getCounts(s).replicaCount < p.set.limits.replicaCount && !r.avoidsStore(p.set, s)
 }

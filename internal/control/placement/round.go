@@ -29,6 +29,8 @@ type round struct {
 	pieceSets                   []*pieceSet
 	// memberStoreCount counts the stores that can keep replicas, and leaderStoreCount those that can lead.
 	memberStoreCount, leaderStoreCount int
+	// probationStoreCount counts the stores that can lead and are on probation.
+	probationStoreCount int
 	// meanUsage is the cluster's usage divided by the number of active stores.
 	meanUsage            usage
 	replicaOverheadBytes float64

@@ -164,6 +164,8 @@ func (s selector) selectLeader(voters []*store, leadership usage) (best *store) 
 			candidateRank.cost += s.objective.getMarginCost(&leadership) + minMoveCost
 		}
 		if !candidate.canLead() {
+			candidateRank.slowCount = 2
+		} else if candidate != s.partition.leader && s.avoidsStore(s.partition.set, candidate) {
 			candidateRank.slowCount = 1
 		}
 		if candidate.isActive() && (best == nil || candidateRank.isBetter(bestRank)) {
@@ -203,7 +205,7 @@ func (s selector) selectStore(voters []*store, added *usage) *store {
 		}
 		if !isMember {
 			candidateRank.cost += copyCost
-			if candidate.isSlow() {
+			if candidate.isSlow() || s.avoidsStore(p.set, candidate) {
 				candidateRank.slowCount = 1
 			}
 			if s.avoidsStalledTargets && s.hasStalledRepair(candidate) {

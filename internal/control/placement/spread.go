@@ -118,7 +118,7 @@ func (r *round) reassignLeader(p *partition, pieces []*partition, isVisited map[
 	}
 	for _, accepts := range []func(*store) bool{hasRoom, makeRoom} {
 		for _, s := range p.voters {
-			if s.canLead() && !isVisited[s] && accepts(s) {
+			if s.canLead() && !r.avoidsStore(p.set, s) && !isVisited[s] && accepts(s) {
 				r.applyPlacement(p, placement{p.voters, s})
 				return true
 			}

@@ -27,6 +27,8 @@ type store struct {
 	availableBytes float64
 	// isReleasing is set if a replica is leaving.
 	isReleasing bool
+	// isOnProbation is set while the store is slow, or may well be again.
+	isOnProbation bool
 	// wasFull is set for fullHoldDuration after a move for disk space.
 	wasFull bool
 	// Below reservedBytes a store receives no replica. Below a quarter of it,
@@ -63,6 +65,9 @@ type storeHistory struct {
 	hasUnevenLeaders     bool
 	nextLeaderSearchTime time.Duration
 	fullWeightTime       time.Duration
+	// See round.recordSlowness.
+	wasSlow                     bool
+	probation, probationEndTime time.Duration
 
 	// See round.recordDisruption.
 	disruptionEndTime time.Duration
@@ -100,6 +105,7 @@ func (r *round) addStore(reported Store) *store {
 		r.recordDisruption(s)
 	}
 	r.setLeaderWeight(s)
+	r.recordSlowness(s)
 	s.wasFull = r.now < s.history.fullHoldEndTime
 	r.stores = append(r.stores, s)
 	r.storesByID[s.ID] = s
@@ -111,6 +117,9 @@ func (r *round) addStore(reported Store) *store {
 	}
 	if s.canLead() {
 		r.leaderStoreCount++
+	}
+	if s.canLead() && s.isOnProbation {
+		r.probationStoreCount++
 	}
 	return s
 }

@@ -7,6 +7,10 @@ import "time"
 const (
 	// Stores lack capacity if one in strainedStoreDivisor of them has a queue or is saturated.
 	strainedStoreDivisor = 10
+	// A large cluster always has some busy machines. So hold times end early only if the strained
+	// stores are also one in widespreadStrainDivisor of those beyond the first smallStoreCount.
+	widespreadStrainDivisor = 3
+	smallStoreCount         = 12
 	// strainTimeout replaces reliefTimeout while the successors lack capacity. Faulty stores in two zones thus excuse each other only that long.
 	strainTimeout = time.Minute
 	// From maxFaultyLateShare, lost packets are taken for the result of a queue.
@@ -49,7 +53,7 @@ func reviewCapacity(now time.Time, stores []Store) (lacksCapacity bool) {
 			store.View.strainTime = now
 		}
 	}
-	return len(strained)*strainedStoreDivisor >= leaderCount
+	return len(strained)*strainedStoreDivisor >= leaderCount && len(strained)*widespreadStrainDivisor >= leaderCount-smallStoreCount
 }
 
 // awaitsCapacity reports whether a handover would only move the queue of a store that has late probes and is not yet slow.

@@ -92,3 +92,14 @@ func TestSlowPeersShortenTheHoldTimeWithoutAController(t *testing.T) {
 		require.Equal(t, expectedIsSlow, detector.GetReason() != "", "%d slow peers", slowPeerCount)
 	}
 }
+
+func TestFewBusyMachinesOfALargeClusterEndNoHoldTime(t *testing.T) {
+	for saturatedCount, expected := range map[int]bool{9: false, 17: true} {
+		stores := make([]Store, 51)
+		for index := range stores {
+			stores[index] = Store{View: &RouterView{}, IsSaturated: index < saturatedCount}
+		}
+		_, lacksCapacity := JudgeStores(time.Unix(1000, 0), stores)
+		require.Equal(t, expected, lacksCapacity, "%d saturated stores", saturatedCount)
+	}
+}

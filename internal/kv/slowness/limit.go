@@ -54,7 +54,7 @@ func JudgeStores(now time.Time, stores []Store) (baseline float64, isStrained bo
 			leaders = append(leaders, store.View)
 		}
 	}
-	baseline, lossBaseline := getBaseline(now, leaders), getLossBaseline(now, leaders)
+	baseline, lossBaseline, requestBaseline := getBaseline(now, leaders), getLossBaseline(now, leaders), getRequestBaseline(now, leaders)
 	isStrained = reviewCapacity(now, stores)
 	for index, store := range stores {
 		if store.IsSaturated {
@@ -62,7 +62,7 @@ func JudgeStores(now time.Time, stores []Store) (baseline float64, isStrained bo
 		} else if isStrained && store.IsSlow {
 			store.View.discardPastSymptom(now)
 		}
-		store.View.loss.baseline = lossBaseline
+		store.View.loss.baseline, store.View.requestBaseline = lossBaseline, requestBaseline
 		stores[index].Verdict = Verdict{Reason: store.View.findSymptom(now, baseline+handoverCost)}
 	}
 	admitStores(now, stores, isStrained)

@@ -13,6 +13,9 @@ const (
 	ProbePeriod = 400 * time.Millisecond
 	// ProbesPerPeriod is what all routers together send to one store. With 1% packet loss, two of them are late.
 	ProbesPerPeriod = 100
+	// Suspects share the probes of minProbedStoreCount stores, or of one in probedStoreDivisor if that is more.
+	minProbedStoreCount = 12
+	probedStoreDivisor  = 8
 
 	windowPeriods = 8
 	// A store is slow if probes were late in minLatePeriods of the window. One pause spans at most two.
@@ -34,11 +37,30 @@ const (
 )
 
 // DivideProbes returns how many probes a router sends to each suspect in one period, and after which fraction of its reports.
-// A stall can make all stores suspects, so their probes must not grow with routerCount. See journal/fleet-limits.md.
-func DivideProbes(routerCount int) (probeCount uint32, reportShare float64) {
+// A stall can make all stores suspects, so the probes must grow neither with routerCount nor with probedCount. See journal/fleet-limits.md.
+func DivideProbes(routerCount, probedCount, storeCount int) (probeCount uint32, reportShare float64) {
 	routerCount = max(1, routerCount)
-	probesPerSecond := ProbesPerPeriod / ProbePeriod.Seconds() // A router that does not probe reports once a second.
-	return uint32((ProbesPerPeriod + routerCount - 1) / routerCount), min(1, probesPerSecond/float64(routerCount))
+	totalCount := min(ProbesPerPeriod, ProbesPerPeriod*max(minProbedStoreCount, storeCount/probedStoreDivisor)/max(1, probedCount))
+	if routerCount <= totalCount {
+		return uint32((totalCount + routerCount - 1) / routerCount), 1
+	}
+	// A router probes for ProbePeriod after such a report, and waits for a second after any other.
+	timeShare := float64(totalCount) / float64(routerCount)
+	return 1, timeShare / (timeShare + (1-timeShare)*ProbePeriod.Seconds())
+}
+
+// ProbeBudget enforces twice ProbesPerPeriod even if DivideProbes has too low a routerCount, as after a failover of the controller.
+// The zero value is full.
+type ProbeBudget struct{ fullTime time.Time }
+
+// Allows reports whether one more router may send probeCount probes to each suspect, and then counts them.
+func (b *ProbeBudget) Allows(now time.Time, probeCount uint32) bool {
+	debt := max(0, b.fullTime.Sub(now)) + time.Duration(probeCount)*ProbePeriod/(2*ProbesPerPeriod)
+	if debt > ProbePeriod {
+		return false
+	}
+	b.fullTime = now.Add(debt)
+	return true
 }
 
 // Responses counts the responses of one store. Those that timed out are late.
@@ -99,10 +121,12 @@ func (w *responseWindow) getSustainedShare(now time.Time, baseline float64) floa
 type RouterView struct {
 	requests, probes responseWindow
 	loss             lossView
-	outlierTime      time.Time
-	slowTime         time.Time
-	overloadTime     time.Time
-	referenceTime    time.Time // See selectProbedStores.
+	// requestBaseline is the median store's share of late requests. On noisy hosts it exceeds that of the probes, which wait for no follower.
+	requestBaseline float64
+	outlierTime     time.Time
+	slowTime        time.Time
+	overloadTime    time.Time
+	referenceTime   time.Time // See selectProbedStores.
 	// See reviewCapacity.
 	takeoverTime, strainTime time.Time
 	wasSlow                  bool
@@ -116,7 +140,7 @@ type RouterView struct {
 
 // Record adds one router's report. baseline is a recent result of JudgeStores.
 func (v *RouterView) Record(now time.Time, requests, probes Responses, baseline float64) {
-	v.recordResponses(now, &v.requests, requests, baseline)
+	v.recordResponses(now, &v.requests, requests, max(baseline, v.requestBaseline))
 	v.recordResponses(now, &v.probes, probes, baseline)
 }
 
@@ -166,7 +190,7 @@ func (v *RouterView) findSymptom(now time.Time, baseline float64) string {
 // HasQueue reports whether the routers' requests wait, in the store or on the way to it.
 func (v *RouterView) HasQueue(now time.Time, baseline float64) bool {
 	awaitsRelief := now.Sub(v.lateEndTime) < ProbePeriod && v.slowTime.Before(v.lateEndTime)
-	return awaitsRelief || v.hasLateRequests(now, baseline)
+	return awaitsRelief || v.hasLateRequests(now, max(baseline, min(v.requestBaseline, minQueuedShare)))
 }
 
 func (v *RouterView) hasLateRequests(now time.Time, baseline float64) bool {
@@ -178,6 +202,20 @@ func (v *RouterView) hasLateRequests(now time.Time, baseline float64) bool {
 // raise it, and a minority of lossy stores does not.
 func getBaseline(now time.Time, views []*RouterView) float64 {
 	return getMedianShare(now, views, func(v *RouterView) (_, _ *responseWindow) { return &v.requests, &v.probes })
+}
+
+// getRequestBaseline returns the lower median of the stores' shares of late requests.
+func getRequestBaseline(now time.Time, views []*RouterView) float64 {
+	if len(views) == 0 {
+		return 0
+	}
+	shares := make([]float64, len(views))
+	for index, view := range views {
+		requests, _ := view.requests.sum(now)
+		shares[index] = float64(requests.LateCount) / max(minBaselineCount, float64(requests.Count))
+	}
+	slices.Sort(shares)
+	return shares[(len(shares)-1)/2]
 }
 
 type windowSelector func(*RouterView) (requests, probes *responseWindow)

@@ -81,7 +81,7 @@ func TestOnlyLastingLateRequestsAreAQueue(t *testing.T) {
 
 func TestProbeRateDoesNotGrowWithTheRouters(t *testing.T) {
 	for _, routerCount := range []int{1, 7, 99, 100, 250, 400, 1200, 4000} {
-		probeCount, share := DivideProbes(routerCount)
+		probeCount, share := DivideProbes(routerCount, 1, 300)
 		reportInterval := share*ProbePeriod.Seconds() + (1 - share)
 		probesPerPeriod := float64(routerCount) * share * float64(probeCount) * ProbePeriod.Seconds() / reportInterval
 		require.GreaterOrEqual(t, probesPerPeriod, 0.99*ProbesPerPeriod, "%d routers", routerCount)
@@ -131,5 +131,49 @@ func TestOnlyALastingLossAboveTheMedianMakesAStoreSlow(t *testing.T) {
 		require.Equal(t, test.isSuspect, views[0].NeedsProbes(now), name)
 		require.Equal(t, test.isSlow, views[0].findSymptom(now, 0) != "", name)
 		require.Empty(t, views[5].findSymptom(now, 0), name)
+	}
+}
+
+func TestProbesOfManySuspectsAreBounded(t *testing.T) {
+	for _, routerCount := range []int{4, 204, 1200} {
+		probeCount, share := DivideProbes(routerCount, 300, 300)
+		probesPerSecond := float64(routerCount) * share * float64(probeCount) / (share*ProbePeriod.Seconds() + 1 - share)
+		require.InDelta(t, 30, probesPerSecond, 5, "%d routers", routerCount)
+	}
+}
+
+// A new controller counts few routers until their watches have found it.
+func TestProbeBudgetBoundsUncountedRouters(t *testing.T) {
+	var budget ProbeBudget
+	probeCount, _ := DivideProbes(4, 1, 300)
+	startTime, totalCount := time.Unix(1000, 0), uint32(0)
+	for index := range 1200 {
+		if budget.Allows(startTime.Add(time.Duration(index)*ProbePeriod/1200), probeCount) {
+			totalCount += probeCount
+		}
+	}
+	require.InDelta(t, 3*ProbesPerPeriod, totalCount, ProbesPerPeriod)
+}
+
+// Requests wait for followers too, so on noisy hosts more of them are late than of the probes.
+func TestUsualShareOfLateRequestsMakesNoSuspect(t *testing.T) {
+	stores, now := make([]Store, 12), time.Unix(1000, 0)
+	for index := range stores {
+		stores[index].View = &RouterView{}
+	}
+	baseline := 0.0
+	for range 3 * suspicionDuration / ProbePeriod {
+		now = now.Add(ProbePeriod)
+		for _, store := range stores {
+			var probes Responses
+			if store.NeedsProbes {
+				probes.Count = ProbesPerPeriod
+			}
+			store.View.Record(now, Responses{Count: 1000, LateCount: 20}, probes, baseline)
+		}
+		baseline, _ = JudgeStores(now, stores)
+	}
+	for _, store := range stores {
+		require.False(t, store.NeedsProbes)
 	}
 }

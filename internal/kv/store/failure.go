@@ -59,6 +59,8 @@ func newUnavailableFailure(err error) *protocol.Failure {
 
 // completeFailure counts a failure and adds the routes for key.
 func (s *Store) completeFailure(failure *protocol.Failure, key []byte) {
-	s.metrics.countFailure(failure.Code)
+	if len(key) > 0 { // A router's probe has none.
+		s.metrics.countFailure(failure.Code)
+	}
 	failure.Routes = s.replicas.findRoutes(key)
 }
