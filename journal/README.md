@@ -138,6 +138,8 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Values that only seemed hot](false-hot-values.md)
 - [A limit on slow stores](slow-store-limit.md)
 - [Budgets for handovers and retries](remedy-budgets.md)
+- [Waiting for an election instead of polling](election-waits.md)
+- [Keeping leaders still on noisy hosts](planner-at-rest.md)
 - [A backup beside the change feed](backup-beside-feed.md)
 - [The archive against its targets](archive-targets.md)
 - [Lossy stores, and majorities beside missing stores](gray-failures.md)

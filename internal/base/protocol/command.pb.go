@@ -1264,7 +1264,8 @@ type WriteRequest struct {
 	BreaksTableLocks bool `protobuf:"varint,73,opt,name=breaks_table_locks,json=breaksTableLocks,proto3" json:"breaks_table_locks,omitempty"`
 	// A lock or an overload has refused an earlier attempt, so this one is no further load of its key.
 	// It has no effect on evaluation, and requires cluster version 5.
-	IsRetry       bool `protobuf:"varint,160,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	IsRetry       bool        `protobuf:"varint,160,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	LeaderWait    *LeaderWait `protobuf:"bytes,165,opt,name=leader_wait,json=leaderWait,proto3" json:"leader_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1550,6 +1551,13 @@ func (x *WriteRequest) GetIsRetry() bool {
 		return x.IsRetry
 	}
 	return false
+}
+
+func (x *WriteRequest) GetLeaderWait() *LeaderWait {
+	if x != nil {
+		return x.LeaderWait
+	}
+	return nil
 }
 
 type isWriteRequest_Command interface {
@@ -2523,8 +2531,9 @@ type ReadRequest struct {
 	// As in WriteRequest.
 	IsRetry bool `protobuf:"varint,160,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
 	// If nonzero, the sender waits only this long. After that the store refuses the read instead of executing it.
-	TimeoutMs     uint32     `protobuf:"varint,161,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	ClientLoop    ClientLoop `protobuf:"varint,13,opt,name=client_loop,json=clientLoop,proto3,enum=hotsplit.ClientLoop" json:"client_loop,omitempty"`
+	TimeoutMs     uint32      `protobuf:"varint,161,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	ClientLoop    ClientLoop  `protobuf:"varint,13,opt,name=client_loop,json=clientLoop,proto3,enum=hotsplit.ClientLoop" json:"client_loop,omitempty"`
+	LeaderWait    *LeaderWait `protobuf:"bytes,165,opt,name=leader_wait,json=leaderWait,proto3" json:"leader_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2767,6 +2776,13 @@ func (x *ReadRequest) GetClientLoop() ClientLoop {
 		return x.ClientLoop
 	}
 	return ClientLoop_LOOP_UNKNOWN
+}
+
+func (x *ReadRequest) GetLeaderWait() *LeaderWait {
+	if x != nil {
+		return x.LeaderWait
+	}
+	return nil
 }
 
 // PreparedQuery reads prepared_transactions or, with a transaction_id, that one's prepared_writes.
@@ -3784,7 +3800,7 @@ const file_command_proto_rawDesc = "" +
 	"\vindex_bytes\x18\x02 \x01(\x04R\n" +
 	"indexBytes\x12\x1d\n" +
 	"\n" +
-	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\xc7\n" +
+	"read_bytes\x18\x03 \x01(\x04R\treadBytes\"\xff\n" +
 	"\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
@@ -3823,7 +3839,9 @@ const file_command_proto_rawDesc = "" +
 	"\rblocked_since\x18\x18 \x01(\x10R\fblockedSince\x12\"\n" +
 	"\rtable_lock_id\x18H \x01(\x06R\vtableLockId\x12,\n" +
 	"\x12breaks_table_locks\x18I \x01(\bR\x10breaksTableLocks\x12\x1a\n" +
-	"\bis_retry\x18\xa0\x01 \x01(\bR\aisRetryB\t\n" +
+	"\bis_retry\x18\xa0\x01 \x01(\bR\aisRetry\x126\n" +
+	"\vleader_wait\x18\xa5\x01 \x01(\v2\x14.hotsplit.LeaderWaitR\n" +
+	"leaderWaitB\t\n" +
 	"\acommand\"{\n" +
 	"\n" +
 	"LockHolder\x12:\n" +
@@ -3901,7 +3919,8 @@ const file_command_proto_rawDesc = "" +
 	"\x10PartialAggregate\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x04R\n" +
 	"valueCount\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xde\t\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x96\n" +
+	"\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\rR\atableId\x12#\n" +
@@ -3937,7 +3956,9 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\xa1\x01 \x01(\rR\ttimeoutMs\x125\n" +
 	"\vclient_loop\x18\r \x01(\x0e2\x14.hotsplit.ClientLoopR\n" +
-	"clientLoop\"6\n" +
+	"clientLoop\x126\n" +
+	"\vleader_wait\x18\xa5\x01 \x01(\v2\x14.hotsplit.LeaderWaitR\n" +
+	"leaderWait\"6\n" +
 	"\rPreparedQuery\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\"S\n" +
 	"\tWatchStep\x12.\n" +
@@ -4117,18 +4138,19 @@ var file_command_proto_goTypes = []any{
 	(*BarrierStep)(nil),         // 44: hotsplit.BarrierStep
 	(*CeilingStep)(nil),         // 45: hotsplit.CeilingStep
 	(*TableLockStep)(nil),       // 46: hotsplit.TableLockStep
-	(*Failure)(nil),             // 47: hotsplit.Failure
-	(*BarrierResult)(nil),       // 48: hotsplit.BarrierResult
-	(*ScanJoin)(nil),            // 49: hotsplit.ScanJoin
-	(*ListStep)(nil),            // 50: hotsplit.ListStep
-	(*PinStep)(nil),             // 51: hotsplit.PinStep
-	(*TableLockCheck)(nil),      // 52: hotsplit.TableLockCheck
-	(*ChangeQuery)(nil),         // 53: hotsplit.ChangeQuery
-	(*ExportRequest)(nil),       // 54: hotsplit.ExportRequest
-	(*TermReport)(nil),          // 55: hotsplit.TermReport
-	(*ListResult)(nil),          // 56: hotsplit.ListResult
-	(*ChangePage)(nil),          // 57: hotsplit.ChangePage
-	(*Descriptor)(nil),          // 58: hotsplit.Descriptor
+	(*LeaderWait)(nil),          // 47: hotsplit.LeaderWait
+	(*Failure)(nil),             // 48: hotsplit.Failure
+	(*BarrierResult)(nil),       // 49: hotsplit.BarrierResult
+	(*ScanJoin)(nil),            // 50: hotsplit.ScanJoin
+	(*ListStep)(nil),            // 51: hotsplit.ListStep
+	(*PinStep)(nil),             // 52: hotsplit.PinStep
+	(*TableLockCheck)(nil),      // 53: hotsplit.TableLockCheck
+	(*ChangeQuery)(nil),         // 54: hotsplit.ChangeQuery
+	(*ExportRequest)(nil),       // 55: hotsplit.ExportRequest
+	(*TermReport)(nil),          // 56: hotsplit.TermReport
+	(*ListResult)(nil),          // 57: hotsplit.ListResult
+	(*ChangePage)(nil),          // 58: hotsplit.ChangePage
+	(*Descriptor)(nil),          // 59: hotsplit.Descriptor
 }
 var file_command_proto_depIdxs = []int32{
 	0,  // 0: hotsplit.Mutation.kind:type_name -> hotsplit.MutationKind
@@ -4153,67 +4175,69 @@ var file_command_proto_depIdxs = []int32{
 	45, // 19: hotsplit.WriteRequest.raise_ceiling:type_name -> hotsplit.CeilingStep
 	46, // 20: hotsplit.WriteRequest.table_lock:type_name -> hotsplit.TableLockStep
 	15, // 21: hotsplit.WriteRequest.budget:type_name -> hotsplit.WriteCost
-	11, // 22: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
-	17, // 23: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
-	18, // 24: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
-	11, // 25: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
-	6,  // 26: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
-	47, // 27: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
-	19, // 28: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
-	8,  // 29: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
-	20, // 30: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
-	17, // 31: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
-	48, // 32: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
-	15, // 33: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
-	7,  // 34: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
-	1,  // 35: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
-	23, // 36: hotsplit.ScanRequest.aggregation:type_name -> hotsplit.Aggregation
-	49, // 37: hotsplit.ScanRequest.join:type_name -> hotsplit.ScanJoin
-	24, // 38: hotsplit.Aggregation.aggregates:type_name -> hotsplit.Aggregate
-	2,  // 39: hotsplit.Aggregate.function:type_name -> hotsplit.AggregateFunction
-	26, // 40: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
-	22, // 41: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
-	18, // 42: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
-	30, // 43: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
-	31, // 44: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
-	50, // 45: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
-	51, // 46: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
-	29, // 47: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
-	52, // 48: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
-	28, // 49: hotsplit.ReadRequest.prepared:type_name -> hotsplit.PreparedQuery
-	53, // 50: hotsplit.ReadRequest.change_query:type_name -> hotsplit.ChangeQuery
-	54, // 51: hotsplit.ReadRequest.export:type_name -> hotsplit.ExportRequest
-	3,  // 52: hotsplit.ReadRequest.client_loop:type_name -> hotsplit.ClientLoop
-	30, // 53: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
-	30, // 54: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
-	7,  // 55: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
-	47, // 56: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
-	19, // 57: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
-	8,  // 58: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
-	30, // 59: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
-	55, // 60: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
-	56, // 61: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
-	25, // 62: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
-	33, // 63: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
-	57, // 64: hotsplit.ReadResponse.change_page:type_name -> hotsplit.ChangePage
-	38, // 65: hotsplit.ReadResponse.key_counts:type_name -> hotsplit.ReadResponse.KeyCountsEntry
-	11, // 66: hotsplit.ReadResponse.prepared_transactions:type_name -> hotsplit.TransactionRef
-	52, // 67: hotsplit.ReadResponse.table_lock_checks:type_name -> hotsplit.TableLockCheck
-	58, // 68: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
-	17, // 69: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
-	39, // 70: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
-	35, // 71: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
-	5,  // 72: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
-	36, // 73: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
-	40, // 74: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
-	11, // 75: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
-	34, // 76: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
-	7,  // 77: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	47, // 22: hotsplit.WriteRequest.leader_wait:type_name -> hotsplit.LeaderWait
+	11, // 23: hotsplit.LockHolder.transaction:type_name -> hotsplit.TransactionRef
+	17, // 24: hotsplit.FailureDetail.holders:type_name -> hotsplit.LockHolder
+	18, // 25: hotsplit.FailureDetail.horizon:type_name -> hotsplit.LockHorizon
+	11, // 26: hotsplit.TransactionRecord.transaction:type_name -> hotsplit.TransactionRef
+	6,  // 27: hotsplit.TransactionRecord.prepared_spans:type_name -> hotsplit.KeySpan
+	48, // 28: hotsplit.WriteResponse.failure:type_name -> hotsplit.Failure
+	19, // 29: hotsplit.WriteResponse.detail:type_name -> hotsplit.FailureDetail
+	8,  // 30: hotsplit.WriteResponse.range_digests:type_name -> hotsplit.Digest
+	20, // 31: hotsplit.WriteResponse.abandoned_records:type_name -> hotsplit.TransactionRecord
+	17, // 32: hotsplit.WriteResponse.abandoned_locks:type_name -> hotsplit.LockHolder
+	49, // 33: hotsplit.WriteResponse.barrier:type_name -> hotsplit.BarrierResult
+	15, // 34: hotsplit.WriteResponse.cost:type_name -> hotsplit.WriteCost
+	7,  // 35: hotsplit.ScanRequest.selection:type_name -> hotsplit.Selection
+	1,  // 36: hotsplit.ScanRequest.order:type_name -> hotsplit.ScanOrder
+	23, // 37: hotsplit.ScanRequest.aggregation:type_name -> hotsplit.Aggregation
+	50, // 38: hotsplit.ScanRequest.join:type_name -> hotsplit.ScanJoin
+	24, // 39: hotsplit.Aggregation.aggregates:type_name -> hotsplit.Aggregate
+	2,  // 40: hotsplit.Aggregate.function:type_name -> hotsplit.AggregateFunction
+	26, // 41: hotsplit.RowGroup.partials:type_name -> hotsplit.PartialAggregate
+	22, // 42: hotsplit.ReadRequest.scan:type_name -> hotsplit.ScanRequest
+	18, // 43: hotsplit.ReadRequest.horizon:type_name -> hotsplit.LockHorizon
+	30, // 44: hotsplit.ReadRequest.earlier_cursor:type_name -> hotsplit.ChangeCursor
+	31, // 45: hotsplit.ReadRequest.change_check:type_name -> hotsplit.ChangeCheck
+	51, // 46: hotsplit.ReadRequest.list:type_name -> hotsplit.ListStep
+	52, // 47: hotsplit.ReadRequest.pin:type_name -> hotsplit.PinStep
+	29, // 48: hotsplit.ReadRequest.watch:type_name -> hotsplit.WatchStep
+	53, // 49: hotsplit.ReadRequest.table_lock:type_name -> hotsplit.TableLockCheck
+	28, // 50: hotsplit.ReadRequest.prepared:type_name -> hotsplit.PreparedQuery
+	54, // 51: hotsplit.ReadRequest.change_query:type_name -> hotsplit.ChangeQuery
+	55, // 52: hotsplit.ReadRequest.export:type_name -> hotsplit.ExportRequest
+	3,  // 53: hotsplit.ReadRequest.client_loop:type_name -> hotsplit.ClientLoop
+	47, // 54: hotsplit.ReadRequest.leader_wait:type_name -> hotsplit.LeaderWait
+	30, // 55: hotsplit.WatchStep.cursor:type_name -> hotsplit.ChangeCursor
+	30, // 56: hotsplit.ChangeCheck.cursor:type_name -> hotsplit.ChangeCursor
+	7,  // 57: hotsplit.ChangeCheck.selections:type_name -> hotsplit.Selection
+	48, // 58: hotsplit.ReadResponse.failure:type_name -> hotsplit.Failure
+	19, // 59: hotsplit.ReadResponse.detail:type_name -> hotsplit.FailureDetail
+	8,  // 60: hotsplit.ReadResponse.digest:type_name -> hotsplit.Digest
+	30, // 61: hotsplit.ReadResponse.change_cursor:type_name -> hotsplit.ChangeCursor
+	56, // 62: hotsplit.ReadResponse.required_report:type_name -> hotsplit.TermReport
+	57, // 63: hotsplit.ReadResponse.list:type_name -> hotsplit.ListResult
+	25, // 64: hotsplit.ReadResponse.groups:type_name -> hotsplit.RowGroup
+	33, // 65: hotsplit.ReadResponse.pin:type_name -> hotsplit.PinResult
+	58, // 66: hotsplit.ReadResponse.change_page:type_name -> hotsplit.ChangePage
+	38, // 67: hotsplit.ReadResponse.key_counts:type_name -> hotsplit.ReadResponse.KeyCountsEntry
+	11, // 68: hotsplit.ReadResponse.prepared_transactions:type_name -> hotsplit.TransactionRef
+	53, // 69: hotsplit.ReadResponse.table_lock_checks:type_name -> hotsplit.TableLockCheck
+	59, // 70: hotsplit.PinResult.partition:type_name -> hotsplit.Descriptor
+	17, // 71: hotsplit.PinResult.holders:type_name -> hotsplit.LockHolder
+	39, // 72: hotsplit.PinResult.table_versions:type_name -> hotsplit.PinResult.TableVersionsEntry
+	35, // 73: hotsplit.PreparedWrite.increment:type_name -> hotsplit.PreparedIncrement
+	5,  // 74: hotsplit.PreparedIncrement.update:type_name -> hotsplit.Mutation
+	36, // 75: hotsplit.PreparedIncrement.commits:type_name -> hotsplit.CommittedIncrement
+	40, // 76: hotsplit.CommittedIncrement.inverse:type_name -> hotsplit.ColumnIncrement
+	11, // 77: hotsplit.PreparedFragment.transaction:type_name -> hotsplit.TransactionRef
+	34, // 78: hotsplit.PreparedFragment.writes:type_name -> hotsplit.PreparedWrite
+	7,  // 79: hotsplit.PreparedFragment.read_ranges:type_name -> hotsplit.Selection
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }

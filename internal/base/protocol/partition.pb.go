@@ -569,7 +569,9 @@ type Failure struct {
 	// The store's newest routes for the request's key and its neighbours.
 	Routes []*Route `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
 	// With OVERLOADED: the overload has outlasted a burst, so a retry only adds to it.
-	IsSustained   bool `protobuf:"varint,4,opt,name=is_sustained,json=isSustained,proto3" json:"is_sustained,omitempty"`
+	IsSustained bool `protobuf:"varint,4,opt,name=is_sustained,json=isSustained,proto3" json:"is_sustained,omitempty"`
+	// How long the store has delayed the request for its LeaderWait.
+	WaitedMs      uint32 `protobuf:"varint,5,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +634,77 @@ func (x *Failure) GetIsSustained() bool {
 	return false
 }
 
+func (x *Failure) GetWaitedMs() uint32 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
+}
+
+// LeaderWait lets a replica that does not lead delay a request until the partition has a new leader. It then
+// serves the request or names that leader, so the router need not poll. From cluster version 5.
+type LeaderWait struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	TimeoutMs uint32                 `protobuf:"varint,1,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// The presumed leader, which has not answered the router, or zero. The request also waits while that store leads and its heartbeat is overdue.
+	SilentStoreId uint64 `protobuf:"varint,2,opt,name=silent_store_id,json=silentStoreId,proto3" json:"silent_store_id,omitempty"`
+	// That store has the request too, so it waits even if the heartbeats arrive.
+	IsPendingThere bool `protobuf:"varint,3,opt,name=is_pending_there,json=isPendingThere,proto3" json:"is_pending_there,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LeaderWait) Reset() {
+	*x = LeaderWait{}
+	mi := &file_partition_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderWait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderWait) ProtoMessage() {}
+
+func (x *LeaderWait) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderWait.ProtoReflect.Descriptor instead.
+func (*LeaderWait) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LeaderWait) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *LeaderWait) GetSilentStoreId() uint64 {
+	if x != nil {
+		return x.SilentStoreId
+	}
+	return 0
+}
+
+func (x *LeaderWait) GetIsPendingThere() bool {
+	if x != nil {
+		return x.IsPendingThere
+	}
+	return false
+}
+
 // TermReport states that a replica has seen no term above term.
 type TermReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -645,7 +718,7 @@ type TermReport struct {
 
 func (x *TermReport) Reset() {
 	*x = TermReport{}
-	mi := &file_partition_proto_msgTypes[5]
+	mi := &file_partition_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +730,7 @@ func (x *TermReport) String() string {
 func (*TermReport) ProtoMessage() {}
 
 func (x *TermReport) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[5]
+	mi := &file_partition_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +743,7 @@ func (x *TermReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermReport.ProtoReflect.Descriptor instead.
 func (*TermReport) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{5}
+	return file_partition_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TermReport) GetClusterId() uint64 {
@@ -732,12 +805,19 @@ const file_partition_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\x04R\rleaderStoreId\x12\x1f\n" +
 	"\vleader_term\x18\x03 \x01(\x04R\n" +
-	"leaderTerm\"\x9a\x01\n" +
+	"leaderTerm\"\xb7\x01\n" +
 	"\aFailure\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.hotsplit.FailureCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12'\n" +
 	"\x06routes\x18\x03 \x03(\v2\x0f.hotsplit.RouteR\x06routes\x12!\n" +
-	"\fis_sustained\x18\x04 \x01(\bR\visSustained\"\x81\x01\n" +
+	"\fis_sustained\x18\x04 \x01(\bR\visSustained\x12\x1b\n" +
+	"\twaited_ms\x18\x05 \x01(\rR\bwaitedMs\"}\n" +
+	"\n" +
+	"LeaderWait\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12&\n" +
+	"\x0fsilent_store_id\x18\x02 \x01(\x04R\rsilentStoreId\x12(\n" +
+	"\x10is_pending_there\x18\x03 \x01(\bR\x0eisPendingThere\"\x81\x01\n" +
 	"\n" +
 	"TermReport\x12\x1d\n" +
 	"\n" +
@@ -797,7 +877,7 @@ func file_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_partition_proto_goTypes = []any{
 	(ReplicaRole)(0),   // 0: hotsplit.ReplicaRole
 	(LogVoterMode)(0),  // 1: hotsplit.LogVoterMode
@@ -807,7 +887,8 @@ var file_partition_proto_goTypes = []any{
 	(*Descriptor)(nil), // 5: hotsplit.Descriptor
 	(*Route)(nil),      // 6: hotsplit.Route
 	(*Failure)(nil),    // 7: hotsplit.Failure
-	(*TermReport)(nil), // 8: hotsplit.TermReport
+	(*LeaderWait)(nil), // 8: hotsplit.LeaderWait
+	(*TermReport)(nil), // 9: hotsplit.TermReport
 }
 var file_partition_proto_depIdxs = []int32{
 	0, // 0: hotsplit.Replica.role:type_name -> hotsplit.ReplicaRole
@@ -835,7 +916,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

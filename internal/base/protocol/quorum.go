@@ -98,3 +98,10 @@ func IsQuorumOfHalf(replicas []*Replica, isVoter, isCounted func(*Replica) bool)
 	}
 	return tally.HasQuorum()
 }
+
+// GetElectionRank returns the turn in which the voter at index, of voterCount live ones, campaigns. The order rotates with a hash of
+// partitionID, so that simultaneous elections end on different stores. The id itself would cancel the rotation of the replicas of a new table.
+func GetElectionRank(partitionID uint64, index, voterCount int) int {
+	const fibonacciMultiplier = 0x9e3779b97f4a7c15 // 2^64 divided by the golden ratio.
+	return (index + int(partitionID*fibonacciMultiplier>>33)) % max(voterCount, 1)
+}

@@ -309,7 +309,8 @@ type LockRequest struct {
 	// See ReadRequest.is_urgent.
 	IsUrgent bool `protobuf:"varint,20,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	// With has_other_locks: the request has far more keys than the owner has locks, so it may wait like a first request.
-	StartsBulkWrite bool `protobuf:"varint,21,opt,name=starts_bulk_write,json=startsBulkWrite,proto3" json:"starts_bulk_write,omitempty"`
+	StartsBulkWrite bool        `protobuf:"varint,21,opt,name=starts_bulk_write,json=startsBulkWrite,proto3" json:"starts_bulk_write,omitempty"`
+	LeaderWait      *LeaderWait `protobuf:"bytes,165,opt,name=leader_wait,json=leaderWait,proto3" json:"leader_wait,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -489,6 +490,13 @@ func (x *LockRequest) GetStartsBulkWrite() bool {
 		return x.StartsBulkWrite
 	}
 	return false
+}
+
+func (x *LockRequest) GetLeaderWait() *LeaderWait {
+	if x != nil {
+		return x.LeaderWait
+	}
+	return nil
 }
 
 // LockExtension holds the fields of a RENEW that differ between owners.
@@ -996,7 +1004,7 @@ const file_rowlock_proto_rawDesc = "" +
 	"\tcolumn_id\x18\x01 \x01(\rR\bcolumnId\x12!\n" +
 	"\fnegative_sum\x18\x02 \x01(\x12R\vnegativeSum\x12!\n" +
 	"\fpositive_sum\x18\x03 \x01(\x12R\vpositiveSum\x12\x1a\n" +
-	"\bconstant\x18\x04 \x01(\fR\bconstant\"\xa7\a\n" +
+	"\bconstant\x18\x04 \x01(\fR\bconstant\"\xdf\a\n" +
 	"\vLockRequest\x124\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1c.hotsplit.LockRequest.ActionR\x06action\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
@@ -1023,7 +1031,9 @@ const file_rowlock_proto_rawDesc = "" +
 	"\x10is_repeated_poll\x18\x12 \x01(\bR\x0eisRepeatedPoll\x12&\n" +
 	"\x0fearlier_wait_us\x18\x13 \x01(\x04R\rearlierWaitUs\x12\x1b\n" +
 	"\tis_urgent\x18\x14 \x01(\bR\bisUrgent\x12*\n" +
-	"\x11starts_bulk_write\x18\x15 \x01(\bR\x0fstartsBulkWrite\"`\n" +
+	"\x11starts_bulk_write\x18\x15 \x01(\bR\x0fstartsBulkWrite\x126\n" +
+	"\vleader_wait\x18\xa5\x01 \x01(\v2\x14.hotsplit.LeaderWaitR\n" +
+	"leaderWait\"`\n" +
 	"\x06Action\x12\v\n" +
 	"\aACQUIRE\x10\x00\x12\t\n" +
 	"\x05RENEW\x10\x01\x12\v\n" +
@@ -1118,7 +1128,8 @@ var file_rowlock_proto_goTypes = []any{
 	(*TakeLocksRequest)(nil),  // 9: hotsplit.TakeLocksRequest
 	(*LockClaim)(nil),         // 10: hotsplit.LockClaim
 	(*TakeLocksResponse)(nil), // 11: hotsplit.TakeLocksResponse
-	(*Failure)(nil),           // 12: hotsplit.Failure
+	(*LeaderWait)(nil),        // 12: hotsplit.LeaderWait
+	(*Failure)(nil),           // 13: hotsplit.Failure
 }
 var file_rowlock_proto_depIdxs = []int32{
 	1,  // 0: hotsplit.LockRequest.action:type_name -> hotsplit.LockRequest.Action
@@ -1126,19 +1137,20 @@ var file_rowlock_proto_depIdxs = []int32{
 	3,  // 2: hotsplit.LockRequest.increments:type_name -> hotsplit.ColumnIncrement
 	6,  // 3: hotsplit.LockRequest.wait:type_name -> hotsplit.LockWait
 	5,  // 4: hotsplit.LockRequest.extensions:type_name -> hotsplit.LockExtension
-	6,  // 5: hotsplit.LockExtension.wait:type_name -> hotsplit.LockWait
-	3,  // 6: hotsplit.LockOutcome.other_increments:type_name -> hotsplit.ColumnIncrement
-	12, // 7: hotsplit.LockResponse.failure:type_name -> hotsplit.Failure
-	7,  // 8: hotsplit.LockResponse.outcomes:type_name -> hotsplit.LockOutcome
-	2,  // 9: hotsplit.LockClaim.state:type_name -> hotsplit.LockClaim.State
-	0,  // 10: hotsplit.LockClaim.mode:type_name -> hotsplit.LockMode
-	3,  // 11: hotsplit.LockClaim.increments:type_name -> hotsplit.ColumnIncrement
-	10, // 12: hotsplit.TakeLocksResponse.claims:type_name -> hotsplit.LockClaim
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 5: hotsplit.LockRequest.leader_wait:type_name -> hotsplit.LeaderWait
+	6,  // 6: hotsplit.LockExtension.wait:type_name -> hotsplit.LockWait
+	3,  // 7: hotsplit.LockOutcome.other_increments:type_name -> hotsplit.ColumnIncrement
+	13, // 8: hotsplit.LockResponse.failure:type_name -> hotsplit.Failure
+	7,  // 9: hotsplit.LockResponse.outcomes:type_name -> hotsplit.LockOutcome
+	2,  // 10: hotsplit.LockClaim.state:type_name -> hotsplit.LockClaim.State
+	0,  // 11: hotsplit.LockClaim.mode:type_name -> hotsplit.LockMode
+	3,  // 12: hotsplit.LockClaim.increments:type_name -> hotsplit.ColumnIncrement
+	10, // 13: hotsplit.TakeLocksResponse.claims:type_name -> hotsplit.LockClaim
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_proto_init() }

@@ -64,6 +64,7 @@ func (m *LockRequest) CloneVT() *LockRequest {
 	r.EarlierWaitUs = m.EarlierWaitUs
 	r.IsUrgent = m.IsUrgent
 	r.StartsBulkWrite = m.StartsBulkWrite
+	r.LeaderWait = m.LeaderWait.CloneVT()
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -438,6 +439,9 @@ func (this *LockRequest) EqualVT(that *LockRequest) bool {
 	if this.StartsBulkWrite != that.StartsBulkWrite {
 		return false
 	}
+	if !this.LeaderWait.EqualVT(that.LeaderWait) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -796,6 +800,18 @@ func (m *LockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaderWait != nil {
+		size, err := m.LeaderWait.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.StartsBulkWrite {
 		i--
@@ -1552,6 +1568,10 @@ func (m *LockRequest) SizeVT() (n int) {
 	}
 	if m.StartsBulkWrite {
 		n += 3
+	}
+	if m.LeaderWait != nil {
+		l = m.LeaderWait.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2424,6 +2444,42 @@ func (m *LockRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StartsBulkWrite = bool(v != 0)
+		case 165:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderWait", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LeaderWait == nil {
+				m.LeaderWait = &LeaderWait{}
+			}
+			if err := m.LeaderWait.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4220,6 +4276,42 @@ func (m *LockRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StartsBulkWrite = bool(v != 0)
+		case 165:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderWait", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LeaderWait == nil {
+				m.LeaderWait = &LeaderWait{}
+			}
+			if err := m.LeaderWait.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,7 +37,7 @@ func (m *WriteRequest) CheckKnown() error {
 // more than applying them. TestUnknownFieldIsFoundAtAnyDepth fails if it omits a message.
 func (m *WriteRequest) isKnownRowCommand() bool {
 	isKnown := len(m.unknownFields) == 0 && (m.Command == nil || m.GetStep() != nil && m.GetStep().isKnown())
-	isKnown = isKnown && (m.Budget == nil || len(m.Budget.unknownFields) == 0)
+	isKnown = isKnown && (m.Budget == nil || len(m.Budget.unknownFields) == 0) && (m.LeaderWait == nil || len(m.LeaderWait.unknownFields) == 0)
 	for _, mutation := range m.Mutations {
 		isKnown = isKnown && len(mutation.unknownFields) == 0 && uint(mutation.Kind) < uint(len(MutationKind_name))
 		for _, increment := range mutation.Increments {

@@ -21,6 +21,10 @@ const (
 	// A store is asked for its load once the limit has been exceeded for inquiryDelay, and then after each inquiryPeriod.
 	inquiryDelay  = 50 * time.Millisecond
 	inquiryPeriod = 250 * time.Millisecond
+	// If the store has CPU time to spare, a router with few requests asks once for answersPerInquiry of them, or after
+	// maxInquiryPeriod. Many such routers would otherwise send more inquiries than requests over a saturated link.
+	answersPerInquiry = 8
+	maxInquiryPeriod  = 1500 * time.Millisecond
 	// Its answer is valid for loadLifetime, or until the next one, which waits in the same queue as the requests.
 	loadLifetime = 2 * time.Second
 	// Shedding starts at saturatedUtilization, and ends below minShedUtilization.
@@ -115,7 +119,9 @@ func (l *Limiter) RecordLoad(load *protocol.CpuLoad) {
 
 func (l *Limiter) needsLoad(now time.Duration) bool {
 	isSlow := l.isShedding.Load() || l.isCongested.Load() || l.standingSince != 0 && now-l.standingSince >= inquiryDelay
-	return isSlow && !l.isInquiring && now-l.loadTime >= inquiryPeriod
+	age := now - l.loadTime
+	isDeferred := l.load != nil && l.load.CpuUtilization < minShedUtilization && age < maxInquiryPeriod && l.peakRate*age.Seconds() < answersPerInquiry
+	return isSlow && !l.isInquiring && age >= inquiryPeriod && !isDeferred
 }
 
 func (l *Limiter) takeSample(now time.Duration, counts transport.CallCounts) {

@@ -67,26 +67,30 @@ type exchange struct {
 	// ambiguity describes the first such attempt. Later ones may have been refused, or sent just before the deadline.
 	ambiguity string
 
-	entry            *partitionmap.Entry
-	leaderTerm       uint64
-	elapsed          time.Duration // When the latest attempt or backoff began.
-	firstStore       *partitionmap.Store
-	pending          [maxPendingAttempts]*partitionmap.Store
-	pendingCalls     [maxPendingAttempts]transport.AsyncCall
-	sendTimes        [maxPendingAttempts]time.Time
-	pendingCount     int
-	tried            []*partitionmap.Store // Have failed in this round.
-	hasReplica       bool                  // A store answered as a replica in this round.
-	isMisrouted      bool                  // A store disowned the key in this round.
-	isLeaderLive     bool                  // The latest reply names a live leader that has not failed in this round.
-	ownsRound        bool                  // This round is the one that a paced partition gets.
-	refusalRoundTrip time.Duration         // That of the latest reply, unless the leader sent it.
-	wasShed          bool                  // The leader has refused an attempt, and counted it as load.
-	isLargeWrite     bool
-	activityTime     time.Time // When the store of a large write was last seen to send.
-	refresh          *lookup
-	window           *admission.Window // Counts the request until the exchange ends. May be nil.
-	reason           string            // Why the last attempt failed.
+	entry                *partitionmap.Entry
+	leaderTerm           uint64
+	elapsed              time.Duration // When the latest attempt or backoff began.
+	firstStore           *partitionmap.Store
+	pending              [maxPendingAttempts]*partitionmap.Store
+	pendingCalls         [maxPendingAttempts]transport.AsyncCall
+	sendTimes            [maxPendingAttempts]time.Time
+	pendingCount         int
+	tried                []*partitionmap.Store             // Have failed in this round.
+	hasReplica           bool                              // A store answered as a replica in this round.
+	isMisrouted          bool                              // A store disowned the key in this round.
+	isLeaderLive         bool                              // The latest reply names a live leader that has not failed in this round.
+	ownsRound            bool                              // This round is the one that a paced partition gets.
+	refusalRoundTrip     time.Duration                     // That of the latest reply, unless the leader sent it.
+	wasShed              bool                              // The leader has refused an attempt, and counted it as load.
+	wasRedirected        bool                              // A replica has refused an attempt because it does not lead.
+	hasWaited            bool                              // The latest reply has waited for a leader.
+	leaderWaits          [maxPendingAttempts]time.Duration // How long each pending attempt may wait for one.
+	isWaitingStoreActive bool                              // The store of the latest attempt has since answered another request.
+	isLargeWrite         bool
+	activityTime         time.Time // When the store of a large write was last seen to send.
+	refresh              *lookup
+	window               *admission.Window // Counts the request until the exchange ends. May be nil.
+	reason               string            // Why the last attempt failed.
 }
 
 // run returns nil once e.response holds a result, or a failure that another
@@ -163,7 +167,7 @@ func (e *exchange) sendUntilAnswered(op *Operation) error {
 			e.sendAttempt(op, store, op.Deadline.Add(-remaining), remaining)
 			delay = max(delay, op.pollTimeout+AttemptTimeout/2)
 		} else {
-			isLeaderLive := e.isLeaderLive
+			isLeaderLive := e.isLeaderLive && !e.hasWaited
 			if e.endRound() {
 				return ErrStaleSchema
 			}
@@ -228,8 +232,8 @@ func (e *exchange) chooseStore(op *Operation, entry *partitionmap.Entry) *partit
 		e.hasReplica, e.reason = true, "the connection to the leader is congested"
 		return nil
 	}
-	if index := slices.IndexFunc(entry.Stores, func(store *partitionmap.Store) bool { return isEligible(store) && !store.IsSilent() }); index >= 0 {
-		return entry.Stores[index]
+	if successor := findSuccessor(entry, leader, isEligible); successor != nil {
+		return successor
 	}
 	if isEligible(leader) {
 		return leader
@@ -251,7 +255,13 @@ func (e *exchange) sendAttempt(op *Operation, store *partitionmap.Store, now tim
 	e.pending[e.pendingCount], e.sendTimes[e.pendingCount] = store, now
 	target := store.GetTarget()
 	target.IsBulk, e.activityTime = e.isLargeWrite && !store.HasTunnel.Load(), now
-	if read, isRead := e.request.(*protocol.ReadRequest); e.isLargeWrite || isRead && !isPointRead(read) {
+	e.leaderWaits[e.pendingCount], e.isWaitingStoreActive = 0, false
+	if wait := e.newLeaderWait(store, remaining); wait != nil && e.setLeaderWait(wait) {
+		defer e.setLeaderWait(nil) // The caller may send the request again by other means.
+		e.leaderWaits[e.pendingCount] = time.Duration(wait.TimeoutMs) * time.Millisecond
+	}
+	// A datagram that waits at its store would count as lost.
+	if read, isRead := e.request.(*protocol.ReadRequest); e.isLargeWrite || isRead && !isPointRead(read) || e.leaderWaits[e.pendingCount] > 0 {
 		e.pendingCalls[e.pendingCount] = e.client.Config.Pool.CallAsync(target, e.method, e.request, callback)
 	} else {
 		e.pendingCalls[e.pendingCount] = e.client.Config.Pool.CallSmall(target, e.method, e.request, callback)
@@ -297,9 +307,10 @@ func (e *exchange) handleReply(op *Operation, received reply) bool {
 		store = e.firstStore
 	}
 	e.pendingCount--
-	e.isLeaderLive = false
+	e.isLeaderLive, e.hasWaited = false, false
 	index := slices.Index(e.pending[:], store)
-	roundTrip := time.Since(e.sendTimes[index])
+	roundTrip, waitDuration := time.Since(e.sendTimes[index]), e.leaderWaits[index]
+	e.leaderWaits[index] = e.leaderWaits[e.pendingCount]
 	e.pending[index], e.pendingCalls[index], e.sendTimes[index] = e.pending[e.pendingCount], e.pendingCalls[e.pendingCount], e.sendTimes[e.pendingCount]
 	err := received.err
 	if store.SetSilent(err != nil); err == nil {
@@ -315,8 +326,13 @@ func (e *exchange) handleReply(op *Operation, received reply) bool {
 		return false
 	}
 	failure := e.response.GetFailure()
-	// A lock request may have waited in the leader's queue, which says nothing of the network.
-	if roundTrip = max(0, roundTrip-op.pollTimeout); roundTrip >= AttemptTimeout {
+	if failure.GetCode() == protocol.FailureCode_NOT_LEADER {
+		waitDuration = time.Duration(failure.WaitedMs) * time.Millisecond
+		e.wasRedirected, e.hasWaited = true, waitDuration >= AttemptTimeout
+		e.elapsed += waitDuration
+	}
+	// A request may have waited for a lock or an election, which says nothing of the network.
+	if roundTrip = max(0, roundTrip-op.pollTimeout-waitDuration); roundTrip >= AttemptTimeout {
 		store.RecordLateAnswer()
 	}
 	e.updatePacing(failure, roundTrip)
@@ -373,6 +389,11 @@ func (e *exchange) updatePacing(failure *protocol.Failure, roundTrip time.Durati
 
 // handleTimeout reports whether store, which has the latest attempt, is only busy.
 func (e *exchange) handleTimeout(store *partitionmap.Store, elapsed time.Duration) (isBusy bool) {
+	// An attempt that may be waiting for a leader says nothing of its store. Without another sign of life, the next store is asked too.
+	if last := e.pendingCount - 1; e.leaderWaits[last] > 0 && time.Since(e.sendTimes[last]) < e.leaderWaits[last]+AttemptTimeout/2 {
+		e.isWaitingStoreActive = e.isWaitingStoreActive || e.pendingCalls[last].CheckPeerActivity()
+		return e.isWaitingStoreActive
+	}
 	if e.isLargeWrite {
 		if e.pendingCalls[e.pendingCount-1].CheckPeerActivity() {
 			e.activityTime = time.Now()

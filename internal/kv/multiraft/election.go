@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -27,8 +28,6 @@ const (
 	// copyResumeTimeout is how long the log is kept for a learner that fell silent
 	// during its snapshot. Truncating it would make the learner start over.
 	copyResumeTimeout = time.Minute
-	// fibonacciMultiplier is 2^64 divided by the golden ratio.
-	fibonacciMultiplier = 0x9e3779b97f4a7c15
 )
 
 // tick advances the group's timers and reports whether it needs another tick.
@@ -182,9 +181,7 @@ func (g *Group) canCampaign() bool {
 		!g.node.draining && !g.node.stalled.Load() && g.recovery.admitsLog(g.storage.lastTerm, g.storage.lastIndex)
 }
 
-// getElectionRank orders the live voters. The order rotates with a hash of the partition
-// id, so that simultaneous elections end on different stores. The id itself would cancel the
-// rotation of the replicas of a new table.
+// getElectionRank orders the live voters, those with rows first.
 func (g *Group) getElectionRank() int {
 	voterCount, position := 0, 0
 	for _, m := range g.members {
@@ -195,7 +192,7 @@ func (g *Group) getElectionRank() int {
 			voterCount++
 		}
 	}
-	rank := (position + int(g.id*fibonacciMultiplier>>33)) % max(voterCount, 1)
+	rank := protocol.GetElectionRank(g.id, position, voterCount)
 	if !g.hasRows() {
 		rank += protocol.LogVoterDataCount
 	}
@@ -222,6 +219,17 @@ func (g *Group) CheckLeader() {
 	if !g.removed {
 		g.pingLeader()
 	}
+}
+
+// ExpectsNewLeader reports whether wait should delay a request. It does not lock.
+func (g *Group) ExpectsNewLeader(wait *protocol.LeaderWait) bool {
+	status := g.status.Load()
+	if status.LeaderStoreID == 0 {
+		return status.canElect
+	}
+	return status.LeaderStoreID == wait.SilentStoreId && slices.ContainsFunc(status.members, func(m *member) bool {
+		return m.StoreId == wait.SilentStoreId && m.peer != nil && (wait.IsPendingThere || g.node.isOverdue(m.peer))
+	})
 }
 
 func (g *Group) pingLeader() {

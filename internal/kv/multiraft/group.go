@@ -74,6 +74,8 @@ type Status struct {
 	SubstituteID uint64
 
 	members []*member
+	// canElect is set if no leader is known, and the replica runs and has a live quorum.
+	canElect bool
 }
 
 // member is a replica of a group, as seen by this store.
@@ -360,9 +362,10 @@ func (g *Group) publishStatus() {
 	} else if leader := g.findMember(g.leaderID); leader != nil && leader.peer != nil && leader.peer.live {
 		status.LeaderStoreID = leader.StoreId
 	}
+	status.canElect = status.LeaderStoreID == 0 && !status.Recovering && g.state != raft.StateLeader && !g.node.stalled.Load() && g.hasLiveQuorum()
 	previous := g.status.Load()
 	if previous.Term == status.Term && previous.LeaderStoreID == status.LeaderStoreID && previous.Recovering == status.Recovering &&
-		previous.SubstituteID == status.SubstituteID &&
+		previous.SubstituteID == status.SubstituteID && previous.canElect == status.canElect &&
 		previous.ControlIndex == status.ControlIndex && len(previous.members) > 0 && &previous.members[0] == &g.members[0] {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,6 +21,12 @@ const (
 	heartbeatInterval = slowness.Period
 	// peerTimeout is how long a silent store counts as live.
 	peerTimeout = 800 * time.Millisecond
+	// The timeout grows by queueTimeoutFactor times what the shortest round trip has above congestedRoundTrip, up to maxPeerTimeout.
+	// Such a queue drops packets, and TCP repeats them only after its round trip, doubled each time. A successor would
+	// inherit the load that fills it, and no failover would end within a request's timeout. See journal/election-waits.md.
+	congestedRoundTrip = 200 * time.Millisecond
+	queueTimeoutFactor = 4
+	maxPeerTimeout     = 2500 * time.Millisecond
 	// unreachableTimeout replaces peerTimeout once connections to a store fail, or the
 	// store reports itself unhealthy, which it does only after a timeout of its own.
 	unreachableTimeout = 300 * time.Millisecond
@@ -41,8 +48,9 @@ type peer struct {
 	bootID       uint64
 	lastHeard    time.Time
 	lastHealthy  time.Time
-	lastRequired time.Time // When it last asked for heartbeats, or was in use.
-	unreachable  bool      // The last send failed.
+	healthyTime  atomic.Int64 // Of its last healthy batch, since Node.ticks.startTime. It is read without the lock.
+	lastRequired time.Time    // When it last asked for heartbeats, or was in use.
+	unreachable  bool         // The last send failed.
 	// live requires traffic in both directions, so that a one-way cut looks the
 	// same from both sides.
 	live   bool
@@ -152,7 +160,7 @@ func (n *Node) sendBatch(p *peer) {
 	batch, identity := &p.output, n.config.Identity
 	batch.ClusterId, batch.FromStoreId, batch.FromAddress = identity.ClusterId, identity.StoreId, identity.Address
 	batch.FromBootId, batch.ToStoreId, batch.BinaryVersion = n.bootID, p.storeID, uint32(clusterversion.Latest)
-	batch.Healthy = n.lastTick.Sub(p.lastHeard) < peerTimeout && !n.stalled.Load()
+	batch.Healthy = n.lastTick.Sub(p.lastHeard) < p.getTimeout() && !n.stalled.Load()
 	batch.HeartbeatsRequired = p.groupCount > 0
 	n.completeClockReport(batch)
 	n.lineage.completeBatch(&p.lineage, batch)
@@ -231,6 +239,7 @@ func (n *Node) hearPeer(p *peer, batch *protocol.RaftBatch) {
 	isHealthy := batch.Healthy && !p.isHandoverBlocked()
 	if isHealthy {
 		p.lastHealthy = now
+		p.healthyTime.Store(int64(now.Sub(n.ticks.startTime)))
 	}
 	restarted := p.bootID != 0 && p.bootID != batch.FromBootId
 	p.bootID = batch.FromBootId
@@ -239,6 +248,17 @@ func (n *Node) hearPeer(p *peer, batch *protocol.RaftBatch) {
 		n.rejoin.extendDeadline(now)
 		n.notifyGroups(p, restarted)
 	}
+}
+
+// getTimeout returns how long p may be silent.
+func (p *peer) getTimeout() time.Duration {
+	roundTrip := min(p.performance.standingRoundTrip, p.performance.latestRoundTrip)
+	return min(peerTimeout+queueTimeoutFactor*max(0, roundTrip-congestedRoundTrip), maxPeerTimeout)
+}
+
+// isOverdue reports whether p has missed a heartbeat. It does not lock.
+func (n *Node) isOverdue(p *peer) bool {
+	return time.Since(n.ticks.startTime)-time.Duration(p.healthyTime.Load()) > heartbeatInterval
 }
 
 // isHandoverBlocked reports whether p is slow and still leads, while a backlog delays its batches and so its transfers.
@@ -278,7 +298,7 @@ func (n *Node) tickPeers(now time.Time) {
 			continue
 		}
 		p.hearPartialBatch()
-		timeout := peerTimeout
+		timeout := p.getTimeout()
 		if p.unreachable || p.lastHeard.After(p.lastHealthy) {
 			timeout = unreachableTimeout
 		}

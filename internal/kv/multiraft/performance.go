@@ -44,6 +44,7 @@ type peerPerformance struct {
 	disk                        DiskState
 	latestRoundTrip             time.Duration
 	previousRoundTrip           time.Duration // The longest of the previous period.
+	standingRoundTrip           time.Duration // The shortest of the last period that had one. Pauses of a host do not raise it.
 	// Each batch echoes timestamp, which arrived at arrivalTime. It is replaced only once it has
 	// been echoed, because the first batch that is read after a pause has waited longest.
 	timestamp   int64
@@ -183,6 +184,7 @@ func (n *Node) takeObservation(peers []*peer, now time.Time) slowness.Observatio
 			observation.RedirectCount += p.performance.receivedRedirects
 		}
 		p.performance.previousRoundTrip = p.performance.RoundTrip
+		p.performance.standingRoundTrip = cmp.Or(p.performance.MinRoundTrip, p.performance.standingRoundTrip)
 		p.performance.RoundTrip, p.performance.MinRoundTrip, p.performance.receivedRedirects = 0, 0, 0
 	}
 	return observation

@@ -29,7 +29,11 @@ func (c *lockCall) submit() {
 	g, byteCount := &c.store.gates, lockBytes*len(c.request.Keys)
 	switch {
 	case failure != nil:
-		c.refuse(failure)
+		if options := c.request.LeaderWait; options == nil || !c.store.awaitLeader(r, &leaderWaiter{
+			options: options, payloadBytes: len(c.call.Payload), restart: c.submit, refuse: c.refuse,
+		}) {
+			c.refuse(failure)
+		}
 	case c.request.IsFirstOfTransaction() && g.writes.RefusesNewWork(&r.queues.writes):
 		r.getTracker().Record(c.request.Keys[0], true, 0) // The planner must see the write that does not follow.
 		c.Shed(true)

@@ -101,9 +101,17 @@ func (q *read) start(payload []byte) {
 		q.startPinStep()
 		return
 	}
+	q.submitToLeader(len(payload))
+}
+
+func (q *read) submitToLeader(payloadBytes int) {
 	r, failure := q.store.findLeader(q.request.Key)
 	if failure != nil {
-		q.refuse(failure)
+		if options := q.request.LeaderWait; options == nil || !q.store.awaitLeader(r, &leaderWaiter{
+			options: options, payloadBytes: payloadBytes, restart: func() { q.submitToLeader(payloadBytes) }, refuse: q.refuse,
+		}) {
+			q.refuse(failure)
+		}
 		return
 	}
 	q.replica, q.confirmation.Owner, q.confirmation.IsUrgent = r, q, q.request.IsUrgent

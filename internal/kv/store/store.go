@@ -77,6 +77,7 @@ type Store struct {
 	largeReplies *semaphore.Weighted
 	metrics      metrics
 	rowLocks     rowLocks
+	leaderWaits  leaderWaits
 
 	valueSurveys valueSurveys
 	version      savedVersion

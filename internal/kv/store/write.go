@@ -49,9 +49,33 @@ func (s *Store) handleWrite(call transport.Call) {
 }
 
 func (w *write) start(payload []byte) {
-	switch failure := w.accept(payload); {
+	if failure := w.decode(payload); failure != nil {
+		w.refuse(failure)
+	} else {
+		w.submitToLeader(payload)
+	}
+}
+
+func (w *write) refuse(failure *protocol.Failure) {
+	w.finish(&protocol.WriteResponse{Failure: failure})
+}
+
+func (w *write) submitToLeader(payload []byte) {
+	r, failure := w.store.findLeader(w.request.Key)
+	if failure != nil {
+		if r != nil {
+			r.fetchLocksAfterElection()
+		}
+		if options := w.request.LeaderWait; options == nil || !w.store.awaitLeader(r, &leaderWaiter{
+			options: options, payloadBytes: len(payload), restart: func() { w.submitToLeader(payload) }, refuse: w.refuse,
+		}) {
+			w.refuse(failure)
+		}
+		return
+	}
+	switch failure := w.accept(r, payload); {
 	case failure != nil:
-		w.finish(&protocol.WriteResponse{Failure: failure})
+		w.refuse(failure)
 	case w.request.GetSetSchema() != nil:
 		go w.dispatchSchemaChange() // The connection must not wait for the replica's lock.
 	default:
@@ -76,9 +100,7 @@ func (w *write) dispatch() {
 	}
 }
 
-// accept decodes the request and finds its replica.
-func (w *write) accept(payload []byte) *protocol.Failure {
-	s := w.store
+func (w *write) decode(payload []byte) *protocol.Failure {
 	if len(payload) > protocol.MaxWriteRequestBytes {
 		return protocol.NewFailure(protocol.FailureCode_INVALID_REQUEST, "the write has %d bytes, above the limit of %d", len(payload), protocol.MaxWriteRequestBytes)
 	}
@@ -88,13 +110,12 @@ func (w *write) accept(payload []byte) *protocol.Failure {
 	if err := w.request.CheckKnown(); err != nil { // In the log, it would halt the replicas.
 		return newInvalidFailure(err)
 	}
-	r, failure := s.findLeader(w.request.Key)
-	if failure != nil {
-		if r != nil {
-			r.fetchLocksAfterElection()
-		}
-		return failure
-	}
+	return nil
+}
+
+// accept assigns the request to r, which leads.
+func (w *write) accept(r *replica, payload []byte) *protocol.Failure {
+	s := w.store
 	switch w.request.Command.(type) {
 	case *protocol.WriteRequest_SetSchema, *protocol.WriteRequest_History, *protocol.WriteRequest_TableLock, *protocol.WriteRequest_Recording, *protocol.WriteRequest_Ingest:
 		// These pass each key once; the planner must not follow them.

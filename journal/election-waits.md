@@ -1,0 +1,47 @@
+# Waiting for an election instead of polling
+
+## Problem
+
+When a zone of 51 stores fell silent, the survivors refused 250,000 requests a second for 4 s, as many as the whole load. A request for a silent leader asked a follower every 200 ms,
+and during the election both followers every 50 ms. No [budget](remedy-budgets.md) of a router binds when it sends a store three requests a second.
+
+`sparse_load_test.go` models that traffic: 6 stores and 192 routers, links that the load half fills and that drop packets beyond a queue of 300 ms, TCP's repetitions, and hosts that pause for up to 120 ms.
+A zone falls silent with a controller. `HOTSPLIT_FULL_SIZE=1` selects that size; CI runs 32 routers.
+
+## Changes
+
+Four seeds each, of 28,000 requests from the loss on. Each row includes those above it. The attempts are those of the first 3 s.
+
+| Change | Failed requests | Attempts for each request |
+|---|---|---|
+| Before | 595, 932, 975, 3,627 | 2.00 to 2.20 |
+| A follower holds the request until there is a new leader (`LeaderWait`), and the router asks the follower that campaigns first | 0, 0, 1, 3 | 1.32 to 1.36 |
+| A router with few requests asks a slow store for its load every 1.5 s, not four times a second. [Fewer probes](planner-at-rest.md#probes) | 0, 0, 0, 1 | 1.19 to 1.31 |
+
+The order of campaigns depends only on the partition id and the live voters, so a router can compute it. With 60,000 partitions it seldom asks one twice, and half of its first requests were redirected before.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A call of its own that returns the next leader | Not built: no write would be in doubt, but each request would take one more exchange, and one more round trip after the election |
+| Wait at all followers at once | Not built: twice the packets. A follower without a live quorum refuses at once, so one at a time suffices |
+| A retry-after or an admission probability in refusals | Not built: the refusals themselves were the load, and the gate allows no shedding |
+| No question to a follower within 600 ms of any answer of the leader | Not built: it would delay the relief of a store that routers cannot reach by 400 ms |
+
+A waiting request counts as a redirect in each period, as its polls did, so a store that routers cannot reach still hands over. A lock request does not wait beside a live leader that has it too,
+because its copy could take the lock again after a transfer.
+
+## Leaders on congested links
+
+On 300 stores, peers with round trips of 300 to 400 ms and many lost packets kept declaring each other dead. Two losses in a row silence a TCP connection for over 800 ms there.
+A peer's timeout now grows by four times what its **shortest** recent round trip has above 200 ms, up to 2.5 s. The latest or longest round trip would also delay the failovers on hosts that merely pause.
+
+The model shows little of this: a burst of twice the links' capacity deposed leaders in one run of twelve, because Raft's frames are few and share packets. `TestLeaderIsNotDeposedForLostPacketsOnCongestedLinks` scripts the case.
+**Cost:** with a round trip of 400 ms, a real failure is found 0.8 s later. No failover ends within a request's timeout there anyway.
+
+## What remains
+
+- A load above the links' capacity still fails the excess, with 1.5 attempts for each request: 2,900 to 5,800 of 16,000 in a burst of 2 s, before and after. Failures end within 2 s of the burst.
+- Each router still finds each silent store by one timeout of 200 ms. It waits for the same election meanwhile, so that costs time only later.
+- A point read's first attempt has a timeout of 200 ms in the router, but tells the store none, which lets it queue for 1 s.
