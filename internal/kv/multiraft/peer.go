@@ -55,6 +55,8 @@ type peer struct {
 	// same from both sides.
 	live   bool
 	sender transport.Sender // Of its last batch.
+	// hasSenderReceived is set if the process that sent that batch has echoed one of this store.
+	hasSenderReceived bool
 
 	// clockOrigin is Node.getOrigin of the wall time that it reported at clockOriginTime, or zero.
 	clockOrigin       int64
@@ -195,8 +197,10 @@ func (n *Node) sendBatch(p *peer) {
 }
 
 // transmitBatch reports whether it has queued p.output. Two stores share the connection that the one with the lower id has dialed.
+//
+// Invariant: a process gets its first batch through the store's address. A running copy of the store can dial too, and would vote beside it.
 func (n *Node) transmitBatch(p *peer) bool {
-	if p.storeID < n.config.Identity.StoreId && p.sender.IsDuplex() && n.lastTick.Sub(p.lastHeard) < transport.MaxSilence {
+	if p.storeID < n.config.Identity.StoreId && p.hasSenderReceived && p.sender.IsDuplex() && n.lastTick.Sub(p.lastHeard) < transport.MaxSilence {
 		return p.sender.Send(protocol.MethodRaft, &p.output)
 	}
 	return n.pool.Send(p.getTarget(), protocol.MethodRaft, &p.output)

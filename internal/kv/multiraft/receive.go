@@ -50,7 +50,7 @@ func (n *Node) receiveBatch(payload []byte, sender transport.Sender) {
 	if p == nil {
 		p = n.getPeer(batch.FromStoreId, strings.Clone(batch.FromAddress))
 	}
-	p.sender = sender
+	p.sender, p.hasSenderReceived = sender, batch.EchoedTimestamp != 0
 	n.hearPeer(p, &batch)
 	for _, wire := range batch.Messages {
 		n.receiveMessage(p, wire)

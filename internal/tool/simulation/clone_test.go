@@ -1,0 +1,33 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
+)
+
+// Store 1 dials the connections that it shares with its peers, and so does its copy. A copy that got their messages would vote and acknowledge beside it.
+func TestCloneReceivesNoRaftMessages(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		original := s.getStore(1)
+		clone := s.createNode("clone-of-"+original.name, original.main)
+		clone.address = original.address
+		clone.replaceDisk(original.disk.CloneAfterPowerLoss(0))
+		sentCount := 0
+		s.intercept = func(frame simnet.Frame) bool {
+			if frame.Method == protocol.MethodRaft && frame.To == clone.name {
+				failf("%s sent Raft messages to %s", frame.From, frame.To)
+			} else if frame.Method == protocol.MethodRaft && frame.From == clone.name {
+				sentCount++
+			}
+			return false
+		}
+		clone.start()
+		time.Sleep(2 * time.Second)
+		if clone.kill(); sentCount == 0 {
+			failf("%s sent no Raft messages, expected some", clone.name)
+		}
+	})
+}
