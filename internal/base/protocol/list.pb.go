@@ -376,6 +376,10 @@ type ViewResult struct {
 	IsRefused bool `protobuf:"varint,5,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
 	// The store's clock after the read, or zero. The sender's own is at least as high.
 	ReadTimestamp uint64 `protobuf:"fixed64,6,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	// write_timestamp without the writes that are known to have followed closed_timestamp, and so the request's arrival.
+	StartTimestamp uint64 `protobuf:"fixed64,7,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	// The position of the first of those writes, or else of the response's cursor.
+	StartPosition uint64 `protobuf:"varint,8,opt,name=start_position,json=startPosition,proto3" json:"start_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +452,20 @@ func (x *ViewResult) GetIsRefused() bool {
 func (x *ViewResult) GetReadTimestamp() uint64 {
 	if x != nil {
 		return x.ReadTimestamp
+	}
+	return 0
+}
+
+func (x *ViewResult) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+func (x *ViewResult) GetStartPosition() uint64 {
+	if x != nil {
+		return x.StartPosition
 	}
 	return 0
 }
@@ -695,7 +713,7 @@ const file_list_proto_rawDesc = "" +
 	"\x06latest\x18\x05 \x01(\x06R\x06latest\x12\x19\n" +
 	"\bis_exact\x18\x06 \x01(\bR\aisExact\x12\x1b\n" +
 	"\twriter_id\x18\a \x01(\x06R\bwriterId\x12\x1a\n" +
-	"\bposition\x18\b \x01(\x04R\bposition\"\x88\x02\n" +
+	"\bposition\x18\b \x01(\x04R\bposition\"\xd8\x02\n" +
 	"\n" +
 	"ViewResult\x12.\n" +
 	"\achanges\x18\x01 \x03(\v2\x14.hotsplit.ViewChangeR\achanges\x120\n" +
@@ -704,7 +722,9 @@ const file_list_proto_rawDesc = "" +
 	"\x0fwrite_timestamp\x18\x04 \x01(\x06R\x0ewriteTimestamp\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\x05 \x01(\bR\tisRefused\x12%\n" +
-	"\x0eread_timestamp\x18\x06 \x01(\x06R\rreadTimestamp\"\x85\x01\n" +
+	"\x0eread_timestamp\x18\x06 \x01(\x06R\rreadTimestamp\x12'\n" +
+	"\x0fstart_timestamp\x18\a \x01(\x06R\x0estartTimestamp\x12%\n" +
+	"\x0estart_position\x18\b \x01(\x04R\rstartPosition\"\x85\x01\n" +
 	"\bListKeys\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x1f\n" +
 	"\vlast_suffix\x18\x02 \x01(\fR\n" +

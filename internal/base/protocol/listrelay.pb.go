@@ -31,6 +31,8 @@ type RelayListRequest struct {
 	Routes []*Route `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`
 	// The list reads at a timestamp. Requires cluster version 5.
 	UsesTimestamp bool `protobuf:"varint,5,opt,name=uses_timestamp,json=usesTimestamp,proto3" json:"uses_timestamp,omitempty"`
+	// The query has no other read, so the response needs no pieces and cursors. Requires cluster version 5.
+	OmitsCursors  bool `protobuf:"varint,6,opt,name=omits_cursors,json=omitsCursors,proto3" json:"omits_cursors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *RelayListRequest) GetUsesTimestamp() bool {
 	return false
 }
 
+func (x *RelayListRequest) GetOmitsCursors() bool {
+	if x != nil {
+		return x.OmitsCursors
+	}
+	return false
+}
+
 type RelayListResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The list has not run.
@@ -117,7 +126,9 @@ type RelayListResponse struct {
 	// There is no result: the pieces answered in time, but the rows kept changing until the timeout.
 	IsDelayedByChanges bool `protobuf:"varint,8,opt,name=is_delayed_by_changes,json=isDelayedByChanges,proto3" json:"is_delayed_by_changes,omitempty"`
 	// There is no result: the sender should resolve these transactions, to whose primaries a relay has no routes.
-	ExpiredLocks  []*LockHolder `protobuf:"bytes,9,rep,name=expired_locks,json=expiredLocks,proto3" json:"expired_locks,omitempty"`
+	ExpiredLocks []*LockHolder `protobuf:"bytes,9,rep,name=expired_locks,json=expiredLocks,proto3" json:"expired_locks,omitempty"`
+	// With omits_cursors: rows is the result, even if it is empty.
+	HasResult     bool `protobuf:"varint,10,opt,name=has_result,json=hasResult,proto3" json:"has_result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,17 +226,25 @@ func (x *RelayListResponse) GetExpiredLocks() []*LockHolder {
 	return nil
 }
 
+func (x *RelayListResponse) GetHasResult() bool {
+	if x != nil {
+		return x.HasResult
+	}
+	return false
+}
+
 var File_listrelay_proto protoreflect.FileDescriptor
 
 const file_listrelay_proto_rawDesc = "" +
 	"\n" +
-	"\x0flistrelay.proto\x12\bhotsplit\x1a\rcatalog.proto\x1a\rcommand.proto\x1a\x0fpartition.proto\"\xd9\x01\n" +
+	"\x0flistrelay.proto\x12\bhotsplit\x1a\rcatalog.proto\x1a\rcommand.proto\x1a\x0fpartition.proto\"\xfe\x01\n" +
 	"\x10RelayListRequest\x121\n" +
 	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12\x1b\n" +
 	"\trow_limit\x18\x02 \x01(\rR\browLimit\x12%\n" +
 	"\x05table\x18\x03 \x01(\v2\x0f.hotsplit.TableR\x05table\x12'\n" +
 	"\x06routes\x18\x04 \x03(\v2\x0f.hotsplit.RouteR\x06routes\x12%\n" +
-	"\x0euses_timestamp\x18\x05 \x01(\bR\rusesTimestamp\"\xd2\x02\n" +
+	"\x0euses_timestamp\x18\x05 \x01(\bR\rusesTimestamp\x12#\n" +
+	"\romits_cursors\x18\x06 \x01(\bR\fomitsCursors\"\xf1\x02\n" +
 	"\x11RelayListResponse\x12!\n" +
 	"\fneeds_routes\x18\x01 \x01(\bR\vneedsRoutes\x12\x1b\n" +
 	"\tis_shared\x18\x02 \x01(\bR\bisShared\x12\x12\n" +
@@ -236,7 +255,10 @@ const file_listrelay_proto_rawDesc = "" +
 	"\tpositions\x18\x06 \x03(\x04R\tpositions\x12%\n" +
 	"\x0elast_positions\x18\a \x03(\x04R\rlastPositions\x121\n" +
 	"\x15is_delayed_by_changes\x18\b \x01(\bR\x12isDelayedByChanges\x129\n" +
-	"\rexpired_locks\x18\t \x03(\v2\x14.hotsplit.LockHolderR\fexpiredLocksB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\rexpired_locks\x18\t \x03(\v2\x14.hotsplit.LockHolderR\fexpiredLocks\x12\x1d\n" +
+	"\n" +
+	"has_result\x18\n" +
+	" \x01(\bR\thasResultB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_listrelay_proto_rawDescOnce sync.Once

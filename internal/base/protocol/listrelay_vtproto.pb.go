@@ -29,6 +29,7 @@ func (m *RelayListRequest) CloneVT() *RelayListRequest {
 	r.RowLimit = m.RowLimit
 	r.Table = m.Table.CloneVT()
 	r.UsesTimestamp = m.UsesTimestamp
+	r.OmitsCursors = m.OmitsCursors
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*Route, len(rhs))
 		for k, v := range rhs {
@@ -55,6 +56,7 @@ func (m *RelayListResponse) CloneVT() *RelayListResponse {
 	r.NeedsRoutes = m.NeedsRoutes
 	r.IsShared = m.IsShared
 	r.IsDelayedByChanges = m.IsDelayedByChanges
+	r.HasResult = m.HasResult
 	if rhs := m.Rows; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -135,6 +137,9 @@ func (this *RelayListRequest) EqualVT(that *RelayListRequest) bool {
 		}
 	}
 	if this.UsesTimestamp != that.UsesTimestamp {
+		return false
+	}
+	if this.OmitsCursors != that.OmitsCursors {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -218,6 +223,9 @@ func (this *RelayListResponse) EqualVT(that *RelayListResponse) bool {
 			}
 		}
 	}
+	if this.HasResult != that.HasResult {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -257,6 +265,16 @@ func (m *RelayListRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmitsCursors {
+		i--
+		if m.OmitsCursors {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.UsesTimestamp {
 		i--
@@ -337,6 +355,16 @@ func (m *RelayListResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasResult {
+		i--
+		if m.HasResult {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.ExpiredLocks) > 0 {
 		for iNdEx := len(m.ExpiredLocks) - 1; iNdEx >= 0; iNdEx-- {
@@ -474,6 +502,9 @@ func (m *RelayListRequest) SizeVT() (n int) {
 	if m.UsesTimestamp {
 		n += 2
 	}
+	if m.OmitsCursors {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -525,6 +556,9 @@ func (m *RelayListResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasResult {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -704,6 +738,26 @@ func (m *RelayListRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UsesTimestamp = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsCursors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsCursors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1119,6 +1173,26 @@ func (m *RelayListResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasResult", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasResult = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1315,6 +1389,26 @@ func (m *RelayListRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UsesTimestamp = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsCursors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsCursors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1726,6 +1820,26 @@ func (m *RelayListResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasResult", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasResult = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

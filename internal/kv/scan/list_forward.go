@@ -20,13 +20,15 @@ const (
 	minLocalListCount = 8
 	// A seller's lists grow with its pieces, and so do its relays.
 	piecesPerRelay = 16
-	// From cluster version 5, one in standbyFactor of those relays gets lists while it answers. Each view receives all changes.
-	standbyFactor = 3
-	// A router keeps a view itself if its lists of a span arrive more often than this, times the number of relays.
+	// piecesPerViewRelay replaces it from cluster version 5: a list costs a view little, and each view receives all changes.
+	piecesPerViewRelay = 48
+	// A router keeps a view itself if its lists of a span arrive more often than this, for each piecesPerRelay pieces.
 	localListInterval = 10 * time.Millisecond
 	// A span of more pieces is wide. Its lists go to relays from the start, and stay there while those are late: own rounds
 	// and snapshots of a thousand routers would triple the stores' reads, and keep the relays late. See journal/wide-lists.md.
 	maxNarrowPieceCount = 32
+	// From cluster version 5, the forwarded lists of more pieces than this also stay with the relays while those are late.
+	maxLocalRetryPieceCount = 8
 )
 
 // listDemand is what a router knows about the lists of one listGroupID.
@@ -35,6 +37,9 @@ type listDemand struct {
 	forwardUntil time.Time
 	localUntil   time.Time // Keeps a router near minLocalListCount from paying for both ways.
 	rate         rateMeter
+	// lateRelay is avoided until lateUntil, because a second relay has answered before it.
+	lateRelay *partitionmap.Store
+	lateUntil time.Time
 }
 
 // startList reports whether a new list should go to a ListRelay. The caller must call endList.
@@ -52,6 +57,25 @@ func (s *listScheduler) startList(id listGroupID, pieceCount int, hasViews bool)
 	}
 	s.demands[id] = demand
 	return (isWide || now.Before(demand.forwardUntil)) && now.After(demand.localUntil)
+}
+
+// getLateRelay returns nil if no relay of id is avoided.
+func (s *listScheduler) getLateRelay(id listGroupID) *partitionmap.Store {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if demand := s.demands[id]; time.Now().Before(demand.lateUntil) {
+		return demand.lateRelay
+	}
+	return nil
+}
+
+// setLateRelay must precede endList.
+func (s *listScheduler) setLateRelay(id listGroupID, relay *partitionmap.Store) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	demand := s.demands[id]
+	demand.lateRelay, demand.lateUntil = relay, time.Now().Add(forwardPeriod)
+	s.demands[id] = demand
 }
 
 // endList also forgets the spans that have no more lists.
@@ -81,8 +105,9 @@ func (s *listSource) runSharedList(l *list) (_ *list, err error) {
 	call, pieces := &relayCall{}, s.listCachedPieces()
 	if scheduler.startList(id, len(pieces), l.usesTimestamp && s.client.ViewPolicy != ViewsNever) && pieces != nil {
 		forwardUntil = time.Now()
-		if len(pieces) > maxNarrowPieceCount {
-			if call, err = s.runWideList(l, pieces); err != nil {
+		if len(pieces) > maxNarrowPieceCount || l.usesTimestamp && len(pieces) > maxLocalRetryPieceCount {
+			if call, err = s.runWideList(l, id, pieces); err != nil {
+				forwardUntil = time.Now().Add(forwardPeriod)
 				return l, s.convertTimeout(l, err)
 			}
 		} else {
@@ -108,8 +133,8 @@ func (s *listSource) runSharedList(l *list) (_ *list, err error) {
 
 // runWideList asks a second relay if the first fails or is late. It returns the call that has succeeded, or
 // the zero value if both relays refuse the list in time. A relay can answer after two timeouts.
-func (s *listSource) runWideList(l *list, pieces []*partitionmap.Entry) (*relayCall, error) {
-	calls, firstRelay := [...]*relayCall{{}, {}}, s.chooseRelay(pieces, nil)
+func (s *listSource) runWideList(l *list, id listGroupID, pieces []*partitionmap.Entry) (*relayCall, error) {
+	calls, firstRelay := [...]*relayCall{{}, {}}, s.chooseRelay(pieces, s.client.lists.getLateRelay(id))
 	defer s.startRelayCall(calls[0], pieces, firstRelay)()
 	if calls[0].waitForList(kvclient.FanOutTimeout) {
 		return calls[0], nil
@@ -127,6 +152,9 @@ func (s *listSource) runWideList(l *list, pieces []*partitionmap.Entry) (*relayC
 			return nil, s.op.CheckDeadline(listTimeoutReason)
 		}
 		if running[index] = nil; calls[index].list != nil {
+			if running[0] != nil && l.usesTimestamp {
+				s.client.lists.setLateRelay(id, firstRelay)
+			}
 			return calls[index], nil
 		} else if calls[index].isDelayedByChanges {
 			l.hasSeenChanges.Store(true)
@@ -194,24 +222,25 @@ func (s *listSource) listCachedPieces() (entries []*partitionmap.Entry) {
 
 // chooseRelay returns a store that is neither silent nor failedRelay, or nil. The relays of a span are the leaders of evenly
 // spaced pieces, and a router always prefers the same one. Their followers replace a failedRelay that leads them all.
+//
+// From cluster version 5 a relay's followers come first. They are in other zones, and the other relays keep their load.
 func (s *listSource) chooseRelay(entries []*partitionmap.Entry, failedRelay *partitionmap.Store) *partitionmap.Store {
-	var leaders, followers []*partitionmap.Store
-	relayCount := uint64(max(1, len(entries)/piecesPerRelay))
-	activeCount := relayCount
-	if s.client.hasApplyTimestamps() {
-		activeCount = max(1, relayCount/standbyFactor)
+	var stores, followers []*partitionmap.Store
+	hasViews, spacing := s.client.hasApplyTimestamps(), uint64(piecesPerRelay)
+	if hasViews {
+		spacing = piecesPerViewRelay
 	}
-	for index := range relayCount {
-		if index < activeCount {
-			index = (s.client.Session/2 + index) % activeCount
-		}
-		entry := entries[index*piecesPerRelay]
+	relayCount := max(1, uint64(len(entries))/spacing)
+	for offset := range relayCount {
+		entry := entries[(s.client.Session/2+offset)%relayCount*spacing]
 		leader, _ := entry.GetLeader()
-		if leaders = append(leaders, leader); failedRelay != nil {
+		if stores = append(stores, leader); hasViews {
+			stores = append(stores, entry.Stores...)
+		} else if failedRelay != nil {
 			followers = append(followers, entry.Stores...)
 		}
 	}
-	for _, store := range append(leaders, followers...) {
+	for _, store := range append(stores, followers...) {
 		if store != failedRelay && !store.IsSilent() {
 			return store
 		}
@@ -225,6 +254,7 @@ func (s *listSource) forwardList(ctx context.Context, entries []*partitionmap.En
 		return nil
 	}
 	request := &protocol.RelayListRequest{Selection: s.selection, RowLimit: uint32(s.limit), UsesTimestamp: s.client.hasApplyTimestamps()}
+	request.OmitsCursors = request.UsesTimestamp && s.isOnlyRead()
 	for {
 		response := &protocol.RelayListResponse{}
 		err := s.client.Config.Pool.Call(ctx, relay.GetTarget(), protocol.MethodRelayList, request, response)
@@ -264,7 +294,8 @@ func convertToRoute(entry *partitionmap.Entry) *protocol.Route {
 // takeRelayedList sets the result of l, and reports whether response is well formed.
 func (s *listSource) takeRelayedList(l *list, response *protocol.RelayListResponse) bool {
 	ends := response.PieceEnds
-	if len(ends) == 0 || len(response.LogIds) != len(ends) || len(response.Positions) != len(ends) {
+	hasResult := len(ends) > 0 || response.HasResult && s.isOnlyRead()
+	if !hasResult || len(response.LogIds) != len(ends) || len(response.Positions) != len(ends) {
 		return false
 	}
 	pieces, cursors := make([]pieceCursor, len(ends)), make([]protocol.ChangeCursor, len(ends))

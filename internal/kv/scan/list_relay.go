@@ -111,7 +111,7 @@ func (r *ListRelay) ServeList(
 	if byteCount := countRowBytes(l.rows); byteCount > maxBackloggedListBytes && transport.IsBacklogged(ctx) {
 		return nil, fmt.Errorf("a list of %d bytes would queue behind earlier replies", byteCount)
 	}
-	return encodeRelayedList(l), nil
+	return encodeRelayedList(l, request.OmitsCursors), nil
 }
 
 func isListSelection(s *protocol.Selection) bool {
@@ -140,7 +140,7 @@ func (r *ListRelay) getSchema(request *protocol.RelayListRequest) (schema *rowco
 	return r.schemas[id], nil
 }
 
-func encodeRelayedList(l *list) *protocol.RelayListResponse {
+func encodeRelayedList(l *list, omitsCursors bool) *protocol.RelayListResponse {
 	response := &protocol.RelayListResponse{IsShared: l.isShared}
 	for index, row := range l.rows {
 		if index == 0 {
@@ -151,6 +151,9 @@ func encodeRelayedList(l *list) *protocol.RelayListResponse {
 			packed.IndexKey = row.sortKey
 		}
 		response.Rows = protocol.AppendPackedRow(response.Rows, packed)
+	}
+	if response.HasResult = omitsCursors; omitsCursors {
+		return response
 	}
 	for index, piece := range l.firstPieces {
 		last := piece.cursor

@@ -32,7 +32,7 @@ var errViewUnused = errors.New("a view answers too few of its lists")
 // filters, limits and pages. While lists wait, it polls every piece for its changes at a bounded rate. See journal/list-views.md.
 //
 // Invariant: rows has the known writes up to timestamp, in the order of apply timestamps. A list is answered only while all
-// pieces are known up to timestamp, and that has reached every write which any piece had at its first poll after the list's arrival.
+// pieces are known up to timestamp, and that has reached every write which any piece had when its first poll after the list arrived.
 //
 // One goroutine owns it.
 type listView struct {
@@ -73,7 +73,7 @@ type viewBatch struct {
 	// cursors has the first answer of each piece from firstRound on, unless it counts in missingCount.
 	cursors        []pieceCursor
 	missingCount   int
-	startTimestamp hlc.Timestamp // Bounds the writes before cursors.
+	startTimestamp hlc.Timestamp // The highest of those answers.
 	attemptCount   int           // Of the later rounds in which writes have delayed the lists.
 	attemptTime    time.Time     // Of the first of those.
 }
@@ -181,7 +181,7 @@ func (v *listView) startBatch(batch *viewBatch) {
 func (v *listView) recordAnswer(piece *viewPiece, round int) {
 	for _, batch := range v.batches {
 		if batch.missingCount > 0 && piece.answeredRound < batch.firstRound && batch.firstRound <= round {
-			batch.cursors[piece.index], batch.startTimestamp = piece.pieceCursor, max(batch.startTimestamp, piece.writeTimestamp)
+			batch.cursors[piece.index], batch.startTimestamp = piece.startCursor, max(batch.startTimestamp, piece.startTimestamp)
 			batch.missingCount--
 			v.mayAdvance = v.mayAdvance || batch.missingCount == 0
 		}

@@ -37,11 +37,14 @@ type viewPiece struct {
 	index           int // In listView.states, or -1 once the piece is replaced.
 	closedTimestamp hlc.Timestamp
 	prepared        []viewChange
-	writeTimestamp  hlc.Timestamp // Bounds those of prepared, and of all writes before the cursor.
-	loadTimestamp   hlc.Timestamp
-	loadRound       int // The last one that had started when the load arrived.
-	answeredRound   int
-	pollCount       int // Of those in progress.
+	// startTimestamp bounds the writes before startCursor, and those that were applied or prepared when the last poll arrived.
+	startTimestamp hlc.Timestamp
+	startCursor    pieceCursor
+	writeTimestamp hlc.Timestamp // Bounds those of prepared, and of all writes before the cursor.
+	loadTimestamp  hlc.Timestamp
+	loadRound      int // The last one that had started when the load arrived.
+	answeredRound  int
+	pollCount      int // Of those in progress.
 }
 
 // getCompleteTimestamp returns the timestamp up to which all writes are known, apart from those that were prepared maxAge earlier.
@@ -207,8 +210,10 @@ func (v *listView) finishPoll(poll *viewPoll) error {
 		}
 	case piece.cursor == nil || piece.cursor.LogId != poll.step.LogId || piece.cursor.Position < poll.step.Position:
 		return nil
-	case piece.cursor.Position <= poll.response.ChangeCursor.Position: // Otherwise an earlier poll has read a later state.
+	case piece.cursor.Position <= poll.response.ChangeCursor.Position:
 		v.addChanges(piece, poll)
+	default: // An earlier poll has read a later state.
+		piece.startTimestamp, piece.startCursor = piece.writeTimestamp, piece.pieceCursor
 	}
 	v.recordAnswer(piece, number)
 	return nil
@@ -228,7 +233,15 @@ func (v *listView) addChanges(piece *viewPiece, poll *viewPoll) {
 	if result.LacksWriterIds {
 		piece.writeTimestamp = v.client.getListTimestamp()
 	}
-	piece.setState(poll)
+	if piece.setState(poll); result.LacksWriterIds {
+		return
+	}
+	// A list then needs no further answer of the piece that its poll has reached last.
+	piece.startTimestamp = max(hlc.Timestamp(result.View.StartTimestamp), min(piece.writeTimestamp, piece.closedTimestamp), piece.loadTimestamp)
+	if position := result.View.StartPosition; position != piece.cursor.Position {
+		piece.startCursor.cursor, piece.startCursor.version = piece.cursor.CloneVT(), PartitionVersion{}
+		piece.startCursor.cursor.Position = position
+	}
 }
 
 func (v *listView) addLoad(piece *viewPiece, poll *viewPoll) error {
@@ -254,6 +267,7 @@ func (p *viewPiece) setState(poll *viewPoll) {
 	result := poll.response.List.View
 	p.cursor, p.version, p.prepared = poll.response.ChangeCursor, poll.version, nil
 	p.closedTimestamp, p.writeTimestamp = hlc.Timestamp(result.ClosedTimestamp), max(p.writeTimestamp, hlc.Timestamp(result.WriteTimestamp))
+	p.startTimestamp, p.startCursor = p.writeTimestamp, p.pieceCursor
 	for _, encoded := range result.Prepared {
 		p.prepared = append(p.prepared, viewChange{row: newViewRow(encoded.Key, encoded.SortKey, nil), earliest: hlc.Timestamp(encoded.Earliest), latest: unknownTimestamp})
 	}

@@ -42,6 +42,8 @@ type ReadSet struct {
 	hasNoKeyLimit bool
 	// minOpenListRows is the rows that a descending scan without a limit runs as a list, if above the default.
 	minOpenListRows int
+	// HasOneScan promises that an autocommit query makes no other read. A list with a limit then records no cursors.
+	HasOneScan bool
 	// ConsistentCount is the leading reads that RunReadOnlyQuery has validated.
 	ConsistentCount int
 	// HasUpgradedLock marks an attempt that took a row from a lock response, which can be newer than its other reads.

@@ -236,9 +236,17 @@ func getCommonVersion(left, right PartitionVersion) PartitionVersion {
 	return left
 }
 
+// isOnlyRead reports whether the list is its query's result, so that nothing is validated.
+func (s *listSource) isOnlyRead() bool {
+	return s.list.reads.HasOneScan && s.transaction == nil && !s.isOpenEnded && !s.schema.Table.HoldsIndexEntries
+}
+
 // recordList adds a page for each piece to the query's reads, of which readCount preceded the list.
 func (s *listSource) recordList(l *list, readCount int) {
-	s.list.result = l
+	if s.list.result = l; s.isOnlyRead() {
+		s.list.reads.AddReads(uint64(len(l.rows)), countRowBytes(l.rows))
+		return
+	}
 	pages := s.list.newPages(l.lastPieces, len(l.rows) < l.limit) // Those of a full list are not validated as ranges.
 	s.list.reads.setAnchor(listAnchor{List: s.list, Pieces: l.firstPieces, readCount: readCount})
 	s.list.reads.AddReads(uint64(len(l.rows)), countRowBytes(l.rows), pages...)

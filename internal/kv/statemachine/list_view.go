@@ -40,11 +40,17 @@ func (p *listPlan) planView(s *State, partition *protocol.Descriptor, selection 
 	for _, prepared := range view.Prepared {
 		view.WriteTimestamp = max(view.WriteTimestamp, prepared.Earliest)
 	}
+	view.StartTimestamp, view.StartPosition = view.WriteTimestamp, s.changes.end.Load()
 	s.changes.requestValues()
 	position := s.skipDiscardedChanges(p.schema.Table, p.step.Position)
 	result.LacksWriterIds = position != p.step.Position
 	isKnown := s.changes.visitChanges(p.step.LogId, position, func(changed change) {
 		view.WriteTimestamp = max(view.WriteTimestamp, uint64(changed.latest))
+		if changed.isExact && uint64(changed.earliest) > view.ClosedTimestamp {
+			view.StartPosition = min(view.StartPosition, changed.position)
+		} else {
+			view.StartTimestamp = max(view.StartTimestamp, uint64(changed.latest))
+		}
 		e.addChange(changed)
 	})
 	if result.IsCursorLost = !isKnown || e.isIncomplete; !result.IsCursorLost {

@@ -141,6 +141,7 @@ func (s *selectOperation) scanRows(ctx context.Context, e *execution, bound *que
 	err = runQuery(ctx, func(ctx context.Context, reads *scan.ReadSet) error {
 		e.dropHeldRows()
 		reads.ListExtents = func() []scan.Extent { return []scan.Extent{{Scan: bound.Scan, Ranges: bound.Ranges}} }
+		reads.HasOneScan = len(bound.Ranges) == 1 && e.session.GetTransaction() == nil
 		e.session.GetTransaction().RegisterLockUpgrades(ctx, reads)
 		return s.scanRanges(ctx, e, reader, bound, offset, reads, nil)
 	})
