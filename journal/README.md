@@ -162,6 +162,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Snapshot transactions](snapshot-transactions.md)
 - [Statement summaries of all routers](statement-summaries.md)
 - [Reads on busy stores](busy-reads.md)
+- [Shared frames between stores](shared-frames.md)
 - [Reacting to a step before its stores saturate](step-reaction.md)
 - [Stalls of a store on one CPU](store-scheduling.md)
 - [One budget for a store's deferrable work](store-rounds.md)

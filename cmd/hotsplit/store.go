@@ -27,22 +27,26 @@ const (
 	minStoreMemory        = 64 << 20
 	defaultMinLogInterval = 3 * time.Millisecond
 	// maxMinLogInterval keeps two intervals, a leader's and a follower's, far below a router's timeout for an attempt.
-	maxMinLogInterval = 20 * time.Millisecond
+	maxMinLogInterval         = 20 * time.Millisecond
+	defaultMinConfirmInterval = 1500 * time.Microsecond
+	// maxMinConfirmInterval keeps the three intervals for which a write can be held below maxMinLogInterval.
+	maxMinConfirmInterval = 5 * time.Millisecond
 	// controllerWarningInterval spaces the warnings about an unreachable controller.
 	controllerWarningInterval = 10 * time.Second
 )
 
 type storeFlags struct {
 	nodeFlags
-	zone             string
-	machine          string
-	memoryBytes      byteSize
-	allowsDiskFaults bool
-	leaseReads       bool
-	usesDatagrams    bool
-	copyRate         byteSize
-	maxPollInterval  time.Duration
-	minLogInterval   time.Duration
+	zone               string
+	machine            string
+	memoryBytes        byteSize
+	allowsDiskFaults   bool
+	leaseReads         bool
+	usesDatagrams      bool
+	copyRate           byteSize
+	maxPollInterval    time.Duration
+	minLogInterval     time.Duration
+	minConfirmInterval time.Duration
 }
 
 func newStoreCommand() *cobra.Command {
@@ -68,6 +72,7 @@ new store, and any earlier store at its address counts as lost.`,
 	flags.BoolVar(&f.usesDatagrams, "datagrams", true, "accept small requests on the UDP port of --listen, which saves packets; routers use TCP where UDP does not pass")
 	flags.DurationVar(&f.minLogInterval, "min-log-interval", defaultMinLogInterval, "collect the writes of connections that write seldom for this long, which saves CPU time and disk syncs")
 	flags.DurationVar(&f.maxPollInterval, "max-poll-interval", defaultMaxPollInterval, "let a message wait up to this long for others while many connections each send seldom, which saves CPU time")
+	flags.DurationVar(&f.minConfirmInterval, "min-confirm-interval", defaultMinConfirmInterval, "collect the point reads of connections that send seldom for this long, which saves packets and CPU time")
 	flags.BoolVar(&f.allowsDiskFaults, chaos.DiskFaultFlag, false, `let "hotsplit chaos" throttle the disk`)
 	flags.Lookup(chaos.DiskFaultFlag).Hidden = true
 	command.AddCommand(newStoreAdminCommands()...)
@@ -89,6 +94,9 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	}
 	if f.maxPollInterval < 0 || f.maxPollInterval > maxMaxPollInterval {
 		return fmt.Errorf("invalid --max-poll-interval %v: expected 0 to %v", f.maxPollInterval, maxMaxPollInterval)
+	}
+	if f.minConfirmInterval < 0 || f.minConfirmInterval > maxMinConfirmInterval {
+		return fmt.Errorf("invalid --min-confirm-interval %v: expected 0 to %v", f.minConfirmInterval, maxMinConfirmInterval)
 	}
 	if f.memoryBytes < minStoreMemory {
 		return fmt.Errorf("invalid --memory %s: expected at least 64MiB", &f.memoryBytes)
@@ -144,7 +152,8 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	link.client.BindCluster(identity)
 	running, err := store.Open(store.Config{
 		Directory: f.dataDirectory, Network: n.network, Server: server, Identity: identity, Controller: link,
-		GetWitnesses: link.client.GetWitnesses, MarkerLocation: markerLocation, FS: fileSystem, KeepsBallast: true, MinLogWriteInterval: f.minLogInterval,
+		GetWitnesses: link.client.GetWitnesses, MarkerLocation: markerLocation, FS: fileSystem, KeepsBallast: true,
+		MinLogWriteInterval: f.minLogInterval, MinConfirmInterval: f.minConfirmInterval,
 		Zone: f.zone, Machine: f.machine, MemoryBytes: heapBudget, CPUCount: cpuCount, CPULimit: getCPUQuota(), Logger: n.logger, Metrics: n.metrics,
 		SnapshotBytesPerSecond: int(f.copyRate), GetCPUUtilization: newUtilizationSampler(), Yield: sizer.newYield(), LeaseReads: f.leaseReads,
 		YieldToNetwork: osutil.NewNetworkYield(), RunPreemptibly: sizer.runPreemptibly, AllocatesMemTables: true,

@@ -2500,6 +2500,8 @@ type ReadRequest struct {
 	IsUrgent bool `protobuf:"varint,28,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	// The sender asks this store for a TermReport itself.
 	FollowerStoreId uint64 `protobuf:"varint,14,opt,name=follower_store_id,json=followerStoreId,proto3" json:"follower_store_id,omitempty"`
+	// The confirmation may wait for those of other reads; see shares_confirmations. Requires cluster version 5.
+	IsDeferrable bool `protobuf:"varint,170,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
 	// Replaces the scan, which remains for stores that do not know this field. Any prepared read or write
 	// of the selection's table refuses the request with LOCKED. Otherwise the response has only resume_key.
 	ChecksTableLocks bool     `protobuf:"varint,40,opt,name=checks_table_locks,json=checksTableLocks,proto3" json:"checks_table_locks,omitempty"`
@@ -2664,6 +2666,13 @@ func (x *ReadRequest) GetFollowerStoreId() uint64 {
 		return x.FollowerStoreId
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetIsDeferrable() bool {
+	if x != nil {
+		return x.IsDeferrable
+	}
+	return false
 }
 
 func (x *ReadRequest) GetChecksTableLocks() bool {
@@ -3051,9 +3060,11 @@ type ReadResponse struct {
 	// For TableLockCheck.owner: those of the locks that the owner has published and not released.
 	TableLockChecks []*TableLockCheck `protobuf:"bytes,90,rep,name=table_lock_checks,json=tableLockChecks,proto3" json:"table_lock_checks,omitempty"`
 	// A hint that messages wait for the CPUs of the store, so a read gains from asking a follower in parallel.
-	IsStoreBusy   bool `protobuf:"varint,151,opt,name=is_store_busy,json=isStoreBusy,proto3" json:"is_store_busy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStoreBusy bool `protobuf:"varint,151,opt,name=is_store_busy,json=isStoreBusy,proto3" json:"is_store_busy,omitempty"`
+	// A hint that the store confirms deferrable reads with fewer messages than reports take, and soon enough.
+	SharesConfirmations bool `protobuf:"varint,170,opt,name=shares_confirmations,json=sharesConfirmations,proto3" json:"shares_confirmations,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -3278,6 +3289,13 @@ func (x *ReadResponse) GetTableLockChecks() []*TableLockCheck {
 func (x *ReadResponse) GetIsStoreBusy() bool {
 	if x != nil {
 		return x.IsStoreBusy
+	}
+	return false
+}
+
+func (x *ReadResponse) GetSharesConfirmations() bool {
+	if x != nil {
+		return x.SharesConfirmations
 	}
 	return false
 }
@@ -3919,7 +3937,7 @@ const file_command_proto_rawDesc = "" +
 	"\x10PartialAggregate\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x04R\n" +
 	"valueCount\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x96\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xbc\n" +
 	"\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
@@ -3935,7 +3953,8 @@ const file_command_proto_rawDesc = "" +
 	"\rprobed_prefix\x18\x14 \x01(\fR\fprobedPrefix\x12-\n" +
 	"\x12ignores_increments\x18\x1a \x01(\bR\x11ignoresIncrements\x12\x1b\n" +
 	"\tis_urgent\x18\x1c \x01(\bR\bisUrgent\x12*\n" +
-	"\x11follower_store_id\x18\x0e \x01(\x04R\x0ffollowerStoreId\x12,\n" +
+	"\x11follower_store_id\x18\x0e \x01(\x04R\x0ffollowerStoreId\x12$\n" +
+	"\ris_deferrable\x18\xaa\x01 \x01(\bR\fisDeferrable\x12,\n" +
 	"\x12checks_table_locks\x18( \x01(\bR\x10checksTableLocks\x12#\n" +
 	"\x03pin\x182 \x01(\v2\x11.hotsplit.PinStepR\x03pin\x12)\n" +
 	"\x05watch\x18< \x01(\v2\x13.hotsplit.WatchStepR\x05watch\x127\n" +
@@ -3972,7 +3991,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.hotsplit.ChangeCursorR\x06cursor\x123\n" +
 	"\n" +
 	"selections\x18\x02 \x03(\v2\x13.hotsplit.SelectionR\n" +
-	"selectionsJ\x04\b\x03\x10\x04\"\xab\n" +
+	"selectionsJ\x04\b\x03\x10\x04\"\xdf\n" +
 	"\n" +
 	"\fReadResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
@@ -4008,7 +4027,8 @@ const file_command_proto_rawDesc = "" +
 	"\x15prepared_transactions\x18n \x03(\v2\x18.hotsplit.TransactionRefR\x14preparedTransactions\x12'\n" +
 	"\x0fprepared_writes\x18o \x03(\tR\x0epreparedWrites\x12D\n" +
 	"\x11table_lock_checks\x18Z \x03(\v2\x18.hotsplit.TableLockCheckR\x0ftableLockChecks\x12#\n" +
-	"\ris_store_busy\x18\x97\x01 \x01(\bR\visStoreBusy\x1a<\n" +
+	"\ris_store_busy\x18\x97\x01 \x01(\bR\visStoreBusy\x122\n" +
+	"\x14shares_confirmations\x18\xaa\x01 \x01(\bR\x13sharesConfirmations\x1a<\n" +
 	"\x0eKeyCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf9\x02\n" +

@@ -789,6 +789,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.IgnoresIncrements = m.IgnoresIncrements
 	r.IsUrgent = m.IsUrgent
 	r.FollowerStoreId = m.FollowerStoreId
+	r.IsDeferrable = m.IsDeferrable
 	r.ChecksTableLocks = m.ChecksTableLocks
 	r.Pin = m.Pin.CloneVT()
 	r.Watch = m.Watch.CloneVT()
@@ -947,6 +948,7 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	r.RepeatedTimesStart = m.RepeatedTimesStart
 	r.RepeatedTimesEnd = m.RepeatedTimesEnd
 	r.IsStoreBusy = m.IsStoreBusy
+	r.SharesConfirmations = m.SharesConfirmations
 	if rhs := m.Rows; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2483,6 +2485,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 	if !this.LeaderWait.EqualVT(that.LeaderWait) {
 		return false
 	}
+	if this.IsDeferrable != that.IsDeferrable {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2740,6 +2745,9 @@ func (this *ReadResponse) EqualVT(that *ReadResponse) bool {
 		}
 	}
 	if this.IsStoreBusy != that.IsStoreBusy {
+		return false
+	}
+	if this.SharesConfirmations != that.SharesConfirmations {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5083,6 +5091,18 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDeferrable {
+		i--
+		if m.IsDeferrable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.LeaderWait != nil {
 		size, err := m.LeaderWait.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5615,6 +5635,18 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SharesConfirmations {
+		i--
+		if m.SharesConfirmations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.IsStoreBusy {
 		i--
@@ -7285,6 +7317,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 		l = m.LeaderWait.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsDeferrable {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7475,6 +7510,9 @@ func (m *ReadResponse) SizeVT() (n int) {
 		}
 	}
 	if m.IsStoreBusy {
+		n += 3
+	}
+	if m.SharesConfirmations {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -13241,6 +13279,26 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferrable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeferrable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14522,6 +14580,26 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStoreBusy = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesConfirmations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesConfirmations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21106,6 +21184,26 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferrable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeferrable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22379,6 +22477,26 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsStoreBusy = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesConfirmations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesConfirmations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -143,8 +143,14 @@ type RaftBatch struct {
 	// Set while a reader of the whole cluster needs history: the hlc.Timestamp of its last renewal, and the remaining time.
 	HistoryLeaseVersion     uint64 `protobuf:"fixed64,50,opt,name=history_lease_version,json=historyLeaseVersion,proto3" json:"history_lease_version,omitempty"`
 	HistoryLeaseNanoseconds int64  `protobuf:"varint,51,opt,name=history_lease_nanoseconds,json=historyLeaseNanoseconds,proto3" json:"history_lease_nanoseconds,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// A confirmation of reads, with an id that no other has, and the answer to one of the
+	// receiver's. The request asks for no lease. These require cluster version 5.
+	ConfirmRequest    *ConfirmRequest  `protobuf:"bytes,10,opt,name=confirm_request,json=confirmRequest,proto3" json:"confirm_request,omitempty"`
+	ConfirmRequestId  uint64           `protobuf:"fixed64,11,opt,name=confirm_request_id,json=confirmRequestId,proto3" json:"confirm_request_id,omitempty"`
+	ConfirmResponse   *ConfirmResponse `protobuf:"bytes,12,opt,name=confirm_response,json=confirmResponse,proto3" json:"confirm_response,omitempty"`
+	ConfirmResponseId uint64           `protobuf:"fixed64,17,opt,name=confirm_response_id,json=confirmResponseId,proto3" json:"confirm_response_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RaftBatch) Reset() {
@@ -348,6 +354,34 @@ func (x *RaftBatch) GetHistoryLeaseVersion() uint64 {
 func (x *RaftBatch) GetHistoryLeaseNanoseconds() int64 {
 	if x != nil {
 		return x.HistoryLeaseNanoseconds
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetConfirmRequest() *ConfirmRequest {
+	if x != nil {
+		return x.ConfirmRequest
+	}
+	return nil
+}
+
+func (x *RaftBatch) GetConfirmRequestId() uint64 {
+	if x != nil {
+		return x.ConfirmRequestId
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetConfirmResponse() *ConfirmResponse {
+	if x != nil {
+		return x.ConfirmResponse
+	}
+	return nil
+}
+
+func (x *RaftBatch) GetConfirmResponseId() uint64 {
+	if x != nil {
+		return x.ConfirmResponseId
 	}
 	return 0
 }
@@ -1103,7 +1137,8 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\x9b\b\n" +
+	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\x82\n" +
+	"\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1132,7 +1167,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x14repeated_times_start\x18- \x01(\x06R\x12repeatedTimesStart\x12,\n" +
 	"\x12repeated_times_end\x18. \x01(\x06R\x10repeatedTimesEnd\x122\n" +
 	"\x15history_lease_version\x182 \x01(\x06R\x13historyLeaseVersion\x12:\n" +
-	"\x19history_lease_nanoseconds\x183 \x01(\x03R\x17historyLeaseNanoseconds\"\xc6\x04\n" +
+	"\x19history_lease_nanoseconds\x183 \x01(\x03R\x17historyLeaseNanoseconds\x12A\n" +
+	"\x0fconfirm_request\x18\n" +
+	" \x01(\v2\x18.hotsplit.ConfirmRequestR\x0econfirmRequest\x12,\n" +
+	"\x12confirm_request_id\x18\v \x01(\x06R\x10confirmRequestId\x12D\n" +
+	"\x10confirm_response\x18\f \x01(\v2\x19.hotsplit.ConfirmResponseR\x0fconfirmResponse\x12.\n" +
+	"\x13confirm_response_id\x18\x11 \x01(\x06R\x11confirmResponseId\"\xc6\x04\n" +
 	"\vRaftMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -1254,17 +1294,19 @@ var file_peer_proto_depIdxs = []int32{
 	2,  // 0: hotsplit.RaftBatch.messages:type_name -> hotsplit.RaftMessage
 	5,  // 1: hotsplit.RaftBatch.notices:type_name -> hotsplit.RaftNotice
 	9,  // 2: hotsplit.RaftBatch.performance:type_name -> hotsplit.PerformanceReport
-	4,  // 3: hotsplit.RaftMessage.entries:type_name -> hotsplit.RaftEntry
-	3,  // 4: hotsplit.RaftMessage.copies:type_name -> hotsplit.SnapshotCopy
-	0,  // 5: hotsplit.RaftNotice.kind:type_name -> hotsplit.NoticeKind
-	10, // 6: hotsplit.RaftNotice.partition:type_name -> hotsplit.Descriptor
-	10, // 7: hotsplit.RaftNotice.pending:type_name -> hotsplit.Descriptor
-	11, // 8: hotsplit.LogEntry.control:type_name -> hotsplit.ControlCommand
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	6,  // 3: hotsplit.RaftBatch.confirm_request:type_name -> hotsplit.ConfirmRequest
+	7,  // 4: hotsplit.RaftBatch.confirm_response:type_name -> hotsplit.ConfirmResponse
+	4,  // 5: hotsplit.RaftMessage.entries:type_name -> hotsplit.RaftEntry
+	3,  // 6: hotsplit.RaftMessage.copies:type_name -> hotsplit.SnapshotCopy
+	0,  // 7: hotsplit.RaftNotice.kind:type_name -> hotsplit.NoticeKind
+	10, // 8: hotsplit.RaftNotice.partition:type_name -> hotsplit.Descriptor
+	10, // 9: hotsplit.RaftNotice.pending:type_name -> hotsplit.Descriptor
+	11, // 10: hotsplit.LogEntry.control:type_name -> hotsplit.ControlCommand
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

@@ -37,6 +37,7 @@ type PendingCall struct {
 	isInFlight bool
 	mustNotify bool
 	startTime  time.Time
+	replyTime  time.Time
 	timeout    time.Duration
 	received   reply
 	timedStore *partitionmap.Store // The destination of a read, or nil.
@@ -67,7 +68,7 @@ func (p *PendingCall) StartRead(request *protocol.ReadRequest) bool {
 	if p.FindLeader(request.Key) == nil || !p.TryWindow(&p.entry.Windows.Reads, true) {
 		return false
 	}
-	request.FollowerStoreId = p.startReportCall()
+	p.chooseConfirmation(request)
 	if request.ClientLoop = protocol.ClientLoop_LOOP_OPEN; time.Since(p.lastReadTime) < minOpenLoopReadGap {
 		request.ClientLoop = protocol.ClientLoop_LOOP_CLOSED
 	}
@@ -136,8 +137,8 @@ func (p *PendingCall) newCallback(adoptionCount uint64) func([]byte, error) {
 		received := reply{payload: payload, err: err}
 		p.mu.Lock()
 		if adoptionCount == p.adoptionCount {
-			if p.received, p.isInFlight = received, false; p.timedStore != nil {
-				p.timedStore.RecordResponse(time.Since(p.startTime) >= slowness.LateResponseDelay)
+			if p.received, p.isInFlight, p.replyTime = received, false, time.Now(); p.timedStore != nil {
+				p.timedStore.RecordResponse(p.replyTime.Sub(p.startTime) >= slowness.LateResponseDelay)
 			}
 			if p.waitForReport() {
 				p.mu.Unlock()
@@ -187,6 +188,7 @@ func (p *PendingCall) TakeSuccess(response *protocol.ReadResponse) bool {
 	}
 	p.received = reply{}
 	p.leader.SetBusy(response.IsStoreBusy)
+	p.leader.SetSharesConfirmations(response.SharesConfirmations)
 	p.window.Leave(admission.Answered)
 	p.client.repeatedReads.recordSuccess()
 	p.client.slowRetries.recordSuccess()

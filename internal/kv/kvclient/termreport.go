@@ -26,12 +26,25 @@ type reportCall struct {
 	report   protocol.TermReport
 }
 
+// chooseConfirmation decides who asks a follower for request. The leader's confirmation takes a further round trip, so the
+// connection's pause counts from its last reply: a closed-loop client has none, however slow the network. See journal/shared-frames.md.
+func (p *PendingCall) chooseConfirmation(request *protocol.ReadRequest) {
+	now := time.Now()
+	p.mu.Lock()
+	hasPaused := !p.isInFlight && !p.replyTime.IsZero() && now.Sub(p.replyTime) >= minOpenLoopReadGap
+	p.mu.Unlock()
+	request.IsDeferrable = p.leader.RecordRead(now) && hasPaused // Only a store of cluster version 5 gives the hint.
+	request.FollowerStoreId = 0
+	if !request.IsDeferrable {
+		request.FollowerStoreId = p.startReportCall(now)
+	}
+}
+
 // startReportCall returns the id of the follower that it asks, or zero if the leader must ask.
-func (p *PendingCall) startReportCall() uint64 {
+func (p *PendingCall) startReportCall(now time.Time) uint64 {
 	if !p.client.repeatedReads.allowsRetry() {
 		return 0
 	}
-	now := time.Now()
 	follower := p.entry.ChooseFollower(p.leader, now)
 	if follower == nil {
 		return 0

@@ -45,6 +45,17 @@ func (c *confirmation) canAsk(index int) bool {
 
 func (c *confirmation) recordRequest(index int) { c.asked |= 1 << index }
 
+// recordAgreement counts a member's agreement to a request that was not recorded, and reports whether it has set the outcome.
+func (c *confirmation) recordAgreement(index int) (hasEnded bool) {
+	if c.isDone() {
+		return false
+	}
+	if c.agreed |= 1 << index; c.hasQuorum(c.agreed) {
+		c.outcome = outcomeConfirmed
+	}
+	return c.isDone()
+}
+
 // recordAnswer counts a member's first answer to a request, and reports whether it has set the
 // outcome. After a refusal that has not, the caller must ask every member for which canAsk holds.
 func (c *confirmation) recordAnswer(index int, hasAgreed bool) (hasEnded bool) {

@@ -87,6 +87,10 @@ type Config struct {
 	// MinLogWriteInterval is the least time from the start of a log write to that of one with only deferrable
 	// proposals and entries, even while the CPUs are idle. See journal/request-cost.md.
 	MinLogWriteInterval time.Duration
+	// MinConfirmInterval is the least time between two confirmations of deferrable reads. With zero, clients
+	// are told to mark none. That saves such a read about the interval and a round trip between stores, and costs
+	// it two messages. Choose it where latency matters more than packets. See journal/shared-frames.md.
+	MinConfirmInterval time.Duration
 }
 
 // Node drives the Raft groups of one store.
@@ -130,6 +134,8 @@ type Node struct {
 	performance     performanceMonitor
 	rejoin          rejoinState
 	barrier         barrierState
+	exchanges       exchangeSchedule
+	sharedReads     sharedReads
 	entryCacheBytes int64
 	logWriteStart   time.Time // Zero unless a log write is in progress.
 	// deferralEnd is MinLogWriteInterval after the start of the last log write.
@@ -163,6 +169,8 @@ func NewNode(config Config) *Node {
 		logReader:     logReader{wakeup: make(chan struct{}, 1)},
 	}
 	n.deferralTimer.Stop()
+	n.exchanges.timer, n.sharedReads.lastID = time.AfterFunc(time.Hour, n.handleExchangeTimer), n.bootID
+	n.exchanges.timer.Stop()
 	n.clock.Clock = cluster.Clock
 	n.restoreClock()
 	n.lastTick = time.Now()
@@ -222,6 +230,8 @@ func (n *Node) halt() {
 		g.remove()
 	}
 	n.releaseCeilingWaiters()
+	n.rejectSharedReads()
+	n.exchanges.timer.Stop()
 }
 
 // fail halts the Node after a storage error.
@@ -270,6 +280,7 @@ func (n *Node) tickGroups() {
 	}
 	now := time.Now()
 	n.tickPeers(now)
+	n.releaseHeldOutput()
 	n.expireEarlyMessages(now)
 	n.lastTick = now
 	active := n.activeGroups

@@ -67,6 +67,10 @@ type peer struct {
 	lineage peerLineage
 	dirty   bool
 	output  protocol.RaftBatch
+	held    heldOutput
+	// sharedRequest is the memory of output.ConfirmRequest.
+	sharedRequest protocol.ConfirmRequest
+	distance      peerDistance
 	// pacedPages serves the replicas that no commit or move waits for.
 	pages, pacedPages pageQueue
 
@@ -111,7 +115,7 @@ func (n *Node) sendNotice(p *peer, notice *protocol.RaftNotice) {
 	n.markPeerDirty(p)
 }
 
-// appendMessage queues m for p and returns its wire form. The wire structs are
+// appendMessage adds m to the output of p and returns its wire form. The wire structs are
 // reused from one batch to the next.
 func (n *Node) appendMessage(p *peer, partitionID uint64, m *raftpb.Message) *protocol.RaftMessage {
 	var wire *protocol.RaftMessage
@@ -126,7 +130,6 @@ func (n *Node) appendMessage(p *peer, partitionID uint64, m *raftpb.Message) *pr
 		wire.Entries, wireEntry = extendWithReuse(wire.Entries)
 		*wireEntry = protocol.RaftEntry{Term: entry.GetTerm(), Index: entry.GetIndex(), Type: int32(entry.GetType()), Data: entry.Data}
 	}
-	n.markPeerDirty(p)
 	return wire
 }
 
@@ -180,6 +183,7 @@ func (n *Node) sendBatch(p *peer) {
 		batch.Messages, rest = rest[:count], rest[count:]
 		p.unreachable = !n.transmitBatch(p)
 		batch.Notices, batch.Performance = resetSlice(batch.Notices), nil
+		batch.ConfirmRequest, batch.ConfirmRequestId, batch.ConfirmResponse, batch.ConfirmResponseId = nil, 0, nil, 0
 		if len(rest) == 0 {
 			break
 		}
@@ -190,7 +194,7 @@ func (n *Node) sendBatch(p *peer) {
 		}
 	}
 	batch.Messages = messages[:0]
-	p.dirty = false
+	p.dirty, p.held.dueTime, p.held.byteCount = false, time.Time{}, 0
 	if p.unreachable && p.live {
 		n.ticks.requestTick()
 	}
@@ -213,6 +217,7 @@ func (n *Node) sendHeartbeats() {
 		return
 	}
 	peers := slices.SortedFunc(maps.Values(n.peers), func(a, b *peer) int { return cmp.Compare(a.storeID, b.storeID) })
+	n.reviewSharedReads(peers, time.Now())
 	n.endPerformancePeriod(peers)
 	n.updateMedianOrigin()
 	n.advanceClock(1, n.getPhysicalTime()) // The clock of an idle store stays near the wall time.

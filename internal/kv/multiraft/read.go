@@ -32,8 +32,11 @@ type Read struct {
 	StoreIDs []uint64
 	// IsUrgent exempts the confirmation from pacing.
 	IsUrgent bool
+	// IsDeferrable lets it wait for Config.MinConfirmInterval, unless StoreIDs or IsUrgent is set. Requires cluster version 5.
+	IsDeferrable bool
 
-	index uint64 // That read index. Guarded by Node.mu.
+	index         uint64    // That read index. Guarded by Node.mu.
+	sharedMembers memberSet // Those that sharedReads has asked. Guarded by Node.mu.
 
 	// Guarded by readConfirmer.mu.
 	group  *Group
@@ -100,13 +103,13 @@ func (g *Group) ConfirmLeadership(read *Read) bool {
 		}
 	}
 	if read.Timestamp == 0 {
-		g.node.reads.askQuorum(read)
+		g.node.startConfirmation(read)
 		return true
 	}
 	g.node.awaitCeiling(read.Timestamp, func(isDurable bool) {
 		// The replica's own statement must follow the rise of its clock.
 		if isDurable && g.term.Load() == status.Term {
-			g.node.reads.askQuorum(read)
+			g.node.startConfirmation(read)
 		} else {
 			read.Owner.Reject()
 		}
@@ -178,20 +181,23 @@ func (c *readConfirmer) askAll(read *Read, now time.Time) {
 	}
 }
 
-func (c *readConfirmer) send(p *peer, now time.Time) {
-	queue := &p.confirms
-	queue.inflight, queue.next, queue.sentAt, queue.isHedged = queue.next, nil, now, false
-	request := &queue.request
+func (c *readConfirmer) encodeRequest(request *protocol.ConfirmRequest, p *peer, tickets []readTicket) {
 	request.ClusterId, request.ToStoreId, request.Lease = c.identity.ClusterId, p.storeID, c.requestsLeases
 	request.PartitionIds, request.ReplicaIds, request.Terms = request.PartitionIds[:0], request.ReplicaIds[:0], request.Terms[:0]
 	request.Timestamp = 0
-	for _, ticket := range queue.inflight {
+	for _, ticket := range tickets {
 		request.Timestamp = max(request.Timestamp, uint64(ticket.read.Timestamp))
 		request.PartitionIds = append(request.PartitionIds, ticket.read.group.id)
 		request.ReplicaIds = append(request.ReplicaIds, ticket.read.status.members[ticket.memberIndex].ReplicaId)
 		request.Terms = append(request.Terms, ticket.read.status.Term)
 	}
-	c.pool.CallAsync(p.getTarget(), protocol.MethodConfirm, request, func(payload []byte, err error) {
+}
+
+func (c *readConfirmer) send(p *peer, now time.Time) {
+	queue := &p.confirms
+	queue.inflight, queue.next, queue.sentAt, queue.isHedged = queue.next, nil, now, false
+	c.encodeRequest(&queue.request, p, queue.inflight)
+	c.pool.CallAsync(p.getTarget(), protocol.MethodConfirm, &queue.request, func(payload []byte, err error) {
 		var response protocol.ConfirmResponse
 		if err != nil || response.UnmarshalVTUnsafe(payload) != nil {
 			response.Confirmed = nil
@@ -306,18 +312,27 @@ func rejectDeposedReads(rejected []*Read, tickets []readTicket) []*Read {
 	return rejected
 }
 
+// checkTerms returns ConfirmResponse.Confirmed, or nil for an invalid request. It takes Node.mu only if request.Lease is set.
+func (n *Node) checkTerms(request *protocol.ConfirmRequest) []bool {
+	if request.ClusterId != n.config.Identity.ClusterId || request.ToStoreId != n.config.Identity.StoreId ||
+		len(request.ReplicaIds) != len(request.Terms) || len(request.PartitionIds) != len(request.Terms) {
+		return nil
+	}
+	confirmed := make([]bool, len(request.Terms))
+	for index, term := range request.Terms {
+		n.groupsMu.RLock()
+		g := n.groups[request.PartitionIds[index]]
+		n.groupsMu.RUnlock()
+		confirmed[index] = g != nil && g.replicaID == request.ReplicaIds[index] && g.term.Load() <= term && (!request.Lease || g.grantLease(term))
+	}
+	return confirmed
+}
+
 func (n *Node) handleConfirm(call transport.Call) {
 	var request protocol.ConfirmRequest
 	var response protocol.ConfirmResponse
-	if request.UnmarshalVTUnsafe(call.Payload) == nil && request.ClusterId == n.config.Identity.ClusterId && request.ToStoreId == n.config.Identity.StoreId &&
-		len(request.ReplicaIds) == len(request.Terms) && len(request.PartitionIds) == len(request.Terms) {
-		response.Confirmed = make([]bool, len(request.Terms))
-		for index, term := range request.Terms {
-			n.groupsMu.RLock()
-			g := n.groups[request.PartitionIds[index]]
-			n.groupsMu.RUnlock()
-			response.Confirmed[index] = g != nil && g.replicaID == request.ReplicaIds[index] && g.term.Load() <= term && (!request.Lease || g.grantLease(term))
-		}
+	if request.UnmarshalVTUnsafe(call.Payload) == nil {
+		response.Confirmed = n.checkTerms(&request)
 	}
 	// The frame has raised the clock before the terms were read.
 	n.awaitCeiling(hlc.Timestamp(request.Timestamp), func(isDurable bool) {

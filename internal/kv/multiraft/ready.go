@@ -174,5 +174,8 @@ func (g *Group) transmitMessage(to *member, m *raftpb.Message) *protocol.RaftMes
 	case raftpb.MsgHeartbeatResp:
 		wire.Applied = g.applied
 	}
+	if !g.holdMessage(to, wire) {
+		g.node.markPeerDirty(to.peer)
+	}
 	return wire
 }

@@ -52,6 +52,12 @@ func (n *Node) receiveBatch(payload []byte, sender transport.Sender) {
 	}
 	p.sender, p.hasSenderReceived = sender, batch.EchoedTimestamp != 0
 	n.hearPeer(p, &batch)
+	if batch.ConfirmRequest != nil {
+		n.answerSharedRequest(p, batch.ConfirmRequestId, batch.ConfirmRequest)
+	}
+	if batch.ConfirmResponse != nil {
+		n.receiveSharedResponse(p, batch.ConfirmResponseId, batch.ConfirmResponse)
+	}
 	for _, wire := range batch.Messages {
 		n.receiveMessage(p, wire)
 	}

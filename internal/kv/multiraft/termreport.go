@@ -21,6 +21,7 @@ func (g *Group) DelegateConfirmation(followerStoreID uint64) (required *protocol
 		!(&confirmation{members: status.members}).hasQuorum(1<<index) {
 		return nil, 0
 	}
+	g.node.sharedReads.readCount.Add(1)
 	return &protocol.TermReport{
 		ClusterId: g.node.config.Identity.ClusterId, PartitionId: g.id,
 		ReplicaId: status.members[index].ReplicaId, Term: status.Term,

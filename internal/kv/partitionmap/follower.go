@@ -1,13 +1,43 @@
 package partitionmap
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// A round trip below nearRoundTrip takes less time than the system calls that would save it.
 	nearRoundTrip = 200 * time.Microsecond
 	// The round trip of a follower that is not chosen shrinks by 1/decayDivisor, so that it is measured again.
 	decayDivisor = 128
+	// A router whose reads of a store are minSparseReadGap apart on average shares no packet between them.
+	minSparseReadGap = 10 * time.Millisecond
+	readGapWeight    = 16
 )
+
+// readPattern describes a router's point reads of one store. A lost update only delays the mean.
+type readPattern struct {
+	sharesConfirmations atomic.Bool  // The hint of the store's latest read.
+	lastTime            atomic.Int64 // In Unix nanoseconds.
+	meanGap             atomic.Int64
+}
+
+// SetSharesConfirmations records the hint of the store's latest read; see protocol.ReadResponse.
+func (s *Store) SetSharesConfirmations(isShared bool) {
+	if s.reads.sharesConfirmations.Load() != isShared {
+		s.reads.sharesConfirmations.Store(isShared)
+	}
+}
+
+// RecordRead counts a point read that starts at now, and reports whether a deferrable one should leave its confirmation to
+// the store. A busy store with few routers is limited by the latency of its reads, not by their messages.
+func (s *Store) RecordRead(now time.Time) (isConfirmationShared bool) {
+	gap := min(max(now.UnixNano()-s.reads.lastTime.Swap(now.UnixNano()), 0), int64(4*minSparseReadGap))
+	meanGap := s.reads.meanGap.Load()
+	meanGap += (gap - meanGap) / readGapWeight
+	s.reads.meanGap.Store(meanGap)
+	return s.reads.sharesConfirmations.Load() && (meanGap >= int64(minSparseReadGap) || !s.isBusy.Load())
+}
 
 // RecordRoundTrip records how long the store took, or has taken so far, to report a term.
 func (s *Store) RecordRoundTrip(roundTrip time.Duration) {

@@ -48,3 +48,20 @@ func TestStalledFollowerIsAvoidedBeforeItAnswers(t *testing.T) {
 	fast.EndReport()
 	require.Same(t, fast, entry.ChooseFollower(leader, start.Add(800*time.Microsecond)))
 }
+
+func TestBusyStoreConfirmsOnlyForRoutersThatReadSeldom(t *testing.T) {
+	store, now := new(Store), time.Now()
+	readRepeatedly := func(gap time.Duration) (isShared bool) {
+		for range 10 * readGapWeight {
+			now = now.Add(gap)
+			isShared = store.RecordRead(now)
+		}
+		return isShared
+	}
+	require.False(t, readRepeatedly(time.Second))
+	store.SetSharesConfirmations(true)
+	require.True(t, readRepeatedly(time.Millisecond))
+	store.SetBusy(true)
+	require.False(t, readRepeatedly(time.Millisecond))
+	require.True(t, readRepeatedly(2*minSparseReadGap))
+}

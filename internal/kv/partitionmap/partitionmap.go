@@ -36,6 +36,7 @@ type Store struct {
 	timelyCount, lateCount       atomic.Uint32
 	// unansweredSince is the time, in Unix nanoseconds, of the first request for a report since the last answer, or zero.
 	unansweredSince atomic.Int64
+	reads           readPattern
 }
 
 // GetTarget returns the node that requests to the store mean.

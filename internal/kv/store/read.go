@@ -115,6 +115,7 @@ func (q *read) submitToLeader(payloadBytes int) {
 		return
 	}
 	q.replica, q.confirmation.Owner, q.confirmation.IsUrgent = r, q, q.request.IsUrgent
+	q.confirmation.IsDeferrable = q.request.IsDeferrable
 	if q.request.RetainsHistory {
 		q.store.addLease(&r.history.leases, q.confirmation.Timestamp, readLeaseDuration)
 	}
@@ -255,7 +256,7 @@ func (q *read) refuse(failure *protocol.Failure) { q.finish(&protocol.ReadRespon
 
 func (q *read) finish(response *protocol.ReadResponse) {
 	response.RequiredReport, response.RouterTime = q.requiredReport, q.store.getLeadingRouterTime()
-	response.IsStoreBusy = q.store.node.IsBusy()
+	response.IsStoreBusy, response.SharesConfirmations = q.store.node.IsBusy(), q.store.node.SharesConfirmations()
 	if q.request.ReadTimestamp != 0 {
 		response.ClockJumpEnd, response.RepeatedTimesStart, response.RepeatedTimesEnd = q.store.node.GetReadClockJumps().Encode()
 	}

@@ -24,12 +24,16 @@ type sqlConnection struct {
 	notified chan struct{}
 }
 
-func (c *sqlConnection) mutate(r *router, mutation kvclient.Mutation) (kvclient.Result, error) {
+func (c *sqlConnection) bind(r *router) {
 	if c.router != r {
 		notified := make(chan struct{}, 1)
 		*c = sqlConnection{router: r, notified: notified}
 		c.call.Initialize(r.client, func() { notified <- struct{}{} })
 	}
+}
+
+func (c *sqlConnection) mutate(r *router, mutation kvclient.Mutation) (kvclient.Result, error) {
+	c.bind(r)
 	if !c.call.StartMutate([]kvclient.Mutation{mutation}) {
 		return r.client.Mutate(context.Background(), mutation)
 	}

@@ -32,6 +32,7 @@ type scenario struct {
 	// watchedID is a row whose value only grows, and which splitAtWatchedRow puts in the child.
 	watchedID                    rowID
 	acknowledgedValue, sentValue int64
+	defersDirectReads            bool
 }
 
 // runScenario runs script under load, and then the checks that end every run.
@@ -215,6 +216,7 @@ func (s *scenario) writeWatchedRow() {
 func (s *scenario) startDirectRead(storeID uint64) (isServed <-chan bool) {
 	minimum, schema := s.acknowledgedValue, s.router.getSchema(s.watchedID.table)
 	request := &protocol.ReadRequest{Key: s.router.encodeKey(s.watchedID), TableId: schema.Table.Id, TableVersion: schema.Table.Version}
+	request.IsDeferrable = s.defersDirectReads
 	result := make(chan bool, 1)
 	s.pool.CallAsync(transport.Target{Address: s.getStore(storeID).address}, protocol.MethodRead, request, func(payload []byte, err error) {
 		var response protocol.ReadResponse
