@@ -61,7 +61,7 @@ func (r *intervalRead) readTables(ctx context.Context, tables []*protocol.Table,
 	return nil
 }
 
-// addPage returns errTooLarge once the pages exceed maxBytes without their largest commit, which no shorter interval could divide.
+// addPage returns errTooLarge once the pages exceed maxBytes, and half of that without their largest commit, which no shorter interval could divide.
 func (r *intervalRead) addPage(groupID uint32, page *protocol.ChangePage) error {
 	r.pages, r.byteCount = append(r.pages, page.Commits), r.byteCount+len(page.Commits)
 	r.hasOtherEpoch = r.hasOtherEpoch || r.epoch != 0 && page.Recording.GetEpoch() != r.epoch
@@ -83,7 +83,7 @@ func (r *intervalRead) addPage(groupID uint32, page *protocol.ChangePage) error 
 			r.largestCommitBytes, rest = max(r.largestCommitBytes, r.commitBytes[part.Timestamp]), next
 		}
 	}
-	if r.byteCount-r.largestCommitBytes > r.maxBytes {
+	if r.byteCount-r.largestCommitBytes > r.maxBytes/2 {
 		return errTooLarge
 	}
 	return nil
