@@ -58,13 +58,21 @@ type storageOrderSource struct {
 	isSparse       bool                 // The last batch read its whole span, which had few keys.
 	cancel         context.CancelFunc   // Nil until a goroutine is started.
 	recordCheck    *protocol.RangeCheck // Covers the delivered batches of a transaction's scan.
+
+	wide               *wideWindow // Has the keys between batches and selection.Start. Nil in a small cluster.
+	hasLargePartitions bool        // The last batch was not a whole partition.
 }
 
 // batch is the pages read from the start of a span.
 type batch struct {
 	selection *protocol.Selection
 	done      chan struct{} // Nil until the batch is started in a goroutine.
+	// isWide says that the wideWindow has started it, and has reservedBytes for it in place of storageOrderSource.readAhead.
+	isWide         bool
+	reservedBytes  int
+	isContinuation bool
 
+	responseBytes  int
 	rows           []scannedRow
 	pageBytes      int // Its part of storageOrderSource.readAhead.
 	groups         []*protocol.RowGroup
@@ -97,7 +105,7 @@ func (s *storageOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLa
 	if s.statement.Pause(); head.done == nil {
 		s.readBatch(head, neededCount, s.countsOnly)
 	} else {
-		<-head.done
+		s.waitForBatch(head, neededCount)
 	}
 	s.adaptToBatch(head)
 	if s.transaction != nil && neededCount > 0 && len(head.rows) > neededCount {
@@ -105,6 +113,9 @@ func (s *storageOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLa
 		s.releasePages(head)
 		*head = batch{selection: head.selection}
 		s.readBatch(head, neededCount, s.countsOnly)
+	}
+	if head.isWide {
+		s.wide.addBytes(-head.reservedBytes)
 	}
 	if s.releasePages(head); head.err != nil {
 		return nil, false, head.err
@@ -125,12 +136,13 @@ func (s *storageOrderSource) fetchRows(neededCount int) (rows []scannedRow, isLa
 		s.hasSmallGroups.Store(true)
 	}
 	isComplete := bytes.Compare(head.resumeKey, head.selection.End) >= 0
+	s.hasLargePartitions = !isComplete || head.isContinuation
 	if s.isSparse = isComplete && head.examinedCount < sparseKeyCount; isComplete {
 		s.batches = slices.Delete(s.batches, 0, 1) // Reslicing would keep the rows of head in memory.
-	} else if s.batches[0] = (&batch{selection: head.selection.WithSpan(head.resumeKey, head.selection.End)}); neededCount == 0 {
+	} else if s.batches[0] = (&batch{selection: head.selection.WithSpan(head.resumeKey, head.selection.End), isContinuation: true}); neededCount == 0 {
 		s.startBatches(neededCount)
 	}
-	return head.rows, len(s.batches) == 0 && bytes.Equal(s.selection.Start, s.selection.End), nil
+	return head.rows, len(s.batches) == 0 && s.wide.isEmpty() && bytes.Equal(s.selection.Start, s.selection.End), nil
 }
 
 // adaptToBatch counts the stores' work for b, and sets slowWindowSize.
@@ -150,6 +162,9 @@ func (s *storageOrderSource) releasePages(b *batch) {
 // addBatches fills the window with one batch for each cached partition.
 func (s *storageOrderSource) addBatches() error {
 	op := s.client.NewOperation(s.ctx)
+	for len(s.batches) < s.windowSize && !s.wide.isEmpty() {
+		s.batches = append(s.batches, s.wide.takeBatch())
+	}
 	for len(s.batches) < s.windowSize && !bytes.Equal(s.selection.Start, s.selection.End) {
 		end, err := s.client.FindSpanEnd(&op, s.selection.Start, s.selection.End)
 		if err != nil {
@@ -198,8 +213,12 @@ func (s *storageOrderSource) readBatch(b *batch, neededCount int, countsOnly boo
 			return
 		}
 		b.hasSlowPage = b.hasSlowPage || time.Since(start) > slowPageDuration
-		b.pageBytes += len(response.Rows)
-		if b.err = s.readAhead.addBytes(len(response.Rows)); b.err != nil {
+		if b.isWide {
+			b.responseBytes += response.SizeVT()
+		} else {
+			b.pageBytes, b.err = b.pageBytes+len(response.Rows), s.readAhead.addBytes(len(response.Rows))
+		}
+		if b.err != nil {
 			s.releasePages(b)
 			b.rows, b.pages, b.pageBytes = nil, pageReads{}, 0
 			return
@@ -243,6 +262,9 @@ func (s *storageOrderSource) close() {
 		if pending.done != nil {
 			<-pending.done
 		}
+	}
+	if s.wide != nil {
+		s.wide.close()
 	}
 }
 
