@@ -130,7 +130,7 @@ func (c *Collector) writeBackupIfDue(ctx context.Context, feed *leasedFeed) erro
 	}
 	runner := &fullbackup.Runner{
 		Controller: c.config.Controller, Stores: c.config.Stores, Feed: feed.Feed,
-		Location: feed.status.Record.Location, Parallelism: fullbackup.DefaultParallelism,
+		Location: feed.status.Record.Location, Parallelism: fullbackup.DefaultParallelism, SharedSpanBytes: fullbackup.DefaultSharedSpanBytes,
 	}
 	c.backups.setRunner(runner)
 	defer c.backups.setRunner(nil)
@@ -189,7 +189,7 @@ func (m *backupMonitor) getStatus(epoch uint64) *protocol.BackupStatus {
 	}
 	if m.runner != nil {
 		progress := m.runner.GetProgress()
-		if status.DoneSpanCount, status.SpanCount = uint32(progress.DoneSpanCount), uint32(progress.SpanCount); progress.LastError != nil {
+		if status.DoneSpanCount, status.SpanCount = uint32(progress.DonePartitionCount), uint32(progress.PartitionCount); progress.LastError != nil {
 			err = progress.LastError
 		}
 	}

@@ -43,15 +43,18 @@ type Runner struct {
 	Location   string // That of Feed.
 	// Parallelism is the number of uploads of one store.
 	Parallelism int
+	// Adjacent partitions share a span while that has less than SharedSpanBytes.
+	SharedSpanBytes int64
 
+	sizes    partitionSizes
 	mu       sync.Mutex
 	progress Progress // Guarded by mu.
 }
 
 // Progress describes the running backup.
 type Progress struct {
-	DoneSpanCount, SpanCount      int
-	FileCount, RowCount, RowBytes uint64
+	DonePartitionCount, PartitionCount int
+	FileCount, RowCount, RowBytes      uint64
 	// LastError is that of the last failed attempt, until a span is completed.
 	LastError error
 	// timestamp is the highest of the completed spans.
@@ -115,10 +118,15 @@ type backupWork struct {
 	plan    *protocol.BackupPlan
 	catalog *catalog.Snapshot // Of the plan's start.
 	window  *uploadWindow
+	// storeSlots has a semaphore for each store id; see runAtLeader.
+	storeSlots sync.Map
 }
 
 func (r *Runner) openBackup(ctx context.Context) (*backupWork, error) {
 	backups, err := r.Feed.ListBackups(ctx)
+	if err == nil {
+		err = r.loadPartitions(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -211,7 +219,7 @@ func (r *Runner) startBackup(ctx context.Context, number uint64) error {
 		} else if err != nil {
 			return err
 		}
-		plan.Spans = append(plan.Spans, spans...)
+		plan.Spans = append(plan.Spans, r.sizes.joinPartitions(spans, r.SharedSpanBytes)...)
 	}
 	return archive.Backup{Feed: r.Feed, Number: number}.Start(ctx, plan)
 }

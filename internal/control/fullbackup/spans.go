@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -22,25 +23,32 @@ import (
 // It doubles after each expiry, so that a store that hangs is soon replaced, and a slow archive is outlasted.
 const minUploadTimeout, maxUploadTimeout = 45 * time.Second, 3 * time.Minute
 
-// uploadSpans gives each leading store its own workers. The random order lets several processes share the spans.
+// plannedSpan is a span of the plan, and its pieces in the current partitions.
+type plannedSpan struct {
+	index  int
+	pieces []*protocol.KeySpan
+}
+
+// uploadSpans gives each leading store its own workers. The spans of several partitions share
+// maxSharedBytes instead. The random order lets several processes share the spans.
 func (w *backupWork) uploadSpans(ctx context.Context) error {
-	w.updateProgress(func(progress *Progress) { progress.SpanCount = len(w.plan.Spans) })
-	var queues [][]int
-	queueIndexes := map[uint64]int{}
+	var shared []plannedSpan
+	queues, partitionCount := map[uint64][]plannedSpan{}, 0
 	for _, spanIndex := range rand.Perm(len(w.plan.Spans)) {
-		var storeID uint64
-		// A process that continues a backup has no routes yet, and loading them all may outlast one timeout.
+		span, storeID := plannedSpan{index: spanIndex}, uint64(0)
 		if err := w.retry(ctx, func() (err error) {
-			storeID, err = w.findLeaderID(ctx, spanIndex)
+			span.pieces, storeID, err = w.findPieces(ctx, w.plan.Spans[spanIndex])
 			return err
 		}); err != nil {
 			return err
 		}
-		if _, exists := queueIndexes[storeID]; !exists {
-			queueIndexes[storeID], queues = len(queues), append(queues, nil)
+		if partitionCount += len(span.pieces); len(span.pieces) > 1 {
+			shared = append(shared, span)
+		} else {
+			queues[storeID] = append(queues[storeID], span)
 		}
-		queues[queueIndexes[storeID]] = append(queues[queueIndexes[storeID]], spanIndex)
 	}
+	w.updateProgress(func(progress *Progress) { progress.PartitionCount = partitionCount })
 	followCtx, stopFollowing := context.WithCancel(ctx)
 	var following sync.WaitGroup
 	defer following.Wait()
@@ -52,25 +60,39 @@ func (w *backupWork) uploadSpans(ctx context.Context) error {
 			return kvclient.RunOnWorkers(len(queue), w.Parallelism, func(index int) error { return w.completeSpan(ctx, queue[index]) })
 		})
 	}
+	sharedBytes := semaphore.NewWeighted(maxSharedBytes)
+	group.Go(func() error {
+		return kvclient.RunOnWorkers(len(shared), maxSharedBytes/minPartitionBytes/2, func(index int) error {
+			byteCount := w.sizes.getSpanReservation(shared[index].pieces)
+			if err := sharedBytes.Acquire(ctx, byteCount); err != nil {
+				return err
+			}
+			defer sharedBytes.Release(byteCount)
+			return w.completeSpan(ctx, shared[index])
+		})
+	})
 	return group.Wait()
 }
 
-// findLeaderID returns zero if the span's table group is dropped.
-func (w *backupWork) findLeaderID(ctx context.Context, spanIndex int) (uint64, error) {
-	entry, err := w.Stores.FindRoute(new(w.Stores.NewOperation(ctx)), w.plan.Spans[spanIndex].Start)
+// findPieces also returns the leader of the first piece, or zero if the span's table group is dropped.
+func (w *backupWork) findPieces(ctx context.Context, span *protocol.KeySpan) (pieces []*protocol.KeySpan, storeID uint64, _ error) {
+	entry, err := w.Stores.FindRoute(new(w.Stores.NewOperation(ctx)), span.Start)
+	if err == nil {
+		pieces, err = w.Stores.DivideSpan(ctx, span.Start, span.End)
+	}
 	if errors.Is(err, kvclient.ErrStaleSchema) {
-		return 0, nil
+		return []*protocol.KeySpan{span}, 0, nil
 	} else if err != nil {
-		return 0, err
+		return nil, 0, err
 	}
 	leader, _ := entry.GetLeader()
-	return leader.ID, nil
+	return pieces, leader.ID, nil
 }
 
 // completeSpan uploads a span unless the archive has its index, and counts the index that the archive has in the end.
-func (w *backupWork) completeSpan(ctx context.Context, spanIndex int) error {
+func (w *backupWork) completeSpan(ctx context.Context, span plannedSpan) error {
 	var index *protocol.SpanIndex
-	isStored := false
+	spanIndex, isStored := span.index, false
 	readIndex := func() error {
 		stored, err := w.backup.ReadSpanIndex(ctx, w.plan, spanIndex)
 		if err == nil {
@@ -83,7 +105,7 @@ func (w *backupWork) completeSpan(ctx context.Context, spanIndex int) error {
 	err := w.retry(ctx, func() error { return w.window.runUpload(readIndex) })
 	isUploaded := err == nil && !isStored
 	if isUploaded {
-		index, err = w.uploadSpan(ctx, spanIndex)
+		index, err = w.uploadSpan(ctx, span)
 	}
 	for err == nil && !isStored {
 		err = w.retry(ctx, func() error {
@@ -99,13 +121,13 @@ func (w *backupWork) completeSpan(ctx context.Context, spanIndex int) error {
 		_ = w.window.runUpload(func() error { return w.backup.DeleteOrphans(ctx, spanIndex, index) }) // The rest expires with the backup.
 	}
 	if err == nil {
-		w.updateProgress(func(progress *Progress) { progress.addSpan(index) })
+		w.updateProgress(func(progress *Progress) { progress.addSpan(index, len(span.pieces)) })
 	}
 	return err
 }
 
-func (p *Progress) addSpan(index *protocol.SpanIndex) {
-	p.DoneSpanCount, p.timestamp, p.LastError = p.DoneSpanCount+1, max(p.timestamp, index.Timestamp), nil
+func (p *Progress) addSpan(index *protocol.SpanIndex, partitionCount int) {
+	p.DonePartitionCount, p.timestamp, p.LastError = p.DonePartitionCount+partitionCount, max(p.timestamp, index.Timestamp), nil
 	for _, file := range index.Files {
 		p.FileCount++
 		for _, page := range file.Pages {
@@ -116,32 +138,47 @@ func (p *Progress) addSpan(index *protocol.SpanIndex) {
 	}
 }
 
-func (w *backupWork) uploadSpan(ctx context.Context, spanIndex int) (*protocol.SpanIndex, error) {
-	span := w.plan.Spans[spanIndex]
+func (w *backupWork) uploadSpan(ctx context.Context, planned plannedSpan) (_ *protocol.SpanIndex, err error) {
+	span := w.plan.Spans[planned.index]
 	groupID := hashvector.GetGroupID(span.Start)
 	request := &protocol.UploadRequest{
-		Location: w.Location, Epoch: w.Feed.Epoch, BackupNumber: w.backup.Number, SpanIndex: uint32(spanIndex),
-		Span: span.CloneVT(), Layout: w.catalog.GetGroupByID(groupID).GetLayout(),
+		Location: w.Location, Epoch: w.Feed.Epoch, BackupNumber: w.backup.Number, SpanIndex: uint32(planned.index), Layout: w.catalog.GetGroupByID(groupID).GetLayout(),
 	}
 	for _, schema := range w.catalog.ListGroupTables(groupID) {
 		request.TableIds = append(request.TableIds, schema.Table.Id)
 	}
 	index := &protocol.SpanIndex{PlanId: w.plan.Id, Span: span}
+	if len(planned.pieces) > 1 {
+		index.Files, err = w.uploadPieces(ctx, request, planned.pieces)
+	} else {
+		index.Files, err = w.uploadRange(ctx, request, span)
+	}
+	// Each response has raised the clock above the commits in its rows, or above the drop of the tables.
+	index.Timestamp = uint64(w.Stores.Config.Pool.GetClock().Get())
+	return index, err
+}
+
+// uploadRange makes the leaders write the files of span, one after the other.
+func (w *backupWork) uploadRange(ctx context.Context, request *protocol.UploadRequest, span *protocol.KeySpan) (files []*protocol.RowFile, _ error) {
+	request = request.CloneVT()
+	request.Span = span.CloneVT()
 	for timeout := minUploadTimeout; bytes.Compare(request.Span.Start, span.End) < 0; {
 		err := w.retry(ctx, func() error {
 			var response *protocol.UploadResponse
-			err := w.window.runUpload(func() (err error) {
-				uploadCtx, cancel := context.WithTimeout(ctx, timeout)
-				defer cancel()
-				if response, err = w.uploadFile(uploadCtx, request); uploadCtx.Err() != nil {
-					timeout = min(2*timeout, maxUploadTimeout)
-				}
-				return err
+			err := w.runAtLeader(ctx, request.Span.Start, readsPerUpload, func() error {
+				return w.window.runUpload(func() (err error) {
+					uploadCtx, cancel := context.WithTimeout(ctx, timeout)
+					defer cancel()
+					if response, err = w.uploadFile(uploadCtx, request); uploadCtx.Err() != nil {
+						timeout = min(2*timeout, maxUploadTimeout)
+					}
+					return err
+				})
 			})
 			if err != nil {
 				return w.handleUploadError(ctx, request, err)
 			} else if response.File != nil {
-				index.Files = append(index.Files, response.File)
+				files = append(files, response.File)
 			}
 			request.Span.Start, err = kvclient.GetResumeKey(request.Span.Start, response.ResumeKey)
 			return err
@@ -150,9 +187,7 @@ func (w *backupWork) uploadSpan(ctx context.Context, spanIndex int) (*protocol.S
 			return nil, err
 		}
 	}
-	// Each response has raised the clock above the commits in its file, or above the drop of the tables.
-	index.Timestamp = uint64(w.Stores.Config.Pool.GetClock().Get())
-	return index, nil
+	return files, nil
 }
 
 func (w *backupWork) uploadFile(ctx context.Context, request *protocol.UploadRequest) (*protocol.UploadResponse, error) {

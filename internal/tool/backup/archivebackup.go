@@ -30,7 +30,7 @@ func CreateInArchive(ctx context.Context, config Config) (Summary, error) {
 		return Summary{}, err
 	}
 	runner := &fullbackup.Runner{
-		Controller: s.Controller, Stores: s.rows.Client, Location: status.Record.Location, Parallelism: s.Parallelism,
+		Controller: s.Controller, Stores: s.rows.Client, Location: status.Record.Location, Parallelism: s.Parallelism, SharedSpanBytes: fullbackup.DefaultSharedSpanBytes,
 		Feed: archive.Feed{Bucket: bucket, ClusterID: s.Pool.GetClusterID(), Epoch: status.Record.Epoch},
 	}
 	if _, err := runner.Feed.ListBackups(ctx); errors.Is(err, archive.ErrNotMounted) && status.Record.Position.Sequence > 0 {
@@ -43,7 +43,7 @@ func CreateInArchive(ctx context.Context, config Config) (Summary, error) {
 			reportedError = progress.LastError.Error()
 			s.OnWait("retrying: " + reportedError)
 		} else if s.OnProgress != nil {
-			s.OnProgress(Progress{Phase: "uploading", Unit: "partitions", RowCount: progress.RowCount, DoneFiles: progress.DoneSpanCount, FileCount: progress.SpanCount})
+			s.OnProgress(Progress{Phase: "uploading", Unit: "partitions", RowCount: progress.RowCount, DoneFiles: progress.DonePartitionCount, FileCount: progress.PartitionCount})
 		}
 	})
 	completion, err := runner.Run(ctx)

@@ -103,7 +103,7 @@ func (r *pointRows) verifyFiles(ctx context.Context, s *session) error {
 		}
 	}
 	var mu sync.Mutex
-	return s.runPhase(ctx, "checking", "partitions", len(spanIndexes), func(counter *progressCounter) error {
+	return s.runPhase(ctx, "checking", "key ranges", len(spanIndexes), func(counter *progressCounter) error {
 		return parallel.ForEach(ctx, spanIndexes, s.Parallelism, func(ctx context.Context, spanIndex int) error {
 			index, err := r.point.ReadSpanIndex(ctx, r.point.Plan, spanIndex)
 			if err != nil {

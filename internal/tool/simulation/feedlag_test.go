@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/control/collector"
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
@@ -126,6 +128,36 @@ func TestFeedContinuesALargeCommitWhilePartitionsChange(t *testing.T) {
 		c.routers[0].current.router.writeLargeCommit(5000)
 		repeatFor(2*time.Second, map[time.Duration]func(){200 * time.Millisecond: c.reshapeRandomly, 2 * time.Second: f.injectFeedFault})
 		c.workloads.start(100 * time.Millisecond)
+		c.verifyAndReport()
+	})
+}
+
+// One partition is too large for the collector to read, so its store's file lies between two of the collector's.
+func TestBackupOfSmallPartitionsWritesFewFiles(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		options := newDefaultOptions()
+		options.partitionCount = 64
+		c := startCluster(options)
+		large := c.schema.AppendHashPrefix(nil, []rowcodec.Value{rowcodec.NewInt(saleSeller)})
+		c.routers[0].current.router.writeLargeCommit(2000)
+		c.workloads.start(100 * time.Millisecond)
+		waitUntil("report the size", recoveryTimeout, func() error {
+			if partitions, err := c.control.ListPartitionsInSpan(context.Background(), large, append(large, 1)); err != nil || partitions[0].SizeBytes < 300<<10 {
+				return fmt.Errorf("the partitions are %v: %w", partitions, err)
+			}
+			return nil
+		})
+		f := c.startCountedFeed()
+		for name := range f.bucket.objects {
+			if strings.Contains(name, "/spans/") {
+				c.counts["backup-files"]++
+			}
+		}
+		if count := c.counts["backup-files"]; count != 4 {
+			failf("the backup has %d files, expected an index and 3 files of rows", count)
+		}
+		c.verifyMore = f.verifyBackups
 		c.verifyAndReport()
 	})
 }
