@@ -49,6 +49,7 @@ type Coordinator struct {
 	failureCount int // Consecutive attempts that left a request unanswered after their pause.
 	// slowestRoundTrip is that of a participant in the latest probe.
 	slowestRoundTrip time.Duration
+	meanRoundTrips   map[uint64]time.Duration // Of the probes, by store id.
 }
 
 type waiter struct {
@@ -61,7 +62,7 @@ type waiter struct {
 
 // NewCoordinator returns a Coordinator, which answers requests while Run runs.
 func NewCoordinator(send SendFunc) *Coordinator {
-	return &Coordinator{send: send, wakeup: make(chan struct{}, 1), addresses: map[uint64]string{}}
+	return &Coordinator{send: send, wakeup: make(chan struct{}, 1), addresses: map[uint64]string{}, meanRoundTrips: map[uint64]time.Duration{}}
 }
 
 // ServeRequest handles protocol.MethodTakeBarrier.

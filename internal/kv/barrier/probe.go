@@ -15,7 +15,7 @@ const (
 	probeTimeout = time.Second
 	// Only stores that a peer reports as active are awaited beyond quietTimeout after the latest reply. A slower one would
 	// exceed the pause's timeout, and a silent one that no store reports would delay each barrier by probeTimeout.
-	quietTimeout = firstPauseTimeout << maxPauseDoublings
+	quietTimeout = maxPauseTimeout
 )
 
 // probeResult is what a probe has learned of one store.
@@ -39,6 +39,7 @@ func (c *Coordinator) probeStores(ctx context.Context) (storeIDs []uint64, delay
 		switch result := results[storeID]; {
 		case result.hasReplied && !isLeftOut(result):
 			storeIDs, c.slowestRoundTrip = append(storeIDs, storeID), max(c.slowestRoundTrip, result.replyDelay)
+			c.recordRoundTrip(storeID, result.replyDelay)
 		case result.isActive:
 			return nil, 0, fmt.Errorf("barrier: store %d is live, but does not reply to the coordinator", storeID)
 		}

@@ -2,6 +2,7 @@ package barrier
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -51,27 +52,46 @@ func (q *replyQueue) takeReplies(ctx context.Context) ([]reply, error) {
 }
 
 // runRound sends request to all participants. It returns their replies, or the first error.
-func (c *Coordinator) runRound(ctx context.Context, request *protocol.BarrierRoundRequest, timeout time.Duration) (all []reply, err error) {
+func (c *Coordinator) runRound(ctx context.Context, request *protocol.BarrierRoundRequest, timeout time.Duration) ([]reply, error) {
+	r := &round{queue: newReplyQueue(), request: request}
+	c.extendRound(r, c.proof.storeIDs)
+	return r.collectReplies(ctx, timeout)
+}
+
+var errRoundTimeout = errors.New("timeout")
+
+// round is one request to some participants.
+type round struct {
+	queue     *replyQueue
+	request   *protocol.BarrierRoundRequest
+	sentCount int
+	replies   []reply
+}
+
+func (c *Coordinator) extendRound(r *round, storeIDs []uint64) {
+	r.request.WatchId, r.sentCount = c.proof.watchID, r.sentCount+len(storeIDs)
+	for _, storeID := range storeIDs {
+		c.sendRequest(r.queue, storeID, r.request)
+	}
+}
+
+// collectReplies returns all replies, or the first error. After errRoundTimeout it may be called again.
+func (r *round) collectReplies(ctx context.Context, timeout time.Duration) ([]reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	queue := newReplyQueue()
-	request.WatchId = c.proof.watchID
-	for _, storeID := range c.proof.storeIDs {
-		c.sendRequest(queue, storeID, request)
-	}
-	for len(all) < len(c.proof.storeIDs) {
-		replies, err := queue.takeReplies(ctx)
+	for len(r.replies) < r.sentCount {
+		replies, err := r.queue.takeReplies(ctx)
 		if err != nil {
-			return nil, fmt.Errorf("barrier round %v: %d of %d stores replied within %v", request.Round, len(all), len(c.proof.storeIDs), timeout)
+			return nil, fmt.Errorf("barrier round %v: %d of %d stores replied within the %w of %v", r.request.Round, len(r.replies), r.sentCount, errRoundTimeout, timeout)
 		}
 		for _, received := range replies {
 			if received.err != nil {
-				return nil, fmt.Errorf("barrier round %v: %w", request.Round, received.err)
+				return nil, fmt.Errorf("barrier round %v: %w", r.request.Round, received.err)
 			}
 		}
-		all = append(all, replies...)
+		r.replies = append(r.replies, replies...)
 	}
-	return all, nil
+	return r.replies, nil
 }
 
 // checkIntact returns err, or an error for the first of replies that is not intact.

@@ -29,7 +29,7 @@ const (
 	minRoundsPerHold = 3
 	// maxDrainBackoff spaces the rounds that wait for prepared transactions.
 	maxDrainBackoff = 4 * time.Millisecond
-	// pinsPerWorker is the number of partitions from which a round uses more than MaxParallelRequests.
+	// A round asks up to maxRoundPartitions at once, because writes are held meanwhile. A larger one has pinsPerWorker for each worker.
 	pinsPerWorker = 16
 	renewalPeriod = 2 * time.Second
 )
@@ -172,7 +172,7 @@ func (s *pinSet) pinSpans(ctx context.Context, step *protocol.PinStep) ([]*parti
 		return nil, err
 	}
 	pinsByPiece := make([][]*partitionPin, len(pieces))
-	workerCount := max(kvclient.MaxParallelRequests, len(pieces)/pinsPerWorker)
+	workerCount := max(maxRoundPartitions, len(pieces)/pinsPerWorker)
 	err = kvclient.RunOnWorkers(len(pieces), workerCount, func(index int) error {
 		pieceStep := step.CloneVT()
 		pieceStep.SpanBounds = s.listSpanBounds(pieces[index])
