@@ -98,8 +98,9 @@ func (r *intervalReader) hasReads() bool {
 // response also raises the clock, which only messages do. A short wait follows a slow network, on which that call would delay the read.
 func (r *intervalReader) waitForInterval(ctx context.Context, after hlc.Timestamp, dueTime time.Time) {
 	if duration := time.Until(dueTime); duration > segmentInterval/2 {
-		callCtx, cancel := context.WithTimeout(ctx, duration+segmentInterval)
+		callCtx, cancel := context.WithCancel(ctx) // After a deadline, the client would look for another leader.
 		defer cancel()
+		defer time.AfterFunc(duration+segmentInterval, cancel).Stop()
 		// Without an id, the call renews no lease for a session that hangs.
 		request := &protocol.SyncFeedRequest{Position: &protocol.FeedPosition{Timestamp: uint64(after)}, WaitNanoseconds: int64(duration)}
 		if _, err := r.session.config.Controller.SyncFeed(callCtx, request); err == nil {

@@ -1,0 +1,1 @@
+# small-partition-backups
