@@ -35,7 +35,7 @@ type changeBatch struct {
 	byteCount        uint64
 	task             cpushare.Task
 	unconfirmedCount atomic.Int64
-	confirmed        chan struct{} // Closed once each confirmation has an outcome.
+	confirmed        chan struct{} // Notified once each started confirmation has an outcome.
 }
 
 // changeRead is one partition's part of a changeBatch. It wakes no Raft group, and passes no admission gate.
@@ -57,7 +57,7 @@ func (c *changeRead) Reject() { c.batch.endConfirmation() }
 
 func (b *changeBatch) endConfirmation() {
 	if b.unconfirmedCount.Add(-1) == 0 {
-		close(b.confirmed)
+		wait.Notify(b.confirmed)
 	}
 }
 
@@ -67,12 +67,8 @@ func (s *Store) serveStoreChanges(ctx context.Context, request *protocol.StoreCh
 	}
 	waitCtx, cancel := context.WithTimeout(ctx, min(max(time.Duration(request.WaitMs)*time.Millisecond, minChangeWait), maxChangeWait))
 	defer cancel()
-	b := &changeBatch{request: request, task: s.cpu.NewTask(cpushare.Interactive), confirmed: make(chan struct{})}
-	reads := b.startConfirmations(s.replicas.list())
-	select {
-	case <-b.confirmed:
-	case <-waitCtx.Done():
-	}
+	b := &changeBatch{request: request, task: s.cpu.NewTask(cpushare.Interactive), confirmed: make(chan struct{}, 1)}
+	reads := b.confirmLeaders(waitCtx, s.replicas.list())
 	for delay := minChangeReadDelay; ; delay = min(2*delay, maxChangeReadDelay) {
 		reads = slices.DeleteFunc(reads, b.tryRead)
 		if b.task.Pause(); len(reads) == 0 || b.response.IsTruncated || wait.Sleep(waitCtx, delay) != nil {
@@ -84,21 +80,34 @@ func (s *Store) serveStoreChanges(ctx context.Context, request *protocol.StoreCh
 	return &b.response, ctx.Err()
 }
 
-func (b *changeBatch) startConfirmations(replicas []*replica) (reads []*changeRead) {
-	b.unconfirmedCount.Add(1)
-	defer b.endConfirmation()
-	for _, r := range replicas {
-		if r.group.GetStatus().Leading && b.isRequested(r) {
-			read := &changeRead{batch: b, replica: r}
-			read.confirmation = multiraft.Read{Owner: read, Timestamp: hlc.Timestamp(b.request.UntilTimestamp)}
-			if b.unconfirmedCount.Add(1); r.group.ConfirmLeadership(&read.confirmation) {
-				reads = append(reads, read)
-			} else {
-				read.Reject()
+// confirmLeaders returns once the confirmations have their outcomes, or ctx ends. It includes
+// the replicas that start to lead meanwhile, which saves the collector another request.
+func (b *changeBatch) confirmLeaders(ctx context.Context, replicas []*replica) (reads []*changeRead) {
+	isStarted := make([]bool, len(replicas))
+	for startedCount := -1; startedCount < len(reads) && ctx.Err() == nil; {
+		startedCount = len(reads)
+		b.unconfirmedCount.Add(1)
+		for index, r := range replicas {
+			if !isStarted[index] && r.group.GetStatus().Leading && b.isRequested(r) {
+				isStarted[index], reads = true, append(reads, b.startConfirmation(r))
 			}
+		}
+		b.endConfirmation()
+		select {
+		case <-b.confirmed:
+		case <-ctx.Done():
 		}
 	}
 	return reads
+}
+
+func (b *changeBatch) startConfirmation(r *replica) *changeRead {
+	read := &changeRead{batch: b, replica: r}
+	read.confirmation = multiraft.Read{Owner: read, Timestamp: hlc.Timestamp(b.request.UntilTimestamp)}
+	if b.unconfirmedCount.Add(1); !r.group.ConfirmLeadership(&read.confirmation) {
+		read.Reject()
+	}
+	return read
 }
 
 func (b *changeBatch) isRequested(r *replica) bool {

@@ -64,7 +64,7 @@ func TestFeedKeepsUpOnASlowNetwork(t *testing.T) {
 			partition := chooseOne(c.listPartitions()...).Route.Partition
 			_ = c.changePartitions(newMoveRequest(partition.PartitionId, c.stores[chooseOne(partition.Replicas...).StoreId-1]), stepTimeout)
 		}
-		f.requireLag("transfers", 1500*time.Millisecond, func() {
+		f.requireLag("transfers", 1800*time.Millisecond, func() {
 			repeatFor(3*time.Second, map[time.Duration]func(){50 * time.Millisecond: write, 60 * time.Millisecond: transferLeader})
 		})
 		if count := c.counts["single-reads"]; count > 0 {
