@@ -127,6 +127,8 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [What the archive takes for evidence](archive-evidence.md)
 - [Several streams of the change feed](feed-streams.md)
 - [The change feed at 60,000 partitions](feed-at-scale.md)
+- [Backups of small partitions](small-partition-backups.md)
+- [Scans and snapshots over many stores](wide-scans.md)
 - [What grows with the fleet](fleet-limits.md)
 - [Power loss, a zone and 51 stores on separate machines](fleet-runs.md)
 - [Zones, reboots and crash loops](fleet-liveness.md)

@@ -42,3 +42,23 @@ So a report each second waits for most of that, which fits the measured median o
 
 We also let the pause's timeout grow to 500 ms on such a network. In the model nothing changed for 51 stores. For 300, 40 barriers took 41 pauses instead of 48, and none instead of one failed its first 3 s.
 That did not justify raising the documented limit of 250 ms, and was removed.
+
+## Distant stores pause first
+
+A pause lasted as long as the slowest store's round trip, for all stores. On noisy hosts that is 100 to 240 ms every two seconds, which then is the writes' p99.
+The proof needs only one instant at which all are paused. So the stores whose mean round trip is over twice the median's pause first, and the others once those have replied.
+
+In `distant_test.go`, round trips take about 7 ms, and several times that for every twelfth store. 200 requests, 3 s apart; one round and two steps:
+
+| Stores; factor | The mean store's pause for each request, ms | Median duration, ms | Requests served within their first 3 s |
+|---|---|---|---|
+| 300; 1 | 30; 30 | 92; 92 | 200; 200 |
+| 300; 3 | 56; 35 | 169; 197 | 200; 200 |
+| 300; 6 | 118; 49 | 336; 371 | 200; 199 |
+| 51; 12 | 174; 48 | 424; 449 | 198; 194 |
+| 300; 12 | 393; 337 | 1,227; 1,230 | 40; 37 |
+
+The distant stores pause longer, so more of their pauses expire: with two steps always, the last row fell to 13. Sending the second step at a deadline did not help, and one round after two failures did.
+
+A snapshot each second still waits up to 2 s for the distant stores' rate limit. And once any leading store's round trip passes 250 ms, most attempts fail until it hands over.
+Both follow from the promised longest pause. Delaying acknowledgements instead of proposals would wait for the same round trip.
