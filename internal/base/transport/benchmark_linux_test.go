@@ -39,10 +39,10 @@ func (s delayingSocket) Write(data []byte) (int, error) {
 	return s.TCPConn.Write(data)
 }
 
-// BenchmarkSparsePairs makes b.N calls between 20 servers and 60 clients, each pair at random times and 3.5 times
+// BenchmarkSparsePairs makes b.N calls between 4 servers and 300 clients, each pair at random times and 3.5 times
 // a second. It counts the packets of its network namespace, so run it under "unshare -n", with -benchtime 42000x.
 func BenchmarkSparsePairs(b *testing.B) {
-	const serverCount, clientCount, pairRate = 20, 60, 3.5
+	const serverCount, clientCount, pairRate = 4, 300, 3.5
 	for _, mode := range []string{"frames", "delayed-acknowledgements", "datagrams"} {
 		var network Network = TCP{}
 		if mode == "delayed-acknowledgements" {

@@ -225,8 +225,13 @@ func (c *clientConnection) handleFrame(header Header, payload []byte) {
 	}
 	c.hasReadGreeting = false
 	c.mu.Lock()
+	mustConfirm := header.Kind == KindResponse && len(payload) <= maxDatagramPayloadBytes && c.datagrams.findCall(header.CallID) != nil
 	done := c.finishCallLocked(header.CallID)
-	c.mu.Unlock()
+	if mustConfirm {
+		c.confirmConnectionAndUnlock()
+	} else {
+		c.mu.Unlock()
+	}
 	if done != nil {
 		done(payload, err)
 	}

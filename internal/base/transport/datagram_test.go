@@ -32,7 +32,7 @@ type datagramFixture struct {
 	// Each counts what the client has sent.
 	datagramCount, requestFrameCount, repeatFrameCount atomic.Int64
 	filter                                             atomic.Pointer[func(from string, data []byte) bool]
-	dropsFrames                                        atomic.Bool
+	dropsFrame                                         atomic.Pointer[func(simnet.Frame) bool]
 }
 
 func runWithDatagrams(t *testing.T, body func(*datagramFixture)) {
@@ -47,13 +47,13 @@ func runWithDatagrams(t *testing.T, body func(*datagramFixture)) {
 			return filter == nil || (*filter)(from, data)
 		})
 		f.network.SetInterceptor(func(frame simnet.Frame) bool {
-			switch frame.Kind {
-			case transport.KindRequest:
+			if frame.From == "client" && frame.Kind == transport.KindRequest {
 				f.requestFrameCount.Add(1)
-			case transport.KindRepeat:
+			} else if frame.Kind == transport.KindRepeat {
 				f.repeatFrameCount.Add(1)
 			}
-			return f.dropsFrames.Load()
+			dropsFrame := f.dropsFrame.Load()
+			return dropsFrame != nil && (*dropsFrame)(frame)
 		})
 		f.pool, f.server = transport.NewClusterPool(f.network.NewHost("client"), transport.Cluster{ID: 7}), transport.NewServer(nil)
 		defer func() {
@@ -67,11 +67,32 @@ func runWithDatagrams(t *testing.T, body func(*datagramFixture)) {
 		f.server.Handle(methodEcho, func(call transport.Call) { call.Reply(transport.Bytes(call.Payload)) })
 		require.NoError(t, f.server.ServeDatagrams(host, listener.Addr()))
 		f.server.Serve(listener)
+		defer f.startNeighbor()()
 		f.echoSparsely(4)
 		require.EqualValues(t, 2, f.datagramCount.Load(), "expected a ping and one request")
 		f.takeCounts()
 		body(f)
 	})
+}
+
+// startNeighbor starts another client with a session, whose frames show the server that TCP passes.
+func (f *datagramFixture) startNeighbor() (stop func()) {
+	pool, stopped := transport.NewClusterPool(f.network.NewHost("neighbor"), transport.Cluster{ID: 7}), make(chan struct{})
+	go func() {
+		defer pool.Close()
+		for tick := 0; ; tick++ {
+			if tick < 2 {
+				pool.CallSmall(serverTarget, methodEcho, transport.Bytes(nil), func([]byte, error) {})
+			}
+			pool.Send(serverTarget, methodEcho, transport.Bytes(nil))
+			select {
+			case <-time.After(40 * time.Millisecond):
+			case <-stopped:
+				return
+			}
+		}
+	}()
+	return func() { close(stopped) }
 }
 
 func (f *datagramFixture) setFilter(filter func(from string, data []byte) bool) {
@@ -290,13 +311,34 @@ func TestDelayCausesFewRepeats(t *testing.T) {
 }
 
 func TestCutConnectionEndsItsSession(t *testing.T) {
+	for name, test := range map[string]struct {
+		dropsFrame func(simnet.Frame) bool
+		// maxDuration bounds the time for which calls still succeed.
+		maxDuration time.Duration
+	}{
+		"OneClient":       {func(frame simnet.Frame) bool { return frame.From == "client" }, 4500 * time.Millisecond},
+		"AllClients":      {func(simnet.Frame) bool { return true }, 100 * time.Millisecond},
+		"ToTheServerOnly": {func(frame simnet.Frame) bool { return frame.To == "server" }, 200 * time.Millisecond},
+	} {
+		runWithDatagrams(t, func(f *datagramFixture) {
+			f.dropsFrame.Store(&test.dropsFrame)
+			for start := time.Now(); f.callSmall(methodEcho) == nil; time.Sleep(sparseInterval) {
+				require.Less(t, time.Since(start), test.maxDuration, name)
+			}
+		})
+	}
+}
+
+func TestOnlyClientMostlyUsesDatagrams(t *testing.T) {
 	runWithDatagrams(t, func(f *datagramFixture) {
-		f.dropsFrames.Store(true)
-		start := time.Now()
-		for f.callSmall(methodEcho) == nil {
-			require.Less(t, time.Since(start), 4500*time.Millisecond)
-			time.Sleep(sparseInterval)
+		f.dropsFrame.Store(new(func(frame simnet.Frame) bool { return frame.From == "neighbor" }))
+		for range 1000 {
+			require.NoError(t, f.callSmall(methodEcho))
+			time.Sleep(5 * time.Millisecond)
 		}
+		datagramCount, _, repeatCount := f.takeCounts()
+		require.Greater(t, datagramCount, 940)
+		require.Zero(t, repeatCount)
 	})
 }
 

@@ -197,7 +197,7 @@ func (c *clientConnection) acceptSession(secret []byte) {
 func (c *clientConnection) handleDatagram(d datagram) {
 	c.mu.Lock()
 	s := c.datagrams.session
-	call := &s.calls[d.callID%datagramWindow]
+	call := c.datagrams.findCall(d.callID)
 	var done func([]byte, error)
 	switch {
 	case d.callID == 0 || c.ctx.Err() != nil:
@@ -207,7 +207,7 @@ func (c *clientConnection) handleDatagram(d datagram) {
 			s.recordResponseTime(roundTrip)
 		}
 		s.pingID = 0
-	case d.kind == KindResponse && d.callID == call.id:
+	case d.kind == KindResponse && call != nil:
 		s.timeoutCount = 0
 		s.recordResponseTime(time.Since(call.sendTime))
 		if d.lostCount > s.lostCount {
@@ -234,11 +234,26 @@ func (s *clientSession) pause() {
 	}
 }
 
+// findCall returns nil unless callID is that of an unanswered datagram that has not been repeated.
+func (d *datagramState) findCall(callID uint64) *sentCall {
+	if d.session == nil || callID == 0 || d.session.calls[callID%datagramWindow].id != callID {
+		return nil
+	}
+	return &d.session.calls[callID%datagramWindow]
+}
+
+// confirmConnectionAndUnlock follows a frame with a response that would have fitted a datagram; see maxFrameSilence.
+func (c *clientConnection) confirmConnectionAndUnlock() {
+	defer c.unlockAndFlush()
+	c.datagrams.barrierCallID = c.lastCallID + 1
+	_ = c.enqueueLocked(Header{Kind: KindPing}, Bytes(nil)) // A full queue has other frames.
+}
+
 // recordAnswer notes the answer to a call, whichever way it came.
 func (d *datagramState) recordAnswer(callID uint64) {
 	d.answeredCallID = max(d.answeredCallID, callID)
-	if s := d.session; s != nil && callID != 0 && s.calls[callID%datagramWindow].id == callID {
-		s.calls[callID%datagramWindow].id = 0
+	if s, call := d.session, d.findCall(callID); call != nil {
+		call.id = 0
 		if s.unansweredCount--; s.unansweredCount == 0 {
 			s.timer.Stop()
 		}

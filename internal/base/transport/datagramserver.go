@@ -6,7 +6,13 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"time"
 )
+
+// After maxFrameSilence without a frame from any client with a session, a Server answers datagrams on their connections,
+// and the clients confirm that there. If TCP alone is cut, all clients thus fail together, as they would without datagrams.
+// Otherwise the first would time out while the others keep the server from seeming unreachable.
+const maxFrameSilence = 100 * time.Millisecond
 
 // serverSession is the accepting end of a datagram session.
 type serverSession struct {
@@ -124,13 +130,25 @@ func (c *serverConnection) findDatagramCallLocked(callID uint64) *receivedCall {
 	return &c.session.calls[callID%datagramWindow]
 }
 
+// recordFrameRead follows each read of the connection.
+func (c *serverConnection) recordFrameRead() {
+	if c.session != nil {
+		c.server.lastFrameTime.Store(int64(time.Since(c.server.start)))
+	}
+}
+
+func (c *serverConnection) mayAnswerByDatagramLocked() bool {
+	silence := time.Since(c.server.start) - time.Duration(c.server.lastFrameTime.Load())
+	return silence < maxFrameSilence && c.ctx.Err() == nil && !c.isDraining
+}
+
 // tryAnswerByDatagramLocked returns false if the answer must be queued on the connection.
 func (c *serverConnection) tryAnswerByDatagramLocked(callID uint64, kind Kind, message Message) bool {
 	call := c.findDatagramCallLocked(callID)
 	if call == nil {
 		return false
 	}
-	if size := message.SizeVT(); kind == KindResponse && size <= maxDatagramPayloadBytes && c.ctx.Err() == nil && !c.isDraining {
+	if size := message.SizeVT(); kind == KindResponse && size <= maxDatagramPayloadBytes && c.mayAnswerByDatagramLocked() {
 		var err error
 		if call.response, err = encodePayload(call.response, message, size); err == nil {
 			call.isAnswered = true

@@ -35,6 +35,8 @@ type Server struct {
 	clientReads roundLimiter
 
 	minAccountsVersion atomic.Uint64
+	start              time.Time
+	lastFrameTime      atomic.Int64 // From start; see maxFrameSilence.
 
 	mu        sync.Mutex
 	isClosed  bool           // Guarded by mu.
@@ -50,7 +52,7 @@ func NewServer(logger *slog.Logger) *Server {
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Server{logger: logger, connections: map[uint64]*serverConnection{}}
+	s := &Server{logger: logger, start: time.Now(), connections: map[uint64]*serverConnection{}}
 	s.clientReads.passed = make(chan struct{}, readsPerRound)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	return s

@@ -192,5 +192,6 @@ func (c *serverConnection) acknowledgeRead() {
 		_ = c.send(Header{Kind: KindPong}, Bytes(nil)) // Queued replies serve the same purpose.
 	}
 	c.progress.recordRead(&c.reader)
+	c.recordFrameRead()
 	c.hasRequest, c.hasTurn = false, false
 }
