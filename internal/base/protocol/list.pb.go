@@ -131,9 +131,13 @@ type ListStep struct {
 	// Replaces all other ranges and the keys. It asks for the changes of this range after the cursor, and has no filter. If those are
 	// unknown or too large, ListResult.scans has the last row_limit rows of the range instead, with their values.
 	// The store raises timestamp to its own clock before it confirms its leadership.
-	View          *ListRange `protobuf:"bytes,13,opt,name=view,proto3" json:"view,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	View *ListRange `protobuf:"bytes,13,opt,name=view,proto3" json:"view,omitempty"`
+	// With view: the replica of this partition answers, even if it does not lead, once it has applied min_applied_index.
+	// The result has only changes, or is_cursor_lost. A former leader can so report the writes that its successor has not logged.
+	PartitionId     uint64 `protobuf:"varint,14,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	MinAppliedIndex uint64 `protobuf:"varint,15,opt,name=min_applied_index,json=minAppliedIndex,proto3" json:"min_applied_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListStep) Reset() {
@@ -255,6 +259,20 @@ func (x *ListStep) GetView() *ListRange {
 		return x.View
 	}
 	return nil
+}
+
+func (x *ListStep) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *ListStep) GetMinAppliedIndex() uint64 {
+	if x != nil {
+		return x.MinAppliedIndex
+	}
+	return 0
 }
 
 // ViewChange is an applied or prepared write of a row that may be, or have been, in ListStep.view.
@@ -687,7 +705,7 @@ const file_list_proto_rawDesc = "" +
 	"\x05upper\x18\x02 \x01(\fR\x05upper\x12\x16\n" +
 	"\x06filter\x18\x03 \x01(\fR\x06filter\x12\x1b\n" +
 	"\trow_limit\x18\x04 \x01(\rR\browLimit\x12.\n" +
-	"\x13omits_single_writes\x18\x05 \x01(\bR\x11omitsSingleWrites\"\xd4\x03\n" +
+	"\x13omits_single_writes\x18\x05 \x01(\bR\x11omitsSingleWrites\"\xa3\x04\n" +
 	"\bListStep\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12)\n" +
@@ -703,7 +721,9 @@ const file_list_proto_rawDesc = "" +
 	" \x01(\bR\vkeepsValues\x12\x1c\n" +
 	"\ttimestamp\x18\v \x01(\x06R\ttimestamp\x12'\n" +
 	"\x0fstart_timestamp\x18\f \x01(\x06R\x0estartTimestamp\x12'\n" +
-	"\x04view\x18\r \x01(\v2\x13.hotsplit.ListRangeR\x04view\"\xd7\x01\n" +
+	"\x04view\x18\r \x01(\v2\x13.hotsplit.ListRangeR\x04view\x12!\n" +
+	"\fpartition_id\x18\x0e \x01(\x04R\vpartitionId\x12*\n" +
+	"\x11min_applied_index\x18\x0f \x01(\x04R\x0fminAppliedIndex\"\xd7\x01\n" +
 	"\n" +
 	"ViewChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +

@@ -37,6 +37,8 @@ var errViewUnused = errors.New("a view answers too few of its lists")
 // One goroutine owns it.
 type listView struct {
 	listSpan
+	ctx         context.Context // Ends with the view.
+	gapReads    chan *gapRead
 	demand      *viewDemand
 	arrivals    chan struct{} // Has a value after demand has got its first waiting list.
 	polls       chan *viewPoll
@@ -82,7 +84,7 @@ func (c *Reader) newListView(schema *rowcodec.Schema, selection *protocol.Select
 	span := selection.CloneVT()
 	span.Lower, span.Upper, span.Filter = span.Lower[:rowcodec.IndexIDLength], upper, nil
 	v := &listView{listSpan: c.newListSpan(span), demand: demand, arrivals: make(chan struct{}, 1), polls: make(chan *viewPoll, 64)}
-	v.rows.schema = schema
+	v.rows.schema, v.gapReads = schema, make(chan *gapRead)
 	v.clearRows()
 	v.memory, v.maxRowBytes = c.Config.ListMemory.NewAccount(), maxViewBytes
 	return v
@@ -102,6 +104,7 @@ func (v *listView) clearRows() {
 func (v *listView) run() {
 	ctx, cancel := context.WithCancel(v.client.Background)
 	defer cancel()
+	v.ctx = ctx
 	defer v.memory.Release(&v.charge)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -120,11 +123,13 @@ func (v *listView) run() {
 				hasArrivals = true
 			case poll := <-v.polls:
 				err = v.takePolls(poll)
+			case read := <-v.gapReads:
+				v.finishGapRead(read)
 			case <-ctx.Done():
 				err = ctx.Err()
 			}
 		} else if lists := v.takeWaitingLists(isIdle); len(lists)+len(v.batches) > 0 {
-			hasArrivals, err = false, v.startRound(ctx, lists)
+			hasArrivals, err = false, v.startRound(lists)
 		} else if hasArrivals = false; isIdle {
 			return
 		}

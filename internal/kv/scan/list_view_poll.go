@@ -3,7 +3,6 @@ package scan
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
 )
 
 const (
@@ -42,7 +42,8 @@ type viewPiece struct {
 	startCursor    pieceCursor
 	writeTimestamp hlc.Timestamp // Bounds those of prepared, and of all writes before the cursor.
 	loadTimestamp  hlc.Timestamp
-	loadRound      int // The last one that had started when the load arrived.
+	logStore       *partitionmap.Store // Presumably has the log of the cursor. It may be nil.
+	loadRound      int                 // The last one that had started when the load arrived.
 	answeredRound  int
 	pollCount      int // Of those in progress.
 }
@@ -71,6 +72,7 @@ type viewPoll struct {
 	round    *viewRound
 	step     *protocol.ListStep
 	version  PartitionVersion
+	store    *partitionmap.Store // Has presumably answered. Set only for a load.
 	response *protocol.ReadResponse
 	err      error
 }
@@ -128,7 +130,7 @@ func (v *listView) updateStates() error {
 }
 
 // startRound admits lists, and polls the pieces.
-func (v *listView) startRound(ctx context.Context, lists []*list) error {
+func (v *listView) startRound(lists []*list) error {
 	if len(lists) > 0 {
 		batch := &viewBatch{lists: lists}
 		v.batches = append(v.batches, batch)
@@ -152,7 +154,7 @@ func (v *listView) startRound(ctx context.Context, lists []*list) error {
 	round := &viewRound{number: v.roundCount, startTime: v.roundTime}
 	for _, piece := range v.states {
 		if piece.pollCount == 0 || piece.cursor != nil && piece.pollCount < maxPiecePollCount {
-			v.startPoll(ctx, piece, round)
+			v.startPoll(piece, round)
 		}
 	}
 	if round.pollCount > 0 {
@@ -161,7 +163,7 @@ func (v *listView) startRound(ctx context.Context, lists []*list) error {
 	return nil
 }
 
-func (v *listView) startPoll(ctx context.Context, piece *viewPiece, round *viewRound) {
+func (v *listView) startPoll(piece *viewPiece, round *viewRound) {
 	request, schema, generation := newListRequest(v.span, piece.start, piece.end), v.rows.schema, piece.generation
 	step := request.List
 	step.LogId, step.Position, step.Timestamp = piece.cursor.GetLogId(), piece.cursor.GetPosition(), uint64(v.roundTimestamp)
@@ -170,12 +172,15 @@ func (v *listView) startPoll(ctx context.Context, piece *viewPiece, round *viewR
 	round.pollCount++
 	poll := &viewPoll{piece: piece, round: round, step: step}
 	go func() {
-		if poll.response, poll.err = v.readPiece(v.client.NewOperation(ctx), schema, request, generation); poll.err == nil {
+		if poll.response, poll.err = v.readPiece(v.client.NewOperation(v.ctx), schema, request, generation); poll.err == nil {
 			poll.version = getVersion(request, poll.response)
+			if poll.response.List.GetIsCursorLost() {
+				poll.store = v.client.findLeader(request.Key)
+			}
 		}
 		select {
 		case v.polls <- poll:
-		case <-ctx.Done():
+		case <-v.ctx.Done():
 		}
 	}()
 }
@@ -219,15 +224,20 @@ func (v *listView) finishPoll(poll *viewPoll) error {
 	return nil
 }
 
+// convertChange returns a change that follows the load of loadTimestamp.
+func (v *listView) convertChange(encoded *protocol.ViewChange, loadTimestamp hlc.Timestamp) viewChange {
+	change := newViewChange(encoded)
+	change.isExact = change.isExact && change.earliest > v.timestamp && change.latest >= loadTimestamp
+	change.latest = max(change.latest, loadTimestamp)
+	return change
+}
+
 // addChanges skips those that an overlapping poll has returned.
 func (v *listView) addChanges(piece *viewPiece, poll *viewPoll) {
 	result := poll.response.List
 	for _, encoded := range result.View.Changes {
 		if encoded.Position >= piece.cursor.Position {
-			change := newViewChange(encoded)
-			change.latest = max(change.latest, piece.loadTimestamp) // It follows the load.
-			change.isExact = change.isExact && change.earliest > v.timestamp
-			v.queue.addChange(change)
+			v.queue.addChange(v.convertChange(encoded, piece.loadTimestamp))
 		}
 	}
 	if result.LacksWriterIds {
@@ -256,6 +266,10 @@ func (v *listView) addLoad(piece *viewPiece, poll *viewPoll) error {
 	v.client.lists.viewLoadCount.Inc()
 	slices.Reverse(load.rows)
 	readTimestamp := cmp.Or(hlc.Timestamp(poll.response.List.View.ReadTimestamp), v.client.getListTimestamp())
+	if load.hasNewLog {
+		v.startGapRead(piece, poll, load)
+	}
+	piece.logStore = poll.store
 	piece.loadTimestamp, piece.loadRound = max(readTimestamp, piece.writeTimestamp, piece.closedTimestamp), v.roundCount
 	v.queue.addChange(viewChange{load: load, earliest: piece.getCompleteTimestamp(unknownTimestamp) + 1, latest: piece.loadTimestamp})
 	piece.writeTimestamp = piece.loadTimestamp

@@ -43,7 +43,7 @@ func (c *viewChange) getSizeBytes() int {
 // viewQueue holds the changes after a view's timestamp. Those of one key are in order, and so are their timestamps.
 type viewQueue struct {
 	changes   []viewChange
-	loads     []viewChange // Copies of the changes that have a load.
+	loads     []viewChange // Copies of the changes whose loads stand for unknown writes.
 	byteCount int
 }
 
@@ -51,6 +51,21 @@ func (q *viewQueue) addChange(change viewChange) {
 	if q.changes, q.byteCount = append(q.changes, change), q.byteCount+change.getSizeBytes(); change.load != nil {
 		q.loads = append(q.loads, change)
 	}
+}
+
+// fillGap inserts the writes that load stands for, unless it has left the queue. Those that it does not show must follow it too.
+func (q *viewQueue) fillGap(load *viewLoad, writes []viewChange) {
+	hasLoad := func(change viewChange) bool { return change.load == load }
+	index := slices.IndexFunc(q.changes, hasLoad)
+	if index < 0 {
+		return
+	}
+	timestamp := q.changes[index].latest
+	for position := range writes {
+		writes[position].latest, q.byteCount = min(writes[position].latest, timestamp), q.byteCount+writes[position].getSizeBytes()
+	}
+	q.changes[index].earliest = timestamp
+	q.changes, q.loads = slices.Insert(q.changes, index, writes...), slices.DeleteFunc(q.loads, hasLoad)
 }
 
 // findKnownTimestamp returns the highest timestamp up to limit at which no load hides the state of its piece.

@@ -2,9 +2,14 @@ package statemachine
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 )
+
+// maxDecisionDelay is shorter than the silence that precedes any election. A leader that applies a
+// commit later than this after its proposal may have been replaced, and its successor may have shown the commit.
+const maxDecisionDelay = hlc.Timestamp(250 * time.Millisecond)
 
 // applyTime bounds the apply timestamp of a commit: the clock of its leader, or of its primary's, when that applied it.
 //
@@ -27,7 +32,7 @@ func (a *Applier) getApplyTimestamp() hlc.Timestamp {
 
 // GetDecisionTimestamp returns protocol.WriteResponse.ApplyTimestamp for the last call of Apply. No read may run in between.
 func (a *Applier) GetDecisionTimestamp() hlc.Timestamp {
-	if !a.current.isDecision || !a.IsLeading {
+	if !a.current.isDecision || !a.IsLeading || a.Timestamp != 0 && a.getApplyTimestamp() > a.Timestamp+maxDecisionDelay {
 		return 0
 	}
 	return a.getApplyTimestamp()

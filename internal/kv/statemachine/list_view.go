@@ -32,7 +32,11 @@ func (p *listPlan) planView(s *State, partition *protocol.Descriptor, selection 
 	result, view := p.response.List, &protocol.ViewResult{ClosedTimestamp: p.step.Timestamp}
 	result.View = view
 	e := viewEncoder{schema: p.schema, index: p.schema.FindIndex(getScannedID(selection)), selection: selection}
-	s.visitPreparedWrites(e.addChange)
+	isLeader := p.step.PartitionId == 0
+	if isLeader {
+		s.visitPreparedWrites(e.addChange)
+		s.changes.requestValues()
+	}
 	if view.IsRefused = e.isIncomplete; view.IsRefused {
 		return nil
 	}
@@ -41,7 +45,6 @@ func (p *listPlan) planView(s *State, partition *protocol.Descriptor, selection 
 		view.WriteTimestamp = max(view.WriteTimestamp, prepared.Earliest)
 	}
 	view.StartTimestamp, view.StartPosition = view.WriteTimestamp, s.changes.end.Load()
-	s.changes.requestValues()
 	position := s.skipDiscardedChanges(p.schema.Table, p.step.Position)
 	result.LacksWriterIds = position != p.step.Position
 	isKnown := s.changes.visitChanges(p.step.LogId, position, func(changed change) {
@@ -55,7 +58,7 @@ func (p *listPlan) planView(s *State, partition *protocol.Descriptor, selection 
 	})
 	if result.IsCursorLost = !isKnown || e.isIncomplete; !result.IsCursorLost {
 		view.Changes = e.changes
-	} else {
+	} else if isLeader {
 		scan := newOrderedScan(p.schema, selection, &protocol.ScanRequest{Order: protocol.ScanOrder_ORDER_DESCENDING, RowLimit: p.step.View.RowLimit})
 		if scan.readCaches(s, partition) != nil {
 			scan = nil

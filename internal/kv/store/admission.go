@@ -149,6 +149,8 @@ func (q *read) Admit() {
 	q.isAdmitted = true
 	if q.readsPin() {
 		q.Confirm(0)
+	} else if q.readsFormerLog() {
+		q.Confirm(q.request.List.MinAppliedIndex)
 	} else if required, readIndex := q.delegateConfirmation(); required != nil {
 		q.requiredReport = required
 		q.Confirm(readIndex)

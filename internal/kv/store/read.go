@@ -105,6 +105,10 @@ func (q *read) start(payload []byte) {
 }
 
 func (q *read) submitToLeader(payloadBytes int) {
+	if q.readsFormerLog() {
+		q.startFormerLogRead()
+		return
+	}
 	r, failure := q.store.findLeader(q.request.Key)
 	if failure != nil {
 		if options := q.request.LeaderWait; options == nil || !q.store.awaitLeader(r, &leaderWaiter{

@@ -3,6 +3,7 @@ package txn
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,6 +63,21 @@ func TestViewAnswersFiltersAndPages(t *testing.T) {
 	require.Empty(t, listIDs(filtered))
 	require.Equal(t, []int64{399, 397, 396}, listIDs(newList(listedTable.Indexes[0], 3)))
 	require.Zero(t, groupStepCount.Load())
+}
+
+// The primary's leader is paused between the proposal of each commit and its apply.
+func TestLateDecisionHasNoApplyTimestamp(t *testing.T) {
+	t.Parallel()
+	for pause, isExact := range map[time.Duration]bool{time.Millisecond: true, 300 * time.Millisecond: false} {
+		store, _ := newSnapshotListFixture(t, 10, 4)
+		store.mu.Lock()
+		store.replicas[0].applier.AdvanceClock = func() hlc.Timestamp { return store.clock.Advance(store.clock.Get()+hlc.Timestamp(pause), 1) }
+		requests, decisionIndex := planSpanningInserts(store, order{0, 110})
+		store.applyAll(requests[:decisionIndex+1])
+		hasTimestamp := len(store.clock.applyTimestamps) > 0
+		store.mu.Unlock()
+		require.Equal(t, isExact, hasTimestamp, "pause %v", pause)
+	}
 }
 
 // The primary is on another store, whose clock is ahead, and the list begins before the resolutions.

@@ -51,3 +51,35 @@ func TestViewsUnderRandomFaults(t *testing.T) {
 		c.verifyAndReport()
 	})
 }
+
+// The former leaders report the writes that their successors have not logged.
+func TestViewsDuringTransfers(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 2, func() {
+		options := newDefaultOptions()
+		options.configureClient = func(client *txn.Client) { client.ViewPolicy = scan.ViewsAlways }
+		s, w := &scenario{cluster: startCluster(options)}, &listWorkload{}
+		s.startListClients(w, 8, time.Millisecond)
+		s.network.SetConditions(simnet.Conditions{Delay: chooseOne(200*time.Microsecond, time.Millisecond)})
+		s.intercept = func(frame simnet.Frame) bool {
+			var request protocol.ReadRequest
+			if frame.Method != protocol.MethodRead || isResponse(frame, protocol.MethodRead) || request.UnmarshalVT(frame.Payload) != nil {
+				return false
+			}
+			if request.List.GetPartitionId() != 0 {
+				s.counts["gap-reads"]++
+			} else if request.List != nil && rand.IntN(4) == 0 {
+				frame.DeliverAfter(rand.N(20 * time.Millisecond))
+				return true
+			}
+			return false
+		}
+		const duration = 2 * time.Second
+		s.scheduleTransfers(s.listPartitions(), 60, duration)
+		repeatFor(duration, map[time.Duration]func(){200 * time.Millisecond: func() { pauseBriefly(chooseOne(s.stores...)) }})
+		if s.counts["gap-reads"] == 0 {
+			failf("no view has asked a former leader")
+		}
+		s.verifyAndReport()
+	})
+}
