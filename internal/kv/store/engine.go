@@ -161,6 +161,7 @@ type engine struct {
 	soleVoter   soleVoterFile
 	pacer       scanPacer
 	tableWrites tableWritePacer
+	pager       memTablePager
 }
 
 // waitForShallowLevel0 precedes a flush that can be put off. Each flush adds a sublevel that every seek visits.

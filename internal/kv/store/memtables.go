@@ -33,14 +33,21 @@ func allocateMemTables(db *pebble.DB, byteCount uint64) error {
 	return err
 }
 
+// findPrivateField returns the field at path in the struct to which pointer points, or the zero Value.
+func findPrivateField(pointer any, path ...string) reflect.Value {
+	field := reflect.ValueOf(pointer)
+	for _, name := range path {
+		if field = reflect.Indirect(field); field.Kind() != reflect.Struct {
+			return reflect.Value{}
+		}
+		field = field.FieldByName(name)
+	}
+	return field
+}
+
 // setPrivateField sets the uint64 at path in the struct to which pointer points.
 func setPrivateField(pointer any, value uint64, path ...string) error {
-	field := reflect.ValueOf(pointer).Elem()
-	for _, name := range path {
-		if field = field.FieldByName(name); !field.IsValid() {
-			break
-		}
-	}
+	field := findPrivateField(pointer, path...)
 	if field.Kind() != reflect.Uint64 {
 		return fmt.Errorf("%T has no uint64 field %v", pointer, path)
 	}

@@ -109,7 +109,7 @@ func Open(config Config) (*Store, error) {
 		gates:             newGates(config.CPUCount, config.MemoryBytes),
 	}
 	s.setServerIdentity(config.Server)
-	s.engine = engine{lifecycle: s.lifecycle, flusher: flusher{wakeup: make(chan struct{}, 1)}}
+	s.engine = engine{lifecycle: s.lifecycle, flusher: flusher{wakeup: make(chan struct{}, 1)}, pager: memTablePager{wakeup: make(chan struct{}, 1)}}
 	s.raftFiles.engine, s.soleVoter = &s.engine, soleVoterFile{numberMu: wait.NewMutex(), mu: wait.NewMutex()}
 	s.diskSpace.initialize(s.lifecycle)
 	s.version.Raise(clusterversion.Decode(config.Identity.ClusterVersion))
@@ -130,7 +130,10 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
 	}
 	s.database = storage.NewDatabase(s.db)
-	s.database.OnCommit = s.tableWrites.recordCommit
+	s.database.OnCommit = func(byteCount int) {
+		s.tableWrites.recordCommit(byteCount)
+		s.pager.recordCommit(byteCount)
+	}
 	s.prefetcher = statemachine.NewPrefetcher(s.database, s.workers)
 	s.applier = statemachine.NewApplier(s.database)
 	s.applier.OnChanges = config.OnChanges
@@ -165,6 +168,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s.spawn(s.runSaturationControl)
 	s.spawn(s.runFlusher)
+	s.spawn(s.runPager)
 	s.spawn(s.destroyer.run)
 	s.spawn(maintainer.runMaintenance)
 	s.spawn(s.runResumer)
