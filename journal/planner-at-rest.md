@@ -29,6 +29,11 @@ The routers sent 17,000 probes a second, 8% of the load, and the stores counted 
 | The total grew with the suspects | They share the probes of twelve stores, or of an eighth of the cluster: 31 a second for each of 300 stores at most |
 | A new controller counts few routers at first, and told each to send a large part of all probes. In the [model](election-waits.md), 5,000 a second hit six stores in the second after a zone's loss | A budget enforces twice the intended rate |
 
+## A spread seller's step
+
+A seller with 8 pieces was cut again only once a store reported that it was busy, which takes a second or two. On 300 stores each of those leaders gets 13 times the mean load, and its copies are slow from then on.
+It is now also cut if its slope predicts five times the mean load for a piece, and that would exceed 85% of the mean store's CPUs. In the planner's model of 300 stores, the split into 128 follows 320 ms into the step. On 51 stores a piece has 2 to 3 times the mean, and nothing changes.
+
 ## Not changed
 
 - A zone's outage of 21 s caused 10,000 demotions and as many promotions. Write latency in those seconds was no worse than before them, and without them a reboot of one survivor would block its partitions.

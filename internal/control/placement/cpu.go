@@ -78,10 +78,9 @@ func (r *round) applyCPUPenalties() {
 	if len(r.activeStores) == 0 {
 		return
 	}
-	meanUtilization := 0.0
 	for _, s := range r.activeStores {
 		s.history.recordUtilization(s.Statistics, r.interval)
-		meanUtilization += s.history.utilization / float64(len(r.activeStores))
+		r.meanUtilization += s.history.utilization / float64(len(r.activeStores))
 	}
 
 	meanLoad := r.meanUsage[loadDimension]
@@ -93,7 +92,7 @@ func (r *round) applyCPUPenalties() {
 	isSteady := meanLoad > minBalancedLoad && r.now >= r.routineStartTime &&
 		math.Abs(r.totalLoad-r.averageTotalLoad) < r.averageTotalLoad/4
 	for _, s := range r.activeStores {
-		history, excessPressure := s.history, getPressure(s.history.utilization)-getPressure(meanUtilization)
+		history, excessPressure := s.history, getPressure(s.history.utilization)-getPressure(r.meanUtilization)
 		excessLoad := s.usage[loadDimension]/r.meanUsage[loadDimension] - 1
 		currentExcessLoad := s.currentLoad/r.meanCurrentLoad - 1
 		switch {

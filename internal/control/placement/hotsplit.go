@@ -24,6 +24,8 @@ const (
 	maxGrowthFactor = 8
 	// A spread value is cut early if routers see a queue at the leaders of minQueuedFraction of its pieces.
 	minQueuedFraction = 0.25
+	// Below saturatingLoadRatio times the mean load, a store's larger batches may absorb a piece.
+	saturatingLoadRatio = 5
 	// A list of a value reads every piece. So a cut gives a value at most usualMaxPieceCount
 	// pieces, or up to maxFirstPieceCount if that puts two replicas on each store.
 	usualMaxPieceCount = 32
@@ -106,10 +108,6 @@ func (r *round) needsCut(v *value, ownLoad load) bool {
 	if len(v.partitions) == 1 {
 		return ownLoad.getCertainCost() >= v.hotCost
 	}
-	// A spread value may be large, so its rows are copied again only if they must be.
-	if len(v.partitions) >= largeValuePieceCount && !v.hasStore((*store).mayBeBusy) {
-		return false
-	}
 	// Twice the pieces would add more load for lists than the cut can divide.
 	if len(v.partitions) >= usualMaxPieceCount && ownLoad.scan > ownLoad.getDivisibleCost() {
 		return false
@@ -122,11 +120,21 @@ func (r *round) needsCut(v *value, ownLoad load) bool {
 		}
 		largestShare = max(largestShare, v.getKeyShare(p))
 	}
-	maxPieceCost := r.getValueHotCost(v)
+	pieceCost, maxPieceCost := ownLoad.scale(largestShare).getCertainCost(), r.getValueHotCost(v)
+	// A spread value may be large, so its rows are copied again only if they must be.
+	if len(v.partitions) >= largeValuePieceCount && !v.hasStore((*store).mayBeBusy) && !r.willSaturateLeader(pieceCost*r.getStepFactor(v)/maxPieceCost) {
+		return false
+	}
 	if v.hasWidespreadRouterQueue() {
 		maxPieceCost = min(maxPieceCost, v.hotCost) // A network may saturate well below twice the mean load.
 	}
-	return ownLoad.scale(largestShare).getCertainCost() >= maxPieceCost
+	return pieceCost >= maxPieceCost
+}
+
+// willSaturateLeader takes the predicted load of a piece, in multiples of the mean load. A store shows
+// that it is busy only a second later, and its copies are slow from then on. See journal/planner-at-rest.md.
+func (r *round) willSaturateLeader(loadRatio float64) bool {
+	return loadRatio >= saturatingLoadRatio && (1+loadRatio)*r.meanUtilization > busyUtilization
 }
 
 // hasWidespreadRouterQueue ignores a few leaders of many pieces, since a large cluster always has some queue.

@@ -37,6 +37,8 @@ type round struct {
 	objective            *objective
 	// meanCurrentLoad is the mean of store.currentLoad.
 	meanCurrentLoad float64
+	// meanUtilization is that of the active stores' CPUs.
+	meanUtilization float64
 	// totalLoad counts each request once. growthPerSecond is its relative slope during a surge.
 	totalLoad, growthPerSecond float64
 	values                     []*value

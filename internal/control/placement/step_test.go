@@ -306,3 +306,21 @@ func TestOnlyQueuesThatACutCanRelieveCauseOne(t *testing.T) {
 		})
 	}
 }
+
+// Each of the seller's 8 leaders would get over ten times the mean load. None reports that it is busy.
+func TestSpreadSellerIsCutBeforeItsStoresSaturate(t *testing.T) {
+	t.Parallel()
+	m, w := startUniformModel(t, modelOptions{storeCount: 300, zoneCount: 3, config: spreadingConfig}, 30_000)
+	m.setStatistics(&protocol.StoreStatistics{CpuUtilization: 0.2})
+	m.copyBytesPerSecond = math.Inf(1)
+	m.setSaleSellerBytes(100 << 20)
+	m.runFor(6 * time.Second)
+	m.checkSpread(saleSeller, largeValuePieceCount, 300)
+	m.takeOperators()
+	splitDelay := m.runStep(w, 0.35, 1)
+	t.Logf("split after %v", splitDelay)
+	require.True(t, splitDelay > 0 && splitDelay <= 400*time.Millisecond, "split after %v", splitDelay)
+	m.runFor(3 * time.Second)
+	t.Logf("%d pieces", len(m.listValuePartitions(saleSeller)))
+	m.checkSinglePlan(largeValuePieceCount)
+}
