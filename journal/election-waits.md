@@ -32,6 +32,28 @@ The order of campaigns depends only on the partition id and the live voters, so 
 A waiting request counts as a redirect in each period, as its polls did, so a store that routers cannot reach still hands over. A lock request does not wait beside a live leader that has it too,
 because its copy could take the lock again after a transfer.
 
+## A zone is found silent sooner
+
+`zone_loss_over_2s.py` has round trips of 60 ms, disks of 40 IOPS and hosts that pause. A write that meets the loss waits 0.8 s, and then for a pre-vote, a vote, the locks and its own commit.
+The timeout is now 500 ms while a third of a store's peers, and at least two, have just missed two heartbeats and a third have not. A follower also grants a pre-vote once its leader has been silent for 400 ms; it used to drop one that came before its own timeout.
+
+| One run a cell, on a shared machine | Writes with error 1180, of 5,400 | p99, s | Longest, s |
+|---|---|---|---|
+| Before | 13 | 1.68 | Over 1.9 |
+| Waiting at a follower | 11, 4, 2 | 1.59, 1.52, 1.54 | Over 1.9 |
+| And both of these, which were not run apart | 0, 0 | 1.27, 1.23 | 1.64, 1.60 |
+
+**Cost:** a zone, or a machine with a third of a store's peers, that pauses for 0.3 to 0.8 s can lose its leaderships. Clusters of three stores are not affected.
+
+## The backlog is no overload
+
+With the waits, the next sale on 51 stores failed no request, but its longest took 3.05 s. The failover had blocked the clients' connections for a second, and that second's requests then arrived together.
+One machine with two hot leaders reached 93% of its CPUs, the routers took that for sustained overload, and refused 224,000 attempts in 3 s. The clients repeated them, which kept the limiters on and put old requests behind new ones.
+(The limiter is inferred from that machine's load and its stores' falling reads; the model test shows the same refusals.)
+
+For 5 s after a peer's failure, neither a store's queues nor its routers' limiters start to shed. Limits on waiting still apply, and shedding that had begun continues. The next 5 s have no such exemption, since overload can silence peers too.
+Requests that wait for an election no longer count as a queue.
+
 ## Leaders on congested links
 
 On 300 stores, peers with round trips of 300 to 400 ms and many lost packets kept declaring each other dead. Two losses in a row silence a TCP connection for over 800 ms there.

@@ -27,10 +27,12 @@ type CpuLoad struct {
 	// The busy fraction of the store's CPUs, without its bulk work.
 	CpuUtilization    float64 `protobuf:"fixed64,1,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
 	RequestsPerSecond float64 `protobuf:"fixed64,2,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
-	// The requests that wait for a row lock, or as bulk work.
-	ParkedCount   uint64 `protobuf:"varint,3,opt,name=parked_count,json=parkedCount,proto3" json:"parked_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The requests that wait for a row lock or an election, or as bulk work.
+	ParkedCount uint64 `protobuf:"varint,3,opt,name=parked_count,json=parkedCount,proto3" json:"parked_count,omitempty"`
+	// A peer has just failed, so a queue is probably the backlog of the failover.
+	ExpectsBacklog bool `protobuf:"varint,4,opt,name=expects_backlog,json=expectsBacklog,proto3" json:"expects_backlog,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CpuLoad) Reset() {
@@ -84,15 +86,23 @@ func (x *CpuLoad) GetParkedCount() uint64 {
 	return 0
 }
 
+func (x *CpuLoad) GetExpectsBacklog() bool {
+	if x != nil {
+		return x.ExpectsBacklog
+	}
+	return false
+}
+
 var File_overload_proto protoreflect.FileDescriptor
 
 const file_overload_proto_rawDesc = "" +
 	"\n" +
-	"\x0eoverload.proto\x12\bhotsplit\"\x85\x01\n" +
+	"\x0eoverload.proto\x12\bhotsplit\"\xae\x01\n" +
 	"\aCpuLoad\x12'\n" +
 	"\x0fcpu_utilization\x18\x01 \x01(\x01R\x0ecpuUtilization\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\x12!\n" +
-	"\fparked_count\x18\x03 \x01(\x04R\vparkedCountB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\fparked_count\x18\x03 \x01(\x04R\vparkedCount\x12'\n" +
+	"\x0fexpects_backlog\x18\x04 \x01(\bR\x0eexpectsBacklogB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_overload_proto_rawDescOnce sync.Once

@@ -29,6 +29,7 @@ func (m *CpuLoad) CloneVT() *CpuLoad {
 	r.CpuUtilization = m.CpuUtilization
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.ParkedCount = m.ParkedCount
+	r.ExpectsBacklog = m.ExpectsBacklog
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -53,6 +54,9 @@ func (this *CpuLoad) EqualVT(that *CpuLoad) bool {
 		return false
 	}
 	if this.ParkedCount != that.ParkedCount {
+		return false
+	}
+	if this.ExpectsBacklog != that.ExpectsBacklog {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -95,6 +99,16 @@ func (m *CpuLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectsBacklog {
+		i--
+		if m.ExpectsBacklog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ParkedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParkedCount))
 		i--
@@ -129,6 +143,9 @@ func (m *CpuLoad) SizeVT() (n int) {
 	}
 	if m.ParkedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ParkedCount))
+	}
+	if m.ExpectsBacklog {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -204,6 +221,26 @@ func (m *CpuLoad) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsBacklog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectsBacklog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -296,6 +333,26 @@ func (m *CpuLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsBacklog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectsBacklog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

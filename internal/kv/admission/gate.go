@@ -29,7 +29,8 @@ func (u *Usage) isBelow(limit Usage) bool {
 	return u.Count < limit.Count && u.ByteCount <= limit.ByteCount
 }
 
-func (u *Usage) add(count, byteCount int) {
+// Add takes negative amounts too.
+func (u *Usage) Add(count, byteCount int) {
 	u.Count += count
 	u.ByteCount += byteCount
 }
@@ -43,6 +44,8 @@ type Limits struct {
 	// UnshedCount requests may wait without being shed, however slow they are. A few
 	// clients that each wait for their answer, as in a bulk load, are no overload.
 	UnshedCount int
+	// ExpectsBacklog, if set, keeps queues from starting to shed while it returns true. It must not block.
+	ExpectsBacklog func() bool
 }
 
 // Owner is a request that waits for admission. Exactly one method is called, by
@@ -219,13 +222,13 @@ func (g *Gate) hasCapacity(queue *Queue) bool {
 }
 
 func (g *Gate) addRunning(queue *Queue, count, byteCount int) {
-	queue.running.add(count, byteCount)
-	g.running.add(count, byteCount)
+	queue.running.Add(count, byteCount)
+	g.running.Add(count, byteCount)
 }
 
 func (g *Gate) addWaiting(queue *Queue, count, byteCount int) {
-	queue.waiting.add(count, byteCount)
-	g.waiting.add(count, byteCount)
+	queue.waiting.Add(count, byteCount)
+	g.waiting.Add(count, byteCount)
 }
 
 // checkShedding reports whether a new request is refused, which extends that state.
@@ -288,7 +291,7 @@ func (g *Gate) shedWaiters() {
 	var expired, excess []Owner
 	g.mu.Lock()
 	now := time.Since(g.start)
-	isBacklogged := g.waiting.Count > g.limits.UnshedCount
+	isBacklogged := g.waiting.Count > g.limits.UnshedCount && (g.limits.ExpectsBacklog == nil || now < g.sheddingUntil || !g.limits.ExpectsBacklog())
 	g.queues = slices.DeleteFunc(g.queues, func(queue *Queue) bool {
 		isOverloaded := queue.heldUntil == 0 &&
 			queue.standing.checkOverload(now, queue.waiters[0].arrival, len(queue.waiters)) && isBacklogged

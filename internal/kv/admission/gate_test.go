@@ -64,8 +64,12 @@ func (r *request) finish() {
 
 // runServer calls body with a server in which a request takes requestDuration.
 func runServer(t *testing.T, requestDuration time.Duration, body func(*testing.T, *server)) {
+	runServerWithLimits(t, gateLimits, requestDuration, body)
+}
+
+func runServerWithLimits(t *testing.T, limits admission.Limits, requestDuration time.Duration, body func(*testing.T, *server)) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &server{gate: admission.NewGate(gateLimits), admitted: make(chan *request, 1000)}
+		s := &server{gate: admission.NewGate(limits), admitted: make(chan *request, 1000)}
 		go s.gate.Run(t.Context())
 		go func() {
 			for r := range s.admitted {
@@ -239,5 +243,21 @@ func TestScaledLimitShortensTheWaitOfOtherQueues(t *testing.T) {
 		require.LessOrEqual(t, maxLatencies[served], 6*serviceTime)
 		waitForOutcomes(hot)
 		require.False(t, s.gate.IsCongested())
+	})
+}
+
+func TestExpectedBacklogIsNotShed(t *testing.T) {
+	var startTime time.Time
+	limits := gateLimits
+	limits.ExpectsBacklog = func() bool { return time.Since(startTime) < 3*time.Second }
+	runServerWithLimits(t, limits, serviceTime, func(t *testing.T, s *server) {
+		startTime = time.Now()
+		queues := make([]admission.Queue, 1)
+		backlog := s.offerLoad(queues, capacity*6/5, 2*time.Second)
+		overload := s.offerLoad(queues, capacity*6/5, 2*time.Second)
+		backlogCounts, _ := waitForOutcomes(backlog)
+		overloadCounts, _ := waitForOutcomes(overload)
+		require.Equal(t, len(backlog), backlogCounts[served])
+		require.NotZero(t, overloadCounts[shedForOverload])
 	})
 }

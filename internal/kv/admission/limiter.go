@@ -154,7 +154,7 @@ func (l *Limiter) takeSample(now time.Duration, counts transport.CallCounts) {
 // isStoreOverloaded estimates the requests of all routers from this one's share of them. The store's rate may
 // precede a stall, so it is compared with peakRate: answerRate would multiply a few clients by the stall's length.
 func (l *Limiter) isStoreOverloaded(unansweredCount int) bool {
-	if l.load.GetCpuUtilization() < saturatedUtilization || l.loadTime < l.standingSince || l.answerRate < 1 {
+	if l.load.GetCpuUtilization() < saturatedUtilization || l.load.ExpectsBacklog || l.loadTime < l.standingSince || l.answerRate < 1 {
 		return false
 	}
 	storeCount := float64(unansweredCount) * l.load.RequestsPerSecond / l.peakRate

@@ -193,3 +193,20 @@ func TestLimiterAdmitsFewClientsThroughAStall(t *testing.T) {
 		}
 	})
 }
+
+// The requests of one second arrive within a quarter of it, at a store that is 60% utilized.
+func TestLimiterRefusesNoneOfAFailoversBacklog(t *testing.T) {
+	getOffered := func(elapsed time.Duration) int {
+		switch {
+		case elapsed < time.Second || elapsed >= 2250*time.Millisecond:
+			return 6
+		case elapsed < 2*time.Second:
+			return 0
+		}
+		return 30
+	}
+	for _, expectsBacklog := range []bool{false, true} {
+		m := (&storeModel{routerCount: 200, getOffered: getOffered, load: protocol.CpuLoad{ExpectsBacklog: expectsBacklog}}).run(t)
+		require.Equal(t, expectsBacklog, m.refusalCount == 0, "%d refusals", m.refusalCount)
+	}
+}

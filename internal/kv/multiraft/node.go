@@ -110,7 +110,8 @@ type Node struct {
 	urgentWakeup  chan struct{}
 	stop          chan struct{}
 	stopped       sync.WaitGroup
-	stalled       atomic.Bool // A log write is overdue or has failed.
+	stalled       atomic.Bool  // A log write is overdue or has failed.
+	backlogEnd    atomic.Int64 // Since ticks.startTime; see ExpectsBacklog.
 	isLogFull     atomic.Bool
 	dropCount     atomic.Uint64 // Counts the calls of DropLog.
 

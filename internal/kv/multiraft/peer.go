@@ -21,6 +21,10 @@ const (
 	heartbeatInterval = slowness.Period
 	// peerTimeout is how long a silent store counts as live.
 	peerTimeout = 800 * time.Millisecond
+	// outageTimeout replaces it while one in outagePeerDivisor of the peers has just missed two heartbeats, and as many have not.
+	// Pauses and lost packets seldom hit several stores at once, but a zone's failure does. See journal/election-waits.md.
+	outageTimeout     = 500 * time.Millisecond
+	outagePeerDivisor = 3
 	// The timeout grows by queueTimeoutFactor times what the shortest round trip has above congestedRoundTrip, up to maxPeerTimeout.
 	// Such a queue drops packets, and TCP repeats them only after its round trip, doubled each time. A successor would
 	// inherit the load that fills it, and no failover would end within a request's timeout. See journal/election-waits.md.
@@ -35,6 +39,9 @@ const (
 	stallTimeout = peerTimeout
 	// maxSlowRoundTrip is the round trip above which a slow store serves no request in time.
 	maxSlowRoundTrip = 2 * peerTimeout
+	// After a peer's failure, the requests that waited for it arrive together, as do those that waited for their connections. Refusing them would only
+	// make their clients retry. That holds for backlogDuration, and then not for as long, since overload can silence peers too. See journal/election-waits.md.
+	backlogDuration = 5 * time.Second
 	// peerRetention is how long a store that shares no group is remembered.
 	peerRetention = 5 * time.Second
 )
@@ -298,6 +305,7 @@ func (n *Node) tickPeers(now time.Time) {
 			g.wake()
 		}
 	}
+	isOutage := n.detectOutage(now)
 	for _, storeID := range slices.Sorted(maps.Keys(n.peers)) {
 		p := n.peers[storeID]
 		if p.groupCount > 0 {
@@ -310,15 +318,47 @@ func (n *Node) tickPeers(now time.Time) {
 		timeout := p.getTimeout()
 		if p.unreachable || p.lastHeard.After(p.lastHealthy) {
 			timeout = unreachableTimeout
+		} else if isOutage && p.bootID != 0 {
+			timeout -= peerTimeout - outageTimeout
 		}
 		if p.live && !paused && now.Sub(p.lastHealthy) > timeout {
 			p.live = false
+			n.recordPeerLoss(p, now)
 			n.notifyGroups(p, false)
 		}
-		if p.live && now.Sub(p.lastHealthy) > timeout-heartbeatInterval {
+		if p.live && now.Sub(p.lastHealthy) > min(timeout, outageTimeout)-heartbeatInterval {
 			n.ticks.requestTick()
 		}
 	}
+}
+
+func (n *Node) recordPeerLoss(p *peer, now time.Time) {
+	if elapsed, end := now.Sub(n.ticks.startTime), n.backlogEnd.Load(); p.groupCount > 0 && (end == 0 || elapsed > time.Duration(end)+backlogDuration) {
+		n.backlogEnd.Store(int64(elapsed + backlogDuration))
+	}
+}
+
+// ExpectsBacklog reports whether a peer has just failed. It does not lock.
+func (n *Node) ExpectsBacklog() bool {
+	return time.Since(n.ticks.startTime) < time.Duration(n.backlogEnd.Load())
+}
+
+// detectOutage reports whether outageTimeout applies.
+func (n *Node) detectOutage(now time.Time) bool {
+	peerCount, silentCount, heardCount := 0, 0, 0
+	for _, p := range n.peers {
+		if p.groupCount == 0 {
+			continue
+		}
+		switch silence := now.Sub(p.lastHeard); {
+		case silence < 2*heartbeatInterval:
+			heardCount++
+		case silence < peerTimeout && p.bootID != 0:
+			silentCount++
+		}
+		peerCount++
+	}
+	return silentCount > 1 && min(silentCount, heardCount)*outagePeerDivisor >= peerCount
 }
 
 // notifyGroups wakes the groups that include p after its liveness or boot id changed.

@@ -223,6 +223,10 @@ func (g *Group) isLeaderStable(candidate *member) bool {
 	if g.leaderID == candidate.ReplicaId || g.status.Load().LeaderStoreID == 0 {
 		return false
 	}
+	// Two followers notice a silent leader at different times, and the candidate would repeat its request only after a timeout.
+	if leader := g.findMember(g.leaderID); leader != nil && leader.peer != nil && time.Since(leader.peer.lastHeard) > leader.peer.getTimeout()-2*heartbeatInterval {
+		return false
+	}
 	g.sendHeartbeats()
 	g.pingLeader()
 	return true

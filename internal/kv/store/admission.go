@@ -38,12 +38,12 @@ type queues struct {
 	largeReply                replyEstimate
 }
 
-func newGates(cpuCount int, memoryBytes int64) gates {
+func newGates(cpuCount int, memoryBytes int64, expectsBacklog func() bool) gates {
 	runningBytes := min(max(int(memoryBytes/15), 2*partitionLimit.ByteCount), 64<<20)
 	limits := admission.Limits{
 		Running:       admission.Usage{Count: partitionLimit.Count * min(1+cpuCount, 8), ByteCount: runningBytes},
 		Waiting:       admission.Usage{Count: 16384, ByteCount: runningBytes / 2},
-		ReservedCount: 8, UnshedCount: 128,
+		ReservedCount: 8, UnshedCount: 128, ExpectsBacklog: expectsBacklog,
 	}
 	// Each running scan is a runnable goroutine, for which Raft's goroutines wait. It may also
 	// hold a few copies of the largest row, before deferIfBacklogged knows of such rows.
@@ -52,7 +52,7 @@ func newGates(cpuCount int, memoryBytes int64) gates {
 	bulkLimits := admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: limits.Waiting.Count}
 	return gates{
 		writes: admission.NewGate(limits), reads: admission.NewGate(limits), partitionScanLimit: admission.Usage{Count: scanCount},
-		scans:     admission.NewGate(admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: 16 * scanCount}),
+		scans:     admission.NewGate(admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: 16 * scanCount, ExpectsBacklog: expectsBacklog}),
 		bulkReads: admission.NewGate(bulkLimits), oldestReads: admission.NewGate(bulkLimits), oldestReader: &oldestReader{},
 		locks: newLockGate(limits.Waiting), demotedCount: new(atomic.Int64), maxDemotedCount: memoryBytes / (8 << 20),
 	}

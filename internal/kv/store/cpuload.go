@@ -34,11 +34,12 @@ func (s *Store) newUtilizationReader() func() float64 {
 
 func (s *Store) handleGetLoad(call transport.Call) {
 	latest := s.latestLoad.Load()
-	bulkCount := s.gates.countBulkReads()
+	parkedCount := s.gates.countBulkReads() + s.leaderWaits.countRequests()
 	s.rowLocks.mu.Lock()
-	parkedCount := len(s.rowLocks.polls) + bulkCount
+	parkedCount += len(s.rowLocks.polls)
 	s.rowLocks.mu.Unlock()
 	call.Reply(&protocol.CpuLoad{
 		CpuUtilization: latest.GetCpuUtilization(), RequestsPerSecond: latest.GetRequestsPerSecond(), ParkedCount: uint64(parkedCount),
+		ExpectsBacklog: s.node.ExpectsBacklog(),
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/kv/admission"
 	"github.com/hotsplit/hotsplit/internal/kv/slowness"
 )
 
@@ -21,9 +22,15 @@ const (
 // leaderWaits holds the requests that wait for an election; see protocol.LeaderWait. To the router and the partition, such
 // a request is one that the network has delayed, so no result depends on the wait. See journal/election-waits.md.
 type leaderWaits struct {
-	mu        sync.Mutex
-	arrivals  []*leaderWaiter // Guarded by mu.
-	byteCount int             // Guarded by mu. Nonzero while runLeaderWaits runs.
+	mu       sync.Mutex
+	arrivals []*leaderWaiter // Guarded by mu.
+	usage    admission.Usage // Guarded by mu. Nonzero while runLeaderWaits runs.
+}
+
+func (l *leaderWaits) countRequests() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.usage.Count
 }
 
 type leaderWaiter struct {
@@ -47,10 +54,11 @@ func (s *Store) awaitLeader(r *replica, w *leaderWaiter) bool {
 	waits, byteCount := &s.leaderWaits, leaderWaiterBytes+w.payloadBytes
 	waits.mu.Lock()
 	defer waits.mu.Unlock()
-	if waits.byteCount+byteCount > maxLeaderWaitBytes || waits.byteCount == 0 && !s.spawn(s.runLeaderWaits) {
+	if waits.usage.ByteCount+byteCount > maxLeaderWaitBytes || waits.usage.Count == 0 && !s.spawn(s.runLeaderWaits) {
 		return false
 	}
-	waits.arrivals, waits.byteCount = append(waits.arrivals, w), waits.byteCount+byteCount
+	waits.arrivals = append(waits.arrivals, w)
+	waits.usage.Add(1, byteCount)
 	return true
 }
 
@@ -59,7 +67,7 @@ func (s *Store) runLeaderWaits() {
 	var waiters []*leaderWaiter
 	for waits, isIdle := &s.leaderWaits, false; !isIdle; {
 		isClosing := wait.Sleep(s.ctx, leaderPollInterval) != nil
-		now, endedBytes := time.Since(s.start), 0
+		now, ended := time.Since(s.start), admission.Usage{}
 		waits.mu.Lock()
 		waiters, waits.arrivals = append(waiters, waits.arrivals...), nil
 		waits.mu.Unlock()
@@ -67,13 +75,13 @@ func (s *Store) runLeaderWaits() {
 			if !isClosing && w.continueWaiting(now) {
 				return false
 			}
-			endedBytes += leaderWaiterBytes + w.payloadBytes
+			ended.Add(1, leaderWaiterBytes+w.payloadBytes)
 			w.endWait(now)
 			return true
 		})
 		waits.mu.Lock()
-		waits.byteCount -= endedBytes
-		isIdle = waits.byteCount == 0
+		waits.usage.Add(-ended.Count, -ended.ByteCount)
+		isIdle = waits.usage.Count == 0
 		waits.mu.Unlock()
 	}
 }

@@ -106,8 +106,8 @@ func Open(config Config) (*Store, error) {
 		maintenanceWakeup: make(chan struct{}, 1),
 		catalogCopy:       catalogCopyFile{config: &config, lock: make(chan struct{}, 1)},
 		witnesses:         newWitnessQueue(),
-		gates:             newGates(config.CPUCount, config.MemoryBytes),
 	}
+	s.gates = newGates(config.CPUCount, config.MemoryBytes, func() bool { return s.node.ExpectsBacklog() })
 	s.setServerIdentity(config.Server)
 	s.engine = engine{lifecycle: s.lifecycle, flusher: flusher{wakeup: make(chan struct{}, 1)}, pager: memTablePager{wakeup: make(chan struct{}, 1)}}
 	s.raftFiles.engine, s.soleVoter = &s.engine, soleVoterFile{numberMu: wait.NewMutex(), mu: wait.NewMutex()}

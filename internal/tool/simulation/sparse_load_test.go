@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
@@ -267,5 +269,42 @@ func TestLeaderIsNotDeposedForLostPacketsOnCongestedLinks(t *testing.T) {
 		if route := s.waitForLeader(s.parentID); route.LeaderTerm != term || route.LeaderStoreId != 1 {
 			failf("store %d leads in term %d, expected store 1 in term %d", route.LeaderStoreId, route.LeaderTerm, term)
 		}
+	})
+}
+
+func TestOnlyTheSilenceOfSeveralStoresEndsLeadershipsEarly(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		options := newDefaultOptions()
+		options.storeCount, options.zoneCount, options.partitionCount = 6, 3, 24
+		c := startCluster(options)
+		// countElections keeps stores from sending for 550 to 750 ms, depending on their last heartbeat.
+		countElections := func(stores []*node) (count int) {
+			time.Sleep(2 * time.Second)
+			c.intercept = func(frame simnet.Frame) bool {
+				if hasMessage(frame, func(m *protocol.RaftMessage) bool { return raftpb.MessageType(m.Type) == raftpb.MsgVote }) {
+					count++
+				}
+				return false
+			}
+			heal := c.cut(stores, c.listNodes())
+			time.Sleep(550 * time.Millisecond)
+			heal()
+			c.intercept = nil
+			return count
+		}
+		zone := listZone(c.stores, "zone0")
+		if storeCount, zoneCount := countElections(zone[:1]), countElections(zone); storeCount > 0 || zoneCount == 0 {
+			failf("a store's silence caused %d vote requests, and a zone's %d; expected none, and some", storeCount, zoneCount)
+		}
+		for _, expected := range []bool{true, false} {
+			load := &protocol.CpuLoad{}
+			requireSuccess("get the load", c.pool.Call(context.Background(), transport.Target{Address: c.stores[1].address}, protocol.MethodGetLoad, transport.Bytes(nil), load))
+			if load.ExpectsBacklog != expected {
+				failf("ExpectsBacklog is %t, expected true only for 5 s after the failure of peers", load.ExpectsBacklog)
+			}
+			time.Sleep(5 * time.Second)
+		}
+		c.verifyAndReport()
 	})
 }
