@@ -26,16 +26,20 @@ type requestHook struct {
 
 // hookedNetwork runs hooks in order, and delays all reads and writes meanwhile. Lock renewals on
 // other connections continue, so an action must not write a row that the statement has locked.
+// It has no datagrams, which would pass the hooks.
 type hookedNetwork struct {
-	transport.TCP
 	mu    sync.Mutex
 	hooks []requestHook
 	// onAdvance, unless nil, precedes each request for an AUTO_INCREMENT counter.
 	onAdvance func()
 }
 
+func (*hookedNetwork) Listen(address string) (net.Listener, error) {
+	return transport.TCP{}.Listen(address)
+}
+
 func (n *hookedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := n.TCP.Dial(ctx, address)
+	connection, err := transport.TCP{}.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
