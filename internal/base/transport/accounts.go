@@ -80,6 +80,11 @@ func (c *serverConnection) admitByAccounts(method protocol.Method) bool {
 	return true
 }
 
+// HasStaleAccounts reports whether the Server would refuse the call's row request if it arrived now.
+func (c Call) HasStaleAccounts() bool {
+	return c.connection != nil && c.accountsVersion < c.connection.server.GetMinAccountsVersion()
+}
+
 // getAccountsVersion returns the highest minimum under which the current frame is admitted.
 func (c *serverConnection) getAccountsVersion() uint64 {
 	switch {

@@ -26,8 +26,9 @@ type Call struct {
 	// Payload is never reused: the handler may keep and alias it.
 	Payload []byte
 
-	connection *serverConnection
-	id         uint64 // 0 for a one-way message.
+	connection      *serverConnection
+	id              uint64 // 0 for a one-way message.
+	accountsVersion uint64 // Of the connection when the call arrived.
 }
 
 // Reply encodes response and queues it for the caller.
@@ -164,7 +165,7 @@ func (c *serverConnection) handleFrame(header Header, payload []byte) {
 // handleRequest also takes one-way messages. The caller holds receiveMu.
 func (c *serverConnection) handleRequest(header Header, payload []byte) {
 	c.lastCallID = max(c.lastCallID, header.CallID)
-	call := Call{Payload: payload, connection: c, id: header.CallID}
+	call := Call{Payload: payload, connection: c, id: header.CallID, accountsVersion: c.getAccountsVersion()}
 	// Each frame is checked, because a controller gets its identity while it serves.
 	identity := c.server.identity.Load()
 	if kind, reason := identity.checkGreeting(c.greeting, c.peerVersion); kind != 0 {

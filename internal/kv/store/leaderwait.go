@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/kv/admission"
 	"github.com/hotsplit/hotsplit/internal/kv/slowness"
@@ -34,8 +35,8 @@ func (l *leaderWaits) countRequests() int {
 }
 
 type leaderWaiter struct {
-	options      *protocol.LeaderWait
-	payloadBytes int
+	options *protocol.LeaderWait
+	call    transport.Call
 	// restart runs if the replica has become the leader, and refuse otherwise.
 	restart func()
 	refuse  func(*protocol.Failure)
@@ -51,7 +52,7 @@ func (s *Store) awaitLeader(r *replica, w *leaderWaiter) bool {
 	}
 	w.replica, w.startTime = r, time.Since(s.start)
 	w.redirectTime = w.startTime
-	waits, byteCount := &s.leaderWaits, leaderWaiterBytes+w.payloadBytes
+	waits, byteCount := &s.leaderWaits, leaderWaiterBytes+len(w.call.Payload)
 	waits.mu.Lock()
 	defer waits.mu.Unlock()
 	if waits.usage.ByteCount+byteCount > maxLeaderWaitBytes || waits.usage.Count == 0 && !s.spawn(s.runLeaderWaits) {
@@ -75,7 +76,7 @@ func (s *Store) runLeaderWaits() {
 			if !isClosing && w.continueWaiting(now) {
 				return false
 			}
-			ended.Add(1, leaderWaiterBytes+w.payloadBytes)
+			ended.Add(1, leaderWaiterBytes+len(w.call.Payload))
 			w.endWait(now)
 			return true
 		})
@@ -100,7 +101,8 @@ func (w *leaderWaiter) continueWaiting(now time.Duration) bool {
 }
 
 func (w *leaderWaiter) endWait(now time.Duration) {
-	if w.replica.group.GetStatus().Leading {
+	// The election may have told the store of a revocation that preceded the request.
+	if w.replica.group.GetStatus().Leading && !w.call.HasStaleAccounts() {
 		w.restart()
 		return
 	}

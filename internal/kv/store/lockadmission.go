@@ -30,7 +30,7 @@ func (c *lockCall) submit() {
 	switch {
 	case failure != nil:
 		if options := c.request.LeaderWait; options == nil || !c.store.awaitLeader(r, &leaderWaiter{
-			options: options, payloadBytes: len(c.call.Payload), restart: c.submit, refuse: c.refuse,
+			options: options, call: c.call, restart: c.submit, refuse: c.refuse,
 		}) {
 			c.refuse(failure)
 		}

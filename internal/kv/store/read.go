@@ -101,10 +101,10 @@ func (q *read) start(payload []byte) {
 		q.startPinStep()
 		return
 	}
-	q.submitToLeader(len(payload))
+	q.submitToLeader()
 }
 
-func (q *read) submitToLeader(payloadBytes int) {
+func (q *read) submitToLeader() {
 	if q.readsFormerLog() {
 		q.startFormerLogRead()
 		return
@@ -112,7 +112,7 @@ func (q *read) submitToLeader(payloadBytes int) {
 	r, failure := q.store.findLeader(q.request.Key)
 	if failure != nil {
 		if options := q.request.LeaderWait; options == nil || !q.store.awaitLeader(r, &leaderWaiter{
-			options: options, payloadBytes: payloadBytes, restart: func() { q.submitToLeader(payloadBytes) }, refuse: q.refuse,
+			options: options, call: q.call, restart: q.submitToLeader, refuse: q.refuse,
 		}) {
 			q.refuse(failure)
 		}

@@ -67,7 +67,7 @@ func (w *write) submitToLeader(payload []byte) {
 			r.fetchLocksAfterElection()
 		}
 		if options := w.request.LeaderWait; options == nil || !w.store.awaitLeader(r, &leaderWaiter{
-			options: options, payloadBytes: len(payload), restart: func() { w.submitToLeader(payload) }, refuse: w.refuse,
+			options: options, call: w.call, restart: func() { w.submitToLeader(payload) }, refuse: w.refuse,
 		}) {
 			w.refuse(failure)
 		}
