@@ -13,6 +13,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/control/collector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
@@ -159,5 +160,39 @@ func TestBackupOfSmallPartitionsWritesFewFiles(t *testing.T) {
 		}
 		c.verifyMore = f.verifyBackups
 		c.verifyAndReport()
+	})
+}
+
+// The collector has read commits while its archive was slow. The stores then lose them, before the controller has the marks of that read.
+func TestFeedReportsGapWhenStoresLoseWhatWasReadAhead(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		options := newDefaultOptions()
+		options.segmentBytes = collector.DefaultSegmentBytes
+		c := startCluster(options)
+		f := c.startCountedFeed()
+		epoch, publishTime := f.waitForStart().Record.Epoch, time.Now().Add(10*time.Second)
+		f.bucket.getDelay = func(string) time.Duration { return time.Until(publishTime) }
+		c.writeDatedRow(1)
+		time.Sleep(time.Second)
+		var disks []*simdisk.Disk
+		for _, n := range c.stores {
+			disks = append(disks, n.disk.CloneAfterPowerLoss(0))
+		}
+		c.writeDatedRow(2)
+		time.Sleep(time.Second)
+		c.commits = nil // The cluster loses the second row.
+		for index, n := range c.stores {
+			n.restoreDisk(disks[index])
+			n.memory = nil
+		}
+		c.elections = newElectionMonitor()
+		for _, n := range c.stores {
+			n.start()
+		}
+		time.Sleep(time.Until(publishTime))
+		if status := f.waitForPresent(); status.Record.Epoch == epoch {
+			failf("the feed continues with %v", status)
+		}
 	})
 }
