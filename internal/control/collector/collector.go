@@ -37,7 +37,10 @@ const (
 	segmentInterval = 200 * time.Millisecond
 	retryInterval   = 200 * time.Millisecond
 	syncTimeout     = 10 * time.Second
-	maxSegmentScale = 8
+	// The first shortAttemptCount attempts of a call to the controller, which outlast an election, get
+	// three times the previous call's duration, and at least minAttemptTimeout.
+	shortAttemptCount, minAttemptTimeout = 4, 500 * time.Millisecond
+	maxSegmentScale                      = 8
 	// storesPerSegmentScale stores write about as much as one stream carries.
 	storesPerSegmentScale = 32
 	// DefaultSegmentBytes is the default of Config.MaxSegmentBytes.
@@ -73,6 +76,7 @@ type Collector struct {
 	backups      backupMonitor
 	checkpoint   atomic.Pointer[epochCheckpoint] // The newest, or nil.
 	segmentWrite atomic.Int64                    // See protocol.BackupStatus.SegmentWriteNanoseconds.
+	syncDuration atomic.Int64                    // Of the last successful attempt of callController.
 	lease        leaseRenewer
 	// CommitCount and ByteCount count the published commits and their compressed bytes.
 	CommitCount, ByteCount atomic.Uint64
@@ -110,7 +114,7 @@ func (c *Collector) syncFeed(ctx context.Context, request *protocol.SyncFeedRequ
 		request.Backups = c.backups.getStatus(feed.Epoch)
 		request.Backups.SegmentWriteNanoseconds = c.segmentWrite.Load()
 	}
-	response, err := c.config.Controller.SyncFeed(ctx, request)
+	response, err := c.callController(ctx, request)
 	if feed := c.leased.Load(); err == nil && feed != nil && (!response.HasLease || response.Status.GetRecord().GetEpoch() != feed.Epoch) {
 		c.leased.Store(nil)
 	}
@@ -118,6 +122,25 @@ func (c *Collector) syncFeed(ctx context.Context, request *protocol.SyncFeedRequ
 		return nil, errSuperseded
 	}
 	return response, err
+}
+
+// callController leaves a silent controller sooner than the client would, because the feed stands still meanwhile.
+func (c *Collector) callController(ctx context.Context, request *protocol.SyncFeedRequest) (response *protocol.SyncFeedResponse, err error) {
+	for attempt := 0; ; attempt++ {
+		timeout, startTime := syncTimeout, time.Now()
+		if attempt < shortAttemptCount {
+			timeout = max(minAttemptTimeout, 3*time.Duration(c.syncDuration.Load()))
+		}
+		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+		response, err = c.config.Controller.SyncFeed(attemptCtx, request)
+		isExpired := attemptCtx.Err() != nil && ctx.Err() == nil
+		if cancel(); err == nil {
+			c.syncDuration.Store(int64(time.Since(startTime)))
+		}
+		if err == nil || !isExpired {
+			return response, err
+		}
+	}
 }
 
 // session is a Collector's work on one epoch, from one position on.

@@ -196,3 +196,30 @@ func TestFeedReportsGapWhenStoresLoseWhatWasReadAhead(t *testing.T) {
 		}
 	})
 }
+
+func TestFeedLeavesASilentController(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		options := newDefaultOptions()
+		options.segmentBytes = collector.DefaultSegmentBytes
+		c := startCluster(options)
+		f := c.startCountedFeed()
+		c.workloads.start(30 * time.Millisecond)
+		time.Sleep(time.Second)
+		var lastTime time.Time
+		f.bucket.getDelay = func(name string) time.Duration {
+			if strings.Contains(name, "/segments/") {
+				c.counts["pause-ms"], lastTime = max(c.counts["pause-ms"], int(time.Since(lastTime).Milliseconds())), time.Now()
+			}
+			return 0
+		}
+		lastTime = time.Now()
+		resume := c.findLeadingController().pause()
+		time.Sleep(5 * time.Second)
+		if resume(); c.counts["pause-ms"] > 2500 || time.Since(lastTime) > time.Second {
+			failf("the feed has paused for %d ms, and last published at %v; expected at most 2,500 ms", c.counts["pause-ms"], lastTime)
+		}
+		f.bucket.getDelay = nil
+		c.verifyAndReport()
+	})
+}
