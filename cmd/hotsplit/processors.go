@@ -17,7 +17,7 @@ const (
 	loadSamplePeriod = 100 * time.Millisecond
 	// A process that used less than minActiveCPUs samples less often, to save wake-ups.
 	idleSamplePeriod = 500 * time.Millisecond
-	minActiveCPUs    = 0.02
+	minActiveCPUs    = 0.1
 	// One processor serves up to maxSingleProcessorCPUs, because its batches grow with its load. Two serve
 	// up to maxTwoProcessorCPUs. Each further one adds only cpusPerProcessor, because a thread that waits
 	// for a shared CPU holds its processor without using CPU time.

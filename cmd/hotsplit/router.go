@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +22,7 @@ type routerFlags struct {
 	isPlaintextAllowed bool
 	memoryBytes        byteSize
 	spillBytes         byteSize
+	maxPollInterval    time.Duration
 }
 
 func newRouterCommand() *cobra.Command {
@@ -40,12 +42,18 @@ TLS, unless --insecure is set: then anyone can log in as a root without a passwo
 	command.Flags().Var(&f.memoryBytes, "memory", "memory budget of the process")
 	command.Flags().Var(&f.spillBytes, "spill-limit", "limit on the files of large sorts, groups and joins in $TMPDIR")
 	command.Flags().BoolVar(&f.isPlaintextAllowed, "allow-plaintext-sql", false, "accept SQL clients without TLS off loopback")
+	// At 1,000 requests/s, 1.3 ms saves a router about 15% of its CPU time. It is off because each statement then waits up to twice: 1 ms
+	// more for a read, 3.5 ms for an order. Turn it on if the routers' CPUs are scarce and latency is not. See journal/wake-ups.md.
+	addPollIntervalFlag(command, &f.maxPollInterval, 0)
 	return command
 }
 
 func (f *routerFlags) runRouter(command *cobra.Command) error {
 	if f.memoryBytes < minRouterMemory {
 		return fmt.Errorf("invalid --memory %s: expected at least %dMiB", &f.memoryBytes, minRouterMemory>>20)
+	}
+	if err := checkPollInterval(f.maxPollInterval); err != nil {
+		return err
 	}
 	n, err := f.startNode("")
 	if err != nil {
@@ -64,6 +72,7 @@ func (f *routerFlags) runRouter(command *cobra.Command) error {
 	cpu := cpushare.Config{CPULimit: min(float64(runtime.GOMAXPROCS(0)), float64(runtime.NumCPU()), getCPUQuota()), Yield: sizer.newYield()}
 	go adaptRouterRuntime(ctx, sizer)
 	startBusyPolling(ctx, n.metrics)
+	startCoalescing(ctx, f.maxPollInterval, n.metrics)
 	n.logger.Info("loading the catalog and the partition map", "controllers", f.joinAddresses)
 	if err := (releaseCheck{n.network, n.logger, f.joinAddresses}).checkSeeds(ctx); err != nil {
 		return err

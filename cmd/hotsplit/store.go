@@ -71,7 +71,7 @@ new store, and any earlier store at its address counts as lost.`,
 	flags.BoolVar(&f.leaseReads, "lease-reads", false, "serve reads under a lease, which trusts clock rates; set it on all stores or on none")
 	flags.BoolVar(&f.usesDatagrams, "datagrams", true, "accept small requests on the UDP port of --listen, which saves packets; routers use TCP where UDP does not pass")
 	flags.DurationVar(&f.minLogInterval, "min-log-interval", defaultMinLogInterval, "collect the writes of connections that write seldom for this long, which saves CPU time and disk syncs")
-	flags.DurationVar(&f.maxPollInterval, "max-poll-interval", defaultMaxPollInterval, "let a message wait up to this long for others while many connections each send seldom, which saves CPU time")
+	addPollIntervalFlag(command, &f.maxPollInterval, defaultMaxPollInterval)
 	flags.DurationVar(&f.minConfirmInterval, "min-confirm-interval", defaultMinConfirmInterval, "collect the point reads of connections that send seldom for this long, which saves packets and CPU time")
 	flags.BoolVar(&f.allowsDiskFaults, chaos.DiskFaultFlag, false, `let "hotsplit chaos" throttle the disk`)
 	flags.Lookup(chaos.DiskFaultFlag).Hidden = true
@@ -92,8 +92,8 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	if f.minLogInterval < 0 || f.minLogInterval > maxMinLogInterval {
 		return fmt.Errorf("invalid --min-log-interval %v: expected 0 to %v", f.minLogInterval, maxMinLogInterval)
 	}
-	if f.maxPollInterval < 0 || f.maxPollInterval > maxMaxPollInterval {
-		return fmt.Errorf("invalid --max-poll-interval %v: expected 0 to %v", f.maxPollInterval, maxMaxPollInterval)
+	if err := checkPollInterval(f.maxPollInterval); err != nil {
+		return err
 	}
 	if f.minConfirmInterval < 0 || f.minConfirmInterval > maxMinConfirmInterval {
 		return fmt.Errorf("invalid --min-confirm-interval %v: expected 0 to %v", f.minConfirmInterval, maxMinConfirmInterval)

@@ -17,15 +17,24 @@ import (
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 )
 
-func TestStoresCoalesceWakeUpsOnlyForOpenLoopClients(t *testing.T) {
+func TestWakeUpsAreCoalescedOnlyForOpenLoopClients(t *testing.T) {
+	for _, role := range []cluster.Role{cluster.RoleStore, cluster.RoleRouter} {
+		t.Run(string(role), func(t *testing.T) { checkCoalescing(t, role) })
+	}
+}
+
+func checkCoalescing(t *testing.T, role cluster.Role) {
 	const clientCount, thinkTime = 64, 30 * time.Millisecond
 	c := clustertest.Start(t, cluster.Options{
-		ControllerCount: 1, ExtraArguments: map[cluster.Role][]string{cluster.RoleStore: {"--max-poll-interval", "5ms"}},
+		ControllerCount: 1, ExtraArguments: map[cluster.Role][]string{role: {"--max-poll-interval", "5ms"}},
 	})
 	pattern := regexp.MustCompile(`(?m)^hotsplit_cpu_coalescing_seconds_total (\S+)`)
 	hasCoalesced := func(minSeconds float64) bool {
-		return slices.ContainsFunc(c.Stores, func(store *cluster.Node) bool {
-			response, err := http.Get("http://" + store.HTTPAddress + "/metrics")
+		return slices.ContainsFunc(c.ListNodes(), func(node *cluster.Node) bool {
+			if node.Role != role {
+				return false
+			}
+			response, err := http.Get("http://" + node.HTTPAddress + "/metrics")
 			require.NoError(t, err)
 			defer response.Body.Close()
 			metrics, err := io.ReadAll(response.Body)
@@ -43,7 +52,7 @@ func TestStoresCoalesceWakeUpsOnlyForOpenLoopClients(t *testing.T) {
 	for range 500 {
 		require.NoError(t, db.QueryRow("SELECT value FROM counters WHERE id = 0").Scan(new(int)))
 	}
-	require.False(t, hasCoalesced(0), "a store delayed a closed-loop client")
+	require.False(t, hasCoalesced(0), "a node delayed a closed-loop client")
 
 	clients, ctx := errgroup.WithContext(t.Context())
 	stop := make(chan struct{})
@@ -75,5 +84,5 @@ func TestStoresCoalesceWakeUpsOnlyForOpenLoopClients(t *testing.T) {
 	}
 	close(stop)
 	require.NoError(t, clients.Wait())
-	require.True(t, hasCoalesced(0.1), "no store coalesced the requests of %d clients", clientCount)
+	require.True(t, hasCoalesced(0.1), "no node coalesced the requests of %d clients", clientCount)
 }

@@ -1,6 +1,6 @@
-// Package coalesce makes a store poll the network at an interval, instead of waking for each message.
+// Package coalesce makes a process poll the network at an interval, instead of waking for each message.
 //
-// A wake-up, with its cold caches, costs more CPU time than most messages. So a store that has nothing to run sleeps
+// A wake-up, with its cold caches, costs more CPU time than most messages. So a process that has nothing to run sleeps
 // with its only Go processor until the interval has passed. That delays every socket and timer, whatever its
 // protocol, by less than one interval. It does so only while deferrable requests are frequent, and pauses
 // after any request whose client would lose throughput. See journal/wake-ups.md.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/coalesce"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/admission"
@@ -72,6 +73,7 @@ func (p *PendingCall) StartRead(request *protocol.ReadRequest) bool {
 	if request.ClientLoop = protocol.ClientLoop_LOOP_OPEN; time.Since(p.lastReadTime) < minOpenLoopReadGap {
 		request.ClientLoop = protocol.ClientLoop_LOOP_CLOSED
 	}
+	coalesce.RecordRequest(request.ClientLoop == protocol.ClientLoop_LOOP_OPEN)
 	p.sendAttempt(protocol.MethodRead, request)
 	p.lastReadTime = p.startTime
 	return true
@@ -93,6 +95,7 @@ func (p *PendingCall) StartWrite(request *protocol.WriteRequest, mayBlockOthers 
 	p.client.assignRequestID(request, p.slot, p.entry)
 	request.IsDeferrable = !mayBlockOthers && !p.lastWriteTime.IsZero() && time.Since(p.lastWriteTime) >= minDeferrableWriteGap &&
 		p.client.GetClusterVersion() >= clusterversion.V5
+	coalesce.RecordRequest(request.IsDeferrable)
 	p.sendAttempt(protocol.MethodWrite, request)
 	p.lastWriteTime = p.startTime
 }
