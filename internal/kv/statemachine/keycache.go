@@ -237,7 +237,7 @@ func (k *cachedKeys) updateRun(run *keyRun, index int, changed change) {
 		return
 	}
 	if k.removeRun(run); isValid && run.isRead {
-		k.insertRuns(run.id, index, run.appendParts(nil, run.lower, run.upper))
+		k.insertRuns(run.id, index, copyCells(run, run.appendParts(nil, run.lower, run.upper)))
 	}
 }
 

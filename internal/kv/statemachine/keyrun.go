@@ -29,7 +29,7 @@ type keyRun struct {
 	data    []byte
 	entries []runEntry
 
-	columnMu sync.Mutex // Orders the concurrent calls of PlanRead.
+	columnMu sync.Mutex // Orders the concurrent scans.
 	column   runColumn
 
 	// Set while the run is cached. Guarded by keyCache.mu.
@@ -87,6 +87,7 @@ type keySlice struct {
 	// Each is nil, or parallel to entries; see attachColumn.
 	isRejected []bool
 	cells      []cell
+	run        *keyRun // Nil unless the scan may add cells to it later; see storeCells.
 }
 
 // locate converts an index in the order of the scan to one into entries.

@@ -44,6 +44,8 @@ type orderedScan struct {
 	cached         []keySlice // Not yet examined.
 	rows           snapshotRows
 	precondition   *expression.Precondition // Nil unless the filter has one, and the keys are cached.
+	updateCount    uint64                   // Of rowVersions when the scan was planned, if it has a precondition.
+	lateCells      []lateCell
 	inlineRowCount int
 }
 
@@ -113,6 +115,9 @@ func (o *orderedScan) readCaches(state *State, partition *protocol.Descriptor) e
 		}
 		lower, upper := o.selection.Lower, o.selection.Upper
 		keys := run.takeKeys(o.scan.Order, o.selection)
+		if o.precondition != nil {
+			keys.run, o.updateCount = run, o.keys.getVersions().updateCount
+		}
 		maxKeyCount -= len(keys.entries)
 		if err := o.readRun(run, &keys); err != nil {
 			return err
@@ -159,10 +164,8 @@ func (o *orderedScan) readRun(run *keyRun, keys *keySlice) error {
 func (o *orderedScan) addCachedKeys(keys *keySlice, onKey func()) (err error) {
 	var row protocol.PackedRow
 	addValue := func(value []byte) {
-		if row.Value = value; keys.cells != nil {
-			if number, isNumber := o.precondition.ReadNumber(value); isNumber {
-				keys.cells[keys.locate(0)] = o.keys.getVersions().newCell(row.Key, number)
-			}
+		if row.Value = value; keys.run != nil {
+			o.fillCell(keys, row)
 		}
 		o.reserveRows(row, len(keys.entries))
 		err = o.addRow(row)
@@ -200,6 +203,30 @@ func (o *orderedScan) addCachedKeys(keys *keySlice, onKey func()) (err error) {
 	return nil
 }
 
+// fillCell caches the column of row, which belongs to the first of keys.
+func (o *orderedScan) fillCell(keys *keySlice, row protocol.PackedRow) {
+	switch number, isNumber := o.precondition.ReadNumber(row.Value); {
+	case !isNumber:
+	case keys.cells != nil:
+		keys.cells[keys.locate(0)] = newCell(o.updateCount, row.Key, number)
+	case o.rowReader.Source != nil:
+		o.lateCells = append(o.lateCells, lateCell{keys.entries[keys.locate(0)], newCell(o.updateCount, row.Key, number)})
+	}
+}
+
+// addLateKeys is addCachedKeys for a scan that has released the State.
+func (o *orderedScan) addLateKeys(keys *keySlice, onKey func()) error {
+	err := o.addCachedKeys(keys, onKey)
+	if len(o.lateCells) > 0 {
+		o.keys.storeCells(o.rows.changes, keys.run, o.lateCells, o.schema, o.precondition)
+		o.lateCells = o.lateCells[:0]
+	}
+	if keys.run != nil && o.response.ExaminedCount > minVersionSlotCount {
+		o.keys.getVersions().needsMoreSlots.Store(true)
+	}
+	return err
+}
+
 func (o *orderedScan) touchRows(keys *keySlice) {
 	toucher := rowToucher{rows: o.rows.rows, touchesValues: !o.omitsValues && (len(o.filter) == 0 || keys.isRejected != nil)}
 	for index, keyCount := 0, 0; index < len(keys.entries) && keyCount < touchBatchSize; index++ {
@@ -233,7 +260,7 @@ func (o *orderedScan) readStorage(iterator *storage.Iterator, onKey func()) (err
 	defer func() { err = cmp.Or(o.rowReader.Close(), err) }()
 	for !o.isDone() && err == nil {
 		if len(o.cached) > 0 {
-			err, o.cached = o.addCachedKeys(&o.cached[0], onKey), o.cached[1:]
+			err, o.cached = o.addLateKeys(&o.cached[0], onKey), o.cached[1:]
 		} else {
 			err = o.findKeys(onKey)
 		}
