@@ -1,7 +1,10 @@
 package simulation
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -82,4 +85,56 @@ func TestViewsDuringTransfers(t *testing.T) {
 		}
 		s.verifyAndReport()
 	})
+}
+
+// runListsThroughZoneLoss silences the zone of the first relay, and compares the lists with point reads of all pieces.
+func runListsThroughZoneLoss(pieceCount int) {
+	const maxExtraLatency = 400 * time.Millisecond
+	options := newDefaultOptions()
+	options.storeCount, options.zoneCount, options.routerCount = 6, 3, 24
+	c := startCluster(options)
+	requireSuccess("split the seller", c.changePartitions(c.newHotSplitRequest(saleSeller, uint32(pieceCount)), stepTimeout))
+	time.Sleep(3 * time.Second)
+	c.network.SetConditions(simnet.Conditions{Delay: 3 * time.Millisecond})
+	var relayName string
+	c.intercept = func(frame simnet.Frame) bool {
+		if isResponse(frame, protocol.MethodRelayList) {
+			relayName = frame.From
+		}
+		return false
+	}
+	c.runListsBesideInserts(1, func() { time.Sleep(time.Second) })
+	relayIndex := slices.IndexFunc(c.stores, func(n *node) bool { return n.name == relayName })
+	if relayIndex < 0 {
+		failf("no list was relayed")
+	}
+	var reads sync.WaitGroup
+	var longestRead time.Duration
+	latencies := c.runListsBesideInserts(5, func() {
+		defer runInBackground(func() {
+			reads.Go(func() {
+				r, startTime := chooseOne(c.routers...).current.router, time.Now()
+				_, _ = r.readValue(r.client, rowID{table: "counters", seller: saleSeller, id: rand.Int64N(1000)})
+				longestRead = max(longestRead, time.Since(startTime))
+			})
+		})()
+		time.Sleep(time.Second / 4)
+		for _, n := range c.stores {
+			if n.zone == c.stores[relayIndex].zone {
+				c.isolate(n)
+			}
+		}
+		time.Sleep(2 * time.Second)
+	})
+	reads.Wait()
+	if logf("longest-list-ms=%d/%d", slices.Max(latencies).Milliseconds(), longestRead.Milliseconds()); slices.Max(latencies) > longestRead+maxExtraLatency {
+		failf("the longest list took %v, expected at most %v more than the longest read's %v", slices.Max(latencies), maxExtraLatency, longestRead)
+	}
+}
+
+func TestListsFollowTheFailoverOfAZone(t *testing.T) {
+	t.Parallel()
+	for _, pieceCount := range []int{8, 40} {
+		t.Run(fmt.Sprint(pieceCount), func(t *testing.T) { runSeeds(t, 1, func() { runListsThroughZoneLoss(pieceCount) }) })
+	}
 }
