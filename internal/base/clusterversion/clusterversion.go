@@ -44,7 +44,7 @@ const (
 	// It accepts BIT, FLOAT(M,D), DOUBLE(M,D), prefix indexes, an added primary key or AUTO_INCREMENT, and session tables.
 	V4 Version = 4
 	// V5 keeps temporary tables out of snapshots, backups and the feed (Catalog.permanent_version, NamedLock.owns_tables).
-	// Routers mark deferrable writes and retries (is_deferrable, is_retry), and read lists at a timestamp (ListStep.timestamp).
+	// Routers mark deferrable writes and retries (is_deferrable, is_retry), and read lists at a timestamp (ListStep.timestamp) or from views (ListStep.view).
 	// Increments with different constants wait for each other.
 	// The creation of a replica names its store's earlier starts (CreateReplica.earlier_boot_ids).
 	// An ALTER evaluates its rules with the final types and its time zone (Column.pending_type, AlterTable.time_zone),

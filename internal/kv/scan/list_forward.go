@@ -22,7 +22,7 @@ const (
 	piecesPerRelay = 16
 	// piecesPerViewRelay replaces it from cluster version 5: a list costs a view little, and each view receives all changes.
 	piecesPerViewRelay = 48
-	// A router keeps a view itself if its lists of a span arrive more often than this, for each piecesPerRelay pieces.
+	// A router keeps a view itself if its lists of a span arrive more often than this. Each piecesPerRelay pieces need that rate again.
 	localListInterval = 10 * time.Millisecond
 	// A span of more pieces is wide. Its lists go to relays from the start, and stay there while those are late: own rounds
 	// and snapshots of a thousand routers would triple the stores' reads, and keep the relays late. See journal/wide-lists.md.
@@ -51,7 +51,7 @@ func (s *listScheduler) startList(id listGroupID, pieceCount int, hasViews bool)
 	if isWide {
 		localListCount = pieceCount / 2
 	}
-	isFrequent := hasViews && demand.rate.recordEvent(now, localListInterval*time.Duration(max(1, pieceCount/piecesPerRelay)))
+	isFrequent := hasViews && demand.rate.recordEvent(now, localListInterval/time.Duration(max(1, pieceCount/piecesPerRelay)))
 	if demand.runningCount++; demand.runningCount > localListCount || isFrequent {
 		demand.localUntil = now.Add(2 * maxCyclePause)
 	}

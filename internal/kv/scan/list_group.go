@@ -62,6 +62,7 @@ type listScheduler struct {
 	sweepTime time.Time                  // When idle demands were last removed. Guarded by mu.
 
 	viewDemands   map[viewID]*viewDemand // Guarded by mu, with their fields.
+	viewCounts    map[listGroupID]int    // Of the running views. Guarded by mu.
 	viewSweepTime time.Time              // Guarded by mu.
 }
 
@@ -72,6 +73,7 @@ func newListScheduler(metrics promauto.Factory) *listScheduler {
 	return &listScheduler{
 		groups:        map[listGroupID]*listGroup{},
 		demands:       map[listGroupID]listDemand{},
+		viewCounts:    map[listGroupID]int{},
 		viewDemands:   map[viewID]*viewDemand{},
 		viewListCount: newCounter("hotsplit_kv_view_lists_total", "Lists that this router answered from a view."),
 		viewLoadCount: newCounter("hotsplit_kv_view_loads_total", "Times that a piece sent a view its rows instead of its changes."),

@@ -146,12 +146,14 @@ func (v *listView) takePolls(first *viewPoll) error {
 	for count := len(v.polls); count > 0 && err == nil; count-- {
 		err = v.finishPoll(<-v.polls)
 	}
-	if err != nil || !v.mayAdvance {
+	if err != nil {
 		return err
 	}
-	v.mayAdvance = false
-	v.advance()
-	v.removeLists(func(_ *viewBatch, l *list) bool { return l.isCanceled.Load() })
+	if v.mayAdvance {
+		v.mayAdvance = false
+		v.advance()
+		v.removeLists(func(_ *viewBatch, l *list) bool { return l.isCanceled.Load() })
+	}
 	if v.missCount > maxViewMissCount {
 		return errViewUnused
 	}
@@ -302,18 +304,23 @@ func (v *listView) deepen(l *list) bool {
 }
 
 // passStarvedLists gives the lists that writes keep delaying to a group, which resolves old locks and can hold writes.
+// It keeps those that wait for new leaders, which would restart a group.
 func (v *listView) passStarvedLists() {
-	if slices.ContainsFunc(v.queue.loads, func(change viewChange) bool { return change.load.hasNewLog }) {
-		return
-	}
+	hasNewLog := slices.ContainsFunc(v.queue.loads, func(change viewChange) bool { return change.load.hasNewLog })
+	hasOverflow := slices.ContainsFunc(v.queue.loads, func(change viewChange) bool { return !change.load.hasNewLog })
 	for _, batch := range v.batches {
-		if batch.missingCount == 0 {
+		if batch.missingCount == 0 && (!hasNewLog || hasOverflow) {
 			batch.attemptCount, batch.attemptTime = batch.attemptCount+1, cmp.Or(batch.attemptTime, time.Now())
 		}
 	}
 	v.removeLists(func(batch *viewBatch, l *list) bool {
-		isStarved := batch.attemptCount >= starvationRoundCount && time.Since(batch.attemptTime) > StarvationTime
+		if hasNewLog && v.timestamp != 0 {
+			l.hasSeenChanges.Store(true)
+		}
+		isStarved := hasOverflow && batch.attemptCount >= roundsPerCycle ||
+			batch.attemptCount >= starvationRoundCount && time.Since(batch.attemptTime) > StarvationTime
 		if isStarved {
+			l.roundCount.Add(int64(batch.attemptCount))
 			v.passToGroup(l)
 		}
 		return isStarved

@@ -29,6 +29,8 @@ const (
 	viewIdleTimeout = 250 * time.Millisecond
 	// viewRetryDelay follows a view that has failed, or has passed most of its lists to a group.
 	viewRetryDelay = 2 * time.Second
+	// maxSpanViewCount limits the views of one table and hash prefix. Each has its own rounds, while a group shares them among all ranges.
+	maxSpanViewCount = 4
 	// rateBurstCount is the number of events by which a rateMeter must be ahead of its interval.
 	rateBurstCount = 16
 )
@@ -62,6 +64,7 @@ func getViewID(selection *protocol.Selection) viewID {
 
 // viewDemand is what a Reader knows about the lists of one viewID.
 type viewDemand struct {
+	spanID    listGroupID
 	view      *listView // Nil unless one is running.
 	waiting   []*list   // For view.
 	rate      rateMeter
@@ -86,7 +89,7 @@ func (c *Reader) submitToView(schema *rowcodec.Schema, l *list) bool {
 	}
 	demand := s.viewDemands[id]
 	if demand == nil {
-		demand = &viewDemand{}
+		demand = &viewDemand{spanID: id.listGroupID}
 		s.viewDemands[id] = demand
 	}
 	isFrequent := demand.rate.recordEvent(now, viewListInterval)
@@ -94,6 +97,10 @@ func (c *Reader) submitToView(schema *rowcodec.Schema, l *list) bool {
 		if now.Before(demand.retryTime) || !isFrequent && c.ViewPolicy != ViewsAlways && !l.hasLostCursor.Load() {
 			return false
 		}
+		if count := s.viewCounts[id.listGroupID]; count >= maxSpanViewCount || !isFrequent && count >= maxSpanViewCount/2 {
+			return false
+		}
+		s.viewCounts[id.listGroupID]++
 		demand.view = c.newListView(schema, l.selection, []byte(id.upper), demand)
 		go demand.view.run()
 	}
@@ -108,12 +115,20 @@ func (c *Reader) submitToView(schema *rowcodec.Schema, l *list) bool {
 	return true
 }
 
+// removeView requires mu.
+func (s *listScheduler) removeView(demand *viewDemand) {
+	demand.view = nil
+	if s.viewCounts[demand.spanID]--; s.viewCounts[demand.spanID] == 0 {
+		delete(s.viewCounts, demand.spanID)
+	}
+}
+
 // takeWaitingLists ends the view if it returns no list and endsIfIdle is set.
 func (v *listView) takeWaitingLists(endsIfIdle bool) (lists []*list) {
 	v.client.lists.mu.Lock()
 	defer v.client.lists.mu.Unlock()
 	if lists, v.demand.waiting = v.demand.waiting, nil; len(lists) == 0 && endsIfIdle {
-		v.demand.view = nil
+		v.client.lists.removeView(v.demand)
 	}
 	return lists
 }
@@ -122,7 +137,8 @@ func (v *listView) takeWaitingLists(endsIfIdle bool) (lists []*list) {
 func (v *listView) abort() {
 	v.client.lists.mu.Lock()
 	lists := v.demand.waiting
-	v.demand.view, v.demand.waiting, v.demand.retryTime = nil, nil, time.Now().Add(viewRetryDelay)
+	v.client.lists.removeView(v.demand)
+	v.demand.waiting, v.demand.retryTime = nil, time.Now().Add(viewRetryDelay)
 	v.client.lists.mu.Unlock()
 	for _, batch := range v.batches {
 		lists = append(lists, batch.lists...)

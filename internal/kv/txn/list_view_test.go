@@ -1,10 +1,12 @@
 package txn
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
@@ -63,6 +65,35 @@ func TestViewAnswersFiltersAndPages(t *testing.T) {
 	require.Empty(t, listIDs(filtered))
 	require.Equal(t, []int64{399, 397, 396}, listIDs(newList(listedTable.Indexes[0], 3)))
 	require.Zero(t, groupStepCount.Load())
+}
+
+// Each list has another range, so that views would multiply the rounds.
+func TestViewsOfOneSellerAreLimited(t *testing.T) {
+	t.Parallel()
+	const listCount = 20
+	store, client := newViewFixture(t, 100, 4)
+	runList(t, client, newList(listedTable.Primary, 1)) // Loads the routes.
+	viewUppers, hasGroupStep := map[string]bool{}, false
+	var lists sync.WaitGroup
+	store.setReadHook(func(request *protocol.ReadRequest) {
+		if view := request.List.GetView(); view != nil {
+			viewUppers[string(view.Upper)] = true
+		} else {
+			hasGroupStep = true
+		}
+	})
+	for id := range int64(listCount) {
+		lists.Go(func() {
+			page := newList(listedTable.Primary, 1)
+			lower, upper := rowcodec.Bound{Value: rowcodec.NewInt(id), Inclusive: true}, rowcodec.Bound{Value: rowcodec.NewInt(id + 10)}
+			page.Range = page.Schema.NewRange(listedTable.Primary, []rowcodec.Value{rowcodec.NewInt(0)}, lower, upper)
+			assert.Equal(t, []order{{0, id + 9, 0, 0, id + 9}}, runList(t, client, page))
+		})
+	}
+	lists.Wait()
+	store.setReadHook(nil)
+	require.True(t, hasGroupStep)
+	require.Less(t, len(viewUppers), listCount/2)
 }
 
 // The primary's leader is paused between the proposal of each commit and its apply.
