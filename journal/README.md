@@ -44,6 +44,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Shortcuts that skip a validation or a lock](validation-shortcuts.md)
 - [Consistent queries without row versions](consistent-queries.md)
 - [A seller's newest orders](ordered-scans.md)
+- [The computing in a list and in an order](list-cost.md)
 - [Lists of a hundred pieces from a thousand routers](wide-lists.md)
 - [Retention, copies and tables without a key](large-writes.md)
 - [Global secondary indexes](global-indexes.md)
