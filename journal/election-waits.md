@@ -2,7 +2,8 @@
 
 ## Problem
 
-When a zone of 51 stores fell silent, the survivors refused 250,000 requests a second for 4 s, as many as the whole load. A request for a silent leader asked a follower every 200 ms,
+When a zone of 51 stores fell silent, the survivors refused 250,000 requests a second for 4 s, as many as the whole load. We blamed the polling alone, but the routers counted at most 62,000 failed attempts a second: the rest were [probes](planner-at-rest.md#probes).
+A request for a silent leader asked a follower every 200 ms,
 and during the election both followers every 50 ms. No [budget](remedy-budgets.md) of a router binds when it sends a store three requests a second.
 
 `sparse_load_test.go` models that traffic: 6 stores and 192 routers, links that the load half fills and that drop packets beyond a queue of 300 ms, TCP's repetitions, and hosts that pause for up to 120 ms.
@@ -17,6 +18,7 @@ Four seeds each, of 28,000 requests from the loss on. Each row includes those ab
 | Before | 595, 932, 975, 3,627 | 2.00 to 2.20 |
 | A follower holds the request until there is a new leader (`LeaderWait`), and the router asks the follower that campaigns first | 0, 0, 1, 3 | 1.32 to 1.36 |
 | A router with few requests asks a slow store for its load every 1.5 s, not four times a second. [Fewer probes](planner-at-rest.md#probes) | 0, 0, 0, 1 | 1.19 to 1.31 |
+| The probes' budget and the shorter timeout below, on later code. The load ended after those 3 s, and the longest request took 0.80 to 0.87 s | 0, 0, 0, 0 | 1.12 to 1.15 |
 
 The order of campaigns depends only on the partition id and the live voters, so a router can compute it. With 60,000 partitions it seldom asks one twice, and half of its first requests were redirected before.
 
@@ -25,7 +27,8 @@ The order of campaigns depends only on the partition id and the live voters, so 
 | Option | Verdict |
 |---|---|
 | A call of its own that returns the next leader | Not built: no write would be in doubt, but each request would take one more exchange, and one more round trip after the election |
-| Wait at all followers at once | Not built: twice the packets. A follower without a live quorum refuses at once, so one at a time suffices |
+| Wait at all followers at once | Not built: twice the packets |
+| Wait at one follower for the whole 500 ms | A tenth fewer attempts, but a read took 0.7 s if that follower was silent too. The next is now asked after 200 ms without a sign of life |
 | A retry-after or an admission probability in refusals | Not built: the refusals themselves were the load, and the gate allows no shedding |
 | No question to a follower within 600 ms of any answer of the leader | Not built: it would delay the relief of a store that routers cannot reach by 400 ms |
 
@@ -37,11 +40,11 @@ because its copy could take the lock again after a transfer.
 `zone_loss_over_2s.py` has round trips of 60 ms, disks of 40 IOPS and hosts that pause. A write that meets the loss waits 0.8 s, and then for a pre-vote, a vote, the locks and its own commit.
 The timeout is now 500 ms while a third of a store's peers, and at least two, have just missed two heartbeats and a third have not. A follower also grants a pre-vote once its leader has been silent for 400 ms; it used to drop one that came before its own timeout.
 
-| One run a cell, on a shared machine | Writes with error 1180, of 5,400 | p99, s | Longest, s |
+| Each run, on a shared machine | Writes with error 1180, of 5,400 | p99, s | Longest, s |
 |---|---|---|---|
-| Before | 13 | 1.68 | Over 1.9 |
+| Before | 13, 17, 23 | 1.68, 1.61, 1.70 | Over 1.9 |
 | Waiting at a follower | 11, 4, 2 | 1.59, 1.52, 1.54 | Over 1.9 |
-| And both of these, which were not run apart | 0, 0 | 1.27, 1.23 | 1.64, 1.60 |
+| And both of these, which were not run apart | 0, 0, 0, 0 | 1.27, 1.23, 1.37, 1.36 | 1.64, 1.60, 1.78, 1.89 |
 
 **Cost:** a zone, or a machine with a third of a store's peers, that pauses for 0.3 to 0.8 s can lose its leaderships. Clusters of three stores are not affected.
 
