@@ -3,7 +3,7 @@
 ## Problem
 
 A step with 10% lists missed its gates at 45,000 requests/s, at 430 µs a request against 270 without lists. The fixes of cluster version 5 were also
-[suspected](cost-of-fixes.md) of making the plain step 2 to 12% dearer. [Views](list-views.md) deal with the lists of a split seller; this entry is about the rest.
+[suspected](cost-of-fixes.md) of making the plain step 2 to 12% dearer. Views deal with the lists of a split seller; this entry is about the rest.
 
 ## Method
 
@@ -75,4 +75,4 @@ Side by side with the plain load, 088bac11 took 240, 240 and 245 µs, and 52b78a
 
 With views and all but the change to deep lists (717cf705), the step with 10% lists still **missed** at 60,000 requests/s on the idle machine. The best of three seeds took 334 µs a request, with a p99 of 14 ms for reads and 63 for writes.
 Its routers used 9.5 of their 10 CPUs, and its stores 10.4 of 12. The other two were overloaded, at 403 and 408 µs, with a read p99 of 1 and 3 s.
-Outside the kernel and the skip lists, no function has 2% of either profile.
+Outside the kernel and the skip lists, no function has 3% of either profile.
