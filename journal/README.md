@@ -71,6 +71,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 ## Speed
 
 - [Transport: frames on TCP](transport.md)
+- [Small requests as datagrams](datagrams.md)
 - [The cost of applying a write](apply.md)
 - [Applying entries when rows are on disk](parallel-apply.md)
 - [Store and router CPU](store-cpu.md)
