@@ -138,6 +138,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [The controller while requests time out in all routers](controller-overload.md)
 - [Elections on slow links](slow-elections.md)
 - [Lists at an apply timestamp](list-snapshots.md)
+- [Lists from a view of the newest rows](list-views.md)
 - [Lists beside slow pieces and changing leaders](lists-during-moves.md)
 - [Values that only seemed hot](false-hot-values.md)
 - [A limit on slow stores](slow-store-limit.md)

@@ -22,5 +22,7 @@ The first column has no lost cursors, so it shows the earlier start and the rela
 
 ## What remains
 
+[Views](list-views.md) later ended these restarts.
+
 A list still needs two successive rounds without a new leader in any piece, so it can miss 2 s. Followers could keep the log of changes too, with a position for each applied index. That costs
 every follower of a listed partition some CPU time, and does not help after a split. A read at the pieces' highest clock needs no stable leader, but could show rows that were never current together.

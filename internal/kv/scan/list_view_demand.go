@@ -18,8 +18,8 @@ const (
 	ViewsIfFrequent ViewPolicy = iota
 	// ViewsAlways also starts one for a single list, which reads more rows than a listGroup would.
 	ViewsAlways
-	// ViewsNever saves the memory of the views, and the changes that no list shows. It is off because frequent lists then cost
-	// the stores several times as much. It suits only sellers with far more writes than listed rows. See journal/list-views.md.
+	// ViewsNever saves the memory of the views, and the changes that no list shows. It is off because lists then wait several times
+	// for a slow piece, and restart at each new leader. It suits only sellers with far more writes than listed rows. See journal/list-views.md.
 	ViewsNever
 )
 
