@@ -64,7 +64,7 @@ The controller also [compares the marks at each start of a store](bugs/feed_miss
 ## One request for each store
 
 Each partition had a read of its own, five times a second. A store now confirms all partitions that it leads in one batch for each peer, and answers for those that are ready within 63 ms.
-The collector reads the uncovered keys and the further pages singly, as before, so leader changes, prepared writes and dead stores need no second protocol.
+The collector reads the uncovered keys and the further pages singly, as before, so leader changes, prepared writes and dead stores need no second protocol. That [did not scale](feed-at-scale.md), and was replaced.
 An idle partition still costs a confirmation and a span in the answer, about 8 µs: only a quorum can show that no other leader commits below the timestamp.
 
 | CPUs for 6,000 idle partitions on three stores; three samples of 5 s on a busy machine | Collector | Stores |
