@@ -22,7 +22,7 @@ A poll returns a piece's changes since its cursor, its prepared writes, and a *c
 applies a write below it later. The view queues the changes, and applies them up to the lowest closed timestamp. So it needs only one version of each row.
 
 A list notes the highest timestamp of the writes that each piece had when the first poll after it arrived, and is answered once the view has reached that. An idle seller takes one round.
-Rounds start every 0.4 ms for each piece, within 8 to 40 ms, and less often while one is unanswered. So their cost does not depend on the lists' rate.
+Rounds start every 0.6 ms for each piece, within 8 to 40 ms, and less often while one is unanswered. So their cost does not depend on the lists' rate.
 
 | Case | Handling |
 |---|---|
@@ -79,6 +79,7 @@ At 45,000/s each build held once in three runs, and the range reads' p99 fell fr
 - Starting again when the queue was full never let a view catch up with a slow piece.
 - The rate from which a router keeps its own view first fell with the pieces instead of rising. Sixteen routers then made 110 to 145 reads for a list of 128 pieces.
 - A relay first started a view for every range, which would have given lists with different bounds separate rounds. A seller's table now has at most four.
+- The runs above had 0.4 ms for each piece. `TestWideListsShareTheirReads` then failed one of ten new seeds, with the reads of two views.
 
 ## Planted bugs
 
@@ -95,6 +96,8 @@ Failed runs of six seeds in each of `TestViewsUnderRandomFaults` and `TestViewsD
 
 ## What remains
 
+- That seed, 107, still fails in the second after the slow store: 101 lists take 5,200 reads, where the limit is 4,309. That is three views' worth. Presumably routers that avoid a late relay,
+  or know an earlier leader, use all three replicas of its piece. A relay could name the leader in its answers.
 - A list needs an instant at which all pieces have a leader. Failovers that overlap add up.
 - At hundreds of writes a second on each piece, the former leader's bounds cover most of a gap. A wave of moves can then delay lists until it ends. That was not measured.
 - `list_orders_unrelated_writes_by_clocks` [has no fix without a hold](consistent-queries.md#lists-without-commits-or-locks): a view also picks one position in each piece, and no node knows the order of such writes.

@@ -15,7 +15,7 @@ import (
 
 const (
 	// The rounds of a view start at intervals of roundIntervalPerPiece times its pieces, within these bounds.
-	roundIntervalPerPiece = 400 * time.Microsecond
+	roundIntervalPerPiece = 600 * time.Microsecond
 	minRoundInterval      = 8 * time.Millisecond
 	maxRoundInterval      = 40 * time.Millisecond
 	// The interval is also busyIntervalFactor times the duration of a round, which grows with the stores' load, up to maxCyclePause.
