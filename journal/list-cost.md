@@ -3,7 +3,7 @@
 ## Problem
 
 A step with 10% lists missed its gates at 45,000 requests/s, at 430 µs a request against 270 without lists. The fixes of cluster version 5 were also
-[suspected](cost-of-fixes.md) of making the plain step 2 to 12% dearer. Views deal with the lists of a split seller; this entry is about the rest.
+[suspected](cost-of-fixes.md) of making the plain step 2 to 12% dearer. [Views](list-views.md) deal with the lists of a split seller; this entry is about the rest.
 
 ## Method
 
@@ -69,10 +69,28 @@ Resident memory rose by up to 27 MiB in the short runs. Populating at the start 
 | Metadata written only when a memtable is flushed | 7 | Pebble rotates memtables by itself, and one missed rotation would apply entries twice |
 | Ranges of `UPDATE` and `DELETE` in the templates | 6 of the varied load | The scan, the lock request and the validation would remain |
 
-## What is left
+## Result
 
-Side by side with the plain load, 088bac11 took 240, 240 and 245 µs, and 52b78ada with these changes 237, 238 and 254.
+Twelve one-CPU stores and four routers on an idle 32-vCPU machine. 71ca9f96 also has the other changes since 52b78ada, among them views and datagrams. No answer was wrong.
+The host withheld about half a CPU in the first run of each cell, and almost none in the others.
 
-With views and all but the change to deep lists (717cf705), the step with 10% lists still **missed** at 60,000 requests/s on the idle machine. The best of three seeds took 334 µs a request, with a p99 of 14 ms for reads and 63 for writes.
-Its routers used 9.5 of their 10 CPUs, and its stores 10.4 of 12. The other two were overloaded, at 403 and 408 µs, with a read p99 of 1 and 3 s.
+```console
+$ scripts/measure.sh step 60000 --seed 811 --no-full-scan --timeout 3s --hold 9s    # to 813
+$ scripts/measure.sh step 60000 --workload varied --seed 701 --list-ratio 0.1 --surge 1 --hot-preload 50000 --hold 9s --no-full-scan --timeout 3s    # to 703
+```
+
+| | Held | CPU µs a request | Of that, stores | Read p99, ms | Write p99, ms |
+|---|---|---|---|---|---|
+| Plain, 088bac11 | 3 of 3 | 280, 273, 272 | 144, 136, 135 | 6.8, 5.3, 5.2 | 20, 16, 15 |
+| Plain, 71ca9f96, alternately with it | 3 of 3 | 268, 264, 265 | 132, 127, 127 | 6.1, 5.0, 4.7 | 21, 17, 17 |
+| 10% lists, 89a38e79, without huge pages | **0 of 3** | 407, 393, 379 | 215, 201, 203 | 442, 3,015, 1,098 | 2,196, 1,425, 479 |
+| 10% lists, 717cf705, with them | **0 of 3** | 403, 334, 408 | 209, 174, 214 | 983, 14, 3,015 | 1,901, 63, 991 |
+| 10% lists, 71ca9f96 | **0 of 3** | 377, 337, 400 | 197, 173, 204 | 42, 24, 2,753 | 1,475, 176, 1,008 |
+
+## What stands in the way
+
+At 60,000 requests/s, the ten CPUs of the routers have 167 µs for a request, and the stores 200. The two runs that served the whole load took 159 and 163 in the routers, and 174 and 173 in the stores.
+The others had a write p99 of 0.7 to 1.7 s in their first second, before any seller was hot. So the varied load needs less CPU time in both tiers, by an estimated fifth.
 Outside the kernel and the skip lists, no function has 3% of either profile.
+
+With seed 703, reads rose to 3 s late in the hold in two runs. The cause was not traced. A lead: a view that misses too often ends for 2 s, and its lists then all go to the pieces.
