@@ -197,7 +197,10 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 		g.resolveConcurrentPreVote(wire)
 		return g.recovery.admitsVote(wire)
 	case raftpb.MsgVote:
-		g.postponeCampaign()
+		// A candidate with a shorter log may have deposed the leader, and be unable to win.
+		if g.lastQueued.compare(entryID{wire.LogTerm, wire.Index}) <= 0 {
+			g.postponeCampaign()
+		}
 		return g.recovery.admitsVote(wire) && (isTransferVote(wire) || !g.isBoundByLease())
 	case raftpb.MsgPreVoteResp:
 		return g.admitsPreVoteResponse(wire.Reject)
