@@ -27,8 +27,9 @@ const (
 	minStoreMemory        = 64 << 20
 	defaultMinLogInterval = 3 * time.Millisecond
 	// maxMinLogInterval keeps two intervals, a leader's and a follower's, far below a router's timeout for an attempt.
-	maxMinLogInterval         = 20 * time.Millisecond
-	defaultMinConfirmInterval = 1500 * time.Microsecond
+	maxMinLogInterval          = 20 * time.Millisecond
+	defaultMinConfirmInterval  = 1500 * time.Microsecond
+	defaultMaxConfirmRoundTrip = 500 * time.Microsecond
 	// maxMinConfirmInterval keeps the three intervals for which a write can be held below maxMinLogInterval.
 	maxMinConfirmInterval = 5 * time.Millisecond
 	// controllerWarningInterval spaces the warnings about an unreachable controller.
@@ -37,16 +38,17 @@ const (
 
 type storeFlags struct {
 	nodeFlags
-	zone               string
-	machine            string
-	memoryBytes        byteSize
-	allowsDiskFaults   bool
-	leaseReads         bool
-	usesDatagrams      bool
-	copyRate           byteSize
-	maxPollInterval    time.Duration
-	minLogInterval     time.Duration
-	minConfirmInterval time.Duration
+	zone                string
+	machine             string
+	memoryBytes         byteSize
+	allowsDiskFaults    bool
+	leaseReads          bool
+	usesDatagrams       bool
+	copyRate            byteSize
+	maxPollInterval     time.Duration
+	minLogInterval      time.Duration
+	minConfirmInterval  time.Duration
+	maxConfirmRoundTrip time.Duration
 }
 
 func newStoreCommand() *cobra.Command {
@@ -73,6 +75,7 @@ new store, and any earlier store at its address counts as lost.`,
 	flags.DurationVar(&f.minLogInterval, "min-log-interval", defaultMinLogInterval, "collect the writes of connections that write seldom for this long, which saves CPU time and disk syncs")
 	addPollIntervalFlag(command, &f.maxPollInterval, defaultMaxPollInterval)
 	flags.DurationVar(&f.minConfirmInterval, "min-confirm-interval", defaultMinConfirmInterval, "collect the point reads of connections that send seldom for this long, which saves packets and CPU time")
+	flags.DurationVar(&f.maxConfirmRoundTrip, "max-confirm-round-trip", defaultMaxConfirmRoundTrip, "collect those reads only up to this round trip between stores, since each takes a second one")
 	flags.BoolVar(&f.allowsDiskFaults, chaos.DiskFaultFlag, false, `let "hotsplit chaos" throttle the disk`)
 	flags.Lookup(chaos.DiskFaultFlag).Hidden = true
 	command.AddCommand(newStoreAdminCommands()...)
@@ -97,6 +100,9 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	}
 	if f.minConfirmInterval < 0 || f.minConfirmInterval > maxMinConfirmInterval {
 		return fmt.Errorf("invalid --min-confirm-interval %v: expected 0 to %v", f.minConfirmInterval, maxMinConfirmInterval)
+	}
+	if f.maxConfirmRoundTrip < 0 || f.maxConfirmRoundTrip > time.Second {
+		return fmt.Errorf("invalid --max-confirm-round-trip %v: expected 0 to %v", f.maxConfirmRoundTrip, time.Second)
 	}
 	if f.memoryBytes < minStoreMemory {
 		return fmt.Errorf("invalid --memory %s: expected at least 64MiB", &f.memoryBytes)
@@ -153,7 +159,7 @@ func (f *storeFlags) runStore(signalContext context.Context) error {
 	running, err := store.Open(store.Config{
 		Directory: f.dataDirectory, Network: n.network, Server: server, Identity: identity, Controller: link,
 		GetWitnesses: link.client.GetWitnesses, MarkerLocation: markerLocation, FS: fileSystem, KeepsBallast: true,
-		MinLogWriteInterval: f.minLogInterval, MinConfirmInterval: f.minConfirmInterval,
+		MinLogWriteInterval: f.minLogInterval, MinConfirmInterval: f.minConfirmInterval, MaxConfirmRoundTrip: f.maxConfirmRoundTrip,
 		Zone: f.zone, Machine: f.machine, MemoryBytes: heapBudget, CPUCount: cpuCount, CPULimit: getCPUQuota(), Logger: n.logger, Metrics: n.metrics,
 		SnapshotBytesPerSecond: int(f.copyRate), GetCPUUtilization: newUtilizationSampler(), Yield: sizer.newYield(), LeaseReads: f.leaseReads,
 		YieldToNetwork: osutil.NewNetworkYield(), RunPreemptibly: sizer.runPreemptibly, AllocatesMemTables: true,

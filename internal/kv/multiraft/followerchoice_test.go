@@ -42,19 +42,19 @@ func TestChooseFollower(t *testing.T) {
 	}
 }
 
-func TestSecondRoundTripIsPermittedOnNearOrCongestedNetworks(t *testing.T) {
-	const interval, periodCount = 1500 * time.Microsecond, 50
-	var near, distant peerDistance
-	measure := func(distance *peerDistance, minRoundTrip, maxRoundTrip time.Duration) bool {
-		for range periodCount {
-			distance.endPeriod(minRoundTrip, maxRoundTrip, interval, time.Time{})
+func TestPeerIsNearWhileItsRoundTripsAreUsuallyShort(t *testing.T) {
+	const limit, periodCount = 500 * time.Microsecond, 2 * nearShareWeight
+	var distance peerDistance
+	measure := func(count int, minRoundTrip, latestRoundTrip time.Duration) bool {
+		for range count {
+			distance.endPeriod(minRoundTrip, latestRoundTrip, limit, time.Time{})
 		}
-		return distance.permitsSecondRoundTrip()
+		return distance.isNear()
 	}
-	require.False(t, measure(&near, 0, 0))
-	require.True(t, measure(&near, 200*time.Microsecond, 300*time.Microsecond))
-	require.False(t, measure(&distant, 2*time.Millisecond, 4*time.Millisecond))
-	require.True(t, measure(&distant, 2*time.Millisecond, 30*time.Millisecond))
-	require.True(t, measure(&distant, 100*time.Millisecond, 110*time.Millisecond), "a standing queue")
-	require.False(t, measure(&distant, 2*time.Millisecond, 4*time.Millisecond))
+	require.False(t, measure(1, 0, 0))
+	require.True(t, measure(1, limit/2, 2*limit))
+	require.True(t, measure(2, 100*limit, 100*limit), "a short stall")
+	require.False(t, measure(periodCount, 2*limit, 2*limit), "a distant peer")
+	require.True(t, measure(periodCount, limit/2, 2*limit))
+	require.False(t, measure(periodCount, limit/2, 7*limit), "a noisy network")
 }

@@ -91,6 +91,10 @@ type Config struct {
 	// are told to mark none. That saves such a read about the interval and a round trip between stores, and costs
 	// it two messages. Choose it where latency matters more than packets. See journal/shared-frames.md.
 	MinConfirmInterval time.Duration
+	// MaxConfirmRoundTrip is the round trip to most peers up to which clients are told to mark deferrable reads. A high value
+	// saves a third of the frames on any network, but doubles the median of those reads on a slow one, and their p99 beside a slow
+	// store. So the default is low. Raise it where packets limit the rate and latency has slack. See journal/shared-frames.md.
+	MaxConfirmRoundTrip time.Duration
 }
 
 // Node drives the Raft groups of one store.

@@ -56,15 +56,15 @@ func (n *Node) SharesConfirmations() bool { return n.sharedReads.isOffered.Load(
 // reviewSharedReads runs once in each heartbeat interval.
 func (n *Node) reviewSharedReads(peers []*peer, now time.Time) {
 	s, interval := &n.sharedReads, n.config.MinConfirmInterval
-	suitableCount, liveCount := 0, 0
+	nearCount, liveCount := 0, 0
 	for _, p := range peers {
-		if p.distance.endPeriod(p.performance.MinRoundTrip, p.performance.RoundTrip, interval, now); p.live && p.groupCount > 0 {
-			if liveCount++; p.distance.permitsSecondRoundTrip() {
-				suitableCount++
+		if p.distance.endPeriod(p.performance.MinRoundTrip, p.performance.latestRoundTrip, n.config.MaxConfirmRoundTrip, now); p.live && p.groupCount > 0 {
+			if liveCount++; p.distance.isNear() {
+				nearCount++
 			}
 		}
 	}
-	isOffered := time.Duration(s.readCount.Swap(0))*maxIntervalsPerRead*interval >= heartbeatInterval && 2*suitableCount >= max(liveCount, 1) &&
+	isOffered := time.Duration(s.readCount.Swap(0))*maxIntervalsPerRead*interval >= heartbeatInterval && 2*nearCount >= max(liveCount, 1) &&
 		!n.config.LeaseReads && n.config.GetClusterVersion != nil && n.config.GetClusterVersion() >= clusterversion.V5
 	s.isOffered.Store(isOffered)
 	s.takesAllReads.Store(isOffered && s.roundTrip >= minIntervalsPerRoundTrip*interval)

@@ -86,8 +86,8 @@ type Config struct {
 	LeaseReads bool
 	// MinLogWriteInterval is multiraft.Config.MinLogWriteInterval. Zero defers no write.
 	MinLogWriteInterval time.Duration
-	// MinConfirmInterval is multiraft.Config.MinConfirmInterval. Zero defers no read.
-	MinConfirmInterval time.Duration
+	// These are the fields of multiraft.Config. If either is zero, no read is deferred.
+	MinConfirmInterval, MaxConfirmRoundTrip time.Duration
 	// SnapshotChunkBytes is the size of the first and smallest chunk of a snapshot.
 	SnapshotChunkBytes int
 	// SnapshotBytesPerSecond limits the routine snapshots that the store receives.

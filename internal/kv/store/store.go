@@ -146,7 +146,7 @@ func Open(config Config) (*Store, error) {
 	s.node = multiraft.NewNode(multiraft.Config{
 		Identity: config.Identity, Log: s.log, Marker: s.marker, Network: config.Network, Host: (*raftHost)(s),
 		Now: config.Now, Logger: config.Logger, GetCPUUtilization: s.newUtilizationReader(), LeaseReads: config.LeaseReads,
-		MinLogWriteInterval: config.MinLogWriteInterval, MinConfirmInterval: config.MinConfirmInterval,
+		MinLogWriteInterval: config.MinLogWriteInterval, MinConfirmInterval: config.MinConfirmInterval, MaxConfirmRoundTrip: config.MaxConfirmRoundTrip,
 		GetWorkload: s.newWorkloadReader(), GetClusterVersion: s.GetClusterVersion, AdmitWrites: s.admitFollowerWrites,
 		Workers: s.workers, EntryCacheBytes: config.MemoryBytes * entryCachePercent / 100,
 		Clock: &s.clock, IgnoresPhysicalTime: config.IgnoresPhysicalTime, HistoryLease: &s.historyLeases.gossip,

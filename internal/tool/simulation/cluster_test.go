@@ -57,7 +57,7 @@ func newDefaultOptions() clusterOptions {
 		storeConfig: store.Config{
 			MemoryBytes: 3 << 20, LogSegmentBytes: 32 << 10, LogFlushBytes: 32 << 10,
 			LogRetentionBytes: 1 << 10, CatchUpRetentionBytes: 256 << 10, SnapshotChunkBytes: 2 << 10,
-			MinLogWriteInterval: 3 * time.Millisecond, MinConfirmInterval: 1500 * time.Microsecond,
+			MinLogWriteInterval: 3 * time.Millisecond, MinConfirmInterval: 1500 * time.Microsecond, MaxConfirmRoundTrip: 500 * time.Microsecond,
 		},
 	}
 }

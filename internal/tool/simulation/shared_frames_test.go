@@ -265,6 +265,7 @@ func TestSparseRequestsUnderRandomFaults(t *testing.T) {
 		const connectionCount, period = 40, faultPeriod / 2
 		options := drawOptions()
 		options.storeConfig.MinConfirmInterval = 5 * time.Millisecond // Few reads then suffice for sharing.
+		options.storeConfig.MaxConfirmRoundTrip = time.Second
 		j := startInjector(options)
 		client := j.createNode("client", runRouter)
 		client.start()
