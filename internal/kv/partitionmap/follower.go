@@ -1,6 +1,8 @@
 package partitionmap
 
 import (
+	"cmp"
+	"math/bits"
 	"sync/atomic"
 	"time"
 )
@@ -65,27 +67,44 @@ func (s *Store) SetBusy(isBusy bool) {
 	}
 }
 
-// ChooseFollower returns the follower that a read should ask for its term, in parallel with leader.
+func (e *Entry) getLearners() uint8 {
+	if state := e.recovery.Load(); state != nil {
+		return state.learners
+	}
+	return 0
+}
+
+func (e *Entry) setLearners(learners uint8) {
+	if learners != 0 {
+		e.getRecoveryState().learners = learners
+	}
+}
+
+// ChooseFollower returns the follower that a read should ask for its term, in parallel with leader. It is no learner and is not silent.
 // It returns nil if the leader should ask: one follower is no quorum, or both are near and leader is not busy.
 // Between busy stores, each of the three steps of the leader's confirmation waits for a CPU. See journal/busy-reads.md.
 func (e *Entry) ChooseFollower(leader *Store, now time.Time) *Store {
-	if len(e.Stores) != 3 {
+	const maxVoterCount = 3
+	var chosen, other *Store
+	learners := e.getLearners()
+	if len(e.Stores)-bits.OnesCount8(learners) > maxVoterCount {
 		return nil
 	}
-	chosen, other := e.Stores[0], e.Stores[1]
-	if chosen == leader {
-		chosen = e.Stores[2]
-	} else if other == leader {
-		other = e.Stores[2]
+	for index, store := range e.Stores {
+		if store != leader && learners&(1<<index) == 0 && !store.IsSilent() {
+			chosen, other = cmp.Or(chosen, store), store
+		}
 	}
-	if chosen.isNear.Load() && other.isNear.Load() && !leader.isBusy.Load() {
+	if chosen == nil || chosen.isNear.Load() && other.isNear.Load() && !leader.isBusy.Load() {
 		return nil
 	}
 	if other.estimateRoundTrip(now) < chosen.estimateRoundTrip(now) {
 		chosen, other = other, chosen
 	}
 	chosen.unansweredSince.CompareAndSwap(0, now.UnixNano())
-	other.roundTrip.Add(-other.roundTrip.Load() / decayDivisor)
+	if other != chosen {
+		other.roundTrip.Add(-other.roundTrip.Load() / decayDivisor)
+	}
 	// Only one read measures a follower again, since each waits for a timeout if it is still slow.
 	if measured := chosen.measuredRoundTrip.Load(); chosen.roundTrip.Load() != measured {
 		chosen.roundTrip.Store(measured)

@@ -65,3 +65,21 @@ func TestBusyStoreConfirmsOnlyForRoutersThatReadSeldom(t *testing.T) {
 	require.False(t, readRepeatedly(time.Millisecond))
 	require.True(t, readRepeatedly(2*minSparseReadGap))
 }
+
+func TestOnlyVotersThatAnswerAreAsked(t *testing.T) {
+	leader, near, far := new(Store), new(Store), new(Store)
+	near.RecordRoundTrip(time.Millisecond)
+	far.RecordRoundTrip(time.Second)
+	chooseFollower := func(learners uint8, stores ...*Store) *Store {
+		entry := &Entry{Stores: stores}
+		entry.setLearners(learners)
+		return entry.withSpan("a", "b").ChooseFollower(leader, time.Now())
+	}
+	require.Same(t, far, chooseFollower(0b010, leader, near, far))
+	require.Same(t, far, chooseFollower(0, far, leader))
+	require.Same(t, near, chooseFollower(0b1000, leader, near, far, new(Store)))
+	require.Nil(t, chooseFollower(0, leader, near, far, new(Store)))
+	require.Nil(t, chooseFollower(0, leader))
+	near.SetSilent(true)
+	require.Same(t, far, chooseFollower(0, leader, near, far))
+}

@@ -87,10 +87,11 @@ type Entry struct {
 	nextRoundTime atomic.Pointer[time.Time]     // Nil unless the partition is paced.
 }
 
-// recoveryState is the part of an Entry that only failed requests change. Most entries never need its memory.
+// recoveryState is the part of an Entry that only failed requests and learners change. Most entries never need its memory.
 type recoveryState struct {
 	minimumTimestamp         atomic.Int64
 	isRefreshed, isConfirmed atomic.Bool
+	learners                 uint8 // A bit set over Entry.Stores. Immutable once the entry is in a Map.
 }
 
 func (e *Entry) getRecoveryState() *recoveryState {
@@ -163,6 +164,7 @@ func (e *Entry) withSpan(start, end string) *Entry {
 		Start: start, End: end, PartitionID: e.PartitionID, Generation: e.Generation,
 		Stores: e.Stores, Windows: e.Windows,
 	}
+	clipped.setLearners(e.getLearners())
 	clipped.leader.Store(e.leader.Load())
 	clipped.leaderTerm.Store(e.leaderTerm.Load())
 	return clipped
@@ -340,6 +342,11 @@ func (m *Map) newEntry(route *protocol.Route, start string, overlapping []*Entry
 	entry := &Entry{
 		Start: start, End: string(partition.End), PartitionID: partition.PartitionId,
 		Generation: partition.Generation, Stores: m.internStores(partition.ListDataReplicas()),
+	}
+	for index, replica := range partition.ListDataReplicas() {
+		if replica.Role == protocol.ReplicaRole_ROLE_LEARNER {
+			entry.setLearners(entry.getLearners() | 1<<index)
+		}
 	}
 	entry.leader.Store(entry.Stores[0])
 	if len(overlapping) > 0 {
