@@ -119,6 +119,10 @@ type RaftBatch struct {
 	LineageChallenge uint64 `protobuf:"fixed64,31,opt,name=lineage_challenge,json=lineageChallenge,proto3" json:"lineage_challenge,omitempty"`
 	// The receiver's challenge, if the sender's restart marker is known to be true.
 	LineageResponse uint64 `protobuf:"fixed64,32,opt,name=lineage_response,json=lineageResponse,proto3" json:"lineage_response,omitempty"`
+	// Sent only through the receiver's address, and only if the receiver has offered a duplex connection.
+	AddressChallenge uint64 `protobuf:"fixed64,33,opt,name=address_challenge,json=addressChallenge,proto3" json:"address_challenge,omitempty"`
+	// The receiver's address_challenge, if one has arrived since the sender's previous batch.
+	AddressResponse uint64 `protobuf:"fixed64,34,opt,name=address_response,json=addressResponse,proto3" json:"address_response,omitempty"`
 	// Nanoseconds since the sender started.
 	Timestamp int64 `protobuf:"varint,14,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// A timestamp from the receiver, plus the time for which the sender has held it.
@@ -263,6 +267,20 @@ func (x *RaftBatch) GetLineageChallenge() uint64 {
 func (x *RaftBatch) GetLineageResponse() uint64 {
 	if x != nil {
 		return x.LineageResponse
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetAddressChallenge() uint64 {
+	if x != nil {
+		return x.AddressChallenge
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetAddressResponse() uint64 {
+	if x != nil {
+		return x.AddressResponse
 	}
 	return 0
 }
@@ -1137,7 +1155,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\x82\n" +
+	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\xda\n" +
 	"\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
@@ -1154,7 +1172,9 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"lineage_id\x18\x1e \x01(\x06R\tlineageId\x12+\n" +
 	"\x11lineage_challenge\x18\x1f \x01(\x06R\x10lineageChallenge\x12)\n" +
-	"\x10lineage_response\x18  \x01(\x06R\x0flineageResponse\x12\x1c\n" +
+	"\x10lineage_response\x18  \x01(\x06R\x0flineageResponse\x12+\n" +
+	"\x11address_challenge\x18! \x01(\x06R\x10addressChallenge\x12)\n" +
+	"\x10address_response\x18\" \x01(\x06R\x0faddressResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x0e \x01(\x03R\ttimestamp\x12)\n" +
 	"\x10echoed_timestamp\x18\x0f \x01(\x03R\x0fechoedTimestamp\x12=\n" +
 	"\vperformance\x18\x10 \x01(\v2\x1b.hotsplit.PerformanceReportR\vperformance\x12%\n" +

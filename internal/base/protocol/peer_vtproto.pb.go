@@ -36,6 +36,8 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.LineageId = m.LineageId
 	r.LineageChallenge = m.LineageChallenge
 	r.LineageResponse = m.LineageResponse
+	r.AddressChallenge = m.AddressChallenge
+	r.AddressResponse = m.AddressResponse
 	r.Timestamp = m.Timestamp
 	r.EchoedTimestamp = m.EchoedTimestamp
 	r.Performance = m.Performance.CloneVT()
@@ -390,6 +392,12 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 		return false
 	}
 	if this.LineageResponse != that.LineageResponse {
+		return false
+	}
+	if this.AddressChallenge != that.AddressChallenge {
+		return false
+	}
+	if this.AddressResponse != that.AddressResponse {
 		return false
 	}
 	if this.WallTime != that.WallTime {
@@ -891,6 +899,22 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc1
+	}
+	if m.AddressResponse != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AddressResponse))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x91
+	}
+	if m.AddressChallenge != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AddressChallenge))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x89
 	}
 	if m.LineageResponse != 0 {
 		i -= 8
@@ -1815,6 +1839,12 @@ func (m *RaftBatch) SizeVT() (n int) {
 	if m.LineageResponse != 0 {
 		n += 10
 	}
+	if m.AddressChallenge != 0 {
+		n += 10
+	}
+	if m.AddressResponse != 0 {
+		n += 10
+	}
 	if m.WallTime != 0 {
 		n += 10
 	}
@@ -2559,6 +2589,26 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LineageResponse = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 33:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddressChallenge", wireType)
+			}
+			m.AddressChallenge = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AddressChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 34:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddressResponse", wireType)
+			}
+			m.AddressResponse = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AddressResponse = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 40:
 			if wireType != 1 {
@@ -4904,6 +4954,26 @@ func (m *RaftBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LineageResponse = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 33:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddressChallenge", wireType)
+			}
+			m.AddressChallenge = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AddressChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 34:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddressResponse", wireType)
+			}
+			m.AddressResponse = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AddressResponse = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 40:
 			if wireType != 1 {

@@ -62,8 +62,9 @@ type peer struct {
 	// same from both sides.
 	live   bool
 	sender transport.Sender // Of its last batch.
-	// hasSenderReceived is set if the process that sent that batch has echoed one of this store.
-	hasSenderReceived bool
+	// isAddressVerified is set once the process of bootID has answered addressChallenge, which changes with bootID.
+	isAddressVerified bool
+	addressChallenge  uint64
 
 	// clockOrigin is Node.getOrigin of the wall time that it reported at clockOriginTime, or zero.
 	clockOrigin       int64
@@ -189,7 +190,7 @@ func (n *Node) sendBatch(p *peer) {
 		}
 		batch.Messages, rest = rest[:count], rest[count:]
 		p.unreachable = !n.transmitBatch(p)
-		batch.Notices, batch.Performance = resetSlice(batch.Notices), nil
+		batch.Notices, batch.Performance, batch.AddressResponse = resetSlice(batch.Notices), nil, 0
 		batch.ConfirmRequest, batch.ConfirmRequestId, batch.ConfirmResponse, batch.ConfirmResponseId = nil, 0, nil, 0
 		if len(rest) == 0 {
 			break
@@ -209,12 +210,30 @@ func (n *Node) sendBatch(p *peer) {
 
 // transmitBatch reports whether it has queued p.output. Two stores share the connection that the one with the lower id has dialed.
 //
-// Invariant: a process gets its first batch through the store's address. A running copy of the store can dial too, and would vote beside it.
+// Invariant: a process gets batches on its own connection only if it has been at the store's address since another process
+// of that store was last heard. A running copy can dial too, as can an original whose address has moved, and both would vote.
 func (n *Node) transmitBatch(p *peer) bool {
-	if p.storeID < n.config.Identity.StoreId && p.hasSenderReceived && p.sender.IsDuplex() && n.lastTick.Sub(p.lastHeard) < transport.MaxSilence {
-		return p.sender.Send(protocol.MethodRaft, &p.output)
+	p.output.AddressChallenge = 0
+	if p.storeID < n.config.Identity.StoreId && p.sender.IsDuplex() && n.lastTick.Sub(p.lastHeard) < transport.MaxSilence {
+		if p.isAddressVerified {
+			return p.sender.Send(protocol.MethodRaft, &p.output)
+		}
+		p.output.AddressChallenge = p.addressChallenge
 	}
 	return n.pool.Send(p.getTarget(), protocol.MethodRaft, &p.output)
+}
+
+// verifyAddress handles the address challenge and response of batch. It must precede the update of p.bootID.
+func (n *Node) verifyAddress(p *peer, batch *protocol.RaftBatch) {
+	if p.bootID != batch.FromBootId || p.addressChallenge == 0 {
+		n.challengeCount++
+		p.isAddressVerified, p.addressChallenge = false, n.bootID+n.challengeCount
+	} else if batch.AddressResponse == p.addressChallenge {
+		p.isAddressVerified = true
+	}
+	if batch.AddressChallenge != 0 {
+		p.output.AddressResponse = batch.AddressChallenge
+	}
 }
 
 func (n *Node) sendHeartbeats() {

@@ -50,7 +50,8 @@ func (n *Node) receiveBatch(payload []byte, sender transport.Sender) {
 	if p == nil {
 		p = n.getPeer(batch.FromStoreId, strings.Clone(batch.FromAddress))
 	}
-	p.sender, p.hasSenderReceived = sender, batch.EchoedTimestamp != 0
+	p.sender = sender
+	n.verifyAddress(p, &batch)
 	n.hearPeer(p, &batch)
 	if batch.ConfirmRequest != nil {
 		n.answerSharedRequest(p, batch.ConfirmRequestId, batch.ConfirmRequest)

@@ -31,3 +31,34 @@ func TestCloneReceivesNoRaftMessages(t *testing.T) {
 		}
 	})
 }
+
+// The original has been dialed before, and can still dial.
+func TestOriginalReceivesNoRaftMessagesAfterItsAddressMoves(t *testing.T) {
+	runScenario(t, 1, nil, func(s *scenario) {
+		original := s.getStore(1)
+		clone := s.createNode("clone-of-"+original.name, original.main)
+		clone.address = original.address
+		clone.replaceDisk(original.disk.CloneAfterPowerLoss(0))
+		s.network.RedirectAddress(original.address, getAddress(clone.name))
+		s.network.ResetConnections(original.name)
+		clone.start()
+		time.Sleep(2 * time.Second)
+		sentCount := 0
+		s.intercept = func(frame simnet.Frame) bool {
+			if frame.Method == protocol.MethodRaft && frame.To == original.name {
+				failf("%s sent Raft messages to %s", frame.From, frame.To)
+			} else if frame.Method == protocol.MethodRaft && frame.From == original.name {
+				sentCount++
+			}
+			return false
+		}
+		time.Sleep(time.Second)
+		clone.kill()
+		time.Sleep(time.Second)
+		if sentCount == 0 {
+			failf("%s sent no Raft messages, expected some", original.name)
+		}
+		s.intercept = nil
+		s.network.RedirectAddress(original.address, original.address)
+	})
+}

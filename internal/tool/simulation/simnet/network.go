@@ -7,6 +7,7 @@
 package simnet
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -86,7 +87,8 @@ type Network struct {
 	interceptor Interceptor
 	cutCounts   map[link]int
 	listeners   map[string]*listener
-	sockets     []*socket // In creation order, so that faults replay.
+	redirects   map[string]string // From a dialed address to that of a listener.
+	sockets     []*socket         // In creation order, so that faults replay.
 	traceHash   uint64
 
 	datagramSockets    map[netip.AddrPort]*datagramSocket // Nil until EnableDatagrams.
@@ -97,7 +99,7 @@ type Network struct {
 
 // New returns a network without faults and with a delay of 100 to 200 µs.
 func New() *Network {
-	return &Network{conditions: Conditions{Delay: 100 * time.Microsecond}, cutCounts: map[link]int{}, listeners: map[string]*listener{}}
+	return &Network{conditions: Conditions{Delay: 100 * time.Microsecond}, cutCounts: map[link]int{}, listeners: map[string]*listener{}, redirects: map[string]string{}}
 }
 
 // SetConditions applies to frames sent from now on.
@@ -149,6 +151,13 @@ func (n *Network) ResetConnections(hostName string) {
 			s.incoming.packets = slices.DeleteFunc(s.incoming.packets, func(p packet) bool { return p.data != nil })
 		}
 	}
+}
+
+// RedirectAddress makes later dials of address reach the listener at target, as a floating IP address would.
+func (n *Network) RedirectAddress(address, target string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.redirects[address] = target
 }
 
 // GetTraceHash returns a hash of the time, link and content of all writes so far.
@@ -222,13 +231,14 @@ func (h *Host) Listen(address string) (net.Listener, error) {
 // Dial implements transport.Network. Across a cut it retries until ctx ends.
 func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 	const retransmitInterval = 250 * time.Millisecond
+	h.network.mu.Lock()
+	address = cmp.Or(h.network.redirects[address], address)
+	delay := 2 * h.network.drawDelayLocked()
+	h.network.mu.Unlock()
 	remoteName, _, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
 	}
-	h.network.mu.Lock()
-	delay := 2 * h.network.drawDelayLocked()
-	h.network.mu.Unlock()
 	for ; ; delay = retransmitInterval {
 		select {
 		case <-time.After(delay):
