@@ -50,6 +50,9 @@ An idle 32-vCPU AMD EPYC, three alternate runs of 4 s. Packets are all those of 
 The host withheld more CPU time from the first two runs without the changes, which favours the changes. The third pair is the fairest: 9% of the CPU time for `read-mostly`, 3% for `many-routers`, and nothing at 25,200/s.
 These runs had an earlier rule for the offer, under which peers on one machine were always near.
 
+On four shared CPUs, in runs of 2 s, one closed-loop client made 397, 371 and 270 checkouts/s without changes 2 and 3, and 405, 381 and 409 with them. Fifty clients on one row with `FOR UPDATE` made 702, 793 and 540,
+and then 833, 565 and 747. There, 24 routers at 4,500 requests/s with 80% reads needed 4.4 packets a request between nodes before, and 3.4 after (one run each).
+
 Each change by itself, in `many-routers 10000` on the same kind of machine, before datagrams and coalescing. Reads then needed a pause of 25 ms, which only some had.
 
 | Changes | Packets a request | CPU µs a request |
@@ -66,7 +69,7 @@ So changes 2 and 3 pay only together, and none changed the CPU time by itself.
 ## Slow networks
 
 The deterministic simulation ran six stores in three zones at 4,200 requests/s each, with 80% reads, single-row writes and 24 routers. It has no TCP acknowledgements, and its delays do not depend on the traffic.
-One seed each; cells are p50 and p99 in ms.
+The test machine had no `netem`. One seed each; cells are p50 and p99 in ms.
 
 | Network | Bare round trip | Confirmed by | Frames a request | Reads | Writes |
 |---|---|---|---|---|---|
