@@ -40,7 +40,7 @@ func (c *viewChange) getSizeBytes() int {
 	return c.row.getSizeBytes()
 }
 
-// viewQueue holds the changes after a view's timestamp. Those of one key are in order, and so are their timestamps.
+// viewQueue holds the changes after a view's timestamp. Those of one key are in order, but their timestamps need not be.
 type viewQueue struct {
 	changes   []viewChange
 	loads     []viewChange // Copies of the changes whose loads stand for unknown writes.
@@ -81,10 +81,26 @@ func (q *viewQueue) findKnownTimestamp(limit hlc.Timestamp) hlc.Timestamp {
 	return limit
 }
 
+// tightenBounds lowers to timestamp the latest of each change whose key has a later change up to timestamp. Otherwise the older
+// version would replace the newer one. A follower bounds a write by its own late apply, and the next one by its primary's.
+func (q *viewQueue) tightenBounds(timestamp hlc.Timestamp) {
+	dueKeys := map[string]bool{}
+	for index := len(q.changes) - 1; index >= 0; index-- {
+		switch change := &q.changes[index]; {
+		case change.load != nil:
+		case change.latest <= timestamp:
+			dueKeys[change.row.getMapKey()] = true
+		case dueKeys[change.row.getMapKey()]:
+			change.latest = timestamp
+		}
+	}
+}
+
 // applyChanges moves the changes up to timestamp to rows. It returns the others that may have preceded timestamp.
 func (q *viewQueue) applyChanges(rows *viewRows, timestamp hlc.Timestamp) (uncertain []viewChange) {
 	var shownWriters map[uint64]bool
 	var loadTimestamp hlc.Timestamp
+	q.tightenBounds(timestamp)
 	q.loads = slices.DeleteFunc(q.loads, func(change viewChange) bool { return change.latest <= timestamp })
 	q.changes = slices.DeleteFunc(q.changes, func(change viewChange) bool {
 		switch {
