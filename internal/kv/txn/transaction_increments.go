@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
@@ -117,14 +118,16 @@ func (t *Transaction) lockIncrement(ctx context.Context, m *kvclient.Mutation) (
 		return nil, err
 	}
 	lock := t.locks.findLock(m.Key)
-	bounds := t.expressions.ComputeBounds(m.Schema, rows[0].Value, lock.otherIncrements)
-	if !t.expressions.ChangesBothBounds(m.Schema, m.Filter, m.Assignments, bounds) {
-		return nil, nil
-	}
 	if assignments = m.Assignments; m.ClockColumns != 0 {
-		if assignments, err = t.expressions.ShareClockColumns(m.Schema, assignments, m.ClockColumns, rows[0].Value); err != nil {
+		// The commit stores NOW() only if another column changes, which an increment of NULL does not.
+		assignments, err = t.expressions.ShareClockColumns(m.Schema, assignments, m.ClockColumns, rows[0].Value)
+		if err != nil || expression.HasNullOperand(m.Schema, rows[0].Value, analysis.Increments) {
 			return nil, nil //nolint:nilerr // An exclusive lock needs no other assignments.
 		}
+	}
+	bounds := t.expressions.ComputeBounds(m.Schema, rows[0].Value, lock.otherIncrements)
+	if !t.expressions.ChangesBothBounds(m.Schema, m.Filter, assignments, bounds) {
+		return nil, nil
 	}
 	if lock.contention > 0 {
 		lock.prepareKey = replaceIndexID(m.Schema.Table, m.Key, ^m.Schema.Table.Id)

@@ -151,3 +151,13 @@ func TestIncrementsThatAssignNowShareTheirLock(t *testing.T) {
 	second.expect(checkout, "error 1205")
 	first.mustRun("COMMIT")
 }
+
+func TestIncrementWithoutEffectStoresItsNow(t *testing.T) {
+	c := startFixture(t).connectToNewDatabase(t, "shop")
+	c.mustRun("CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, weight FLOAT, sold_at DATETIME(6))")
+	for _, increment := range []string{"quantity = quantity + 1", "weight = weight + 1"} {
+		c.mustRunAll("REPLACE INTO stock VALUES (1, NULL, 1e20, NULL)",
+			"BEGIN", "UPDATE stock SET "+increment+", sold_at = NOW(6) WHERE id = 1", "COMMIT")
+		c.expect("SELECT COUNT(sold_at) FROM stock", "1")
+	}
+}
