@@ -364,6 +364,12 @@ func (e *exchange) handleReply(op *Operation, received reply) bool {
 		}
 		// The followers cannot help, so the round ends here.
 		e.hasReplica, e.wasShed, e.tried = true, true, append(e.tried, e.entry.Stores...)
+	case protocol.FailureCode_ROW_LOCKED, protocol.FailureCode_KEY_RESERVED, protocol.FailureCode_EXPIRED:
+		// These are not recorded, so an unanswered copy would make the write ambiguous, and its repetition ignore the lock.
+		if e.isAmbiguous || !e.expectsFollowerRefusals() || time.Until(op.Deadline) < minOverloadRetryTime {
+			return true
+		}
+		e.hasReplica, e.tried = true, append(e.tried, e.entry.Stores...)
 	default:
 		return true
 	}

@@ -28,6 +28,16 @@ func (e *exchange) newLeaderWait(store *partitionmap.Store, remaining time.Durat
 	return wait
 }
 
+// expectsFollowerRefusals reports whether attempts are pending, and each may still be waiting for a leader.
+func (e *exchange) expectsFollowerRefusals() bool {
+	for index, wait := range e.leaderWaits[:e.pendingCount] {
+		if wait == 0 || time.Since(e.sendTimes[index]) >= wait+AttemptTimeout {
+			return false
+		}
+	}
+	return e.pendingCount > 0
+}
+
 // setLeaderWait reports whether the request has such a field.
 func (e *exchange) setLeaderWait(wait *protocol.LeaderWait) bool {
 	switch request := e.request.(type) {
