@@ -62,18 +62,25 @@ func (p *memTablePager) run(ctx context.Context, db *pebble.DB, populate func(ad
 			return nil
 		case <-p.wakeup:
 		}
-		start, end, err := findMutableArena(db)
-		if err != nil {
+		if err := p.populateDuePages(db, populate); err != nil {
 			return err
 		}
-		a := p.getArena(start, end)
-		for ; a.nextPage+hugePageBytes <= a.end && a.dueBytes <= p.committedBytes.Load(); a.nextPage += hugePageBytes {
-			if err := populate(a.nextPage, hugePageBytes); err != nil {
-				return err
-			}
-			a.dueBytes += committedBytesPerPage
-		}
 	}
+}
+
+func (p *memTablePager) populateDuePages(db *pebble.DB, populate func(address, byteCount uintptr) error) error {
+	start, end, err := findMutableArena(db)
+	if err != nil {
+		return err
+	}
+	a := p.getArena(start, end)
+	for ; a.nextPage+hugePageBytes <= a.end && a.dueBytes <= p.committedBytes.Load(); a.nextPage += hugePageBytes {
+		if err := populate(a.nextPage, hugePageBytes); err != nil {
+			return err
+		}
+		a.dueBytes += committedBytesPerPage
+	}
+	return nil
 }
 
 func (p *memTablePager) getArena(start, end uintptr) *arena {
