@@ -96,8 +96,8 @@ Failed runs of six seeds in each of `TestViewsUnderRandomFaults` and `TestViewsD
 
 ## What remains
 
-- That seed, 107, still fails in the second after the slow store: 101 lists take 5,200 reads, where the limit is 4,309. That is three views' worth. Presumably routers that avoid a late relay,
-  or know an earlier leader, use all three replicas of its piece. A relay could name the leader in its answers.
+- [Late lists multiply the views](bugs/late_wide_lists_multiply_reads.md), which fails `TestWideListsShareTheirReads` in 2 of 32 seeds.
+- Lists beside a slow store and transfers [still fail at times](bugs/wide_list_fails_beside_slow_pieces.md).
 - A list needs an instant at which all pieces have a leader. Failovers that overlap add up.
 - At hundreds of writes a second on each piece, the former leader's bounds cover most of a gap. A wave of moves can then delay lists until it ends. That was not measured.
 - `list_orders_unrelated_writes_by_clocks` [has no fix without a hold](consistent-queries.md#lists-without-commits-or-locks): a view also picks one position in each piece, and no node knows the order of such writes.

@@ -8,4 +8,4 @@
 
 **Fix.** The store waits for them, and the collector asks the stores again for the missing keys. See [the design](../feed-at-scale.md).
 
-**Test.** `TestFeedKeepsUpOnASlowNetwork` in `simulation` allows no single read beside leader transfers.
+**Test.** `TestFeedKeepsUpOnASlowNetwork` in `simulation` allows no single read beside leader transfers. [The lag still misses its goal](feed_lag_grows_with_round_trips.md) on that network.

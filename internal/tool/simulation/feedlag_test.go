@@ -47,27 +47,38 @@ func (f *feedRun) requireLag(name string, maxLag time.Duration, action func()) {
 	}
 }
 
-// Round trips take 50 to 100 ms. The collector reads no partition singly, also while leaders move.
+// startFeedOnSlowNetwork gives 64 partitions in three zones round trips of maxRoundTrip/2 to maxRoundTrip. write changes a random row.
+func startFeedOnSlowNetwork(maxRoundTrip time.Duration) (_ *feedRun, write func()) {
+	options := newDefaultOptions()
+	useThreeZones(&options)
+	options.partitionCount, options.segmentBytes = 64, collector.DefaultSegmentBytes
+	c := startCluster(options)
+	f := c.startCountedFeed()
+	r := c.routers[0].current.router
+	c.network.SetConditions(simnet.Conditions{Delay: maxRoundTrip / 4})
+	return f, func() {
+		_, _ = r.client.Mutate(context.Background(), r.newMutation(kvclient.Replace, rowID{"counters", saleSeller, -2 - rand.Int64N(4096), 0}, rand.Int64N(100)))
+	}
+}
+
+func (f *feedRun) requireLagBesideTransfers(maxLag time.Duration, write func()) {
+	transferLeader := func() {
+		partition := chooseOne(f.listPartitions()...).Route.Partition
+		_ = f.changePartitions(newMoveRequest(partition.PartitionId, f.stores[chooseOne(partition.Replicas...).StoreId-1]), stepTimeout)
+	}
+	f.requireLag("transfers", maxLag, func() {
+		repeatFor(3*time.Second, map[time.Duration]func(){50 * time.Millisecond: write, 60 * time.Millisecond: transferLeader})
+	})
+}
+
+// The collector reads no partition singly, also while leaders move.
+// These limits only detect a regression. They exceed the promised lag, which requirePromisedLag checks.
 func TestFeedKeepsUpOnASlowNetwork(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, 1, func() {
-		options := newDefaultOptions()
-		useThreeZones(&options)
-		options.partitionCount, options.segmentBytes = 64, collector.DefaultSegmentBytes
-		c := startCluster(options)
-		f := c.startCountedFeed()
-		r := c.routers[0].current.router
-		c.network.SetConditions(simnet.Conditions{Delay: 25 * time.Millisecond})
-		write := func() {
-			_, _ = r.client.Mutate(context.Background(), r.newMutation(kvclient.Replace, rowID{"counters", saleSeller, -2 - rand.Int64N(4096), 0}, rand.Int64N(100)))
-		}
-		transferLeader := func() {
-			partition := chooseOne(c.listPartitions()...).Route.Partition
-			_ = c.changePartitions(newMoveRequest(partition.PartitionId, c.stores[chooseOne(partition.Replicas...).StoreId-1]), stepTimeout)
-		}
-		f.requireLag("transfers", 1800*time.Millisecond, func() {
-			repeatFor(3*time.Second, map[time.Duration]func(){50 * time.Millisecond: write, 60 * time.Millisecond: transferLeader})
-		})
+		f, write := startFeedOnSlowNetwork(100 * time.Millisecond)
+		c := f.cluster
+		f.requireLagBesideTransfers(1800*time.Millisecond, write)
 		if count := c.counts["single-reads"]; count > 0 {
 			failf("the collector has read %d partitions singly", count)
 		}
@@ -79,6 +90,22 @@ func TestFeedKeepsUpOnASlowNetwork(t *testing.T) {
 		c.workloads.start(100 * time.Millisecond)
 		c.verifyAndReport()
 	})
+}
+
+// requirePromisedLag allows 1 s and three round trips.
+func requirePromisedLag(maxRoundTrip time.Duration) {
+	f, write := startFeedOnSlowNetwork(maxRoundTrip)
+	f.requireLagBesideTransfers(time.Second+3*maxRoundTrip, write)
+}
+
+func TestFeedHasThePromisedLagWithRoundTripsOf40ms(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() { requirePromisedLag(40 * time.Millisecond) })
+}
+
+func TestFeedHasThePromisedLagWithRoundTripsOf100ms(t *testing.T) {
+	t.Parallel()
+	expectSymptom(t, "feed_lag_grows_with_round_trips", "transfers: the feed lagged by", func() { requirePromisedLag(100 * time.Millisecond) })
 }
 
 // writeLargeCommit writes rowCount rows of one seller in one transaction.

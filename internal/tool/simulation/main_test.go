@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/deterministic"
 )
 
@@ -63,6 +64,19 @@ func runSeeds(t *testing.T, quickSeedCount uint64, body func()) []string {
 	}
 	_ = runs.Wait() // Failures are reported through t.
 	return lastLines
+}
+
+// expectSymptom runs body with the first seed. A failure whose log contains symptom is the known issue issueName.
+func expectSymptom(t *testing.T, issueName, symptom string, body func()) {
+	output, err := runSeed(t, *firstSeed, body)
+	knownissue.Expect(t, issueName, func() error {
+		if err == nil {
+			return nil
+		} else if strings.Contains(output, symptom) {
+			return knownissue.NewViolation("%s", selectFailure(output))
+		}
+		return fmt.Errorf("%w\n%s", err, selectFailure(output))
+	})
 }
 
 // selectFailure returns the lines from the first failure message on, or the last lines.

@@ -140,6 +140,37 @@ func TestWideListsOutlastSlowPiecesAndTransfers(t *testing.T) {
 	runSeeds(t, 1, func() { runSlowWideLists(10) })
 }
 
+func TestWideListsOutlastSlowPiecesAndManyTransfers(t *testing.T) {
+	t.Parallel()
+	expectSymptom(t, "wide_list_fails_beside_slow_store_and_transfers", "list the seller: request timed out", func() { runSlowWideLists(60) })
+}
+
+// Lists are late during the transfers, so the routers ask further relays, and each of those polls all pieces.
+func TestWideListsShareTheirReadsDuringTransfers(t *testing.T) {
+	const pieceCount, symptom = 64, "the lists took too many reads"
+	t.Parallel()
+	expectSymptom(t, "late_wide_lists_multiply_reads", symptom, func() {
+		options := newDefaultOptions()
+		options.storeCount, options.routerCount = 6, 48
+		s := &scenario{cluster: startCluster(options)}
+		requireSuccess("split the seller", s.changePartitions(s.newHotSplitRequest(saleSeller, pieceCount), stepTimeout))
+		time.Sleep(3 * time.Second)
+		s.network.SetConditions(simnet.Conditions{Delay: 10 * time.Millisecond})
+		s.scheduleTransfers(s.listPartitions(), 300, time.Second)
+		readCount := 0
+		s.intercept = func(frame simnet.Frame) bool {
+			if isResponse(frame, protocol.MethodRead) {
+				readCount++
+			}
+			return false
+		}
+		listCount := len(s.runListsBesideInserts(10, func() { time.Sleep(time.Second) }))
+		if maxCount := listCount * pieceCount * 2 / 3; readCount > maxCount {
+			failf("%s: %d, expected at most %d", symptom, readCount, maxCount)
+		}
+	})
+}
+
 // Most rounds lose the cursor of some piece.
 func TestListsDuringWavesOfTransfers(t *testing.T) {
 	t.Parallel()
