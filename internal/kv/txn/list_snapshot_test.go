@@ -62,6 +62,12 @@ func newSnapshotListFixture(t *testing.T, orderCount, pieceCount int) (*fakeStor
 // The steps of transactions are applied between any two requests. Each list must equal that of one state during its run.
 func TestListIsSnapshot(t *testing.T) {
 	t.Parallel()
+	checkListSnapshots(t, scan.ViewsIfFrequent, 300)
+}
+
+// With the default policy, a view answers most of these lists.
+func TestGroupListIsSnapshot(t *testing.T) {
+	t.Parallel()
 	checkListSnapshots(t, scan.ViewsNever, 300)
 }
 
