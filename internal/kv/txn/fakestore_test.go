@@ -232,6 +232,9 @@ func (f *fakeStore) handleRead(call transport.Call) {
 	f.readCount.Add(1)
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if step := request.List; step.GetView() != nil { // As a store does when the request arrives.
+		step.Timestamp = max(step.Timestamp, uint64(f.clock.advance()))
+	}
 	f.repartitionIfDue()
 	if f.beforeRead != nil {
 		f.beforeRead(request)

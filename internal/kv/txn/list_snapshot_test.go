@@ -65,7 +65,6 @@ func TestListIsSnapshot(t *testing.T) {
 	checkListSnapshots(t, scan.ViewsIfFrequent, 300)
 }
 
-// With the default policy, a view answers most of these lists.
 func TestGroupListIsSnapshot(t *testing.T) {
 	t.Parallel()
 	checkListSnapshots(t, scan.ViewsNever, 300)
