@@ -168,6 +168,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Statement summaries of all routers](statement-summaries.md)
 - [Reads on busy stores](busy-reads.md)
 - [Shared frames between stores](shared-frames.md)
+- [Sparse traffic and lists: the results on one machine](sparse-traffic.md)
 - [Reacting to a step before its stores saturate](step-reaction.md)
 - [Stalls of a store on one CPU](store-scheduling.md)
 - [One budget for a store's deferrable work](store-rounds.md)

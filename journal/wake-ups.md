@@ -54,7 +54,7 @@ The adaptive interval, after datagrams and [shared confirmations](shared-frames.
 
 Routers at 1,040 requests/s stay on one processor, and so do three stores at 4,200/s with the feed. But on 51 stores on separate machines, 2.5 to 5.8% of 11 of 12 profiles were `futex` wake-ups.
 The likely cause is that 4 ms of scans, or one busy sample on a host that withholds CPUs, added processors for a whole second. A store now needs 24 ms of such work, and returns them after 250 ms.
-In the next run, with all other changes of that day, `findRunnable` took 1 to 8% instead of 5 to 15%, and `futex` up to 2.7%. On one machine this change alone made no difference.
+In the next run, with other changes too, `findRunnable` took 1 to 8% instead of 5 to 15%, and `futex` up to 2.7%. On one machine this change alone made no difference.
 
 ## What gave nothing, or too little
 
