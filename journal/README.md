@@ -133,6 +133,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Scans and snapshots over many stores](wide-scans.md)
 - [What grows with the fleet](fleet-limits.md)
 - [Power loss, a zone and 51 stores on separate machines](fleet-runs.md)
+- [The target's load on separate machines](full-load.md)
 - [Zones, reboots and crash loops](fleet-liveness.md)
 - [The loss and return of a zone under load](zone-loss.md)
 - [The controller while requests time out in all routers](controller-overload.md)

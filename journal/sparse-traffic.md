@@ -64,7 +64,7 @@ Each figure is that design's own comparison, from its entry. They remove some of
 | [Datagrams](datagrams.md) | 2.1 instead of 3.0 for a sparse call; 6% fewer with 48 routers | None saved on loopback, and up to 5% more | A UDP port | On, below 500 requests/s a connection |
 | [Shared frames](shared-frames.md): one connection for two stores | 2% fewer | None saved | | On |
 | Confirmations and held messages in shared batches | 9 to 12% fewer | 9% less with one router, 3% with 48 | A read takes 1 ms and a round trip longer | On where stores are within 500 µs |
-| [Coalesced wake-ups](wake-ups.md) in stores | Not counted | 8 to 15% less in the stores at light loads, and 2 to 11% in the routers | A request takes 1 to 2 ms longer | On, from 1,333 requests/s a store |
+| [Coalesced wake-ups](wake-ups.md) in stores | Not counted | 8 to 15% less in the stores at light loads, and up to 11% in the routers | A request takes 1 to 2 ms longer | On, from 1,333 requests/s a store |
 | The same in routers too | Not counted | A further 12 to 21% in routers at 1,050 requests/s each | A write takes 3 ms longer | Off: `router --max-poll-interval` |
 
 So coalescing saves the most CPU time on one machine. Datagrams are kept for networks on which each packet is expensive.
