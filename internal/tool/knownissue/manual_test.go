@@ -30,7 +30,7 @@ func TestManualListsTheMarkedIssues(t *testing.T) {
 			} else if match := scriptPattern.FindStringSubmatch(path); match != nil {
 				markedNames[match[1]] = true
 			} else if strings.HasSuffix(path, "_test.go") {
-				for _, name := range findNames(`knownissue\.Expect\([\w.]+, "(\w+)"`, path) {
+				for _, name := range findNames(`(?:knownissue\.Expect|expectSymptom)\([\w.]+, "(\w+)"`, path) {
 					markedNames[name] = true
 				}
 			}
