@@ -87,6 +87,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 ## Measurements
 
 - [Where the time goes](where-the-time-goes.md)
+- [The target's load on separate machines](full-load.md)
 - [The baseline](baseline.md)
 - [The load generator](load-generator.md)
 - [A benchmark that varies](varied-benchmark.md)

@@ -1,6 +1,7 @@
 # Where the time goes
 
 The main job is a sale at a fixed rate, so its length is given. The tables therefore compare the CPU time that it took, and each request's latency, with the least that the hardware needs.
+[The target's load on separate machines](full-load.md) has the latest runs on 51 and 300 stores.
 
 ## Method
 
