@@ -236,6 +236,10 @@ func runContendedCheckouts(isWellBehaved, onlyIncrements bool) {
 	c := startCluster(options)
 	w, isDone := c.workloads.checkouts, false
 	w.isWellBehaved, w.onlyIncrements = isWellBehaved, onlyIncrements
+	// A client's INSERT IGNORE of a product would queue between the increments, and let carts in opposite orders deadlock.
+	if isWellBehaved && onlyIncrements && !w.loadProducts(c.routers[0].current.router) {
+		failf("loading the products failed without a fault: %v", c.workloads.lastError)
+	}
 	var clients sync.WaitGroup
 	clients.Go(func() {
 		for ; !isDone; time.Sleep(rand.N(20 * time.Millisecond)) {

@@ -153,9 +153,10 @@ func TestStoresWithSlowLogsElectALeader(t *testing.T) {
 func TestStoreWithAStalledLogStillReports(t *testing.T) {
 	runScenario(t, 1, nil, func(s *scenario) {
 		third := s.getStore(3)
-		normal := third.diskFaults
-		third.setDiskFaults(simdisk.Faults{SyncDelay: time.Minute})
+		normal, gate := third.diskFaults, make(chan struct{})
+		third.setDiskFaults(simdisk.Faults{SyncGate: gate})
 		defer third.setDiskFaults(normal)
+		time.AfterFunc(recoveryTimeout-10*time.Second, func() { close(gate) }) // The cluster then has about 10 s to recover.
 		s.move(s.parentID, 2, 1, 3)
 		s.getStore(1).cutPower()()
 		requireWithin("a write after the reboot", restartTimeout, s.writeWatchedRow)

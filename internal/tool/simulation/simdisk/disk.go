@@ -18,6 +18,8 @@ const capacityBytes = 1 << 40
 type Faults struct {
 	// A sync takes between one and two times SyncDelay.
 	SyncDelay time.Duration
+	// SyncGate, if not nil, also blocks each sync until it is closed.
+	SyncGate <-chan struct{}
 	// BytesPerSecond, if not zero, limits the writes of all files together.
 	BytesPerSecond int
 	// SyncErrorRate is the fraction of syncs that fail with EIO. As on Linux, the

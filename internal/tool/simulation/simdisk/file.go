@@ -85,6 +85,9 @@ func (f *file) Sync() error {
 	faults := f.disk.faults
 	f.disk.mu.Unlock()
 	time.Sleep(faults.SyncDelay + rand.N(faults.SyncDelay+1))
+	if faults.SyncGate != nil {
+		<-faults.SyncGate
+	}
 
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
