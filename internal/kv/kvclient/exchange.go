@@ -140,6 +140,7 @@ func (e *exchange) logTimeout() {
 
 func (e *exchange) sendUntilAnswered(op *Operation) error {
 	initialRemaining := time.Until(op.Deadline)
+	remaining := initialRemaining
 	var busyStore *partitionmap.Store // Has the latest attempt, and gets another AttemptTimeout.
 	if started := op.Started; started != nil {
 		op.Started, initialRemaining = nil, op.Deadline.Sub(started.startTime)
@@ -150,8 +151,9 @@ func (e *exchange) sendUntilAnswered(op *Operation) error {
 		if !hasArrived && e.handleTimeout(e.firstStore, AttemptTimeout) {
 			busyStore = e.firstStore
 		}
+		remaining = time.Until(op.Deadline) // The next attempt's send time derives from it.
 	}
-	for remaining := initialRemaining; ; remaining = time.Until(op.Deadline) {
+	for ; ; remaining = time.Until(op.Deadline) {
 		if remaining <= 0 || op.Ctx.Err() != nil {
 			return op.CheckDeadline(e.reason)
 		}
