@@ -21,7 +21,7 @@ func (w *transactionWorkloads) runSnapshotStep(connection *mysqlclient.Connectio
 	name, duration := "snapshot", maxThinkTime
 	if draw := random.IntN(8); draw == 0 {
 		name, duration = "long snapshot", maxSnapshotDuration
-	} else if draw < 3 {
+	} else if draw < 3 || !w.hasReadOnlyCommit.Load() { // A short run on a slow machine may draw none.
 		name = "read only"
 	}
 	t, repeated := w.newAttempt(&w.accounts, connection), w.newAttempt(&w.accounts, connection)
@@ -37,6 +37,9 @@ func (w *transactionWorkloads) runSnapshotStep(connection *mysqlclient.Connectio
 	})
 	if err == nil && !slices.Equal(t.Reads, repeated.Reads) {
 		w.session.addViolation(history.WrongValue, "%s at %s read %v and then %v", name, w.session.getElapsed(), t.Reads, repeated.Reads)
+	}
+	if err == nil && name == "read only" {
+		w.hasReadOnlyCommit.Store(true)
 	}
 	w.recordAttempt(name, t, err)
 }

@@ -42,6 +42,8 @@ type transactionWorkloads struct {
 
 	mu       sync.Mutex // Guards the histories.
 	bookings history.Bookings
+
+	hasReadOnlyCommit atomic.Bool
 }
 
 // versionedTable has rows 0 to rowCount-1, in the form of history.RowState.
