@@ -151,7 +151,9 @@ func (e *exchange) sendUntilAnswered(op *Operation) error {
 		if !hasArrived && e.handleTimeout(e.firstStore, AttemptTimeout) {
 			busyStore = e.firstStore
 		}
-		remaining = time.Until(op.Deadline) // The next attempt's send time derives from it.
+		if !hasArrived {
+			remaining = time.Until(op.Deadline) // The copy's send time derives from it.
+		}
 	}
 	for ; ; remaining = time.Until(op.Deadline) {
 		if remaining <= 0 || op.Ctx.Err() != nil {
