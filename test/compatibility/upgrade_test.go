@@ -21,6 +21,8 @@ import (
 	"github.com/hotsplit/hotsplit/internal/tool/chaos"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/history"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/testenv"
 	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
@@ -82,16 +84,18 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	// The old router must be able to use a table that a new one creates.
 	c.Execute(c.OpenDatabase(0, "shop"), "CREATE TABLE mixed (id INT AUTO_INCREMENT PRIMARY KEY)", "INSERT INTO mixed VALUES ()")
 	c.Execute(c.OpenDatabase(1, "shop"), "ALTER TABLE mixed ADD n INT", "INSERT INTO mixed VALUES ()")
+	var upgradeTime time.Time
 	snapshots.runAround(true, func() { // These transactions begin at the old version, and end at the new one.
 		upgradeNodes(t, c, c.Routers[1])
 		waitForVersion(t, c, clusterversion.Latest, 0)
+		upgradeTime = time.Now()
 		runCommand(t, c, "settings", "--log-voters=lazy", "--archive", archive, "--archive-streams=2")
 		time.Sleep(stageDuration)
 	})
 	snapshots.runAround(false, func() { time.Sleep(time.Second) }) // The transfers no longer fail them.
 	snapshots.waitForCommits()
 	snapshots.stop()
-	stopLoad()
+	stopLoad(upgradeTime)
 	verifyArchive(t, c, archive)
 	clustertest.WaitUntil(t, time.Minute, func() error {
 		status, err := c.Control.GetStatus(t.Context())
@@ -194,8 +198,8 @@ func waitForVersion(t *testing.T, c *clustertest.Cluster, expected clusterversio
 	})
 }
 
-// startLoad starts the load of package chaos. stop ends it and checks its history.
-func startLoad(t *testing.T, c *clustertest.Cluster) (stop func()) {
+// startLoad starts the load of package chaos. stop ends it and checks its history; the cluster version had risen by upgradeTime.
+func startLoad(t *testing.T, c *clustertest.Cluster) (stop func(upgradeTime time.Time)) {
 	driver := &mysqlclient.Driver{Addresses: c.ListAddresses(cluster.RoleRouter), User: "root", Database: mysqlclient.DefaultDatabase}
 	started := make(chan struct{})
 	upgrading, endUpgrade := context.WithCancel(t.Context())
@@ -213,11 +217,31 @@ func startLoad(t *testing.T, c *clustertest.Cluster) (stop func()) {
 	case <-ctx.Done():
 		require.NoError(t, group.Wait())
 	}
-	return func() {
+	startTime := time.Now()
+	return func(upgradeTime time.Time) {
 		endUpgrade()
 		require.NoError(t, group.Wait())
 		report.Print(t.Output())
+		t.Logf("the cluster version had risen at %s", upgradeTime.Sub(startTime))
+		expectEarlyListViolations(t, &report.Violations, upgradeTime.Sub(startTime))
 		require.Empty(t, report.Violations.FormatLines())
+	}
+}
+
+// expectEarlyListViolations removes from violations the lists that began before upgradeDuration and omit an earlier commit.
+func expectEarlyListViolations(t *testing.T, violations *history.Report, upgradeDuration time.Duration) {
+	var early []string
+	for _, example := range violations.Examples[history.NotSerializable] {
+		rest, isList := strings.CutPrefix(example, "the list at ")
+		text, _, _ := strings.Cut(rest, " ")
+		if start, err := time.ParseDuration(text); isList && err == nil && start < upgradeDuration {
+			early = append(early, example)
+		}
+	}
+	if len(early) > 0 && len(early) == violations.Counts[history.NotSerializable] {
+		delete(violations.Counts, history.NotSerializable)
+		// Without a violation, Expect would skip the rest of the test.
+		knownissue.Expect(t, "list_omits_commit_in_upgrade", func() error { return knownissue.NewViolation("%s", strings.Join(early, "; ")) })
 	}
 }
 

@@ -40,11 +40,15 @@ func TestRollingUpgradeFromVersion4UnderLoad(t *testing.T) {
 	require.NoError(t, c.Routers[0].Stop())
 	c.Routers[0].Command[0] = clustertest.BuildBinary(t)
 	c.Restart(c.Routers[0])
-	snapshots.runAround(false, func() { waitForVersion(t, c, clusterversion.Latest, 0) })
+	var upgradeTime time.Time
+	snapshots.runAround(false, func() {
+		waitForVersion(t, c, clusterversion.Latest, 0)
+		upgradeTime = time.Now()
+	})
 	runFeatures(t, c, 0, "upgraded")
 	snapshots.waitForCommits()
 	snapshots.stop()
-	stopLoad()
+	stopLoad(upgradeTime)
 
 	require.Equal(t, fmt.Sprintln(rowCount), queryText(t, db, "SELECT COUNT(*) FROM t"))
 	verifyArchive(t, c, archive) // The old release wrote its full backup and first segments.

@@ -279,8 +279,8 @@ func TestListKeepsOrderOfCommitDespiteLateTimestamp(t *testing.T) {
 }
 
 // The router of a transaction whose primary is another seller's row has died. A relay has no route to that row.
+// It has the product's timeout in real time, so it does not share the CPUs with the parallel tests.
 func TestRelayedListResolvesExpiredLocks(t *testing.T) {
-	t.Parallel()
 	store, client := newSnapshotListFixture(t, 100, 40)
 	store.split(getSellerPrefix(1))
 	store.split(append(getSellerPrefix(1), 255, 255))

@@ -1,0 +1,9 @@
+# A relayed list fails after a pause
+
+**Found by** CI, once, in `TestRelayedListResolvesExpiredLocks`. **Open.**
+
+**Symptom.** The list got error 1213 after about 4.5 s. With repeated pauses of the test process of up to 0.4 or 0.8 s, 16 of 594 runs failed; with up to 0.15 s, none of 1,618.
+
+**Cause.** Not found. Most failures took the relay's two timeouts, so the list was probably stuck and not merely slow.
+
+**Fix.** None. The test no longer runs beside the package's parallel tests, which makes such a pause less likely.
