@@ -2,11 +2,9 @@ package changefeed
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -33,20 +31,16 @@ func startS3Server(t *testing.T) (string, *os.Process) {
 		"-master.volumeSizeLimitMB=64", "-volume.max=32", "-volume.minFreeSpace=0", "-s3", "-s3.config=" + configPath, "-s3.port.iceberg=0",
 		"-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock",
 	}
-	var listeners []net.Listener
-	for _, name := range []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		listeners, arguments = append(listeners, listener), append(arguments, "-"+name+"="+strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
-	}
-	for _, listener := range listeners {
-		require.NoError(t, listener.Close())
+	port := testenv.ReservePort(t)
+	arguments = append(arguments, "-s3.port="+port)
+	for _, name := range []string{"s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"} {
+		arguments = append(arguments, "-"+name+"="+testenv.ReservePort(t))
 	}
 	server := exec.CommandContext(t.Context(), testenv.FindProgram(t, "seaweedfs", "weed"), arguments...)
 	server.Dir = directory
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() }) // The end of the test kills it.
-	endpoint := listeners[0].Addr().String()
+	endpoint := "127.0.0.1:" + port
 	client, err := minio.New(endpoint, &minio.Options{Creds: credentials.NewStaticV4(testKeyID, testSecret, ""), MaxRetries: 1})
 	require.NoError(t, err)
 	clustertest.WaitUntil(t, waitTimeout, func() error { return client.MakeBucket(t.Context(), "archive", minio.MakeBucketOptions{}) })

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"database/sql"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/certificates"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/testenv"
 )
 
 // issueCertificate creates an authority and returns the directory of a certificate for 127.0.0.1.
@@ -30,12 +30,7 @@ func issueCertificate(t *testing.T) string {
 	return directory
 }
 
-func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
+func findFreeAddress(t *testing.T) string { return "127.0.0.1:" + testenv.ReservePort(t) }
 
 func startNode(t *testing.T, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), arguments...)

@@ -6,7 +6,6 @@ package scale_test
 import (
 	"flag"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"slices"
@@ -23,6 +22,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/testenv"
 )
 
 var (
@@ -100,10 +100,7 @@ func startExperiment(t *testing.T, heartbeatTimeout time.Duration) *experiment {
 
 func (e *experiment) startControllers() {
 	for range 3 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(e.t, err)
-		e.addresses = append(e.addresses, listener.Addr().String())
-		require.NoError(e.t, listener.Close())
+		e.addresses = append(e.addresses, "127.0.0.1:"+testenv.ReservePort(e.t))
 	}
 	for index, address := range e.addresses {
 		command := exec.CommandContext(e.t.Context(), clustertest.BuildBinary(e.t), "controller",

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/tool/ports"
 )
 
 // defineNodes creates the nodes with their command lines, without starting them.
@@ -81,7 +83,7 @@ func (c *Cluster) newNode(role Role, index, port, httpPort int) (*Node, error) {
 		LogPath:     filepath.Join(c.Directory, "logs", name+".log"),
 	}}
 	for _, address := range []string{node.Address, node.HTTPAddress} {
-		if err := checkAddressFree(address); err != nil {
+		if err := ports.CheckAddressFree(address); err != nil {
 			return nil, fmt.Errorf("%s: %w; stop the process on that port, or set another --sql-port or --base-port", name, err)
 		}
 	}

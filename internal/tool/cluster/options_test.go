@@ -46,11 +46,3 @@ func FuzzCPUList(f *testing.F) {
 		}
 	})
 }
-
-func TestFreePortsAreNotEphemeral(t *testing.T) {
-	for _, ephemeral := range [][2]int{{32768, 60999}, {16384, 65535}, {1024, 60999}} {
-		if first, end := selectPortInterval(ephemeral[0], ephemeral[1]); end-first < 2000 || end > ephemeral[0] && first <= ephemeral[1] {
-			t.Errorf("ephemeral ports %v: selected [%d, %d)", ephemeral, first, end)
-		}
-	}
-}

@@ -1,11 +1,14 @@
-// Package testenv handles the programs and commits that tests need besides the sources.
+// Package testenv handles the programs, commits and ports that tests need besides the sources.
 package testenv
 
 import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"testing"
+
+	"github.com/hotsplit/hotsplit/internal/tool/ports"
 )
 
 // SkipOutsideCI skips a test whose dependency is missing. If $CI is set, it fails the test instead.
@@ -29,4 +32,16 @@ func FindProgram(t testing.TB, directory, name string) string {
 		SkipOutsideCI(t, "%s of %s is not installed; run scripts/install-test-dependencies.sh", name, directory)
 	}
 	return path
+}
+
+// ReservePort returns a port of 127.0.0.1 for a process that starts or restarts during the test.
+// Unlike the port of a closed listener on port 0, no outgoing connection can take it meanwhile.
+func ReservePort(t testing.TB) string {
+	t.Helper()
+	port, reservation, err := ports.Reserve("127.0.0.1", 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { reservation.Close() })
+	return strconv.Itoa(port)
 }

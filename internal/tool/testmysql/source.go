@@ -3,10 +3,10 @@ package testmysql
 import (
 	"database/sql"
 	"fmt"
-	"net"
 	"os/exec"
-	"strconv"
 	"testing"
+
+	"github.com/hotsplit/hotsplit/internal/tool/testenv"
 )
 
 // Source is a server with a binary log and GTIDs that listens on loopback. root has no password.
@@ -38,16 +38,12 @@ func StartMariaDBSource(t testing.TB, options ...string) *Source {
 
 func startSource(t testing.TB, s *server, options []string) *Source {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	port := strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
-	source := &Source{Address: listener.Addr().String(), DSN: fmt.Sprintf("root@tcp(%s)", listener.Addr()), server: s, options: append([]string{
+	port := testenv.ReservePort(t)
+	address := "127.0.0.1:" + port
+	source := &Source{Address: address, DSN: fmt.Sprintf("root@tcp(%s)", address), server: s, options: append([]string{
 		"--skip-networking=0", "--bind-address=127.0.0.1", "--port=" + port, "--server-id=" + port, "--sql-mode=" + strictMode,
 		"--log-bin=binlog", "--binlog-format=ROW", "--sync-binlog=0", "--innodb-flush-log-at-trx-commit=2",
 	}, options...)}
-	_ = listener.Close()
 	source.Restart(t)
 	return source
 }
