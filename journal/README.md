@@ -157,7 +157,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [A logical plan and one cost function](logical-plan.md)
 - [Spilling to disk](spilling.md)
 - [Joins at the stores](joins-at-the-stores.md)
-- [Ending rolling upgrades from cluster versions 1 and 2](old-cluster-versions.md)
+- [Ending rolling upgrades from cluster versions 1, 2 and 3](old-cluster-versions.md)
 - [AUTO_INCREMENT values that ascend across routers](ordered-auto-increment.md)
 - [Measured outages](outage-measurements.md)
 - [Prefix indexes](prefix-indexes.md)

@@ -1,4 +1,4 @@
-# Ending rolling upgrades from cluster versions 1 and 2
+# Ending rolling upgrades from cluster versions 1, 2 and 3
 
 ## Problem
 
@@ -37,3 +37,15 @@ A directory of format 3 gives up its start ballast first, because raising the fo
   to spare idempotent migrations; tables that passed through eff73624 kept the silent failure. The event log cannot tell those apart: it is truncated, and omits restores.
   So all tables from below version 4 are marked, and ``ALTER INDEX `PRIMARY` VISIBLE``, which has no effect in MySQL, clears the mark.
 - `AddColumn`, `CreateIndex`, `DropIndex` and `UpdateTable` requests now come only from tests. Their saved jobs must still resume.
+
+## Version 3
+
+Its nodes needed about 30 more branches, snapshots of pinned states, a second protocol for `READ ONLY`, and a `LOCK TABLES` that blocked nobody.
+Most tests of `kv/txn` ran those protocols instead of the current ones; their fake store now has a clock and a history.
+
+- The greeting now requires the frame with the binary's version, in both directions, before any request is sent.
+- A stopped cluster rises only to version 4 at once. The greeting does not bar 088bac11, which can be running in a cluster that is still at version 3.
+  Raising it to 5 at once, as was done before, could send that binary commands which it does not know. The second step costs 15 s.
+- Until an upgraded table's `AUTO_INCREMENT` counter has moved to its partition, a router reserves only a statement's values at the controller, so they ascend.
+  Meanwhile an insert needs the controller.
+- A store's clock still starts when it learns of version 4, and upgraded tables are still stamped after a barrier.

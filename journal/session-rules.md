@@ -31,7 +31,7 @@ These reads stay checked, so the duplicate gives 1213:
 
 ## Validated snapshots
 
-After a write or a locking read, or below cluster version 4, such a transaction does not read a [snapshot](../docs/queries.md#snapshot-transactions).
+After a write or a locking read, such a transaction does not read a [snapshot](../docs/queries.md#snapshot-transactions).
 Instead, each query ends by reading again whatever may have changed of all that was read since the transaction began, at any size. If a row differs, the query fails with 1213.
 The state that the queries show can be later than `START TRANSACTION`. A change that is undone again fails no query if the check finds one instant at which all the rows were as they were read.
 If the ranges that were read keep being written, as by rows that a filter rejects, the check [pins their state](../docs/queries.md#large-queries), which delays those writes briefly.

@@ -118,25 +118,15 @@ func (l *snapshotLoad) waitForCommits() {
 }
 
 // runAround calls action while a transaction of each kind has read half of the accounts.
-// Each must read the right sum, or get 1213 if mayConflict.
-func (l *snapshotLoad) runAround(mayConflict bool, action func()) {
+// Each must read the right sum.
+func (l *snapshotLoad) runAround(action func()) {
 	db := l.c.OpenDatabase(0, "shop")
 	for _, start := range snapshotStarts {
 		inner := action
 		action = func() {
-			isCalled := false
-			for attempt := 1; !isCalled; attempt++ {
-				sum, err := sumBalances(l.t.Context(), db, start, func() {
-					isCalled = true
-					inner()
-				})
-				if err != nil && mayConflict && attempt < 100 {
-					require.ErrorContains(l.t, err, "Error 1213", start)
-				} else {
-					require.NoError(l.t, err, start)
-					require.Zero(l.t, sum, start)
-				}
-			}
+			sum, err := sumBalances(l.t.Context(), db, start, inner)
+			require.NoError(l.t, err, start)
+			require.Zero(l.t, sum, start)
 		}
 	}
 	action()

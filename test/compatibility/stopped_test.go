@@ -36,7 +36,6 @@ func TestUpgradeOfKilledCluster(t *testing.T) {
 				node.Command[0] = clustertest.BuildBinary(t)
 			}
 			c.Restart(c.ListNodes()...)
-			waitForVersion(t, c, clusterversion.Latest, 0)
 
 			db := c.OpenDatabase(0, "shop")
 			storedIDs := "\n" + queryText(t, db, "SELECT id FROM orders")
@@ -50,10 +49,33 @@ func TestUpgradeOfKilledCluster(t *testing.T) {
 				require.ErrorContains(t, err, "Error 1235")
 				verifyKeyNameIsUnknown(t, c, "orders")
 			}
+			if version == clusterversion.V3 {
+				verifyHistoryBegins(t, c)
+			}
+			if version >= clusterversion.V3 { // The earlier ones take the same step from version 4.
+				waitForVersion(t, c, clusterversion.Latest, 0)
+			}
 			c.Execute(db, "INSERT INTO promoted VALUES (1)", "ALTER TABLE totals ADD note INT", "UPDATE totals SET n = n + 1")
 			runCommand(t, c, "check")
 		})
 	}
+}
+
+// verifyHistoryBegins requires AS OF TIMESTAMP and an archive of rows and transactions that are older than the timestamps.
+func verifyHistoryBegins(t *testing.T, c *clustertest.Cluster) {
+	db, archive := c.OpenDatabase(0, "shop"), filepath.Join(t.TempDir(), "archive")
+	_, err := db.Exec("SELECT COUNT(*) FROM orders AS OF TIMESTAMP NOW() - INTERVAL 1 DAY") // The rows would appear at any time.
+	require.ErrorContains(t, err, "Error 1412")
+	clustertest.WaitUntil(t, time.Minute, func() error { // The controller stamps the table after a barrier.
+		_, err := db.Exec("SELECT 1 FROM orders AS OF TIMESTAMP NOW(6) LIMIT 1")
+		return err
+	})
+	runCommand(t, c, "settings", "--archive", archive, "--archive-streams=2")
+	c.SetExecutable(clustertest.BuildBinary(t))
+	collector, err := c.AddCollector()
+	require.NoError(t, err)
+	require.NoError(t, collector.WaitUntilReady(t.Context()))
+	verifyArchive(t, c, archive, "shop")
 }
 
 // verifyNewBinaryIsRefused tries a rolling upgrade of node, and then starts its old binary again.

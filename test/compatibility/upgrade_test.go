@@ -54,67 +54,51 @@ func buildRelease(t *testing.T, version clusterversion.Version) string {
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	const oldVersion = clusterversion.Oldest
-	oldBinary := buildRelease(t, oldVersion)
-	c := clustertest.Start(t, cluster.Options{Executable: oldBinary, StoreCount: 5, RouterCount: 2})
+	oldBinary, archive := buildRelease(t, clusterversion.Oldest), filepath.Join(t.TempDir(), "archive")
+	c := clustertest.Start(t, cluster.Options{Executable: oldBinary, StoreCount: 5, RouterCount: 2, Archive: &archive})
 	db := c.OpenDatabase(0, "shop")
 	c.Execute(db, "CREATE TABLE t (id BIGINT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 8",
 		"CREATE USER reader IDENTIFIED BY 'example'", "GRANT SELECT ON shop.* TO reader")
 	snapshots, stopLoad, stopInserts := startSnapshotLoad(t, c), startLoad(t, c), startInserts(t, db)
 
-	upgradeNodes(t, c, slices.Concat(c.Controllers, c.Stores[1:])...)
-	waitForVersion(t, c, oldVersion, 2) // A store and the routers.
-	refusal, _ := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "settings", "--log-voters=lazy", "--dir", c.Directory).CombinedOutput()
-	require.Contains(t, string(refusal), "log-only voters require cluster version 4")
-	archive := filepath.Join(t.TempDir(), "archive")
-	refusal, _ = exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "settings", "--archive", archive, "--dir", c.Directory).CombinedOutput()
-	require.Contains(t, string(refusal), "an archive requires cluster version 4")
-	startCollector(t, c) // It waits for the archive.
+	upgradeNodes(t, c, c.Controllers...)
+	runFeatures(t, c, 0, "new_controllers")
+	upgradeNodes(t, c, slices.Concat(c.Stores[1:], c.Routers[1:])...)
+	waitForVersion(t, c, clusterversion.Oldest, 2) // A store, and the router and collector.
+	for index := range c.Routers {                 // The old store halts at an entry that it does not know.
+		runFeatures(t, c, index, fmt.Sprint("old_store_", index))
+	}
+	verifyRevocations(t, c)
 	for _, binary := range []string{oldBinary, clustertest.BuildBinary(t)} {
 		// Under load and beside splits, a partition may stay uncompared.
 		output, _ := exec.CommandContext(t.Context(), binary, "check", "--dir", c.Directory).CombinedOutput()
 		require.Contains(t, string(output), " problem")
 		require.NotContains(t, string(output), "replicas differ")
 	}
-	upgradeNodes(t, c, c.Stores[0])
-	waitForVersion(t, c, oldVersion, 1)
+	refusal, _ := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "import", "--dir", c.Directory, "--from", "mysql://root@"+c.Routers[0].Address+"/shop", "--into", "imported").CombinedOutput()
+	require.Contains(t, string(refusal), "an import needs cluster version 5")
+	upgradeNodes(t, c, c.Stores[0], c.Collectors[0])
+	waitForVersion(t, c, clusterversion.Oldest, 1)
 	rowCount := stopInserts() // A router's clients must reconnect.
-	upgradeNodes(t, c, c.Routers[0])
-	snapshots.waitForCommits()
-	// The old router must be able to use a table that a new one creates.
-	c.Execute(c.OpenDatabase(0, "shop"), "CREATE TABLE mixed (id INT AUTO_INCREMENT PRIMARY KEY)", "INSERT INTO mixed VALUES ()")
-	c.Execute(c.OpenDatabase(1, "shop"), "ALTER TABLE mixed ADD n INT", "INSERT INTO mixed VALUES ()")
+	restartOnNewBinary(t, c, c.Routers[0])
 	var upgradeTime time.Time
-	snapshots.runAround(true, func() { // These transactions begin at the old version, and end at the new one.
-		upgradeNodes(t, c, c.Routers[1])
+	snapshots.runAround(func() {
 		waitForVersion(t, c, clusterversion.Latest, 0)
 		upgradeTime = time.Now()
-		runCommand(t, c, "settings", "--log-voters=lazy", "--archive", archive, "--archive-streams=2")
-		time.Sleep(stageDuration)
+		runCommand(t, c, "settings", "--log-voters=lazy")
 	})
-	snapshots.runAround(false, func() { time.Sleep(time.Second) }) // The transfers no longer fail them.
+	runFeatures(t, c, 0, "upgraded")
 	snapshots.waitForCommits()
 	snapshots.stop()
 	stopLoad(upgradeTime)
-	verifyArchive(t, c, archive)
+
+	require.Equal(t, fmt.Sprintln(rowCount), queryText(t, db, "SELECT COUNT(*) FROM t"))
+	verifyArchive(t, c, archive, mysqlclient.DefaultDatabase) // The old release wrote its full backup and first segments.
 	clustertest.WaitUntil(t, time.Minute, func() error {
 		status, err := c.Control.GetStatus(t.Context())
 		if err == nil && status.LogVoterShortageCount > 0 {
 			err = fmt.Errorf("%d partitions lack log-only voters", status.LogVoterShortageCount)
 		}
-		return err
-	})
-	verifyKeyNameIsUnknown(t, c, "t")
-
-	reader, err := sql.Open("mysql", "reader:example@tcp("+c.Routers[1].Address+")/shop")
-	require.NoError(t, err)
-	defer reader.Close()
-	require.Equal(t, fmt.Sprintln(rowCount), queryText(t, reader, "SELECT COUNT(*) FROM t"))
-	// The rows have no timestamps, so they would appear at any time.
-	_, err = reader.Exec("SELECT COUNT(*) FROM t AS OF TIMESTAMP NOW() - INTERVAL 1 DAY")
-	require.ErrorContains(t, err, "Error 1412")
-	clustertest.WaitUntil(t, time.Minute, func() error { // The controller stamps the table after a barrier.
-		_, err := reader.Exec("SELECT 1 FROM t AS OF TIMESTAMP NOW(6) LIMIT 1")
 		return err
 	})
 	runCommand(t, c, "check")
@@ -123,24 +107,17 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 
 func upgradeNodes(t *testing.T, c *clustertest.Cluster, nodes ...*cluster.Node) {
 	for _, node := range nodes {
-		require.NoError(t, node.Stop())
-		node.Command[0] = clustertest.BuildBinary(t)
-		c.Restart(node)
+		restartOnNewBinary(t, c, node)
 		time.Sleep(stageDuration)
 	}
 }
 
-func TestRevocationsBesideOldestRouter(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, cluster.Options{Executable: buildRelease(t, clusterversion.Oldest), ControllerCount: 1, RouterCount: 2})
-	c.Execute(c.OpenDatabase(0, "shop"), "CREATE TABLE t (id BIGINT PRIMARY KEY)", "CREATE USER reader IDENTIFIED BY 'example'", "GRANT SELECT ON shop.* TO reader")
-	for _, node := range slices.Concat(c.Controllers, c.Stores, c.Routers[:1]) {
+func restartOnNewBinary(t *testing.T, c *clustertest.Cluster, nodes ...*cluster.Node) {
+	for _, node := range nodes {
 		require.NoError(t, node.Stop())
 		node.Command[0] = clustertest.BuildBinary(t)
 		c.Restart(node)
 	}
-	waitForVersion(t, c, clusterversion.Oldest, 1)
-	verifyRevocations(t, c)
 }
 
 // verifyRevocations requires that each of two routers enforces a REVOKE through the other as soon as it returns.
@@ -158,20 +135,13 @@ func verifyRevocations(t *testing.T, c *clustertest.Cluster) {
 	}
 }
 
-func startCollector(t *testing.T, c *clustertest.Cluster) {
-	c.SetExecutable(clustertest.BuildBinary(t)) // The old binary has no such command.
-	node, err := c.AddCollector()
-	require.NoError(t, err)
-	require.NoError(t, node.WaitUntilReady(t.Context()))
-}
-
-// verifyArchive restores the tables of the chaos load, whose rows and transactions are partly older than the timestamps.
-func verifyArchive(t *testing.T, c *clustertest.Cluster, archive string) {
-	db := c.OpenDatabase(0, mysqlclient.DefaultDatabase)
+// verifyArchive restores each table of database, and compares its rows.
+func verifyArchive(t *testing.T, c *clustertest.Cluster, archive, database string) {
+	db := c.OpenDatabase(0, database)
 	waitForFullBackup(t, c)
 	c.Execute(db, "SHOW BINARY LOG STATUS")
 	for table := range strings.FieldsSeq(queryText(t, db, "SHOW TABLES")) {
-		runCommand(t, c, "restore", archive, "--table", mysqlclient.DefaultDatabase+"."+table, "--into", "shop.restored_"+table)
+		runCommand(t, c, "restore", archive, "--table", database+"."+table, "--into", "shop.restored_"+table)
 		require.Equal(t, slices.Sorted(strings.Lines(queryText(t, db, "SELECT * FROM "+table))),
 			slices.Sorted(strings.Lines(queryText(t, db, "SELECT * FROM shop.restored_"+table))), table)
 	}

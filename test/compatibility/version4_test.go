@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -15,46 +14,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 )
-
-func TestRollingUpgradeFromVersion4UnderLoad(t *testing.T) {
-	oldBinary, archive := buildRelease(t, clusterversion.V4), filepath.Join(t.TempDir(), "archive")
-	c := clustertest.Start(t, cluster.Options{Executable: oldBinary, StoreCount: 5, RouterCount: 2, Archive: &archive})
-	db := c.OpenDatabase(0, "shop")
-	c.Execute(db, "CREATE TABLE t (id BIGINT PRIMARY KEY) PARTITION BY KEY (id) PARTITIONS 8",
-		"CREATE USER reader IDENTIFIED BY 'example'", "GRANT SELECT ON shop.* TO reader")
-	snapshots, stopLoad, stopInserts := startSnapshotLoad(t, c), startLoad(t, c), startInserts(t, db)
-
-	upgradeNodes(t, c, c.Controllers...)
-	runFeatures(t, c, 0, "new_controllers")
-	upgradeNodes(t, c, slices.Concat(c.Stores[1:], c.Routers[1:])...)
-	waitForVersion(t, c, clusterversion.V4, 2) // A store, and the router and collector.
-	for index := range c.Routers {             // The old store halts at an entry that it does not know.
-		runFeatures(t, c, index, fmt.Sprint("old_store_", index))
-	}
-	verifyRevocations(t, c)
-	refusal, _ := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "import", "--dir", c.Directory, "--from", "mysql://root@"+c.Routers[0].Address+"/shop", "--into", "imported").CombinedOutput()
-	require.Contains(t, string(refusal), "an import needs cluster version 5")
-	upgradeNodes(t, c, c.Stores[0], c.Collectors[0])
-	waitForVersion(t, c, clusterversion.V4, 1)
-	rowCount := stopInserts() // A router's clients must reconnect.
-	require.NoError(t, c.Routers[0].Stop())
-	c.Routers[0].Command[0] = clustertest.BuildBinary(t)
-	c.Restart(c.Routers[0])
-	var upgradeTime time.Time
-	snapshots.runAround(false, func() {
-		waitForVersion(t, c, clusterversion.Latest, 0)
-		upgradeTime = time.Now()
-	})
-	runFeatures(t, c, 0, "upgraded")
-	snapshots.waitForCommits()
-	snapshots.stop()
-	stopLoad(upgradeTime)
-
-	require.Equal(t, fmt.Sprintln(rowCount), queryText(t, db, "SELECT COUNT(*) FROM t"))
-	verifyArchive(t, c, archive) // The old release wrote its full backup and first segments.
-	runCommand(t, c, "check")
-	verifyOldBinaryIsRefused(t, c, oldBinary)
-}
 
 // runFeatures uses each kind of object and of write through one router, in a new database.
 func runFeatures(t *testing.T, c *clustertest.Cluster, routerIndex int, database string) {

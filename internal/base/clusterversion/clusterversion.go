@@ -57,16 +57,16 @@ const (
 	V5 Version = 5
 
 	// Oldest is the lowest version beside whose nodes this binary runs.
-	Oldest = V3
+	Oldest = V4
 	// Latest is the newest version that this binary supports. A new cluster starts at it.
 	Latest = V5
 )
 
 // UpgradeSteps tells how to leave a version below Oldest.
-const UpgradeSteps = "stop all nodes, then start them all on the new binary; or first finish a rolling upgrade to release eff73624"
+const UpgradeSteps = "stop all nodes, then start them all on the new binary; or, from version 3, first finish a rolling upgrade to release 088bac11"
 
 // ErrUnsupported reports a running node or cluster below Oldest.
-var ErrUnsupported = errors.New("this release cannot run beside nodes of cluster version 1 or 2; " + UpgradeSteps)
+var ErrUnsupported = errors.New("this release cannot run beside nodes of cluster version 1, 2 or 3; " + UpgradeSteps)
 
 // Decode converts a protobuf field, which V1 leaves at zero.
 func Decode(field uint32) Version { return max(V1, Version(field)) }

@@ -43,7 +43,6 @@ type clientConnection struct {
 	readCount atomic.Uint64
 	// hasReadGreeting is set during the read that has it. Used only by the reader goroutine.
 	hasReadGreeting bool
-	peerVersion     clusterversion.Version // Used only by the reader goroutine.
 	// backoff is how long a failure to connect delays the next attempt.
 	backoff time.Duration
 
@@ -195,11 +194,8 @@ func (c *clientConnection) cancelCall(callID uint64) (wasPending, wasSent bool) 
 func (c *clientConnection) handleFrame(header Header, payload []byte) {
 	var err error
 	switch header.Kind {
-	case KindGreeting:
+	case KindGreeting, KindBinaryVersion:
 		c.hasReadGreeting = true
-		return
-	case KindBinaryVersion:
-		c.hasReadGreeting, c.peerVersion = true, clusterversion.Version(header.CallID)
 		return
 	case KindClock:
 		c.cluster.Clock.Raise(hlc.Timestamp(header.CallID))
@@ -208,9 +204,6 @@ func (c *clientConnection) handleFrame(header Header, payload []byte) {
 		c.acceptSession(payload)
 		return
 	case KindResponse:
-		if !c.cluster.admitsBinary(c.peerVersion) {
-			payload, err = nil, newCallError(c.target.Address, errNoClock, true)
-		}
 	case KindError:
 		payload, err = nil, &RemoteError{Address: c.target.Address, Message: string(payload)}
 	case KindRefusal:

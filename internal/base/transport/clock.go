@@ -1,18 +1,13 @@
 package transport
 
 import (
-	"errors"
-
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 )
 
 // Invariant: when a request, one-way message or answer is handled, the receiver's clock is at least what
 // the sender's was when it queued that frame. A KindClock frame precedes the frame if the clock has risen,
-// and a node with a nonzero clock refuses the peers that carry none. Otherwise a write could get a lower
+// and every node refuses the peers that carry none. Otherwise a write could get a lower
 // timestamp than one that it has read.
-
-var errNoClock = errors.New("the cluster has version 4, and the peer runs an earlier release; upgrade its hotsplit binary")
 
 // GetClock returns the clock that the Pool's frames carry and raise. BindCluster replaces it.
 func (p *Pool) GetClock() *hlc.Clock {
@@ -27,11 +22,6 @@ func (c Cluster) withClock() Cluster {
 		c.Clock = &hlc.Clock{}
 	}
 	return c
-}
-
-// admitsBinary reports whether a peer whose binary supports peerVersion carries the clock, or need not yet.
-func (c Cluster) admitsBinary(peerVersion clusterversion.Version) bool {
-	return peerVersion >= clusterversion.V4 || c.ID == 0 || c.Clock.Get() == 0
 }
 
 // reportClockLocked precedes each frame that carries clock, which may be nil.

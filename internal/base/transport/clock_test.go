@@ -31,13 +31,11 @@ func TestFramesCarryClocksOnlyWithinTheCluster(t *testing.T) {
 	require.EqualValues(t, 103, serverClock.Get())
 }
 
-func TestClientOfVersion3IsServedUntilTheClockStarts(t *testing.T) {
+func TestClientOfVersion3IsRefused(t *testing.T) {
 	var clock hlc.Clock
 	server, address := startServer(t, TCP{})
 	server.SetIdentity(Cluster{ID: 7, Clock: &clock}, 2)
 	greeting := appendPayload(nil, Header{Kind: KindGreeting}, nodeName{7, 2}.encode())
-	require.Equal(t, KindResponse, callAfterFrames(t, address, methodEcho, greeting))
-	clock.Raise(1)
 	require.Equal(t, KindRefusal, callAfterFrames(t, address, methodEcho, greeting))
 }
 

@@ -15,14 +15,14 @@ import (
 // node that it means, in 8 bytes each; a further byte asks for a tunnel. The server's is empty, and promises to refuse the
 // frames of a connection that means another node.
 //
-// Since cluster version 4, a KindBinaryVersion frame follows. Releases before version 3 send no greeting.
+// A KindBinaryVersion frame follows. Releases before cluster version 4 send none, and those before version 3 no greeting.
 const clientGreetingBytes = 16
 
 // ErrWrongNode reports that another node, or one of another cluster, has the address.
 // No handler saw the request.
 var ErrWrongNode = errors.New("wrong node")
 
-var errNoGreeting = errors.New("the peer runs a release before cluster version 3; upgrade its hotsplit binary")
+var errOldRelease = errors.New("the peer runs a release before cluster version 4; upgrade its hotsplit binary")
 
 // Cluster is the cluster to which a Pool or a Server belongs.
 type Cluster struct {
@@ -89,8 +89,8 @@ func (i *serverIdentity) checkGreeting(expected *nodeName, peerVersion clusterve
 		}
 	case expected.clusterID != 0 && expected.clusterID != i.cluster.ID, expected.nodeID != 0 && expected.nodeID != i.nodeID:
 		return KindWrongNode, fmt.Sprintf("the address has %v, expected %v", nodeName{i.cluster.ID, i.nodeID}, *expected)
-	case !i.answersOldReleases && !i.cluster.admitsBinary(peerVersion):
-		return KindRefusal, "the cluster has version 4, and this request is from an earlier release; upgrade its hotsplit binary"
+	case !i.answersOldReleases && peerVersion < clusterversion.Oldest:
+		return KindRefusal, "this request is from a release before cluster version 4; upgrade its hotsplit binary"
 	}
 	return 0, ""
 }
@@ -101,12 +101,23 @@ func greetServer(stream io.ReadWriter, cluster Cluster, greeting Bytes, version 
 	if err := exchangeHandshake(stream, greeting, version); err != nil || cluster.ID == 0 {
 		return err
 	}
+	return receiveGreeting(stream)
+}
+
+// receiveGreeting follows the handshake. It returns errOldRelease unless the peer's next frames are a greeting and a binary version.
+func receiveGreeting(stream io.Reader) error {
 	received := make([]byte, HeaderBytes)
-	if _, err := io.ReadFull(stream, received); err != nil {
-		return fmt.Errorf("receive greeting: %w", err)
-	}
-	if DecodeHeader(received) != (Header{Kind: KindGreeting}) {
-		return errNoGreeting
+	for _, kind := range []Kind{KindGreeting, KindBinaryVersion} {
+		if _, err := io.ReadFull(stream, received); err != nil {
+			return fmt.Errorf("receive greeting: %w", err)
+		}
+		header := DecodeHeader(received)
+		if header.Kind != kind {
+			return errOldRelease
+		}
+		if _, err := io.CopyN(io.Discard, stream, int64(header.PayloadBytes)); err != nil {
+			return fmt.Errorf("receive greeting: %w", err)
+		}
 	}
 	return nil
 }

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 )
 
 // DetectOldClients listens on address until ctx ends, and serves no request. It returns
-// clusterversion.ErrUnsupported as soon as a client sends no greeting.
+// clusterversion.ErrUnsupported as soon as a client is of a release below clusterversion.Oldest.
 func DetectOldClients(ctx context.Context, network Network, address string) error {
 	listener, err := network.Listen(address)
 	if err != nil {
@@ -29,7 +27,7 @@ func DetectOldClients(ctx context.Context, network Network, address string) erro
 			context.AfterFunc(ctx, func() { socket.Close() })
 			go func() {
 				defer socket.Close()
-				if lacksGreeting(socket) {
+				if exchangeHandshake(socket, nil, clusterversion.Latest) == nil && errors.Is(receiveGreeting(socket), errOldRelease) {
 					cancel(fmt.Errorf("connection from %s: %w", socket.RemoteAddr(), clusterversion.ErrUnsupported))
 				}
 			}()
@@ -40,13 +38,4 @@ func DetectOldClients(ctx context.Context, network Network, address string) erro
 		return err
 	}
 	return nil
-}
-
-func lacksGreeting(socket net.Conn) bool {
-	if exchangeHandshake(socket, nil, clusterversion.Latest) != nil {
-		return false
-	}
-	received := make([]byte, HeaderBytes)
-	_, err := io.ReadFull(socket, received)
-	return err == nil && DecodeHeader(received).Kind != KindGreeting
 }

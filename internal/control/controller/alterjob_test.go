@@ -141,12 +141,10 @@ func TestBackupDuringAlterRestoresThePreviousDefinition(t *testing.T) {
 func TestUpgradeClearsColumnGuards(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		original := c.createNullableOrders().Table
-		release := c.holdClusterVersion(clusterversion.V3)
+		release := c.holdClusterVersion(clusterversion.Oldest)
 		require.NoError(c.t, c.changeSchema(newUpdateTable(original, func(table *protocol.Table) { table.Columns[2].RejectsNewNulls = true })))
 		release()
 		c.waitUntil("the upgrade", func() bool { return c.watcher.Get().Catalog.ClusterVersion == uint32(clusterversion.Latest) })
-		original = original.CloneVT()
-		original.HasUnknownKeyName = true // The upgrade marks each table.
 		c.requireDefinition(original)
 		_, err := c.rows.Mutate(c.ctx, c.newNullAmount(c.getTable("orders")))
 		require.NoError(c.t, err)

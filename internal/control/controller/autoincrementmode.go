@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -23,8 +22,8 @@ import (
 
 const modeCheckInterval = 500 * time.Millisecond
 
-func (s *clusterState) needsOrderedValues(table *protocol.Table) bool {
-	return table.AutoIdCache == 0 && s.getClusterVersion() >= clusterversion.V4 && table.HasAutoIncrement()
+func needsOrderedValues(table *protocol.Table) bool {
+	return table.AutoIdCache == 0 && table.HasAutoIncrement()
 }
 
 // isCounterInPartition is also true until the controller has taken a counter back. The caller holds mu.
@@ -41,7 +40,7 @@ func (s *clusterState) isCounterLost(table *protocol.Table) bool {
 // raiseCounter applies the option AUTO_INCREMENT = minimum to table, the update's next version of a table.
 func (u *update) raiseCounter(table *protocol.Table, minimum uint64) {
 	s := u.state
-	if !s.isCounterInPartition(table) && !s.needsOrderedValues(table) {
+	if !s.isCounterInPartition(table) && !needsOrderedValues(table) {
 		u.reserveAutoIncrement(table.Id, minimum, 0)
 		return
 	}
@@ -54,7 +53,7 @@ func (u *update) raiseCounter(table *protocol.Table, minimum uint64) {
 
 // selectAutoIncrementMode moves the counter if table, the update's next version of a table, needs that.
 func (u *update) selectAutoIncrementMode(table *protocol.Table) {
-	if u.state.needsOrderedValues(table) == table.HasOrderedValues {
+	if needsOrderedValues(table) == table.HasOrderedValues {
 		return
 	}
 	previous := u.state.autoIncrements[table.Id]
@@ -117,7 +116,7 @@ func (r *jobRunner) superviseAutoIncrementModes() {
 		s.mu.Unlock()
 		// The next round repeats whatever fails.
 		for _, table := range definition.Tables {
-			if !table.HasOrderedValues && s.needsOrderedValues(table) {
+			if !table.HasOrderedValues && needsOrderedValues(table) {
 				_, _ = r.submitJob(s.ctx, rand.Uint64(), func(u *update, record *protocol.JobRecord) error { return u.orderValues(record, table.Id) })
 			}
 		}

@@ -3,7 +3,6 @@ package controller
 import (
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
@@ -145,12 +144,12 @@ func (s *clusterState) updateLiveness(pauseDuration time.Duration) {
 	}
 }
 
-// saveDowntimes adds the changed downtimes to u. A leader of an earlier release would leave them stale.
+// saveDowntimes adds the changed downtimes to u.
 func (u *update) saveDowntimes() {
 	s := u.state
 	for _, state := range s.stores.listStores() {
 		d, storeID := state.downtime, state.record.StoreId
-		if d == state.savedDowntime || s.getClusterVersion() < clusterversion.V4 {
+		if d == state.savedDowntime {
 			continue
 		}
 		if d == (downtime{}) {

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -77,7 +76,7 @@ func (r *operatorRunner) listPieceLeaders(record *protocol.OperatorRecord) []uin
 	r.state.mu.Lock()
 	defer r.state.mu.Unlock()
 	entry := r.state.directory.byID[record.Partition.PartitionId]
-	if entry == nil || (!record.Urgent && record.HotKey == nil) || r.state.getClusterVersion() < clusterversion.V4 {
+	if entry == nil || (!record.Urgent && record.HotKey == nil) {
 		return nil
 	}
 	storeIDs := slices.DeleteFunc(record.Partition.ListVoterStoreIDs(), func(storeID uint64) bool {

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -108,9 +107,6 @@ func (s *clusterState) listSearchableSpans() (spans []*protocol.KeySpan, err err
 	defer s.mu.Unlock()
 	if len(s.listLostPartitions()) == 0 {
 		return nil, nil
-	}
-	if s.getClusterVersion() < clusterversion.V4 {
-		return nil, errors.New("the stores cannot list prepared transactions below cluster version 4; finish the upgrade")
 	}
 	for _, partition := range s.listUserPartitions() {
 		if partition.HasQuorumWithProxies(s.stores.isRunning, s.stores.isForgotten) {

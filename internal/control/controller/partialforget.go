@@ -2,19 +2,7 @@ package controller
 
 import (
 	"google.golang.org/protobuf/proto"
-
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
-	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 )
-
-// checkPartialForget refuses protocol.StoreAction_STORE_ACTION_PARTIAL_FORGET where it cannot work. The caller holds mu.
-func (s *clusterState) checkPartialForget(state *storeState) error {
-	if version := s.getClusterVersion(); version < clusterversion.V4 {
-		return sqlerror.New(sqlerror.WrongArguments, "forget store %d: --partial needs cluster version %d, and the cluster has version %d",
-			state.record.StoreId, clusterversion.V4, version)
-	}
-	return s.stores.checkStoreStopped(state)
-}
 
 func (t *storeTable) listPartiallyForgottenIDs() (storeIDs []uint64) {
 	for _, state := range t.listStores() {

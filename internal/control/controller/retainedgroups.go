@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
@@ -100,7 +99,7 @@ func (s *clusterState) mayHaveReaders(groupID uint32, dropTimestamp hlc.Timestam
 // listReadablePartitions returns the partitions of a dropped group that are kept for snapshots. A group with
 // a replica on a full disk has none, because its drop must free space. The caller holds mu.
 func (s *clusterState) listReadablePartitions(groupID uint32) (partitions []*protocol.Descriptor) {
-	if fullCount, _ := s.measureFullPartitions(groupID); fullCount > 0 || s.getClusterVersion() < clusterversion.V4 || s.groups[groupID].GetWasTemporary() {
+	if fullCount, _ := s.measureFullPartitions(groupID); fullCount > 0 || s.groups[groupID].GetWasTemporary() {
 		return nil
 	}
 	for _, entry := range s.directory.listSpan(hashvector.GetGroupSpan(groupID)) {

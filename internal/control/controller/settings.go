@@ -9,7 +9,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/control/placement"
@@ -126,12 +125,6 @@ func (s *clusterState) setSettings(ctx context.Context, request *protocol.Cluste
 	return &protocol.ControllerAck{}, s.commitUpdate(ctx, func(u *update) error {
 		if proto.Equal(settings, s.cluster.Settings) {
 			return nil
-		}
-		if settings.ArchiveLocation != "" && s.getClusterVersion() < clusterversion.V4 {
-			return sqlerror.New(sqlerror.WrongArguments, "an archive requires cluster version 4; finish the upgrade first")
-		}
-		if settings.LogVoterMode != protocol.LogVoterMode_LOG_VOTER_NONE && s.getClusterVersion() < clusterversion.V4 {
-			return sqlerror.New(sqlerror.WrongArguments, "log-only voters require cluster version 4; finish the upgrade first")
 		}
 		storeCount := s.stores.countUsableStores(nil)
 		if factor := int(settings.ReplicationFactor); factor > int(s.cluster.Settings.ReplicationFactor) && factor > storeCount {

@@ -110,7 +110,7 @@ func (h *storeHandler) changeStore(ctx context.Context, request *protocol.Change
 				err = h.state.checkQuorumsWithout(record.StoreId)
 			}
 		case protocol.StoreAction_STORE_ACTION_PARTIAL_FORGET:
-			record.PartiallyForgotten, outcome, err = true, "was given up where a majority remains", h.state.checkPartialForget(state)
+			record.PartiallyForgotten, outcome, err = true, "was given up where a majority remains", h.state.stores.checkStoreStopped(state)
 		case protocol.StoreAction_STORE_ACTION_REMOVE:
 			return u.removeStore(state)
 		default:

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/control/placement"
@@ -93,7 +92,7 @@ func (s *scheduler) retireUnusedGrants() error {
 
 // listRetirements returns the operators for retireUnusedGrants. The caller holds mu.
 func (s *clusterState) listRetirements() (records []*protocol.OperatorRecord) {
-	if len(s.substitutions) == 0 || s.getClusterVersion() < clusterversion.V4 {
+	if len(s.substitutions) == 0 {
 		return nil
 	}
 	busyPartitions := s.mapBusyPartitions()

@@ -11,7 +11,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/control/placement"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
-	"github.com/hotsplit/hotsplit/internal/kv/ingest"
 )
 
 const (
@@ -53,9 +52,6 @@ func (u *update) createTable(record *protocol.JobRecord, request *protocol.Creat
 		return sqlerror.New(sqlerror.TooManyPartitions, "Too many partitions: %d, the limit is %d", request.PartitionCount, maxInitialPartitionCount)
 	}
 	if table.LoadId != 0 {
-		if err := ingest.CheckClusterVersion(s.catalog.Catalog); err != nil {
-			return sqlerror.New(sqlerror.NotSupported, "%v", err)
-		}
 		u.indexPartitionCount = int(request.PartitionCount+1) / 2 // Entries are smaller than rows with their local indexes.
 	}
 	requestedLayout := table.Layout
@@ -127,7 +123,7 @@ func (u *update) editGroupOf(table *protocol.Table, groupName string) (*protocol
 // addTable gives table and its indexes new ids and adds it to the catalog.
 func (u *update) addTable(record *protocol.JobRecord, table *protocol.Table) error {
 	table.Id, table.Version, table.AutoIncrementFloor = u.allocateTableID(), 1, 0
-	table.HasOrderedValues = u.state.needsOrderedValues(table)
+	table.HasOrderedValues = needsOrderedValues(table)
 	table.RecordingEpoch = u.state.feed.getRecordingEpoch()
 	for _, index := range table.Indexes {
 		index.Id, index.Public = u.allocateTableID(), true
@@ -196,7 +192,7 @@ func (u *update) placeGroup(group *protocol.TableGroup, partitionCount int) erro
 		for position, storeID := range s.addAbsentStore(initial.StoreIDs, partition.PartitionId) {
 			replica := &protocol.Replica{ReplicaId: partition.NextReplicaId, StoreId: storeID, Address: s.stores.byID[storeID].record.Address}
 			// If the absent store voted, a store that restarts during the creation would wait for its report.
-			if position >= len(initial.StoreIDs) && s.getClusterVersion() >= clusterversion.V4 {
+			if position >= len(initial.StoreIDs) {
 				replica.Role, replica.WasVoter = protocol.ReplicaRole_ROLE_LEARNER, true
 			}
 			partition.Replicas = append(partition.Replicas, replica)

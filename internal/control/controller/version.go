@@ -86,28 +86,28 @@ func (g *upgrader) tryUpgrade() {
 			if err := u.clearColumnGuards(); err != nil {
 				return err
 			}
-			u.raiseClusterVersion()
+			u.raiseClusterVersion(clusterversion.Latest)
 		}
 		return nil
 	})
 }
 
-// raiseClusterVersion sets the version of this binary.
-func (u *update) raiseClusterVersion() {
+func (u *update) raiseClusterVersion(version clusterversion.Version) {
 	definition := u.editCatalog()
 	previous := clusterversion.Decode(definition.ClusterVersion)
 	catalog.MarkUnknownKeyNames(definition)
 	definition.SkippedVersion_2 = definition.SkippedVersion_2 || previous < clusterversion.V2
-	definition.ClusterVersion = uint32(clusterversion.Latest)
-	u.addEvent(&protocol.ClusterEvent{Kind: "settings", Description: fmt.Sprintf("cluster version raised to %d", clusterversion.Latest)})
+	definition.ClusterVersion = uint32(version)
+	u.addEvent(&protocol.ClusterEvent{Kind: "settings", Description: fmt.Sprintf("cluster version raised to %d", version)})
 }
 
 // upgradeStoppedCluster starts the service of a cluster below clusterversion.Oldest, whose nodes
 // were all stopped. Nothing is served before the version has risen, which bars their binaries.
+// The greeting does not bar a binary of version Oldest, so tryUpgrade must see every node before the next version.
 func (s *service) upgradeStoppedCluster() {
 	// A failed commit ends the service, and the next one tries again.
 	_ = s.state.commitUpdate(s.state.ctx, func(u *update) error {
-		u.raiseClusterVersion()
+		u.raiseClusterVersion(clusterversion.Oldest)
 		u.afterCommit(s.startServing)
 		return nil
 	})

@@ -43,16 +43,14 @@ func (u *update) stampTableVersions() {
 	u.catalog.VersionTimestamps = stamps
 }
 
-// stampUpgradedTables returns once the cluster has version 4, and every table has an entry.
+// stampUpgradedTables returns once every table has an entry.
 func (s *clusterState) stampUpgradedTables() {
 	barriers := barrier.NewClient(s.controller.pool, s.listRunningStoreTargets)
 	for wait.Sleep(s.ctx, stampCheckInterval) == nil {
 		s.mu.Lock()
 		definition := s.catalog.Catalog
 		s.mu.Unlock()
-		if clusterversion.Decode(definition.ClusterVersion) < clusterversion.V4 {
-			continue
-		} else if !slices.ContainsFunc(definition.Tables, func(table *protocol.Table) bool { return definition.VersionTimestamps[table.Id] == 0 }) {
+		if !slices.ContainsFunc(definition.Tables, func(table *protocol.Table) bool { return definition.VersionTimestamps[table.Id] == 0 }) {
 			return
 		}
 		if err := s.stampAfterBarrier(barriers, definition.Groups); err != nil {

@@ -14,12 +14,11 @@ func TestUpgradedTableIsStampedAfterItsPartitionsAnswer(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		tableID := c.createNullableOrders().Table.Id
 		getStamp := func() hlc.Timestamp { return hlc.Timestamp(c.watcher.Get().Catalog.VersionTimestamps[tableID]) }
-		release := c.holdClusterVersion(clusterversion.V3)
-		time.Sleep(3 * time.Second) // The new leader learns the stores' binary versions.
 		c.stores[0].kill()
 		c.stores[1].kill()
-		release()
-		c.waitUntil("the upgrade", func() bool { return c.watcher.Get().Catalog.ClusterVersion == uint32(clusterversion.Latest) })
+		require.NoError(c.t, c.findLeader().controller.SaveClusterVersion(c.ctx, clusterversion.V3))
+		c.restartLeader()
+		c.waitUntil("the upgrade", func() bool { return c.watcher.Get().Catalog.ClusterVersion == uint32(clusterversion.V4) })
 		time.Sleep(time.Minute)
 		require.Zero(c.t, getStamp(), "a store that has not learned of the version may still commit without timestamps")
 		restartTime := hlc.FromTime(time.Now())

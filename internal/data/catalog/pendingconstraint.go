@@ -115,7 +115,7 @@ func NewCheckError(check *protocol.ColumnCheck) *sqlerror.Error {
 	return sqlerror.New(sqlerror.CheckViolated, "Check constraint '%s' is violated.", check.Name)
 }
 
-// NeedsRouterRules reports whether table has a foreign key, a CHECK or a generated column that requires cluster version 4.
+// NeedsRouterRules reports whether table has a foreign key, a CHECK or a generated column that only routers enforce.
 func NeedsRouterRules(table *protocol.Table) bool {
 	return len(table.ForeignKeys) > 0 || HasRowRules(table)
 }

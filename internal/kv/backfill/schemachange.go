@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
@@ -40,11 +39,9 @@ func (c *Runner) PushSchema(ctx context.Context, table *protocol.Table) error {
 // BackfillIndex adds the index entries of the existing rows from resumeKey, or
 // from the start if that is nil. A violation of a unique index is error 1062.
 func (c *Runner) BackfillIndex(ctx context.Context, table *protocol.Table, indexID uint32, resumeKey []byte, progress Progress) error {
-	step := &protocol.IndexStep{TableId: table.Id, TableVersion: table.Version, IndexId: indexID, EndsBeforeLock: true}
-	if step.IsFenced = c.GetClusterVersion() >= clusterversion.V4; step.IsFenced {
-		if err := c.fenceTable(ctx, table, false); err != nil {
-			return err
-		}
+	step := &protocol.IndexStep{TableId: table.Id, TableVersion: table.Version, IndexId: indexID, EndsBeforeLock: true, IsFenced: true}
+	if err := c.fenceTable(ctx, table, false); err != nil {
+		return err
 	}
 	request := &protocol.WriteRequest{Command: &protocol.WriteRequest_Backfill{Backfill: step}}
 	return c.walkPages(ctx, table, resumeKey, progress, request)

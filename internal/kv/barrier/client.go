@@ -44,7 +44,6 @@ func NewClient(pool *transport.Pool, listStores func() []transport.Target) *Clie
 // TakeTimestamp returns a timestamp that separates the commits before some instant of the call from those
 // after it, and starts a history lease for it. tableGroupIDs must list all table groups of the catalog, because
 // any can hold the primary of a transaction. It retries until ctx ends, unless it returns an UncoveredError.
-// It requires cluster version 4.
 func (c *Client) TakeTimestamp(ctx context.Context, tableGroupIDs []uint32) (hlc.Timestamp, error) {
 	for {
 		response, err := c.callCoordinator(ctx, tableGroupIDs)

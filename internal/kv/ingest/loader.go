@@ -20,8 +20,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
-	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/spill"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -113,14 +111,6 @@ func NewLoader(config Config) *Loader {
 	return l
 }
 
-// CheckClusterVersion returns an error unless the cluster of definition can ingest table files.
-func CheckClusterVersion(definition *protocol.Catalog) error {
-	if version := clusterversion.Decode(definition.ClusterVersion); version < clusterversion.V4 {
-		return fmt.Errorf("a bulk load needs cluster version %d and the cluster has version %d; finish its upgrade first", clusterversion.V4, version)
-	}
-	return nil
-}
-
 // load is one call of Loader.Load.
 type load struct {
 	*Loader
@@ -138,9 +128,6 @@ type load struct {
 // Load returns once the rows of sources and their index entries are saved. It returns a *DuplicateError for
 // some duplicates; Verify finds the others.
 func (l *Loader) Load(ctx context.Context, sources []Source) (Counts, error) {
-	if err := CheckClusterVersion(l.config.Catalog.Catalog); err != nil {
-		return nil, err
-	}
 	ld := &load{Loader: l, sources: sources, sender: l.newSender(ctx), spill: spill.File{Options: spill.Options{Directory: l.config.SpillDirectory}}}
 	ld.spillSlots = semaphore.NewWeighted(int64(l.config.Parallelism))
 	if ld.bufferBytes = l.config.MemoryBytes / l.config.Parallelism / 2; slices.ContainsFunc(sources, func(source Source) bool { return source.IsClustered }) {

@@ -3,7 +3,6 @@ package kvclient
 import (
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
@@ -26,12 +25,12 @@ func (c *Client) admitsNewWork(entry *partitionmap.Entry, window *admission.Wind
 	if limiter := leader.Limiter; !limiter.IsShedding() && !limiter.IsSampleDue() || leader.IsSilent() {
 		return true
 	}
-	return c.GetClusterVersion() < clusterversion.V4 || leader.Limiter.Admits(limitedStore{c, leader}, window)
+	return leader.Limiter.Admits(limitedStore{c, leader}, window)
 }
 
 // allowsAttempt reports whether the connection to store has room for a request that expires at deadline.
 func (c *Client) allowsAttempt(store *partitionmap.Store, deadline time.Time) bool {
-	if limiter := store.Limiter; !limiter.IsCongested() && !limiter.IsSampleDue() || c.GetClusterVersion() < clusterversion.V4 {
+	if limiter := store.Limiter; !limiter.IsCongested() && !limiter.IsSampleDue() {
 		return true
 	}
 	return store.Limiter.AllowsAttempt(limitedStore{c, store}, time.Until(deadline))

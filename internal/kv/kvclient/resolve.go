@@ -76,8 +76,7 @@ func (c *Client) newResolutionRequest(resolution protocol.TransactionStep_Action
 		request.GetStep().ApplyTimestamp = record.ApplyTimestamp
 	}
 	// A commit with a timestamp has no increment of cluster version 2.
-	request.GetStep().SkipsNoIncrement = record.CommitTimestamp == 0 && resolution == protocol.TransactionStep_RESOLVE_COMMITTED &&
-		c.GetClusterVersion() >= clusterversion.V4
+	request.GetStep().SkipsNoIncrement = record.CommitTimestamp == 0 && resolution == protocol.TransactionStep_RESOLVE_COMMITTED
 	return request
 }
 

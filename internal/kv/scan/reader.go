@@ -81,7 +81,7 @@ const maxBulkQueueTime = time.Minute
 // markIfBulk lets the store run request after those of other statements, and gives it the time for that.
 // An account with a share of the stores is bulk from its first page, which would otherwise escape the share.
 func (c *Reader) markIfBulk(statement *cpushare.Statement, op *kvclient.Operation, request *protocol.ReadRequest) {
-	if share := statement.GetStoreShare(); (statement.IsBulk() || share.Percent > 0) && c.HasTimestamps() {
+	if share := statement.GetStoreShare(); statement.IsBulk() || share.Percent > 0 {
 		request.IsBulk, op.IsSheddable, op.QueueAllowance = true, false, maxBulkQueueTime
 		request.AccountKey, request.MaxStorePercent = share.AccountKey, share.Percent
 		op.Deadline = op.Deadline.Add(kvclient.MaxExtension)

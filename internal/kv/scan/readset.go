@@ -44,8 +44,6 @@ type ReadSet struct {
 	minOpenListRows int
 	// HasOneScan promises that an autocommit query makes no other read. A list with a limit then records no cursors.
 	HasOneScan bool
-	// ConsistentCount is the leading reads that RunReadOnlyQuery has validated.
-	ConsistentCount int
 	// HasUpgradedLock marks an attempt that took a row from a lock response, which can be newer than its other reads.
 	// The next attempt finds that row locked.
 	HasUpgradedLock bool

@@ -2,7 +2,6 @@ package scan
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -102,8 +101,6 @@ type Scanner struct {
 	err    error
 	list   *descendingList
 	schema *rowcodec.Schema
-	// pinnedListRowCount is the rows that would have been a list, had the scan not run on a snapshot.
-	pinnedListRowCount int
 
 	transaction Transaction // Nil in autocommit.
 	memory      scanMemory
@@ -161,9 +158,7 @@ func (c *Reader) NewScanner(ctx context.Context, transaction Transaction, scan S
 			findFirstRead(ctx).Disprove() // The rounds of a list are shared with other sessions.
 		}
 	}
-	if s.schema = scan.Schema; scan.Order == Descending && transaction != nil && transaction.IsReadOnly() && FindSnapshot(ctx) != nil && scan.Limit <= MaxQueryKeys {
-		s.pinnedListRowCount = cmp.Or(scan.Limit, FirstRoundRows)
-	}
+	s.schema = scan.Schema
 	switch isList := s.list != nil; {
 	case scan.Order == Unordered:
 		source := &storageOrderSource{scanContext: base, join: scan.Join}
@@ -176,7 +171,7 @@ func (c *Reader) NewScanner(ctx context.Context, transaction Transaction, scan S
 		s.source = source
 	case isList && scan.Limit > 0 && scan.Limit <= MaxQueryKeys:
 		s.source = &listSource{scanContext: base, limit: scan.Limit}
-	case isList && scan.Limit == 0 && (transaction == nil || transaction.IsReadOnly()):
+	case isList && scan.Limit == 0 && transaction == nil:
 		s.source = &listSource{scanContext: base, limit: FirstRoundRows, isOpenEnded: true}
 	default:
 		s.source = &suffixOrderSource{scanContext: base}

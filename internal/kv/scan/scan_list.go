@@ -75,7 +75,7 @@ func (s *listSource) recordInTransaction(rows []scannedRow) error {
 // cacheListedRow makes a later read of the returned row in the transaction give the listed version. A row
 // that the list has only prefetched must not be cached, because the query's validation leaves it out.
 func (s *Scanner) cacheListedRow(row Row) error {
-	listedCount := s.pinnedListRowCount
+	listedCount := 0
 	if s.list != nil && s.list.result != nil {
 		listedCount = len(s.list.result.rows)
 	}

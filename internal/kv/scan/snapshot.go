@@ -17,18 +17,11 @@ import (
 
 var errSnapshotLost = sqlerror.New(sqlerror.Retryable, "the stores no longer have the snapshot; not applied, retry")
 
-// snapshotSource is the rows of some key spans at one instant: a timestampSource or, below cluster version 4, a pinSet.
-type snapshotSource interface {
-	// read is Reader.ReadInto at that instant.
-	read(op kvclient.Operation, schema *rowcodec.Schema, request *protocol.ReadRequest, response *protocol.ReadResponse) error
-	close()
-}
-
-// Snapshot is one query's or transaction's use of a snapshotSource. Its reads may be concurrent. They must
+// Snapshot is one query's or transaction's use of a timestampSource. Its reads may be concurrent. They must
 // use schemas that the router knew before it took the snapshot, because a later index is incomplete in it.
 type Snapshot struct {
 	spanSet
-	source snapshotSource
+	source *timestampSource // Nil without spans, and for a hold.
 	// Release ends the use. Call it once.
 	Release func()
 

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
@@ -34,8 +33,7 @@ const (
 	renewalPeriod = 2 * time.Second
 )
 
-// pinSet finds an instant of some partitions in rounds of requests. From cluster version 4 on, the result
-// is a timestamp. Below it, the stores pin their states, and the set is a snapshotSource itself.
+// pinSet finds an instant of some partitions in rounds of requests. The result is a timestamp, or a hold of their writes.
 //
 // Invariant: two successive rounds of linearizable requests gave each pin's change index, and no key
 // of spans had a prepared write. So all pins were current between those rounds, and within spans hold
@@ -56,18 +54,19 @@ type pinSet struct {
 	stopRenewal func()
 
 	mu     sync.Mutex
-	stores map[transport.Target]bool // Those that may have a pin or a hold. Guarded by mu.
+	stores map[transport.Target]bool // Those that may have a hold. Guarded by mu.
 }
 
-// takePins returns a set with an instant of spans, which the caller closes. With usesTimestamp it can return errKeptPreparing.
-// If keptHoldDuration is positive, the hold starts with that duration, and outlasts the call until it expires or close.
-func (c *Reader) takePins(ctx context.Context, spans spanSet, keptHoldDuration time.Duration, usesTimestamp bool) (*pinSet, error) {
+// takePins returns a set with an instant of spans, which the caller closes. If keptHoldDuration is positive, the hold starts with
+// that duration, and outlasts the call until it expires or close. Otherwise the set has a timestamp, and the error can be errKeptPreparing.
+func (c *Reader) takePins(ctx context.Context, spans spanSet, keptHoldDuration time.Duration) (*pinSet, error) {
+	usesTimestamp := keptHoldDuration == 0
 	s := &pinSet{client: c, id: rand.Uint64(), spanSet: spans, usesTimestamp: usesTimestamp, stores: map[transport.Target]bool{}}
 	s.stopRenewal = c.startRenewal(func(context.Context) { s.sendToStores(protocol.PinStep_RENEW) })
 	op := kvclient.Operation{Ctx: ctx, Deadline: time.Now().Add(snapshotTimeout)}
 	for holdDuration := max(minHoldDuration, keptHoldDuration); ; holdDuration = min(2*holdDuration, maxHoldDuration) {
 		holdDelay, err := s.findInstant(ctx, holdDuration)
-		if err != nil || keptHoldDuration == 0 && !usesTimestamp {
+		if err != nil {
 			s.sendToStores(protocol.PinStep_RELEASE_WRITES)
 		}
 		switch {
@@ -129,9 +128,6 @@ func (s *pinSet) findInstant(ctx context.Context, holdDuration time.Duration) (h
 		if len(holders) == 0 && slices.EqualFunc(previous, current, (*partitionPin).hasSameState) {
 			// After a merge, several pieces have the same partition.
 			s.pins = slices.CompactFunc(current, (*partitionPin).hasSameState)
-			if !s.usesTimestamp {
-				s.copyPinsToFollowers()
-			}
 			return 0, nil
 		}
 		if roundCount == 1 {
@@ -185,7 +181,7 @@ func (s *pinSet) pinSpans(ctx context.Context, step *protocol.PinStep) ([]*parti
 				return err
 			}
 			pin := newPartitionPin(response)
-			s.addStore(pin.stores[0])
+			s.addStore(pin.leader)
 			pinsByPiece[index] = append(pinsByPiece[index], pin)
 		}
 		return nil
@@ -236,18 +232,14 @@ func (s *pinSet) close() {
 type partitionPin struct {
 	*protocol.PinResult
 	changeIndex uint64
-	cursor      *protocol.ChangeCursor // Of that state, in the leader's log of changes.
-	stores      []transport.Target     // The leader, which has the pin, and then the others, which may.
-	storeIndex  atomic.Int64           // Of the store that answered last.
+	leader      transport.Target
 }
 
 func newPartitionPin(response *protocol.ReadResponse) *partitionPin {
-	pin := &partitionPin{PinResult: response.Pin.CloneVT(), changeIndex: response.AppliedIndex, cursor: response.ChangeCursor.CloneVT()}
+	pin := &partitionPin{PinResult: response.Pin.CloneVT(), changeIndex: response.AppliedIndex}
 	for _, replica := range pin.Partition.ListDataReplicas() {
 		if replica.StoreId == pin.StoreId {
-			pin.stores = slices.Insert(pin.stores, 0, transport.NewTarget(replica))
-		} else {
-			pin.stores = append(pin.stores, transport.NewTarget(replica))
+			pin.leader = transport.NewTarget(replica)
 		}
 	}
 	return pin

@@ -12,27 +12,27 @@ import (
 )
 
 // sharedSnapshots lets the concurrent queries of the same spans use one snapshot, so that the lists of a busy
-// seller cost its writers one hold and its stores one pin. The zero value is ready to use.
+// seller cost its writers one hold. The zero value is ready to use.
 type sharedSnapshots struct {
 	mu      sync.Mutex
-	pending map[string]*snapshotCall // By the arguments of takeSnapshot. Guarded by mu.
+	pending map[string]*snapshotCall // By the arguments of acquireSnapshot. Guarded by mu.
 }
 
-// snapshotCall is one call of takeSnapshot. Its context ends when it has no user left.
+// snapshotCall is one call of takeSnapshot or takePins. Its context ends when it has no user left.
 type snapshotCall struct {
 	key       string
 	cancel    context.CancelFunc
 	userCount int // Guarded by sharedSnapshots.mu.
 
-	done  chan struct{} // Closed once the fields below are set.
-	taken snapshotSource
+	done  chan struct{}    // Closed once the fields below are set.
+	taken *timestampSource // Nil for a hold.
 	// freshTime is a time before which taken has every acknowledged write.
 	freshTime time.Time
 	err       error
 }
 
 // acquireSnapshot returns a snapshot of spans, which UniteSpans has returned, whose instant
-// follows the call. The caller releases it. keptHoldDuration is as in takeSnapshot.
+// follows the call. The caller releases it. If keptHoldDuration is positive, as in takePins, it only holds writes, and serves no read.
 func (c *Reader) acquireSnapshot(ctx context.Context, spans []kvclient.KeySpan, keptHoldDuration time.Duration) (*Snapshot, error) {
 	if len(spans) == 0 {
 		return &Snapshot{Release: func() {}}, nil
@@ -76,12 +76,20 @@ func (c *Reader) joinSnapshotCall(spans []kvclient.KeySpan, keptHoldDuration tim
 }
 
 func (c *Reader) runSnapshotCall(ctx context.Context, call *snapshotCall, spans []kvclient.KeySpan, keptHoldDuration time.Duration) {
-	call.taken, call.freshTime, call.err = c.takeSnapshot(ctx, spans, keptHoldDuration)
+	var release func()
+	if keptHoldDuration == 0 {
+		call.taken, call.freshTime, call.err = c.takeSnapshot(ctx, spans)
+		release = call.taken.close
+	} else if hold, err := c.takePins(ctx, spans, keptHoldDuration); err == nil {
+		release, call.freshTime = hold.close, hold.lastRoundTime
+	} else {
+		call.err = err
+	}
 	c.snapshots.mu.Lock()
 	c.snapshots.removeCall(call)
 	c.snapshots.mu.Unlock()
 	if close(call.done); call.err == nil {
-		context.AfterFunc(ctx, call.taken.close)
+		context.AfterFunc(ctx, release)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -53,23 +52,13 @@ func getTableVersion(schema *rowcodec.Schema) tableVersion {
 	return tableVersion{schema.Table.Id, schema.Table.Version}
 }
 
-// HasTimestamps reports whether snapshots read at a timestamp.
-func (c *Reader) HasTimestamps() bool { return c.GetClusterVersion() >= clusterversion.V4 }
-
 var errUncoveredGroup = sqlerror.New(sqlerror.Retryable, "no snapshot: a partition has no leader; not applied, retry")
 
 // takeSnapshot returns a source with every write of spans that was acknowledged before freshTime.
-// The caller closes it. keptHoldDuration is as in takePins.
+// The caller closes it.
 //
 // Rounds wait for the prepared writes of spans, and a barrier needs every partition of the cluster. So each replaces the other.
-func (c *Reader) takeSnapshot(ctx context.Context, spans spanSet, keptHoldDuration time.Duration) (_ snapshotSource, freshTime time.Time, _ error) {
-	if !c.HasTimestamps() || keptHoldDuration > 0 {
-		pinned, err := c.takePins(ctx, spans, keptHoldDuration, false)
-		if err != nil {
-			return nil, freshTime, err
-		}
-		return pinned, pinned.lastRoundTime, nil
-	}
+func (c *Reader) takeSnapshot(ctx context.Context, spans spanSet) (_ *timestampSource, freshTime time.Time, _ error) {
 	first, second := c.takeRoundSource, c.takeBarrierSource
 	if c.needsBarrier(spans) {
 		first, second = second, first
@@ -81,8 +70,8 @@ func (c *Reader) takeSnapshot(ctx context.Context, spans spanSet, keptHoldDurati
 	return source, freshTime, err
 }
 
-func (c *Reader) takeRoundSource(ctx context.Context, spans spanSet) (snapshotSource, time.Time, error) {
-	pinned, err := c.takePins(ctx, spans, 0, true)
+func (c *Reader) takeRoundSource(ctx context.Context, spans spanSet) (*timestampSource, time.Time, error) {
+	pinned, err := c.takePins(ctx, spans, 0)
 	if err != nil {
 		return nil, time.Time{}, err
 	}
@@ -93,7 +82,7 @@ func (c *Reader) takeRoundSource(ctx context.Context, spans spanSet) (snapshotSo
 	}, pinned.lastRoundTime, nil
 }
 
-func (c *Reader) takeBarrierSource(ctx context.Context, spans spanSet) (snapshotSource, time.Time, error) {
+func (c *Reader) takeBarrierSource(ctx context.Context, spans spanSet) (*timestampSource, time.Time, error) {
 	start := time.Now()
 	timestamp, err := c.takeBarrier(ctx, spans)
 	if err != nil {
@@ -302,15 +291,10 @@ func (s *timestampSource) wereCurrent(ctx context.Context, join *protocol.ScanJo
 	})
 }
 
-// CanJoin reports whether the scans under ctx may have a Scan.Join: they read at a timestamp, which needs
-// cluster version 4, and no ReadSet records them.
+// CanJoin reports whether the scans under ctx may have a Scan.Join: they read at a timestamp, and no ReadSet records them.
 func CanJoin(ctx context.Context) bool {
 	snapshot := FindSnapshot(ctx)
-	if snapshot == nil || FindReadSet(ctx) != nil {
-		return false
-	}
-	_, hasTimestamp := snapshot.source.(*timestampSource)
-	return hasTimestamp
+	return snapshot != nil && snapshot.source != nil && FindReadSet(ctx) == nil
 }
 
 func (s *timestampSource) close() { s.stopRenewal() }

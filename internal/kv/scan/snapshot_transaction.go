@@ -50,10 +50,8 @@ func (s *TransactionSnapshot) GetCatalog() *catalog.Snapshot { return s.catalog 
 
 // GetTimestamp returns the timestamp of the snapshot, or zero if it has none.
 func (s *TransactionSnapshot) GetTimestamp() hlc.Timestamp {
-	if s.current != nil {
-		if source, hasTimestamp := s.current.source.(*timestampSource); hasTimestamp {
-			return source.timestamp
-		}
+	if s.current != nil && s.current.source != nil {
+		return s.current.source.timestamp
 	}
 	return 0
 }
@@ -226,7 +224,7 @@ func (c *Reader) replaceSnapshot(
 
 // retainHistory renews the lease of s at once. Until then it is only in the memory of the present leaders.
 func (s *Snapshot) retainHistory(ctx context.Context) {
-	if source, hasTimestamp := s.source.(*timestampSource); hasTimestamp && source.spans != nil {
+	if source := s.source; source != nil && source.spans != nil {
 		source.client.retainHistory(ctx, source.timestamp, source.spans)
 	}
 }

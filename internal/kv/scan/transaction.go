@@ -28,8 +28,6 @@ type Transaction interface {
 	CountRangeChecks() int
 	// DeleteRangeChecks removes the checks with indexes in [start, end).
 	DeleteRangeChecks(start, end int)
-	// IsReadOnly reports whether the transaction's lists may run as in an autocommit query.
-	IsReadOnly() bool
 }
 
 // KeyCounter counts keyCount more keys against MaxScannedKeys. For an ordered scan they are an upper bound.

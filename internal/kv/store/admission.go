@@ -147,9 +147,7 @@ func (q *read) getGate() (_ *admission.Gate, _ *admission.Queue, partitionUsage 
 // Admit implements admission.Owner.
 func (q *read) Admit() {
 	q.isAdmitted = true
-	if q.readsPin() {
-		q.Confirm(0)
-	} else if q.readsFormerLog() {
+	if q.readsFormerLog() {
 		q.Confirm(q.request.List.MinAppliedIndex)
 	} else if required, readIndex := q.delegateConfirmation(); required != nil {
 		q.requiredReport = required

@@ -59,26 +59,18 @@ func TestQueryPinsAreBoundedAndExpire(t *testing.T) {
 	send := func(step *protocol.PinStep) *protocol.ReadResponse {
 		return s.Read(t.Context(), &protocol.ReadRequest{Key: makeKey(1), Pin: step})
 	}
-	var pinned *protocol.ReadResponse
 	for id := range uint64(maxQuerySnapshots) {
-		pinned = send(&protocol.PinStep{Action: protocol.PinStep_PIN, SnapshotId: id})
-		require.Nil(t, pinned.Failure)
+		require.Nil(t, send(&protocol.PinStep{Action: protocol.PinStep_PIN, SnapshotId: id}).Failure)
 		send(&protocol.PinStep{Action: protocol.PinStep_RELEASE_WRITES, SnapshotId: id})
 	}
 	refused := send(&protocol.PinStep{Action: protocol.PinStep_PIN, SnapshotId: maxQuerySnapshots})
 	require.Equal(t, protocol.FailureCode_OVERLOADED, refused.Failure.GetCode())
 
-	read := &protocol.PinStep{PartitionId: pinned.PartitionId, ChangeIndex: pinned.AppliedIndex}
 	s.exports.closeIdle(0)
-	require.Contains(t, string(send(read).Rows), "old", "an unchanged replica is pinned again")
-	c.put(makeKey(1), "new")
-	require.Contains(t, string(send(read).Rows), "old")
-	s.exports.closeIdle(0)
-	require.Equal(t, protocol.FailureCode_EXPIRED, send(read).Failure.GetCode())
-	require.Zero(t, s.exports.queries.pinCount)
+	require.Nil(t, send(&protocol.PinStep{Action: protocol.PinStep_PIN, SnapshotId: maxQuerySnapshots}).Failure)
+	require.Equal(t, protocol.FailureCode_EXPIRED, send(&protocol.PinStep{Action: protocol.PinStep_READ}).Failure.GetCode())
 }
 
-// A follower handles COPY only when it has caught up, which a short query does not wait for.
 func TestLateRequestDoesNotReopenClosedSnapshot(t *testing.T) {
 	c := startTestCluster(t, 1, 1, nil)
 	c.put(makeKey(1), "old")
@@ -89,7 +81,7 @@ func TestLateRequestDoesNotReopenClosedSnapshot(t *testing.T) {
 	pinned := send(&protocol.PinStep{Action: protocol.PinStep_PIN})
 	require.Nil(t, pinned.Failure)
 	send(&protocol.PinStep{Action: protocol.PinStep_CLOSE})
-	for _, action := range []protocol.PinStep_Action{protocol.PinStep_COPY, protocol.PinStep_READ} {
+	for _, action := range []protocol.PinStep_Action{protocol.PinStep_PIN, protocol.PinStep_COPY} {
 		send(&protocol.PinStep{Action: action, PartitionId: pinned.PartitionId, ChangeIndex: pinned.AppliedIndex})
 		require.Empty(t, c.stores[0].exports.queries.snapshots, action)
 	}

@@ -236,9 +236,6 @@ func (q *read) planInRound() plannedRead {
 // plan sets changeIndex to that of the applied state. The caller holds a read lock on replica.mu.
 func (q *read) plan() (p plannedRead) {
 	r := q.replica
-	if q.readsPin() {
-		return q.planPinnedRead()
-	}
 	if r.stopped.Load() {
 		return plannedRead{response: &protocol.ReadResponse{Failure: r.newRefusal(false)}}
 	}

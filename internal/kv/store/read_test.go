@@ -64,7 +64,7 @@ func TestPinsAndTableLockChecksAreNoLoad(t *testing.T) {
 	s, partition := c.findLeader(key)
 	r := s.replicas.get(partition.PartitionId)
 	for name, request := range map[string]*protocol.ReadRequest{
-		"pin":        {Key: partition.Start, Pin: &protocol.PinStep{Action: protocol.PinStep_COPY, SnapshotId: 1}},
+		"pin":        {Key: partition.Start, Pin: &protocol.PinStep{Action: protocol.PinStep_PIN, SnapshotId: 1}},
 		"table lock": {Key: partition.Start, TableLock: &protocol.TableLockCheck{Owner: "dump"}},
 		"row":        {Key: key},
 	} {

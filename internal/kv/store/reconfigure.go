@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
@@ -171,8 +170,7 @@ func (s *reconfigureStep) choose() (next *protocol.Descriptor, isDone bool) {
 			return nil, false
 		}
 		for _, member := range next.Replicas {
-			member.WasVoter = member.Role == protocol.ReplicaRole_ROLE_DEMOTING && s.store.version.Get() >= clusterversion.V4 ||
-				member.Role == protocol.ReplicaRole_ROLE_LEARNER && member.WasVoter
+			member.WasVoter = member.Role == protocol.ReplicaRole_ROLE_DEMOTING || member.Role == protocol.ReplicaRole_ROLE_LEARNER && member.WasVoter
 		}
 		leaveJoint(next)
 		return next, false

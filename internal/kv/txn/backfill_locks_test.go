@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/backfill"
@@ -112,7 +111,6 @@ func TestBackfillPassesContinuouslyPreparedRow(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(24) {
 		f, random := newShortcutFixture(t), rand.New(rand.NewPCG(seed, 0))
-		setClusterVersion(f.client, clusterversion.V4)
 		f.addAmountIndex(nil)
 		ctx, cancel := context.WithCancel(f.Context())
 		stored, stepCount, resolve := &firstRow, 0, func() {}
@@ -159,7 +157,6 @@ func TestBackfillPassesContinuouslyPreparedRow(t *testing.T) {
 func TestFencedBackfillIndexesWritePreparedBeforeIndex(t *testing.T) {
 	t.Parallel()
 	f := newShortcutFixture(t)
-	setClusterVersion(f.client, clusterversion.V4)
 	changed := secondRow.withColumn(columnAmount, 77)
 	f.store.abandonWrite(protocol.TransactionStep_COMMIT,
 		f.table.newMutation(kvclient.Put, firstRow), f.table.newMutation(kvclient.Put, changed), f.table.newMutation(kvclient.Insert, absentRow))

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/kv/backfill"
@@ -71,7 +70,6 @@ func TestBackfillBesideRandomPreparedWrites(t *testing.T) {
 	builtUniqueCount := 0
 	for seed := range uint64(60) {
 		p := &randomPreparer{shortcutFixture: newShortcutFixture(t), random: rand.New(rand.NewPCG(seed, 0))}
-		setClusterVersion(p.client, clusterversion.V4)
 		newIndex := []func(uint32) *protocol.Index{newAmountIndex, newCodeIndex}[seed%2]
 		for line := range contendedRowCount - 1 {
 			p.writeRows(kvclient.Insert, p.newRow(line))

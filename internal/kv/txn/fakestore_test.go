@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -61,7 +62,7 @@ type fakeStore struct {
 	repartitionPeriod int
 	readDelay         time.Duration
 	maxDelayedReads   int64
-	clock             *fakeClock // Nil unless useApplyTimestamps was called.
+	clock             *fakeClock
 
 	clockOffset, delayedReads          atomic.Int64
 	writeCount, readCount, lookupCount atomic.Int64
@@ -102,6 +103,10 @@ func newFakeStore(t testing.TB, seed uint64) *fakeStore {
 		f.replicas[index] = fakeReplica{db, statemachine.NewApplier(storage.NewDatabase(db)), map[uint64]*statemachine.State{1: must(statemachine.Load(db, f.partitions[0]))}}
 	}
 	f.replicas[0].states[1].UseRowCache(statemachine.NewRowCache(1 << 20))
+	f.clock = &fakeClock{commitTimestamps: map[string]hlc.Timestamp{}, applyTimestamps: map[string]hlc.Timestamp{}}
+	f.clock.Raise(1)
+	f.replicas[0].applier.AdvanceClock, f.replicas[0].applier.IsLeading = f.clock.advance, true
+	f.serveSnapshots(server)
 	server.Handle(protocol.MethodWrite, f.handleWrite)
 	server.Handle(protocol.MethodRead, f.handleRead)
 	server.Handle(protocol.MethodLock, grantLocks)
@@ -197,9 +202,7 @@ func (f *fakeStore) applyWrite(request *protocol.WriteRequest) *protocol.WriteRe
 	partition, timestamp := f.partitions[f.findPartition(request.Key)], time.Now().UnixNano()+f.clockOffset.Load()
 	f.pins.writeCounts[partition.PartitionId]++
 	var responses [2]*protocol.WriteResponse
-	if f.clock != nil {
-		defer f.clock.startWrite(f.replicas, request)()
-	}
+	defer f.clock.startWrite(f.replicas, request)()
 	for index, replica := range f.replicas {
 		response, sizeDelta, err := replica.applier.Apply(replica.states[partition.PartitionId], partition, timestamp, request)
 		responses[index] = must(response, err)
@@ -208,7 +211,9 @@ func (f *fakeStore) applyWrite(request *protocol.WriteRequest) *protocol.WriteRe
 	second := f.replicas[1]
 	must(0, second.applier.Commit())
 	if f.random.IntN(16) == 0 {
-		second.states[partition.PartitionId] = must(statemachine.Load(second.db, partition))
+		loaded := must(statemachine.Load(second.db, partition))
+		loaded.RestoreNewestTimestamp(second.states[partition.PartitionId].GetNewestTimestamp())
+		second.states[partition.PartitionId] = loaded
 	}
 	responses[1].AbandonedRecords = responses[0].AbandonedRecords // Their order is arbitrary.
 	if !responses[0].EqualVT(responses[1]) {
@@ -225,7 +230,7 @@ func (f *fakeStore) handleRead(call transport.Call) {
 	}
 	request := &protocol.ReadRequest{}
 	must(0, request.UnmarshalVTUnsafe(call.Payload))
-	if action := request.Pin.GetAction(); action != protocol.PinStep_READ && action != protocol.PinStep_PIN {
+	if request.Pin != nil && request.Pin.Action != protocol.PinStep_PIN {
 		call.Reply(&protocol.ReadResponse{})
 		return
 	}
@@ -242,10 +247,14 @@ func (f *fakeStore) handleRead(call transport.Call) {
 	first, partition := f.replicas[0], f.partitions[f.findPartition(request.Key)]
 	must(0, first.applier.Commit())
 	if request.Pin.GetAction() == protocol.PinStep_PIN {
+		for _, replica := range f.replicas {
+			replica.applier.StartHistory(replica.states[partition.PartitionId])
+			must(0, replica.applier.Commit())
+		}
 		call.Reply(f.pins.pinPartition(first, partition, request.Pin))
 		return
-	} else if request.Pin != nil {
-		call.Reply(f.pins.readPin(request))
+	} else if request.ReadTimestamp != 0 && request.ReadTimestamp <= f.pins.lostTimestamp {
+		call.Reply(&protocol.ReadResponse{Failure: protocol.NewFailure(protocol.FailureCode_BELOW_HORIZON, "the history was deleted")})
 		return
 	}
 	plan, response := first.states[partition.PartitionId].PlanRead(partition, request)
@@ -368,7 +377,6 @@ func (f *fakeStore) compareReplicas() {
 	if _, sizeBytes := f.dumpKeys(1, isUserKey); sizeBytes != f.sizeBytes {
 		f.t.Errorf("size deltas add up to %d bytes, expected %d", f.sizeBytes, sizeBytes)
 	}
-	f.pins.close()
 	for _, replica := range f.replicas {
 		must(0, replica.db.Close())
 	}

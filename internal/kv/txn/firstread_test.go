@@ -58,12 +58,9 @@ func TestScanOfSplitSellerIsValidatedAfterPointRead(t *testing.T) {
 	getAccount := func(id, amount int64) order { return order{1, id, 0, 0, amount} }
 	store.split(append(table.newScan(table.Primary, 1).Range.Prefix, 0x80))
 	table.insertOrders(t, client, 8, func(id int64) order { return getAccount(id, 100) })
-	for variant := range 24 {
+	for variant := range 12 {
 		audit, scan := client.Begin(), table.newScan([]*rowcodec.Index{table.Primary, table.Indexes[0]}[variant%2], 1)
 		scan.Order, scan.Limit = protocol.ScanOrder(variant/2%3), variant/6%2*8
-		if variant >= 12 {
-			audit.SetReadOnly()
-		}
 		must(audit.Get(t.Context(), table.Schema, table.getKey(getAccount(0, 0))))
 		must(client.Mutate(t.Context(), table.newMutation(kvclient.Update, getAccount(0, 1))))
 		_, err := sumAmounts(t.Context(), audit, table, scan)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
@@ -19,14 +18,13 @@ func TestListEndsAtItsTimeout(t *testing.T) {
 	const timeout, maxListCount = 300 * time.Millisecond, 50
 	store, _ := newListFixture(t, 100, 2)
 	client := store.newClient(kvclient.Config{Timeout: timeout})
-	setClusterVersion(client, clusterversion.V3)
 	defer store.setReadHook(nil)
 	knownissue.Expect(t, "list_outlasts_timeout", func() error {
 		for range maxListCount { // A list that sees no change in time ends as it should.
 			var hasLatePin atomic.Bool
 			deadline := time.Now().Add(timeout)
 			store.setReadHook(func(request *protocol.ReadRequest) {
-				if request.Pin != nil {
+				if usesSnapshot(request) {
 					hasLatePin.Store(time.Now().After(deadline))
 					return
 				}

@@ -2,8 +2,6 @@ package txn
 
 import (
 	"context"
-	"fmt"
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -161,43 +159,34 @@ func TestListWithLookupsShowsWholeUpdates(t *testing.T) {
 // updates a row in that piece and one in the next, which stand for the items of the new order and of a listed one.
 func TestListJoinedInItsPiecesShowsWholeUpdates(t *testing.T) {
 	t.Parallel()
-	for _, isInTransaction := range []bool{false, true} {
-		f := newJoinFixture(t)
-		var executor Executor = f.client
-		runQuery, transaction := f.client.RunQuery, f.client.Begin()
-		if transaction.SetReadOnly(); isInTransaction { // The list is not its first query.
-			executor, runQuery = transaction, transaction.RunReadOnlyQuery
-			must(transaction.Get(t.Context(), listedTable.Schema, listedTable.getKey(order{1, 1})))
+	f := newJoinFixture(t)
+	f.listOrders(t.Context()) // Loads the routes.
+	findID := func(firstID int64, isAccepted func(partitionIndex int) bool) int64 {
+		for !isAccepted(f.store.findPartition(listedTable.getKey(order{0, firstID}))) {
+			firstID++
 		}
-		f.listOrders(t.Context()) // Loads the routes.
-		findID := func(firstID int64, isAccepted func(partitionIndex int) bool) int64 {
-			for !isAccepted(f.store.findPartition(listedTable.getKey(order{0, firstID}))) {
-				firstID++
-			}
-			return firstID
-		}
-		var newID, itemID int64
-		answeredIndex := -1
-		f.store.setReadHook(func(request *protocol.ReadRequest) {
-			if index := f.store.findPartition(request.Key); answeredIndex < 0 {
-				answeredIndex = index
-			} else if newID == 0 {
-				isAnswered := func(index int) bool { return index == answeredIndex }
-				newID, itemID = findID(100, isAnswered), findID(0, func(other int) bool { return other == index })
-				f.store.commitLocked(1, listedTable.newMutation(kvclient.Insert, order{0, newID}))
-				f.store.commitLocked(2, listedTable.newMutation(kvclient.Update, order{0, findID(0, isAnswered), 0, 0, 1}),
-					listedTable.newMutation(kvclient.Update, order{0, itemID, 0, 0, 1}))
-			}
-		})
-		var newest, item order
-		require.NoError(t, runQuery(t.Context(), func(ctx context.Context, _ *scan.ReadSet) error {
-			newest = must(listedTable.collectOrders(executor.Scan(ctx, newList(listedTable.Primary, 5))))[0]
-			item = listedTable.decodeOrder(must(executor.GetMany(ctx, listedTable.Schema, [][]byte{listedTable.getKey(order{0, itemID})}))[0])
-			return nil
-		}))
-		require.NoError(t, transaction.Commit(t.Context()))
-		require.Equal(t, []order{{0, newID}, {0, itemID, 0, 0, itemID + 1}}, []order{newest, item}, "in a transaction: %t", isInTransaction)
+		return firstID
 	}
+	var newID, itemID int64
+	answeredIndex := -1
+	f.store.setReadHook(func(request *protocol.ReadRequest) {
+		if index := f.store.findPartition(request.Key); answeredIndex < 0 {
+			answeredIndex = index
+		} else if newID == 0 {
+			isAnswered := func(index int) bool { return index == answeredIndex }
+			newID, itemID = findID(100, isAnswered), findID(0, func(other int) bool { return other == index })
+			f.store.commitLocked(1, listedTable.newMutation(kvclient.Insert, order{0, newID}))
+			f.store.commitLocked(2, listedTable.newMutation(kvclient.Update, order{0, findID(0, isAnswered), 0, 0, 1}),
+				listedTable.newMutation(kvclient.Update, order{0, itemID, 0, 0, 1}))
+		}
+	})
+	var newest, item order
+	require.NoError(t, f.client.RunQuery(t.Context(), func(ctx context.Context, _ *scan.ReadSet) error {
+		newest = must(listedTable.collectOrders(f.client.Scan(ctx, newList(listedTable.Primary, 5))))[0]
+		item = listedTable.decodeOrder(must(f.client.GetMany(ctx, listedTable.Schema, [][]byte{listedTable.getKey(order{0, itemID})}))[0])
+		return nil
+	}))
+	require.Equal(t, []order{{0, newID}, {0, itemID, 0, 0, itemID + 1}}, []order{newest, item})
 }
 
 // The orders of seller 0 stand for the entries of a covering index. After the first round, one transaction inserts
@@ -208,145 +197,14 @@ func TestCoveringListShowsWholeUpdates(t *testing.T) {
 	definition.HoldsIndexEntries = true
 	scan := newList(listedTable.Primary, 5)
 	scan.Schema = must(rowcodec.NewSchema(definition))
-	for _, isInTransaction := range []bool{false, true} {
-		f := newJoinFixture(t)
-		f.listOrders(t.Context()) // Loads the routes.
-		f.store.setReadHook(func(request *protocol.ReadRequest) {
-			if len(request.List.GetKeys()) > 0 && f.lastID == 99 {
-				f.store.commitLocked(1, f.newOrderInsert())
-				f.store.commitLocked(2, listedTable.newMutation(kvclient.Update, order{0, 99, 0, 0, 1}), newProductUpdate(1))
-			}
-		})
-		var listed []order
-		if isInTransaction { // The list is not its first query.
-			transaction := f.client.Begin()
-			transaction.SetReadOnly()
-			listed = must(listedTable.collectOrders(transaction.Scan(t.Context(), scan)))
-			if err := transaction.Commit(t.Context()); kvclient.IsConflict(err) {
-				continue
-			}
-		} else {
-			listed, _ = runQueryUntil(t, f.client, scan, scan.Limit, func(order) bool { return true })
+	f := newJoinFixture(t)
+	f.listOrders(t.Context()) // Loads the routes.
+	f.store.setReadHook(func(request *protocol.ReadRequest) {
+		if len(request.List.GetKeys()) > 0 && f.lastID == 99 {
+			f.store.commitLocked(1, f.newOrderInsert())
+			f.store.commitLocked(2, listedTable.newMutation(kvclient.Update, order{0, 99, 0, 0, 1}), newProductUpdate(1))
 		}
-		require.Equal(t, []order{{0, 100}, {0, 99, 0, 0, 100}}, listed[:2])
-	}
-}
-
-// The query's rows change during each of its attempts.
-func TestReadOnlyTransactionCommitsQueryOfBusyRows(t *testing.T) {
-	t.Parallel()
-	for name, tableScan := range map[string]scan.Scan{
-		"sellers sorted at the router": listedTable.newScan(listedTable.Primary),
-		"list joined with a busy row":  newList(listedTable.Primary, 5),
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := newJoinFixture(t)
-			transaction := f.client.Begin()
-			transaction.SetReadOnly()
-			require.NoError(t, transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *scan.ReadSet) error {
-				must(listedTable.collectOrders(transaction.Scan(ctx, tableScan)))
-				must(transaction.Get(ctx, listedTable.Schema, listedTable.getKey(order{1, 1})))
-				if f.store.countMetadata("p") == 0 { // Otherwise the query has locked its rows.
-					f.commitMutations(f.newOrderInsert(), newProductUpdate(1))
-				}
-				return nil
-			}))
-			waitUntil(t, "all locks are released", func() bool { return f.store.countMetadata("p") == 0 })
-			f.commitMutations(f.newOrderInsert(), newProductUpdate(1))
-			require.NoError(t, transaction.Commit(t.Context()))
-		})
-	}
-}
-
-// The first query ends on a snapshot. The transaction commits if its next read shows the same instant.
-func TestReadAfterFirstQueryIsValidatedAtItsSnapshot(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct {
-		changedID, readID int64
-		isCommitted       bool
-	}{
-		"unchanged row":      {changedID: 1, readID: 2, isCommitted: true},
-		"changed listed row": {changedID: 99, readID: 99, isCommitted: true},
-		"changed other row":  {changedID: 1, readID: 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := newJoinFixture(t)
-			transaction := f.client.Begin()
-			transaction.SetReadOnly()
-			require.NoError(t, transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *scan.ReadSet) error {
-				must(listedTable.collectOrders(transaction.Scan(ctx, newList(listedTable.Primary, 5))))
-				f.commitMutations(f.newOrderInsert())
-				_, err := transaction.Get(ctx, listedTable.Schema, listedTable.getKey(order{1, 1}))
-				return err
-			}))
-			require.Equal(t, 1, f.store.countSnapshots())
-			f.commitMutations(listedTable.newMutation(kvclient.Update, order{0, test.changedID, 0, 0, 1}))
-			row := listedTable.decodeOrder(must(transaction.Get(t.Context(), listedTable.Schema, listedTable.getKey(order{0, test.readID}))))
-			if err := transaction.Commit(t.Context()); test.isCommitted {
-				require.NoError(t, err)
-				require.Equal(t, test.readID, row[columnAmount])
-			} else {
-				require.ErrorIs(t, err, kvclient.ErrConflict)
-			}
-		})
-	}
-}
-
-// runReadOnlyQuery runs body as a router runs a query of transaction.
-func runReadOnlyQuery(t *testing.T, transaction *Transaction, body func(context.Context)) {
-	if !transaction.IsBeforeReadOnlyInstant() {
-		body(t.Context())
-		return
-	}
-	require.NoError(t, transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *scan.ReadSet) error {
-		body(ctx)
-		return nil
-	}))
-}
-
-// The transaction reads a row, runs a joined list whose range keeps changing, and reads another row. It commits if both
-// rows were current at the instant of the list.
-func TestLaterJoinedListValidatesOtherReadsAtItsInstant(t *testing.T) {
-	t.Parallel()
-	const earlierID, laterID = 1, 2
-	for name, test := range map[string]struct {
-		changedID   int64
-		isCommitted bool
-	}{
-		"listed row":  {changedID: 99, isCommitted: true},
-		"earlier row": {changedID: earlierID},
-		"later row":   {changedID: laterID},
-	} {
-		for _, busyAttemptCount := range []int{1, math.MaxInt} { // Only the second needs a snapshot.
-			t.Run(fmt.Sprint(name, busyAttemptCount), func(t *testing.T) {
-				t.Parallel()
-				f := newJoinFixture(t)
-				transaction := f.client.Begin()
-				transaction.SetReadOnly()
-				readRow := func(ctx context.Context, key order) order {
-					return listedTable.decodeOrder(must(transaction.Get(ctx, listedTable.Schema, listedTable.getKey(key))))
-				}
-				readRow(t.Context(), order{0, earlierID})
-				var newest, product order
-				attemptCount := 0
-				runReadOnlyQuery(t, transaction, func(ctx context.Context) {
-					newest = must(listedTable.collectOrders(transaction.Scan(ctx, newList(listedTable.Primary, 5))))[0]
-					if attemptCount++; attemptCount <= busyAttemptCount {
-						f.commitMutations(f.newOrderInsert(), newProductUpdate(1))
-					}
-					product = readRow(ctx, order{1, 1})
-				})
-				require.Equal(t, newest[columnID]-99, product[columnAmount], "new orders in the list and in the product")
-				f.commitMutations(f.newOrderInsert(), listedTable.newMutation(kvclient.Update, order{0, test.changedID, 0, 0, 1}))
-				readRow(t.Context(), order{0, laterID})
-				if err := transaction.Commit(t.Context()); test.isCommitted {
-					require.NoError(t, err)
-				} else {
-					require.ErrorIs(t, err, kvclient.ErrConflict)
-				}
-			})
-		}
-	}
+	})
+	listed, _ := runQueryUntil(t, f.client, scan, scan.Limit, func(order) bool { return true })
+	require.Equal(t, []order{{0, 100}, {0, 99, 0, 0, 100}}, listed[:2])
 }

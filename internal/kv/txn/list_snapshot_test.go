@@ -50,12 +50,6 @@ func (c *fakeClock) startWrite(replicas [2]fakeReplica, request *protocol.WriteR
 // newSnapshotListFixture is newListFixture at cluster version 5.
 func newSnapshotListFixture(t *testing.T, orderCount, pieceCount int) (*fakeStore, *Client) {
 	store, client := newListFixture(t, orderCount, pieceCount)
-	store.mu.Lock()
-	defer store.mu.Unlock()
-	store.clock = &fakeClock{commitTimestamps: map[string]hlc.Timestamp{}, applyTimestamps: map[string]hlc.Timestamp{}}
-	store.clock.Raise(1)
-	store.server.SetIdentity(transport.Cluster{Clock: &store.clock.Clock}, 1)
-	store.replicas[0].applier.AdvanceClock, store.replicas[0].applier.IsLeading = store.clock.advance, true
 	setClusterVersion(client, clusterversion.V5)
 	return store, client
 }

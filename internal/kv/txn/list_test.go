@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -39,7 +38,6 @@ func newListFixture(t *testing.T, orderCount, pieceCount int) (*fakeStore, *Clie
 	)
 	store.splitSeller(pieceCount)
 	client := store.newClient(kvclient.Config{})
-	setClusterVersion(client, clusterversion.V3)
 	return store, client
 }
 
@@ -246,35 +244,6 @@ func TestListIncludesCommittedRowsThatAreStillPrepared(t *testing.T) {
 	store.setFaults(nil)
 	for position, listed := range runList(t, client, newList(listedTable.Indexes[0], 30)) {
 		require.Equal(t, int64(119-position), listed[columnID])
-	}
-}
-
-func TestReadOnlyTransactionIsSerializedAtItsList(t *testing.T) {
-	t.Parallel()
-	for _, pieceCount := range []int{1, 8} {
-		store, client := newListFixture(t, 100, pieceCount)
-		for readID, isConflict := range map[int64]bool{99: false, 5: false, 6: true} {
-			transaction := client.Begin()
-			transaction.SetReadOnly()
-			listed := must(listedTable.collectOrders(transaction.Scan(t.Context(), newList(listedTable.Primary, 20))))
-			for _, id := range []int64{1000 + readID, 99, 6} {
-				must(client.Mutate(t.Context(), listedTable.newMutation(kvclient.Upsert, order{0, id, 0, 0, 1})))
-			}
-			read := listedTable.decodeOrder(
-				must(transaction.Get(t.Context(), listedTable.Schema, listedTable.getKey(order{0, readID}))),
-			)
-			require.Equal(t, readID == 99, slices.Contains(listed, read))
-			writeCount := store.writeCount.Load()
-			require.Equal(
-				t,
-				isConflict,
-				kvclient.IsConflict(transaction.Commit(t.Context())),
-				"after a read of order %d",
-				readID,
-			)
-			require.Equal(t, isConflict, store.writeCount.Load() > writeCount)
-			waitUntil(t, "all locks are released", func() bool { return store.countMetadata("pr") == 0 })
-		}
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
@@ -34,7 +33,6 @@ func TestRelayedListThatWritesDelayUntilTimeoutAsksForSnapshot(t *testing.T) {
 }
 
 func requireListAsksForSnapshot(t *testing.T, store *fakeStore, client *Client) {
-	setClusterVersion(client, clusterversion.V3)
 	store.setReadHook(func(*protocol.ReadRequest) {
 		for id := int64(90); id < 100; id++ {
 			store.mutateLocked(listedTable.newMutation(kvclient.Update, order{0, id, 0, 0, 1}))

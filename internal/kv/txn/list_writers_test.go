@@ -307,31 +307,3 @@ func TestListWatchesOnlyFirstRowsOfLargeTransaction(t *testing.T) {
 	require.Equal(t, runList(t, client, newList(listedTable.Primary, limit)), listed)
 	require.LessOrEqual(t, maxKeyCount, 3*limit)
 }
-
-// A transaction inserts an order and updates another seller's row between the first attempt's list and its read of that row.
-func TestFirstReadOnlyQueryIsRepeatedUntilConsistent(t *testing.T) {
-	t.Parallel()
-	store, client := newListFixture(t, 100, 4)
-	store.split(getSellerPrefix(1))
-	store.split(append(getSellerPrefix(1), 255, 255))
-	must(client.Mutate(t.Context(), listedTable.newMutation(kvclient.Insert, order{1, 1})))
-	addOrder := func(id int64) {
-		store.mu.Lock()
-		defer store.mu.Unlock()
-		store.commitLocked(uint64(id), listedTable.newMutation(kvclient.Insert, order{0, id}), listedTable.newMutation(kvclient.Update, order{1, 1, 0, 0, 1}))
-	}
-	transaction := client.Begin()
-	transaction.SetReadOnly()
-	require.True(t, transaction.IsBeforeReadOnlyInstant())
-	var newest, counter order
-	require.NoError(t, transaction.RunReadOnlyQuery(t.Context(), func(ctx context.Context, _ *scan.ReadSet) error {
-		if newest = must(listedTable.collectOrders(transaction.Scan(ctx, newList(listedTable.Primary, 5))))[0]; newest[columnID] == 99 {
-			addOrder(100)
-		}
-		counter = listedTable.decodeOrder(must(transaction.Get(ctx, listedTable.Schema, listedTable.getKey(order{1, 1}))))
-		return nil
-	}))
-	require.Equal(t, []order{{0, 100}, {1, 1, 0, 0, 1}}, []order{newest, counter})
-	addOrder(101)
-	require.NoError(t, transaction.Commit(t.Context()))
-}

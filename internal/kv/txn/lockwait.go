@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
@@ -74,8 +73,7 @@ func (s *lockSet) recordOutcome(request *protocol.LockRequest, key []byte, outco
 		}
 		s.setLock(key, lock)
 		s.hasPredecessor = s.hasPredecessor || lock.isProposed
-		s.isUrgent = s.isUrgent || lock.mode == rowlock.Exclusive && (lock.contention > 0 || s.waitCount > 0) &&
-			s.client.GetClusterVersion() >= clusterversion.V4
+		s.isUrgent = s.isUrgent || lock.mode == rowlock.Exclusive && (lock.contention > 0 || s.waitCount > 0)
 	case outcome == nil:
 		s.setLock(key, previous) // The release must reach this key.
 	}

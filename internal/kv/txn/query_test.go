@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
@@ -120,7 +119,6 @@ func TestSlowQueryOfBusyRowsRunsOnSnapshot(t *testing.T) {
 			f := newJoinFixture(t)
 			writer := f.client
 			f.client = f.store.newClient(kvclient.Config{Timeout: 3 * time.Second})
-			setClusterVersion(f.client, clusterversion.V3)
 			var amounts [2]int64
 			err := f.client.RunQuery(t.Context(), func(ctx context.Context, _ *scan.ReadSet) error {
 				if hasScan {

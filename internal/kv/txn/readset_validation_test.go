@@ -67,7 +67,7 @@ func (f retainedFixture) sumAmounts(seller, minAmount int64) (sum int64) {
 // Each further read finds the state that it expects, but no state has both.
 func (f retainedFixture) requireRevertedTransferDetected() {
 	f.store.setReadHook(func(request *protocol.ReadRequest) {
-		if request.Pin != nil { // A snapshot holds the writes.
+		if usesSnapshot(request) { // A snapshot holds the writes.
 			return
 		}
 		amount := int64(1)
@@ -114,7 +114,7 @@ func testRevertedTransferOfCachedRows(f retainedFixture) {
 func (f retainedFixture) incrementBeforeReads(rows ...order) {
 	f.store.setReadHook(func(request *protocol.ReadRequest) {
 		for _, row := range rows {
-			if request.Pin == nil {
+			if !usesSnapshot(request) {
 				f.store.mutateLocked(f.table.newMutation(kvclient.Update, row.withColumn(columnAmount, 1)))
 			}
 		}

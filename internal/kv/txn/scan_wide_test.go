@@ -39,6 +39,12 @@ func newWideStore(t *testing.T) (*fakeStore, []order) {
 	store.mu.Lock()
 	defer store.mu.Unlock()
 	store.readDelay = 20 * time.Millisecond
+	server, address := startServer(t) // It has no identity, and so serves every store id.
+	server.Handle(protocol.MethodRead, store.handleRead)
+	server.Handle(protocol.MethodWrite, store.handleWrite)
+	for _, partition := range store.partitions {
+		partition.Replicas[0].Address = address
+	}
 	return store, orders
 }
 

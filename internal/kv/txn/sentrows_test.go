@@ -49,7 +49,7 @@ func TestQueryResumesOnlyIfSentRowsAreUnchanged(t *testing.T) {
 					store.mu.Lock()
 					defer store.mu.Unlock()
 					store.commitLocked(1, test.mutations...)
-					store.pins.close()
+					store.pins.lostTimestamp = uint64(store.clock.advance() - 1)
 				}
 			}
 			err := client.RunQuery(t.Context(), func(ctx context.Context, reads *scan.ReadSet) error {

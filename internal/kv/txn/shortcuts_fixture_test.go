@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -52,6 +51,7 @@ func newShortcutFixture(t *testing.T, indexes ...*protocol.Index) *shortcutFixtu
 		T: t, store: newFakeStore(t, 1), table: newTestTable(20, 1, indexes...), outcomes: map[string]*protocol.LockOutcome{},
 	}
 	server, address := startServer(t)
+	f.store.serveSnapshots(server)
 	server.Handle(protocol.MethodWrite, f.store.handleWrite)
 	server.Handle(protocol.MethodRead, f.store.handleRead)
 	server.Handle(protocol.MethodLock, f.handleLock)
@@ -59,7 +59,6 @@ func newShortcutFixture(t *testing.T, indexes ...*protocol.Index) *shortcutFixtu
 	f.store.split(getSellerPrefix(0))
 	f.store.split(getSellerPrefix(1))
 	f.client = f.store.newClient(kvclient.Config{})
-	setClusterVersion(f.client, clusterversion.V3)
 	f.writeRows(kvclient.Insert, firstRow, siblingRow, secondRow)
 	return f
 }

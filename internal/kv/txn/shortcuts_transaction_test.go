@@ -2,7 +2,6 @@ package txn
 
 import (
 	"cmp"
-	"context"
 	"sync/atomic"
 	"testing"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/rowlock"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
@@ -132,7 +130,6 @@ func TestOmittedCommitShortcuts(t *testing.T) {
 		"ListAfterFirstRead": func(f *shortcutFixture) {
 			f.store.split(append(getSellerPrefix(1), 0x80))
 			transaction := f.beginTransaction(lockingOptions)
-			transaction.SetReadOnly()
 			f.readRow(f.Context(), transaction, firstRow)
 			f.transferAmount(firstRow, secondRow)
 			f.scanRows(transaction, f.newSellerList(1))
@@ -144,46 +141,6 @@ func TestOmittedCommitShortcuts(t *testing.T) {
 		"LockingReadAfterList": func(f *shortcutFixture) {
 			testReadAfterList(f, readForUpdate)
 		},
-		"ReadAfterFirstQuery": func(f *shortcutFixture) {
-			transaction := f.beginTransaction(lockingOptions)
-			transaction.SetReadOnly()
-			require.NoError(f, transaction.RunReadOnlyQuery(f.Context(), func(ctx context.Context, _ *scan.ReadSet) error {
-				f.readRow(ctx, transaction, firstRow)
-				return nil
-			}))
-			f.transferAmount(firstRow, secondRow)
-			f.readRow(f.Context(), transaction, secondRow)
-			require.ErrorIs(f, transaction.Commit(f.Context()), kvclient.ErrConflict)
-		},
-		// The list and its lookup are repeated as one query, which does not include the first read.
-		"ReadBeforeJoinedList": func(f *shortcutFixture) {
-			f.store.split(append(getSellerPrefix(0), 0x80))
-			f.table.insertOrders(f, f.client, 20, func(index int64) order { return order{0, 10 + index} })
-			transaction, attemptCount := f.beginTransaction(lockingOptions), 0
-			transaction.SetReadOnly()
-			f.readRow(f.Context(), transaction, secondRow)
-			f.transferAmount(secondRow, firstRow)
-			require.NoError(f, transaction.RunReadOnlyQuery(f.Context(), func(ctx context.Context, _ *scan.ReadSet) error {
-				attemptCount++
-				must(f.table.collectOrders(transaction.Scan(ctx, f.newSellerList(0))))
-				f.readRow(ctx, transaction, firstRow)
-				return nil
-			}))
-			require.Greater(f, attemptCount, 1)
-			require.ErrorIs(f, transaction.Commit(f.Context()), kvclient.ErrConflict)
-		},
-		// The name of a truncated table denotes a new one, whose keys no write has changed since the list.
-		"ReadOfNewerTableAfterList": func(f *shortcutFixture) {
-			transaction := f.beginTransaction(lockingOptions)
-			f.setCatalogTables(f.table)
-			transaction.SetReadOnly()
-			f.scanRows(transaction, f.newSellerList(0))
-			f.writeRows(kvclient.Delete, siblingRow)
-			truncated := newTestTable(30, 1)
-			f.setCatalogTables(f.table, truncated)
-			require.Nil(f, must(transaction.Get(f.Context(), truncated.Schema, truncated.getKey(firstRow))))
-			require.ErrorIs(f, transaction.Commit(f.Context()), kvclient.ErrConflict)
-		},
 	})
 }
 
@@ -193,17 +150,8 @@ func (f *shortcutFixture) newSellerList(seller int64) scan.Scan {
 	return tableScan
 }
 
-func (f *shortcutFixture) setCatalogTables(tables ...testTable) {
-	definitions := &protocol.Catalog{Groups: []*protocol.TableGroup{{Id: testGroupID}}}
-	for _, table := range tables {
-		definitions.Tables = append(definitions.Tables, table.Table)
-	}
-	f.client.Catalog.Store(must(catalog.NewSnapshot(definitions, nil)))
-}
-
 func testReadAfterList(f *shortcutFixture, options ReadOptions) {
 	transaction := f.beginTransaction(lockingOptions)
-	transaction.SetReadOnly()
 	f.scanRows(transaction, f.newSellerList(0))
 	f.transferAmount(firstRow, secondRow)
 	f.readRow(f.Context(), transaction.NewReader(options), secondRow)

@@ -14,7 +14,16 @@ import (
 
 // CanReadSnapshot reports whether t, which may be nil, has neither written, locked nor read outside RunSnapshotQuery.
 func (t *Transaction) CanReadSnapshot() bool {
-	return t != nil && t.client.HasTimestamps() && !t.hasLeftSnapshot && t.locks == nil && t.readOnlyReads == nil
+	return t != nil && !t.hasLeftSnapshot && t.locks == nil
+}
+
+// trackReads returns the context for a read of t.
+func (t *Transaction) trackReads(ctx context.Context) context.Context {
+	t.hasLeftSnapshot = t.hasLeftSnapshot || !t.isInSnapshotQuery
+	if t.locks != nil && t.locks.isUrgent {
+		ctx = scan.WithUrgency(ctx)
+	}
+	return t.firstRead.Attach(ctx)
 }
 
 // TakeSnapshot makes all queries of a new transaction read the present state of the permanent tables of known, and of temporaryGroups.

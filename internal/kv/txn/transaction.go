@@ -10,7 +10,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/mutation"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
@@ -57,8 +56,6 @@ type Transaction struct {
 	orderedRanges   []*orderedRange
 	rowRangeIndexes map[string]int    // Into rangeChecks, by row key; see recordRowAsRange.
 	groupCosts      map[string]uint64 // From the latest countGroupedKeys, by encoded selection.
-	readOnlyReads   *scan.ReadSet     // Nil unless SetReadOnly was called.
-	readOnlyCatalog *catalog.Snapshot // The Client's catalog at that call, or at the start of the first query.
 	firstRead       scan.FirstRead
 
 	snapshot          scan.TransactionSnapshot
@@ -215,13 +212,6 @@ func (t *Transaction) getColumns(
 	if value, found := t.findLocal(schema, key, columns); found {
 		return value, nil
 	}
-	if t.readOnlyReads != nil {
-		rows, err := t.GetMany(ctx, schema, [][]byte{key})
-		if err != nil {
-			return nil, err
-		}
-		return rows[0], nil
-	}
 	value, err := t.client.Get(t.trackReads(ctx), schema, key)
 	if err != nil {
 		return nil, err
@@ -339,9 +329,6 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return err
 	}
 	isNeeded, err := t.planCommit()
-	if (isNeeded || err != nil) && t.isSerializedAtList(ctx) {
-		isNeeded, err = false, nil // The size limits bound only the work of a commit.
-	}
 	if isNeeded && t.size.hasGroupedChecks {
 		err = t.mergeRangeChecks(ctx)
 		isNeeded = err == nil

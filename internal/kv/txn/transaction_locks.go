@@ -97,9 +97,6 @@ func (t *Transaction) acquireRows(
 			defer func() { leaveAfterLock(window, err) }()
 		}
 	}
-	if t.readOnlyReads != nil {
-		t.readOnlyReads.Abandon() // It does not record these rows.
-	}
 	t.getLocks(t.client).isPipelined = t.options.PipelinesLocks
 	outcomes, err := t.locks.acquireKeys(ctx, request, policy, hashvector.GetVectorLength(schema.Table.Layout))
 	if err != nil {

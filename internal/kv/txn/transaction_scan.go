@@ -80,8 +80,6 @@ func (t scanRecorder) DeleteRangeChecks(start, end int) {
 	t.rangeChecks = slices.Delete(t.rangeChecks, start, end)
 }
 
-func (t scanRecorder) IsReadOnly() bool { return t.readOnlyReads != nil }
-
 // recordRowAsRange adds a range check of row, unless t.rangeChecks has an equal one.
 // An absent row always gets a check, because EndStatement needs those of each statement.
 func (t *Transaction) recordRowAsRange(schema *rowcodec.Schema, row scan.Row) {

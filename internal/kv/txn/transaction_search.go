@@ -59,7 +59,7 @@ type ScanAttempt struct {
 
 // StartScanAttempt precedes the scans. ok is false if a ReadSet records them too, because that would retain them.
 func (t *Transaction) StartScanAttempt(ctx context.Context) (attempt ScanAttempt, ok bool) {
-	return ScanAttempt{t, t.markScans()}, t.readOnlyReads == nil && scan.FindReadSet(ctx) == nil
+	return ScanAttempt{t, t.markScans()}, scan.FindReadSet(ctx) == nil
 }
 
 // HasExceededLimit reports whether the scans of a are the reason that Commit would return error 1197.

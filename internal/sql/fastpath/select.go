@@ -128,17 +128,13 @@ func (s *selectOperation) writePointResult(e *execution, row, filter []byte) (er
 func (s *selectOperation) scanRows(ctx context.Context, e *execution, bound *query.BoundScan, offset int) (err error) {
 	e.writer.WriteColumns(s.columns)
 	reader, isValidatedByCommit := s.getReader(e)
-	runQuery := e.kv.RunQuery
 	if isValidatedByCommit {
 		transaction := e.session.GetTransaction()
 		transaction.BeginStatement()
 		defer func() { transaction.EndStatement(err != nil || e.scannedRowCount > 0) }()
-		if s.ReadOptions.Lock != txn.NoLock || !transaction.IsBeforeReadOnlyInstant() {
-			return s.scanWithFallback(ctx, e, reader, bound, offset)
-		}
-		runQuery = transaction.RunReadOnlyQuery
+		return s.scanWithFallback(ctx, e, reader, bound, offset)
 	}
-	err = runQuery(ctx, func(ctx context.Context, reads *scan.ReadSet) error {
+	err = e.kv.RunQuery(ctx, func(ctx context.Context, reads *scan.ReadSet) error {
 		e.dropHeldRows()
 		reads.ListExtents = func() []scan.Extent { return []scan.Extent{{Scan: bound.Scan, Ranges: bound.Ranges}} }
 		reads.HasOneScan = len(bound.Ranges) == 1 && e.session.GetTransaction() == nil

@@ -128,9 +128,6 @@ func (x *execution) applyAlter(stored *protocol.Table, request *protocol.AlterTa
 // startCounterAboveRows completes a request that makes a column of table AUTO_INCREMENT.
 // The controller raises the counter above later values while the column accepts no writes.
 func (x *execution) startCounterAboveRows(table *protocol.Table, request *protocol.AlterTable) error {
-	if err := x.requireVersion4("adding AUTO_INCREMENT"); err != nil {
-		return err
-	}
 	columns := request.Table.Columns
 	name := ast.QuoteName(table.FindColumnByID(columns[slices.IndexFunc(columns, (*protocol.Column).GetAutoIncrement)].Id).Name)
 	items := fmt.Sprintf("CAST(GREATEST(MAX(%s), 0) AS UNSIGNED), MAX(%[1]s = 0)", name)

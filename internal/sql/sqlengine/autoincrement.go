@@ -1,7 +1,6 @@
 package sqlengine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -17,12 +16,6 @@ import (
 )
 
 const (
-	// With AUTO_ID_CACHE, or before cluster version 4, a router reserves AUTO_INCREMENT values in blocks. Without
-	// that option, a block that lasts less than targetBlockLifetime doubles the size of the next one, so that inserts
-	// continue for a while without a controller.
-	initialBlockSize    = 1024
-	maxBlockSize        = 1 << 20
-	targetBlockLifetime = time.Minute
 	// A block that is discarded mostly unused halves the size of the next one, down to
 	// minBlockSize, so that frequent explicit values do not exhaust the column.
 	minBlockSize = 16
@@ -46,8 +39,7 @@ type blockState struct {
 	// of them that this router has generated or observed is below next.
 	start, next, end uint64
 	blockSize        uint64
-	reserveTime      time.Time
-	// generatedCount is the number of values generated since reserveTime.
+	// generatedCount is the number of values generated since the block was reserved.
 	generatedCount uint64
 	// Invariant: of the values below horizon, routers can generate only those in
 	// [blocksStart, blocksEnd). The controller's next value never decreases, so
@@ -152,10 +144,11 @@ func (e *Engine) lockSequence(ctx context.Context, table *protocol.Table) (*bloc
 	}
 }
 
-// reserveBlock leaves at least count values in state.
+// reserveBlock leaves at least count values in state. Without AUTO_ID_CACHE it reserves no more,
+// so values also ascend while the counter of an upgraded table waits to move to its partition.
 func (e *Engine) reserveBlock(ctx context.Context, table *protocol.Table, state *blockState, count uint64) error {
-	maxValue, cacheSize := getMaxAutoIncrement(table), uint64(table.AutoIdCache)
-	blockSize := min(state.getNextBlockSize(count, cmp.Or(cacheSize, initialBlockSize)), cmp.Or(cacheSize, maxBlockSize), maxValue/minBlocksPerRange+1)
+	maxValue, cacheSize := getMaxAutoIncrement(table), max(uint64(table.AutoIdCache), 1)
+	blockSize := min(state.getNextBlockSize(count, cacheSize), cacheSize, maxValue/minBlocksPerRange+1)
 	size := min(count+blockSize-1, math.MaxUint64-max(state.horizon, state.end))
 	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
 	defer cancel()
@@ -170,7 +163,7 @@ func (e *Engine) reserveBlock(ctx context.Context, table *protocol.Table, state 
 	default:
 		state.start, state.next = first, first
 	}
-	state.end, state.blockSize, state.reserveTime, state.generatedCount = first+size, blockSize, time.Now(), 0
+	state.end, state.blockSize, state.generatedCount = first+size, blockSize, 0
 	if state.end-state.next < count || state.next+count-1 > maxValue {
 		state.next = state.end
 		return newExhaustedError(table)
@@ -183,16 +176,14 @@ func newExhaustedError(table *protocol.Table) error {
 }
 
 // getNextBlockSize returns the size of the block after one that lacks count values.
-func (s *blockState) getNextBlockSize(count, initialSize uint64) uint64 {
+func (s *blockState) getNextBlockSize(count, cacheSize uint64) uint64 {
 	switch demand := s.generatedCount + count; {
 	case s.blockSize == 0:
-		return initialSize
+		return cacheSize
 	case demand < s.blockSize/2:
-		return max(min(s.blockSize, initialSize)/2, 2*demand, minBlockSize)
-	case s.blockSize < initialSize, time.Since(s.reserveTime) < targetBlockLifetime && s.horizon <= s.end:
-		return 2 * s.blockSize
+		return max(s.blockSize/2, 2*demand, minBlockSize)
 	}
-	return s.blockSize
+	return 2 * s.blockSize
 }
 
 func convertSequenceError(err error, table *protocol.Table) error {

@@ -96,7 +96,7 @@ func (x *execution) checkBatchesAllowed() error {
 	switch {
 	case x.transaction != nil || !x.settings.isAutocommit:
 		return syntax.NewUnsupportedError("BATCH without autocommit, because each batch commits")
-	case x.tableLock != nil || x.lockedTables != nil || x.globalLock != nil:
+	case x.lockedTables != nil || x.globalLock != nil:
 		return syntax.NewUnsupportedError("BATCH under a table lock")
 	case x.parsed.AssignsLastInsertID || len(x.parsed.AssignedVariables) > 0:
 		return syntax.NewUnsupportedError("BATCH with LAST_INSERT_ID(expression) or ':='")

@@ -3,7 +3,6 @@ package sqlengine
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -17,65 +16,15 @@ import (
 
 var (
 	errSnapshotChanged = sqlerror.New(sqlerror.Retryable,
-		"rows that were read under LOCK TABLES or WITH CONSISTENT SNAPSHOT have changed, because neither blocks writers; pause the writes and retry, or use hotsplit backup")
+		"rows that were read WITH CONSISTENT SNAPSHOT have changed, because that blocks no writers; pause the writes and retry, or use hotsplit backup")
 	errExclusiveTableLock = sqlerror.New(sqlerror.NotSupported,
 		"LOCK TABLES ... WRITE cannot block other sessions for more than 1 s; use a transaction or GET_LOCK, or SET foreign_key_checks = 0 to load a dump into tables that nobody else uses")
-	errUnprotectedAccess = sqlerror.New(sqlerror.NotSupported,
-		"LOCK TABLES blocks no other session before cluster version 4, so reads and writes under it must share one transaction; not applied, use BEGIN and COMMIT, or SET autocommit = 0")
 )
-
-// tableLock tracks the statements between LOCK TABLES and UNLOCK TABLES before cluster version 4. No lock
-// is taken, so only these sequences are accepted: queries alone, which are
-// validated together; inserts of constants alone, as in a dump; one statement or
-// one transaction.
-type tableLock struct {
-	reads               *scan.ReadSet
-	hasRead, hasWritten bool
-	// transaction is that of all statements so far, or nil if they do not share one.
-	transaction *txn.Transaction
-}
 
 // isLoadingDump reports whether the session has run the header of a dump, whose LOCK TABLES ... WRITE
 // only makes MySQL load faster. Any other caller relies on the exclusion that it would not get.
 func (s *Session) isLoadingDump() bool {
 	return s.getNumericVariable("foreign_key_checks") == 0 || s.getNumericVariable("unique_checks") == 0
-}
-
-// admitUnderLock refuses a statement that only a real table lock would isolate.
-func (s *Session) admitUnderLock(isRead, isWrite bool) error {
-	lock := s.tableLock
-	if lock == nil {
-		return nil
-	}
-	transaction := s.GetTransaction()
-	if (lock.hasRead || lock.hasWritten) && (transaction == nil || transaction != lock.transaction) {
-		if (lock.hasRead || isRead) && (lock.hasWritten || isWrite) {
-			return errUnprotectedAccess
-		}
-		transaction = nil
-	}
-	lock.transaction, lock.hasRead, lock.hasWritten = transaction, lock.hasRead || isRead, lock.hasWritten || isWrite
-	return nil
-}
-
-// isBlindInsert reports whether node stores rows without depending on any.
-func isBlindInsert(node ast.Write) bool {
-	insert, isInsert := node.(*ast.Insert)
-	if !isInsert || len(insert.OnDuplicate) > 0 {
-		return false
-	}
-	return insert.Query == nil &&
-		!slices.ContainsFunc(insert.Rows, func(row ast.Tuple) bool { return ast.ContainsSubquery(row) })
-}
-
-// getRetainedReads returns the set against which each query of the session is
-// validated when it ends, or nil. Dump tools never commit, so a check at COMMIT
-// would let them save an inconsistent dump.
-func (s *Session) getRetainedReads() *scan.ReadSet {
-	if s.tableLock != nil {
-		return s.tableLock.reads
-	}
-	return s.snapshotReads
 }
 
 // queryConsumer receives the result of statement.
@@ -100,9 +49,6 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 		return err
 	}
 	consume = x.verifyLocksAfterQuery(consume, statement.IsLocking)
-	if err := x.admitUnderLock(true, false); err != nil {
-		return err
-	}
 	if statement.IsForUpdate && x.getCharacteristics().isReadOnly {
 		return errReadOnly
 	}
@@ -112,14 +58,14 @@ func (x *execution) runQuery(node ast.Query, statement *query.Statement, relatio
 	if isValidatedByCommit {
 		consume = consumeAsStatement(consume)
 	}
-	switch reads := x.getRetainedReads(); {
+	switch reads := x.snapshotReads; {
 	case isValidatedByCommit && !statement.IsLocking && x.readsSnapshot():
 	case reads != nil:
 		statement.Context = reads.Attach(x.ctx)
 		return consume(statement, &scalar.Relation{Fields: relation.Fields, Run: func(emit func([]rowcodec.Value) error) error {
 			return x.validateRetainedReads(transaction, reads, relation.Run(emit))
 		}})
-	case isValidatedByCommit && (statement.IsLocking || !transaction.IsBeforeReadOnlyInstant()):
+	case isValidatedByCommit:
 		return consume(statement, relation)
 	case statement.IsLocking:
 		statement, relation, err := x.readSerializably(node)
@@ -140,7 +86,7 @@ func (x *execution) validateRetainedReads(transaction *txn.Transaction, reads *s
 	if !isUnchanged {
 		return cmp.Or[error](err, errSnapshotChanged)
 	}
-	return cmp.Or(x.checkNoTableAdded(), queryErr)
+	return queryErr
 }
 
 // consumeAsStatement returns a consumer that makes the reads of consume one statement of the query's transaction.
@@ -171,12 +117,10 @@ func (x *execution) emitValidatedRows(node ast.Query, first *query.Statement, re
 		runQuery = func(ctx context.Context, body func(context.Context, *scan.ReadSet) error) error {
 			return x.engine.kv.RunPastQuery(ctx, x.pastTimestamp, body)
 		}
-	} else if !first.SkipsValidation && x.readsSnapshot() {
+	} else if !first.SkipsValidation {
 		runQuery = func(ctx context.Context, body func(context.Context, *scan.ReadSet) error) error {
 			return first.Transaction.RunSnapshotQuery(ctx, planned, body)
 		}
-	} else if !first.SkipsValidation {
-		runQuery = first.Transaction.RunReadOnlyQuery
 	}
 	err := runQuery(x.ctx, func(ctx context.Context, reads *scan.ReadSet) (err error) {
 		if isRetry {

@@ -17,8 +17,6 @@ import (
 func (x *execution) checkConstraints(table *protocol.Table) error {
 	if !catalog.NeedsRouterRules(table) {
 		return nil
-	} else if err := x.requireVersion4("foreign keys, generated columns and this CHECK"); err != nil {
-		return err
 	}
 	for _, key := range table.ForeignKeys {
 		if key.Id != 0 {

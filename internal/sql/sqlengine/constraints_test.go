@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
@@ -24,16 +23,6 @@ func TestConstraints(t *testing.T) {
 		"generation_beside_writes": testGenerationBesideWrites,
 	} {
 		t.Run(name, func(t *testing.T) { run(t, f, name) })
-	}
-}
-
-func TestConstraintsNeedVersion4(t *testing.T) {
-	session := startFixtureAt(t, clusterversion.V3).connectToNewDatabase(t, "old")
-	session.mustRun("CREATE TABLE p (id INT UNSIGNED PRIMARY KEY CHECK (id >= 0))")
-	for _, statement := range []string{
-		"CREATE TABLE c (id INT UNSIGNED REFERENCES p (id))", "ALTER TABLE p ADD CHECK (id > 0)", "ALTER TABLE p ADD n INT AS (id)", "CREATE VIEW v AS SELECT 1",
-	} {
-		session.expect(statement, "error 1235")
 	}
 }
 

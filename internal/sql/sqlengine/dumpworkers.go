@@ -43,9 +43,6 @@ func (s *Session) formatCatalogLockName(known *catalog.Snapshot) string {
 // registerDumpLock follows each successful statement of mydumper, and holds the named locks as long as a table lock.
 func (x *execution) registerDumpLock() error {
 	switch isLocked := x.listHeldLocks() != nil; {
-	case x.tableLock != nil && !x.isLoadingDump():
-		x.failDump(syntax.NewUnsupportedError("a parallel dump under LOCK TABLES until the upgrade to cluster version 4 has ended"))
-		return x.dump.err
 	case isLocked && x.dump.catalogLockName == "" && !x.isLoadingDump():
 		x.dump.catalogLockName = x.formatCatalogLockName(x.snapshot)
 		for _, name := range []string{x.dump.catalogLockName, x.formatGuardLockName()} {

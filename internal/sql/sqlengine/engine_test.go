@@ -28,6 +28,7 @@ func TestEngine(t *testing.T) {
 		{"ConcurrentExplicitValues", testConcurrentExplicitValues},
 		{"ExplicitValuesKeepBlocks", testExplicitValuesKeepBlocks},
 		{"ConsecutiveGeneratedValues", testConsecutiveGeneratedValues},
+		{"ValuesAscendBeforeTheCounterMoves", testValuesAscendBeforeTheCounterMoves},
 		{"RevocationsKeepValuesSmall", testRevocationsKeepValuesSmall},
 		{"RetriesAfterImportKeepValuesSmall", testRetriesAfterImportKeepValuesSmall},
 		{"RefusedExplicitValueKeepsBlock", testRefusedExplicitValueKeepsBlock},

@@ -306,9 +306,6 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 		return err
 	}
 	if change := x.findSchemaChange(statement.Node); change != nil {
-		if x.tableLock != nil && x.tableLock.hasRead {
-			return errUnprotectedAccess
-		}
 		return x.runChangeUnderLocks(statement.Node, change)
 	}
 	return syntax.NewUnsupportedError("the statement %.60q", statement.Text)
@@ -330,10 +327,6 @@ func (x *execution) refreshCatalog() {
 // retryWithNewerCatalog repeats attempt while it fails because of an old catalog.
 func (x *execution) retryWithNewerCatalog(attempt func() error) error {
 	var fenceDeadline time.Time
-	var initialLock tableLock
-	if x.tableLock != nil {
-		initialLock = *x.tableLock
-	}
 	for attemptCount := 1; ; {
 		x.snapshot = x.getCatalog()
 		err := x.bindParameters()
@@ -368,9 +361,6 @@ func (x *execution) retryWithNewerCatalog(attempt func() error) error {
 			}
 		}
 		x.discardAttempt()
-		if x.tableLock != nil {
-			*x.tableLock = initialLock // admitUnderLock must count the statement once.
-		}
 	}
 }
 

@@ -30,6 +30,18 @@ func testConsecutiveGeneratedValues(_ *testing.T, f *fixture, c *client) {
 	}
 }
 
+// A table from below cluster version 4 has neither AUTO_ID_CACHE nor ordered values, until its running schema change ends.
+func testValuesAscendBeforeTheCounterMoves(t *testing.T, f *fixture, c *client) {
+	c.mustRun("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY) AUTO_ID_CACHE = 1024")
+	table := c.engine.watcher.Get().GetTable(c.database, "t").Table.CloneVT()
+	table.AutoIdCache = 0
+	for index := range 6 {
+		first, err := f.engines[index%2].AllocateAutoIncrement(t.Context(), table, 3)
+		require.NoError(t, err)
+		require.EqualValues(t, 1+3*index, first)
+	}
+}
+
 // testRevocationsKeepValuesSmall repeats inserts that were rolled back, with the same value, through another router.
 func testRevocationsKeepValuesSmall(t *testing.T, f *fixture, c *client) {
 	const retryCount = 20
@@ -42,7 +54,7 @@ func testRevocationsKeepValuesSmall(t *testing.T, f *fixture, c *client) {
 		c.mustRun("ROLLBACK")
 		other.mustRun(fmt.Sprintf("INSERT INTO t VALUES (%d)", c.lastInsertID))
 	}
-	require.Less(t, c.lastInsertID, uint64(2*initialBlockSize+retryCount*minBlockSize))
+	require.Less(t, c.lastInsertID, uint64(2*1024+retryCount*minBlockSize))
 }
 
 func testRetriesAfterImportKeepValuesSmall(t *testing.T, f *fixture, c *client) {
@@ -59,7 +71,7 @@ func testRetriesAfterImportKeepValuesSmall(t *testing.T, f *fixture, c *client) 
 		c.mustRun("ROLLBACK")
 		other.mustRun(fmt.Sprintf("INSERT INTO t VALUES (%d)", c.lastInsertID))
 	}
-	require.Less(t, c.lastInsertID, uint64(2*importedRowCount+2*initialBlockSize+retryCount*(minBlockSize+maxMarginPerValue)))
+	require.Less(t, c.lastInsertID, uint64(2*importedRowCount+2*1024+retryCount*(minBlockSize+maxMarginPerValue)))
 }
 
 func testRefusedExplicitValueKeepsBlock(t *testing.T, f *fixture, c *client) {

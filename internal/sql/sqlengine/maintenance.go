@@ -3,15 +3,14 @@ package sqlengine
 import (
 	"cmp"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-// maintenancePrivileges holds what MySQL requires on each table of a statement.
+// maintenancePrivileges holds what MySQL requires on each table of a statement that takes no lock.
 var maintenancePrivileges = map[syntax.MaintenanceKind]Privilege{
-	syntax.LockTables: PrivilegeSelect, syntax.Analyze: PrivilegeSelect | PrivilegeInsert, syntax.ToggleKeys: accounts.PrivilegeAlter,
+	syntax.Analyze: PrivilegeSelect | PrivilegeInsert, syntax.ToggleKeys: accounts.PrivilegeAlter,
 }
 
 // runMaintenance accepts the statements that dumps and tools send and that
@@ -21,22 +20,17 @@ func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
 		x.acknowledgeAbort()
 		return x.commitImplicitly()
 	}
-	canLock := x.engine.kv.GetClusterVersion() >= clusterversion.V4
 	switch kind := statement.Kind; {
 	case kind == syntax.UnlockTables && x.lockedTables != nil:
 		return cmp.Or(x.unlockTables(x.ctx, commit), x.unlockGlobally())
-	case kind == syntax.UnlockTables && x.tableLock == nil:
+	case kind == syntax.UnlockTables:
 		return x.unlockGlobally()
-	case kind == syntax.FlushWithReadLock && (!canLock || x.tableLock != nil):
-		return syntax.NewUnsupportedError("FLUSH TABLES WITH READ LOCK until the upgrade to cluster version 4 has ended")
 	case statement.HasWriteLock() && !x.isLoadingDump():
 		return errExclusiveTableLock
 	case kind == syntax.LockTables && x.lockedTables != nil:
 		if err := x.unlockTables(x.ctx, commit); err != nil {
 			return err
 		}
-	case kind == syntax.UnlockTables || kind == syntax.LockTables:
-		x.tableLock, x.initialCatalog = nil, nil
 	}
 	if err := commit(); err != nil {
 		return err
@@ -51,7 +45,7 @@ func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
 		x.deferredLock = statement
 		return nil
 	}
-	if canLock && (statement.Kind == syntax.LockTables || statement.Kind == syntax.FlushWithReadLock) {
+	if statement.Kind == syntax.LockTables || statement.Kind == syntax.FlushWithReadLock {
 		return x.acquireTableLock(statement)
 	}
 	var rows [][]any
@@ -62,10 +56,7 @@ func (x *execution) runMaintenance(statement *syntax.Maintenance) error {
 		}
 		rows = append(rows, []any{schema.Table.Database + "." + x.tables.restoreNames(schema.Table.Name), "analyze", "status", "OK"})
 	}
-	switch statement.Kind {
-	case syntax.LockTables:
-		x.tableLock, x.shownSchemas, x.initialCatalog = &tableLock{reads: x.engine.kv.NewReadSet()}, nil, x.snapshot
-	case syntax.Analyze:
+	if statement.Kind == syntax.Analyze {
 		return x.sendRelation(scalar.NewTable([]string{"Table", "Op", "Msg_type", "Msg_text"}, rows))
 	}
 	return nil

@@ -21,8 +21,6 @@ func (x *execution) isPastQuery() bool { return x.parsed != nil && x.parsed.Past
 func (x *execution) evaluatePastTime() error {
 	if _, isQuery := x.parsed.Node.(ast.Query); !isQuery || slices.ContainsFunc(x.parsed.PastTimes, ast.ContainsSubquery) {
 		return errMixedTimes
-	} else if !x.engine.kv.HasTimestamps() {
-		return sqlerror.New(sqlerror.NotSupported, "AS OF TIMESTAMP requires cluster version 4; finish the upgrade of all nodes")
 	}
 	values, _, err := x.evaluateAll(x.parsed.PastTimes...)
 	if err != nil {

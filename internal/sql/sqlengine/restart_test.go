@@ -1,13 +1,11 @@
 package sqlengine
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/kv/backfill"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
@@ -35,14 +33,9 @@ func (c *client) runAcrossDDL(statement string, other *client, ddl string) (line
 }
 
 func TestStatementRestart(t *testing.T) {
-	latest, previous := startFixture(t), startFixtureAt(t, clusterversion.V3)
+	f := startFixture(t)
 	runCase := func(name string, body func(t *testing.T, c, other *client)) {
 		t.Run(name, func(t *testing.T) {
-			f := latest
-			// A snapshot at a timestamp needs no restart, and a schema change breaks a replicated table lock.
-			if strings.HasSuffix(name, "read_only_query") || name == "write_under_table_lock" {
-				f = previous
-			}
 			c, other := f.connectToNewDatabase(t, name), f.connect(t, 0, "root")
 			other.mustRun("USE " + name)
 			for _, table := range []string{"a", "b"} {
@@ -55,33 +48,7 @@ func TestStatementRestart(t *testing.T) {
 	const (
 		addColumn = "ALTER TABLE b ADD COLUMN added INT"
 		readBoth  = "SELECT (SELECT n FROM a WHERE id = 1), (SELECT n FROM b WHERE id = 1)"
-		writeBoth = "UPDATE a, b SET a.n = a.n + 1, b.n = b.n + 1"
 	)
-	runCase("first_read_only_query", func(t *testing.T, c, other *client) {
-		c.mustRun("START TRANSACTION READ ONLY")
-		lines, err := c.runAcrossDDL(readBoth, other, addColumn)
-		require.NoError(t, err)
-		require.Equal(t, []string{"0 | 0"}, lines)
-		other.runUntilApplied(writeBoth)
-		c.expect("COMMIT", "affected 0")
-	})
-	runCase("second_read_only_query", func(t *testing.T, c, other *client) {
-		c.mustRun("START TRANSACTION READ ONLY")
-		c.expect("SELECT n FROM a WHERE id = 1", "0")
-		other.runUntilApplied(writeBoth)
-		lines, err := c.runAcrossDDL("SELECT n FROM b WHERE id = 1", other, addColumn)
-		require.NoError(t, err)
-		require.Equal(t, []string{"1"}, lines)
-		c.expect("COMMIT", "error 1213")
-	})
-	runCase("write_under_table_lock", func(t *testing.T, c, other *client) {
-		c.mustRun("SET foreign_key_checks = 0")
-		c.mustRun("LOCK TABLES b WRITE")
-		_, err := c.runAcrossDDL("UPDATE b SET n = n + 1", other, addColumn)
-		require.NoError(t, err)
-		c.expect("UPDATE b SET n = n + 1", "error 1235")
-		other.expect("SELECT n FROM b", "1")
-	})
 	runCase("select_into", func(t *testing.T, c, other *client) {
 		c.mustRun("SET @total = 0")
 		c.mustRun("BEGIN")

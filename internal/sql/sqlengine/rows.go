@@ -155,11 +155,6 @@ func (x *execution) selectInto(relation *scalar.Relation, variables []string) er
 }
 
 func (x *execution) runWrite(node ast.Write) error {
-	if x.tableLock != nil {
-		if err := x.admitUnderLock(!isBlindInsert(node), true); err != nil {
-			return err
-		}
-	}
 	err := x.writeAtomically(true, func(statement *query.Statement) (query.WriteResult, error) {
 		statement.InsertBatchRowCount = int(x.systemVariables["hotsplit_insert_batch_rows"].Uint())
 		statement.Batch = x.batch
@@ -264,9 +259,6 @@ var errReadOnly = sqlerror.New(sqlerror.ReadOnlyTransaction, "Cannot execute sta
 func (x *execution) loadData(node *syntax.Load) error {
 	if x.options.OpenLocalFile == nil {
 		return sqlerror.New(sqlerror.LocalFileDisabled, "LOAD DATA LOCAL is disabled; enable local files in the client")
-	}
-	if err := x.admitUnderLock(false, true); err != nil {
-		return err
 	}
 	// The file can be read only once, so the catalog must be current beforehand.
 	x.refreshCatalog()

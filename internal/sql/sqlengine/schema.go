@@ -60,7 +60,6 @@ func (x *execution) runSchemaChange(change func() error) error {
 	if err := x.confirmAccess(); err != nil {
 		return err
 	}
-	x.shownSchemas, x.initialCatalog = nil, nil // LOCK TABLES permits the session's own changes.
 	return convertChangeError(change())
 }
 

@@ -97,7 +97,8 @@ type sessionState struct {
 	current    characteristics
 	next       *characteristics
 	savepoints []savepoint
-	// snapshotReads is set in a transaction WITH CONSISTENT SNAPSHOT.
+	// snapshotReads is set in a transaction WITH CONSISTENT SNAPSHOT. A query that does not read the snapshot is validated against it
+	// when it ends. Dump tools never commit, so a check at COMMIT would let them save an inconsistent dump.
 	snapshotReads *scan.ReadSet
 	// excludedGroups has the error for each table group that verifyOwnerLocks has excluded from the latest snapshot.
 	excludedGroups map[uint32]error
@@ -105,14 +106,12 @@ type sessionState struct {
 	lockedTables, globalLock *heldLock
 	deferredLock             *syntax.Maintenance // See settleDeferredLock.
 	dump                     dumpState
-	// tableLock replaces lockedTables before cluster version 4.
-	tableLock *tableLock
-	// shownSchemas holds the results of SHOW CREATE TABLE under snapshotReads or tableLock, by qualified name.
+	// shownSchemas holds the results of SHOW CREATE TABLE under snapshotReads, by qualified name.
 	// A nil value marks a table for which information_schema has since had an incompatible definition.
 	shownSchemas map[string]*rowcodec.Schema
 	// lastShownSchema is the latest addition to shownSchemas. It is obsolete if shownSchemas is nil.
 	lastShownSchema *rowcodec.Schema
-	// initialCatalog is the one at which snapshotReads or tableLock began, or nil.
+	// initialCatalog is the one at which snapshotReads began, or nil.
 	initialCatalog *catalog.Snapshot
 	// isSnapshotCatalogConfirmed says that the controller had initialCatalog after takeConsistentSnapshot.
 	isSnapshotCatalogConfirmed bool
@@ -214,7 +213,7 @@ func (s *Session) AllowsPlanCache() bool {
 // AllowsTemplates reports whether a query.Template means what it does in a new session.
 func (s *Session) AllowsTemplates() bool {
 	return s.listHeldLocks() == nil && s.deferredLock == nil && !s.settings.keepsZeroID && s.settings.location == time.UTC && s.next == nil && s.aborted == nil &&
-		s.skippedAutocommit == 0 && !s.getCharacteristics().isReadOnly && s.getRetainedReads() == nil && !s.settings.hasBinaryCharacterSet()
+		s.skippedAutocommit == 0 && !s.getCharacteristics().isReadOnly && s.snapshotReads == nil && !s.settings.hasBinaryCharacterSet()
 }
 
 // GetQueryTimeout returns @@max_execution_time, which is zero without a limit.

@@ -176,7 +176,7 @@ func (x *execution) convertCreationError(err error) error {
 }
 
 func (x *execution) tryCreateSessionTable(node *syntax.CreateTable, prefix string) (stored ast.TableName, err error) {
-	if err := cmp.Or(x.requireVersion4("temporary tables and CREATE TABLE ... SELECT"), catalog.ValidateName(node.Table.Name, sqlerror.WrongTableName)); err != nil {
+	if err := catalog.ValidateName(node.Table.Name, sqlerror.WrongTableName); err != nil {
 		return stored, err
 	}
 	definition, _, err := x.addQueryColumns(node)

@@ -15,11 +15,8 @@ const (
 	importedSnapshotVariable = "hotsplit_import_snapshot"
 )
 
-var (
-	errImportUnsupported = sqlerror.New(sqlerror.NotSupported, "@@"+importedSnapshotVariable+" needs cluster version 4")
-	errImportedCatalog   = sqlerror.New(sqlerror.TableDefinitionChanged,
-		"tables or accounts have changed since the snapshot of @@"+importedSnapshotVariable+"; take a new snapshot")
-)
+var errImportedCatalog = sqlerror.New(sqlerror.TableDefinitionChanged,
+	"tables or accounts have changed since the snapshot of @@"+importedSnapshotVariable+"; take a new snapshot")
 
 // snapshotID names a consistent snapshot to other sessions. The zero value is none.
 type snapshotID struct {
@@ -56,9 +53,6 @@ func (x *execution) exportSnapshot() (native any, err error) {
 
 // importSnapshot replaces takeConsistentSnapshot while @@hotsplit_import_snapshot is set.
 func (x *execution) importSnapshot(id snapshotID) error {
-	if !x.transaction.CanReadSnapshot() {
-		return errImportUnsupported
-	}
 	known := x.engine.watcher.Get()
 	if known.GetPermanentVersion() < id.catalogVersion {
 		known, _ = x.engine.tryRefresh(x.ctx)

@@ -10,12 +10,12 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ddl"
 )
 
-// A dump tool reads a table's definition and then its rows. Neither LOCK TABLES nor WITH CONSISTENT SNAPSHOT
-// blocks a schema change in between, so under them a table's rows must fit the definition that the session has read.
+// A client reads a table's definition and then its rows. After a write or a locking read, a transaction WITH CONSISTENT SNAPSHOT
+// uses the newest catalog, so a table's rows must then fit the definition that the session has read.
 
 // recordShownDefinition follows SHOW CREATE TABLE.
 func (s *Session) recordShownDefinition(schema *rowcodec.Schema) {
-	if s.getRetainedReads() == nil {
+	if s.snapshotReads == nil {
 		return
 	}
 	if s.shownSchemas == nil {
@@ -28,7 +28,7 @@ func (s *Session) recordShownDefinition(schema *rowcodec.Schema) {
 // checkLastShownTableExists precedes a query of information_schema.columns. It returns error 1213 if the table of the
 // latest SHOW CREATE TABLE is missing, because a dump tool silently skips the rows of a table without columns.
 func (x *execution) checkLastShownTableExists() error {
-	if x.getRetainedReads() == nil || x.shownSchemas == nil {
+	if x.snapshotReads == nil || x.shownSchemas == nil {
 		return nil
 	}
 	if table := x.lastShownSchema.Table; x.snapshot.GetTable(table.Database, table.Name) == nil {
@@ -40,7 +40,7 @@ func (x *execution) checkLastShownTableExists() error {
 // checkNamedTablesExist is checkLastShownTableExists for a dump without definitions. It covers the tables
 // of the current database that were in initialCatalog, and whose names are constants of the query's WHERE.
 func (x *execution) checkNamedTablesExist() (err error) {
-	if x.getRetainedReads() == nil || x.initialCatalog == nil || x.parsed == nil {
+	if x.snapshotReads == nil || x.initialCatalog == nil || x.parsed == nil {
 		return nil
 	}
 	block, isSelect := x.parsed.Node.(*ast.Select)
@@ -68,7 +68,7 @@ func (x *execution) checkNamedTablesExist() (err error) {
 // invalidateShownDefinitions precedes a query of information_schema, from which a dump tool takes its select list.
 // A table that differs there must fail checkShownDefinition even if the change is reverted.
 func (x *execution) invalidateShownDefinitions() {
-	if x.getRetainedReads() == nil {
+	if x.snapshotReads == nil {
 		return
 	}
 	for name, shown := range x.shownSchemas {
@@ -83,7 +83,7 @@ func (x *execution) invalidateShownDefinitions() {
 
 // checkShownDefinition returns error 1213 if the rows of current may not fit the definition recorded for its name.
 func (x *execution) checkShownDefinition(current *rowcodec.Schema) error {
-	if x.getRetainedReads() == nil {
+	if x.snapshotReads == nil {
 		return nil
 	}
 	shown, found := x.shownSchemas[strings.ToLower(current.Table.FormatName())]
@@ -96,7 +96,7 @@ func (x *execution) checkShownDefinition(current *rowcodec.Schema) error {
 // checkNameNotReassigned returns error 1213 if the name of current belonged, in initialCatalog, to a table that now has
 // another name. A dump tool lists the names first, so it would omit the rows of that table.
 func (x *execution) checkNameNotReassigned(current *rowcodec.Schema) error {
-	if x.getRetainedReads() == nil || x.initialCatalog == nil {
+	if x.snapshotReads == nil || x.initialCatalog == nil {
 		return nil
 	}
 	initial := x.initialCatalog.GetTable(current.Table.Database, current.Table.Name)
@@ -108,7 +108,7 @@ func (x *execution) checkNameNotReassigned(current *rowcodec.Schema) error {
 
 func newChangedDefinitionError(schema *rowcodec.Schema) error {
 	return sqlerror.New(sqlerror.Retryable,
-		"the definition of table %s has changed during the dump or snapshot, because neither LOCK TABLES nor WITH CONSISTENT SNAPSHOT blocks schema changes; retry",
+		"the definition of table %s has changed during the dump or snapshot, because WITH CONSISTENT SNAPSHOT blocks no schema change; retry",
 		schema.Table.FormatName())
 }
 
@@ -147,19 +147,4 @@ func listConstraints(schema *rowcodec.Schema) (constraints []string) {
 		}
 	}
 	return constraints
-}
-
-// checkNoTableAdded follows a query WITH CONSISTENT SNAPSHOT below cluster version 4. It returns error 1213 if the current
-// database has a table that initialCatalog lacks. Rows may have moved there, and a dump tool has not listed it.
-func (x *execution) checkNoTableAdded() error {
-	if x.snapshotReads == nil || x.initialCatalog == nil || x.transaction.HasTakenSnapshot() {
-		return nil
-	}
-	current, _ := x.engine.tryRefresh(x.ctx)
-	for _, table := range current.Catalog.Tables {
-		if strings.EqualFold(table.Database, x.database) && x.initialCatalog.GetTable(table.Database, table.Name) == nil {
-			return newChangedDefinitionError(current.GetTableByID(table.Id))
-		}
-	}
-	return nil
 }

@@ -46,7 +46,7 @@ func (s *Session) hasConsistentSnapshot() bool {
 
 // readsSnapshot reports whether a plain query that its transaction validates runs on that transaction's snapshot.
 func (s *Session) readsSnapshot() bool {
-	return s.hasConsistentSnapshot() || s.current.isReadOnly && s.getRetainedReads() == nil && s.transaction.CanReadSnapshot()
+	return s.hasConsistentSnapshot() || s.current.isReadOnly && s.snapshotReads == nil && s.transaction.CanReadSnapshot()
 }
 
 // selectCatalog makes a statement that only reads use the catalog of its transaction's snapshot, if there is one.

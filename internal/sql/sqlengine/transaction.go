@@ -70,14 +70,11 @@ func (s *Session) getCharacteristics() characteristics {
 // those reads. Under READ COMMITTED a plain query is validated by itself, and needs the transaction only for its writes.
 func (s *Session) GetReadTransaction(isLocking bool) (_ *txn.Transaction, isValidatedByCommit bool) {
 	transaction := s.GetTransaction()
-	if transaction != nil && !isLocking && strings.HasPrefix(s.current.isolation, "READ-") && s.getRetainedReads() == nil {
+	if transaction != nil && !isLocking && strings.HasPrefix(s.current.isolation, "READ-") && s.snapshotReads == nil {
 		if !s.hasWrites() {
 			return nil, false
 		}
 		return transaction, false
-	}
-	if transaction != nil && s.current.isReadOnly {
-		transaction.SetReadOnly()
 	}
 	return transaction, transaction != nil
 }
@@ -88,7 +85,6 @@ func (s *Session) Begin(ctx context.Context) error {
 		s.abortNextTransaction()
 		return err
 	}
-	s.tableLock = nil
 	s.startTransaction()
 	return nil
 }
@@ -153,9 +149,7 @@ func (s *Session) discardTransaction() {
 	}
 	s.transaction, s.savepoints, s.snapshotReads, s.generatedKeys = nil, nil, nil, nil
 	s.publishTransaction()
-	if s.tableLock == nil {
-		s.initialCatalog = nil
-	}
+	s.initialCatalog = nil
 }
 
 func (x *execution) begin(statement *syntax.Begin) error {
@@ -164,7 +158,7 @@ func (x *execution) begin(statement *syntax.Begin) error {
 		x.snapshotReads, x.shownSchemas, x.initialCatalog = x.engine.kv.NewReadSet(), nil, x.engine.watcher.Get()
 		if id := x.settings.importedSnapshot; id.timestamp != 0 {
 			err = x.importSnapshot(id)
-		} else if x.transaction.CanReadSnapshot() {
+		} else {
 			err = x.takeConsistentSnapshot()
 		}
 		if err == nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/accounts"
@@ -111,9 +110,6 @@ func (x *execution) changeAccounts(statement syntax.AccountStatement) error {
 			return sqlerror.New(sqlerror.AccountOperationFailed, "%s needs a password on a router off loopback", name)
 		}
 		changesSettings := accounts.ChangesSessionSettings(statement)
-		if changesSettings && x.engine.kv.GetClusterVersion() < clusterversion.V4 {
-			return syntax.NewUnsupportedError("account limits and SET GLOBAL before cluster version %d", clusterversion.V4)
-		}
 		revokesAccess := current.MayRevokeAccess(statement)
 		if isSwapped, err := x.engine.swapAccounts(x.ctx, current.version, changed, revokesAccess); err != nil || isSwapped {
 			if err == nil && changesSettings {

@@ -22,7 +22,7 @@ func (x *execution) createView(node *syntax.CreateView) error {
 	if node.MayExist {
 		privilege |= accounts.PrivilegeDrop
 	}
-	if err := cmp.Or(x.requireVersion4("views"), x.tolerateInDump(ddl.CheckPortableName(node.Name.Name)), x.checkTableAccess(node.Name, privilege)); err != nil {
+	if err := cmp.Or(x.tolerateInDump(ddl.CheckPortableName(node.Name.Name)), x.checkTableAccess(node.Name, privilege)); err != nil {
 		return err
 	}
 	if x.isSessionTable(node.Name) {

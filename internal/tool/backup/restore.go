@@ -78,7 +78,7 @@ func (s *session) checkTarget(ctx context.Context, job *restoreJob) (*catalog.Sn
 		return nil, fmt.Errorf("the cluster already has %s, such as %s; restore into a cluster without tables",
 			english.Plural(len(tables), "table", ""), tables[index].FormatName())
 	}
-	return existing, ingest.CheckClusterVersion(existing.Catalog)
+	return existing, nil
 }
 
 func newUnfinishedRestoreError(table *protocol.Table) error {

@@ -46,7 +46,7 @@ func (w *bankWorkload) runStep(r *router) bool {
 	case 0:
 		return checkTotal(r.scanTablesAtomically("accounts"))
 	case 1:
-		if rand.IntN(2) == 0 && r.client.HasTimestamps() {
+		if rand.IntN(2) == 0 {
 			return checkTotal(chooseOne(w.readSnapshot, (*router).joinAccounts)(r))
 		}
 		return checkTotal(r.queryAccounts())
