@@ -2,6 +2,7 @@ package controller
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -15,7 +16,7 @@ func (u *update) changeViews(record *protocol.JobRecord, change *protocol.Change
 		view := s.catalog.GetView(name.Database, name.Name)
 		if view == nil {
 			return sqlerror.New(sqlerror.UnknownTable, "Table '%s.%s' doesn't exist", name.Database, name.Name)
-		} else if change.Expected != nil && !change.Expected.EqualVT(view) {
+		} else if expected := getExpectedView(change, view.Name); expected != nil && !expected.EqualVT(view) {
 			return sqlerror.New(sqlerror.TableDefinitionChanged, "view '%s.%s' was changed concurrently; not applied, retry", name.Database, name.Name)
 		}
 		database := u.editDatabase(name.Database)
@@ -38,6 +39,17 @@ func (u *update) changeViews(record *protocol.JobRecord, change *protocol.Change
 	database := u.editDatabase(created.Database)
 	database.Views, record.Description = append(database.Views, change.Created), "create view "+created.FormatName()
 	return nil
+}
+
+// getExpectedView returns the definition that change requires of its dropped view, or nil.
+// A router of cluster version 4 names none, but its rename creates that definition under another name.
+func getExpectedView(change *protocol.ChangeViews, droppedName string) *protocol.View {
+	if change.Expected != nil || change.Created == nil || strings.EqualFold(change.Created.Name, droppedName) {
+		return change.Expected
+	}
+	expected := change.Created.CloneVT()
+	expected.Name = droppedName
+	return expected
 }
 
 // editDatabase returns the update's copy of an existing database.

@@ -83,13 +83,47 @@ func FindRecoveryPoint(ctx context.Context, feeds []Feed, target Target) (*Recov
 	if err != nil {
 		return nil, err
 	}
+	if target.isNewest() || slices.Equal(sorted, feeds) {
+		return searchEpochs(ctx, sorted, target)
+	}
 	// An epoch that has continued after a start from old disks also spans the times of the discarded ones, but lacks their rows.
-	if !target.isNewest() && !slices.Equal(sorted, feeds) {
-		if point, err := searchEpochs(ctx, feeds, target); !errors.Is(err, ErrNotReached) && !errors.Is(err, errGap) {
-			return point, err
+	point, err := searchEpochs(ctx, feeds, target)
+	if errors.Is(err, ErrNotReached) || errors.Is(err, errGap) {
+		point, err = searchEpochs(ctx, sorted, target)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, older := range sorted[:slices.Index(sorted, point.Feed)] {
+		if older.Epoch > point.Epoch {
+			if err := point.checkDiscardedEpoch(ctx, older); err != nil {
+				return nil, err
+			}
 		}
 	}
-	return searchEpochs(ctx, sorted, target)
+	return point, nil
+}
+
+// checkDiscardedEpoch refuses a time between the copying of the old disks and the end of discarded. The archive lacks the time
+// of that copy, but a backup or segment of p that ends by then is from before it: the epoch of p continued only later.
+func (p *RecoveryPoint) checkDiscardedEpoch(ctx context.Context, discarded Feed) error {
+	discardedEnd, err := discarded.findReadableEnd(ctx)
+	if err != nil || p.Timestamp > hlc.Timestamp(discardedEnd.Timestamp) {
+		return err
+	}
+	end := p.end
+	if p.lastSequence > end.Sequence {
+		header, err := p.ReadHeader(ctx, p.lastSequence)
+		if err != nil {
+			return err
+		}
+		end = header.End
+	}
+	if p.Timestamp <= hlc.Timestamp(end.Timestamp) && end.Timestamp <= discardedEnd.Timestamp {
+		return nil
+	}
+	return fmt.Errorf("%w at %s: a start from old disks has discarded epoch %d, which has no full backup of that time; restore a time after %s",
+		errGap, formatTime(p.Timestamp), discarded.Epoch, formatTime(hlc.Timestamp(discardedEnd.Timestamp)+hlc.Timestamp(time.Millisecond)))
 }
 
 // searchEpochs uses the last of feeds that has a backup from before target.

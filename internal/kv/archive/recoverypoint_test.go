@@ -243,3 +243,19 @@ func FuzzRowBlock(f *testing.F) {
 		}
 	})
 }
+
+// The disks are copied after second 12. The discarded history has an epoch from second 20, without a backup.
+func TestContinuedEpochDoesNotAnswerForDiscardedTimes(t *testing.T) {
+	root := t.TempDir()
+	discarded, current := newEpochWriter(t, root, 9, 20), newEpochWriter(t, root, 3, 10)
+	discarded.addCommits(21, 25)
+	current.addBackup(func() {})
+	current.addCommits(12)
+	current.addCommits(35)
+	require.Equal(t, "backup 3.1, catalog 10, counter 0, commits", describePoint(t, root, 11))
+	require.Equal(t, "backup 3.1, catalog 10, counter 0, commits 12", describePoint(t, root, 12))
+	for _, second := range []int64{13, 22, 25} {
+		require.Contains(t, describePoint(t, root, second), "has discarded epoch 9", second)
+	}
+	require.Equal(t, "backup 3.1, catalog 10, counter 0, commits 12 35", describePoint(t, root, 35))
+}

@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -175,9 +174,6 @@ func (x *execution) renameView(from, to ast.TableName) error {
 }
 
 func (x *execution) changeViews(change *protocol.ChangeViews) error {
-	if x.engine.kv.GetClusterVersion() < clusterversion.V5 {
-		change.Expected = nil
-	}
 	err := x.changeSchema(&protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_ChangeViews{ChangeViews: change}}, false, 0)
 	if err != nil || change.Dropped == nil {
 		return err

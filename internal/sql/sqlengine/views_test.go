@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -147,7 +148,7 @@ func TestViewNeedsNoController(t *testing.T) {
 
 func TestViewChangeFromOutdatedDefinitionLosesNothing(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t)
+	f := startFixtureAt(t, clusterversion.Oldest)
 	first, second := f.connectToNewDatabase(t, "shop"), f.connect(t, 1, "root")
 	for statement, expected := range map[string]string{
 		"RENAME TABLE report TO renamed": "renamed | select 2 | INVOKER", "ALTER VIEW report AS select 3": "report | select 3 | INVOKER",
