@@ -23,7 +23,7 @@ That alone failed the test in mysqldump's last pass, over the views, where nothi
 | The query of a view's options | Omits its collation | No row, which is fatal |
 
 `SHOW INDEX` and `EXPLAIN` run too, because mydumper crashed at their errors. A lost connection in that pass still goes unnoticed (`disconnected_dump_omits_views`).
-No server can fix that: each of those answers needs the connection, and the program ignores its own error.
+No server can fix that: each of those answers needs the connection, and the program ignores its own error. [MySQL 8.4 has the same result](bugs/disconnected_dump_omits_views.md).
 
 Only MySQL's mysqldump sees a database `mysql`. With `--add-drop-database`, a dump by mariadb-dump would replace the target's accounts by that empty database.
 

@@ -42,7 +42,7 @@ plain index of the same name on its other columns, or on any column. That is val
 Rejected by reasoning: a plain column on the replica, because MySQL cannot convert a virtual one, and a replica from a dump would need other statements; and always applying these rows in UTC, which
 gives a replica's readers in the writers' zone an index of other values.
 
-The cluster's own column keeps its writer's zone. MySQL returns that value from the index and the reader's from the row, so no answer equals both, and the reader's would leave the index unusable.
+The cluster's own index keeps the writer's zone, and [its rows have the reader's](bugs/indexed_virtual_column_keeps_writers_zone.md).
 
 ## What remains
 

@@ -29,9 +29,8 @@ The first version only failed the holder. mydumper 0.10 with `-B` sends nothing 
 
 A dead router's publication expires after a minute. A worker that starts later is unprotected, as in MySQL once the lock's connection is lost.
 
-A worker with another user or `_pid` is unprotected too (`table_lock_misses_other_processes`); the holder itself always gets 1213. Such a worker sends the same bytes as an unrelated report,
-so the server can only treat both alike. It can fail every snapshot after a break, or never let a writer break a lock. With the first, one forgotten session fails all reports and dumps; with the second, it stops a sale.
-Both were rejected, so this stays open. Workers in several processes can share an exported snapshot instead.
+That left a worker with another user or `_pid` unprotected. From cluster version 5, a broken lock therefore fails every new snapshot's reads of its table groups,
+unless its holder is mysqldump; see [the bug](bugs/table_lock_misses_other_processes.md).
 
 ## `WRITE` locks stay refused outside dumps
 

@@ -5,5 +5,5 @@
 - **Cause:** The refusals that protect a replica applied to every session, but not to those two statements.
 - **Fix:** A session with a dump's header, and the importer, may create such definitions. The feed omits the constraints and defaults that MySQL refuses. Both statements check the name.
 - **Failed attempts:** None. Other names in the feed were rejected by reading: row events name their table, and other consumers need the real name.
-- **Cost:** A replica still stops at a name that MySQL refuses, which any session without `foreign_key_checks` can create.
-- **Tests:** `TestReplicaFollowsDumpOfEarlierRelease`, `TestDumpWithNamesThatMySQLRefusesLoads`, `TestClusterRefusesTableNamesThatMySQLCannotStore`.
+- **Cost:** A replica [stopped at a name](replica_stops_at_names_from_dump.md) that MySQL refuses.
+- **Tests:** `TestReplicaFollowsDumpOfEarlierRelease`, `TestNamesThatMySQLRefusesLoadOnlyWithoutTheFeed`, `TestClusterRefusesTableNamesThatMySQLCannotStore`.

@@ -20,6 +20,10 @@ import (
 
 // startQueryProxy forwards connections to the first router, with the result of rewrite for each query. Calls of rewrite do not overlap.
 func (f *fixture) startQueryProxy(t *testing.T, rewrite func(query string) string) (port string) {
+	return startQueryProxy(t, "tcp", f.Routers[0].Address, rewrite)
+}
+
+func startQueryProxy(t *testing.T, network, address string, rewrite func(query string) string) (port string) {
 	const headerLength, queryCommand = 4, 3
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -45,7 +49,7 @@ func (f *fixture) startQueryProxy(t *testing.T, rewrite func(query string) strin
 	}
 	go func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			router, err := new(net.Dialer).DialContext(t.Context(), "tcp", f.Routers[0].Address)
+			router, err := new(net.Dialer).DialContext(t.Context(), network, address)
 			if err != nil {
 				_ = client.Close()
 				continue

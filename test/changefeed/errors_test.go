@@ -254,7 +254,7 @@ func TestDumpSucceedsWhileFeedIsBehind(t *testing.T) {
 	f.Execute(locker, "FLUSH TABLES WITH READ LOCK", "SELECT * FROM numbers WHERE id = 1")
 	f.Execute(f.db, "INSERT INTO numbers VALUES ()")
 	_, err := locker.Exec("UNLOCK TABLES")
-	require.ErrorContains(t, err, "a table lock of this client is broken")
+	require.ErrorContains(t, err, "a table lock is broken")
 }
 
 func TestFeedRequiresReplicationPrivileges(t *testing.T) {

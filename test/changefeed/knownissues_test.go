@@ -2,7 +2,6 @@ package changefeed
 
 import (
 	"slices"
-	"testing"
 
 	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
@@ -19,14 +18,4 @@ func (r *replica) findViolation(f *fixture, queries ...string) error {
 		}
 	}
 	return nil
-}
-
-func TestKnownIssuesOfTimeZones(t *testing.T) {
-	t.Parallel()
-	f, r := startFollowedFixture(t)
-	t.Run("indexed virtual column", func(t *testing.T) {
-		f.Execute(f.db, "SET time_zone = '+09:00'", "CREATE TABLE events (id INT PRIMARY KEY, created_at TIMESTAMP NULL, hour INT AS (HOUR(created_at)), KEY (hour))",
-			"INSERT INTO events (id, created_at) VALUES (1, '2024-01-01 10:00:00')")
-		knownissue.Expect(t, "indexed_virtual_column_keeps_writers_zone", func() error { return r.findViolation(f, "SELECT * FROM shop.events") })
-	})
 }

@@ -1,13 +1,17 @@
 package changefeed
 
 import (
+	"database/sql"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
@@ -220,14 +224,34 @@ func TestReplicaFollowsDumpOfDatabaseNamedSys(t *testing.T) {
 	require.NoError(t, r.findViolation(f, "SELECT * FROM sys.jobs"))
 }
 
-func TestDumpWithNamesThatMySQLRefusesLoads(t *testing.T) {
+func TestNamesThatMySQLRefusesLoadOnlyWithoutTheFeed(t *testing.T) {
 	t.Parallel()
 	f, r := startFollowedFixture(t)
-	f.Execute(f.db, "SET foreign_key_checks = 0",
-		"CREATE TABLE events (db_row_id INT)", "CREATE DATABASE IF NOT EXISTS sys", "CREATE DATABASE `😀`", "CREATE TABLE sys.`😀` (`😁` INT)",
-		"CREATE VIEW sys.`😁` AS SELECT 1", "SET foreign_key_checks = 1", "INSERT INTO events VALUES (7), (7)", "ALTER TABLE events ADD note INT")
-	require.Equal(t, []string{"7", "7"}, listRows(t, f.db, "SELECT DB_ROW_ID FROM events"))
-	knownissue.Expect(t, "replica_stops_at_names_from_dump", func() error { return r.findViolation(f) })
+	source := clustertest.Start(t, cluster.Options{ControllerCount: 1, StoreCount: 1, ReplicationFactor: 1})
+	withoutFeed := source.OpenDatabase(0, "")
+	withoutFeed.SetMaxOpenConns(1)
+	for _, db := range []*sql.DB{f.db, withoutFeed} {
+		f.Execute(db, "SET foreign_key_checks = 0", "CREATE DATABASE old", "CREATE TABLE old.plain (id INT)")
+	}
+	for _, statement := range []string{
+		"CREATE TABLE old.events (db_row_id INT)", "CREATE DATABASE `😀`", "CREATE TABLE old.`😀` (id INT)", "CREATE VIEW old.`😁` AS SELECT 1",
+		"CREATE TABLE old.checked (a INT, CHECK (CASE WHEN a > 0 THEN TRUE ELSE FALSE END), `😁` INT)",
+		"CREATE VIEW old.duplicates AS SELECT 1 AS `😀`, 2 AS `?`",
+		"CREATE TABLE old.copied SELECT 1 AS db_trx_id", "ALTER TABLE old.plain ADD KEY gen_clust_index (id)", "ALTER TABLE old.plain ADD CONSTRAINT `😀` CHECK (id > 0)",
+	} {
+		f.Execute(withoutFeed, statement)
+		_, err := f.db.Exec(statement)
+		require.ErrorContains(t, err, "a MySQL replica would stop", statement)
+	}
+	f.Execute(f.db, "CREATE VIEW old.labels AS SELECT 1 AS `😀`, 'a😀'", "DROP DATABASE old")
+	require.NoError(t, r.findViolation(f))
+
+	backup := filepath.Join(t.TempDir(), "backup")
+	output, err := clustertest.RunCommand(t, "backup", "--dir", source.Directory, backup)
+	require.NoError(t, err, output)
+	output, err = clustertest.RunCommand(t, "restore", "--dir", f.Directory, backup)
+	require.NoError(t, err, output)
+	knownissue.Expect(t, "replica_stops_at_restored_names", func() error { return r.findViolation(f) })
 }
 
 func TestReplicaFollowsRestoreOfViews(t *testing.T) {
@@ -293,4 +317,44 @@ func TestVirtualColumnTakesTheZoneOfItsReader(t *testing.T) {
 			require.Equal(t, listRows(t, r.DB, query), listRows(t, f.db, query), "%s in %s", query, zone)
 		}
 	}
+}
+
+func TestIndexedVirtualColumnTakesTheZoneOfItsReader(t *testing.T) {
+	t.Parallel()
+	f, r := startFollowedFixture(t)
+	f.Execute(f.db, `CREATE TABLE events (seller INT, id INT, note INT, created_at TIMESTAMP NULL, hour INT AS (HOUR(created_at)),
+		PRIMARY KEY (seller, id), KEY by_hour (hour), KEY by_seller_hour (seller, hour))`, "SET time_zone = '+09:00'",
+		"INSERT INTO events (seller, id, created_at) VALUES (1, 1, '2024-01-01 10:00:00'), (1, 2, '2024-01-01 03:00:00'), (1, 3, NULL)",
+		"UPDATE events SET note = hour WHERE hour = 3")
+	r.requireReplicated(f)
+	testmysql.Execute(t, r.DB, "USE shop")
+	// In these, MySQL reads the column from no index.
+	queries := []string{
+		"SELECT * FROM events", "SELECT hour FROM events WHERE seller = 1 AND id = 1", "SELECT note, hour FROM events WHERE hour + 0 IN (1, 3)",
+		"SELECT id FROM events WHERE seller = 1 AND id = 1 AND hour = 1", "SELECT SUM(hour), COUNT(note) FROM events",
+		"SELECT a.id, b.hour FROM events a LEFT JOIN events b ON b.seller = 1 AND b.id = a.note - 2 WHERE a.note = 3",
+	}
+	// In these, its result depends on whether it uses the index, unless the reader has the writer's zone.
+	indexedQueries := []string{
+		"SELECT * FROM events FORCE INDEX (by_hour) WHERE hour = 10", "SELECT * FROM events FORCE INDEX (by_hour) WHERE hour = 1",
+		"SELECT * FROM events FORCE INDEX (by_seller_hour) WHERE seller = 1 AND hour = 10",
+		"SELECT * FROM events FORCE INDEX (by_seller_hour) WHERE seller = 1 AND hour BETWEEN 1 AND 2",
+		"SELECT * FROM events FORCE INDEX (by_seller_hour) WHERE seller = 1 ORDER BY hour DESC LIMIT 1",
+	}
+	for _, zone := range []string{"+09:00", "+00:00"} {
+		f.Execute(f.db, "SET time_zone = '"+zone+"'")
+		testmysql.Execute(t, r.DB, "SET time_zone = '"+zone+"'")
+		for _, query := range slices.Concat(queries, indexedQueries) {
+			assert.Equal(t, listRows(t, r.DB, query), listRows(t, f.db, query), "%s in %s", query, zone)
+		}
+	}
+	for _, query := range indexedQueries {
+		withoutIndex := strings.Replace(query, "FORCE INDEX (", "IGNORE INDEX (by_hour, by_seller_hour, ", 1)
+		assert.NotEqual(t, listRows(t, r.DB, query), listRows(t, r.DB, withoutIndex), query)
+	}
+	// A writer in another zone replaces the entries of the stored values.
+	f.Execute(f.db, "UPDATE events SET note = 7 WHERE hour = 10", "DELETE FROM events WHERE hour + 0 = 18")
+	require.Equal(t, []string{"1 1"}, listRows(t, f.db, "SELECT id, hour FROM events WHERE hour IN (1, 3, 10)"))
+	output, err := clustertest.RunCommand(t, "check", "--dir", f.Directory)
+	require.NoError(t, err, output)
 }

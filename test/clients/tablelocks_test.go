@@ -19,7 +19,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 )
 
-const brokenLockMessage = "a table lock of this client is broken"
+const brokenLockMessage = "a table lock is broken"
 
 var parallelDumpOptions = [][]string{nil, {"--lock-all-tables"}, {"--trx-consistency-only"}}
 

@@ -112,8 +112,8 @@ var ErrConflict error = sqlerror.New(sqlerror.Retryable, "rows that the transact
 
 // ErrTableLockBroken says that a partition no longer has the session's table lock.
 var ErrTableLockBroken error = sqlerror.New(sqlerror.Retryable,
-	"a table lock of this client is broken, because a write waited 1 s for it or a locked table was altered; "+
-		"not applied, roll back, unlock and retry, or dump on one connection with --single-transaction")
+	"a table lock is broken, because a write waited 1 s for it or a locked table was altered; "+
+		"not applied, roll back and retry after its holder has unlocked, or dump on one connection with --single-transaction")
 
 // IsConflict reports whether err says that rows changed after a transaction read them.
 func IsConflict(err error) bool { return errors.Is(err, ErrConflict) }

@@ -172,7 +172,7 @@ func (a *Applier) breakRenamedLocks(state *State, next *protocol.Table) {
 
 func (s *State) listPublishedChecks(owner string) (checks []*protocol.TableLockCheck) {
 	for _, lock := range s.sessionLocks {
-		if lock.Owner == owner && isRenewedWithin(lock, publicationLease, time.Now().UnixNano()) {
+		if (lock.Owner == owner || lock.Owner == protocol.AnyTableLockOwner) && isRenewedWithin(lock, publicationLease, time.Now().UnixNano()) {
 			checks = append(checks, lock.Check)
 		}
 	}

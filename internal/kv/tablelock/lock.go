@@ -45,7 +45,7 @@ type Lock struct {
 type Options struct {
 	// IsGlobal says that the targets are all tables of the catalog. The lock also covers the future tables of their groups.
 	IsGlobal bool
-	// Owner identifies the client process for VerifyPublished, which ignores a lock with an exclusive target.
+	// Owner is a client process or protocol.AnyTableLockOwner, for VerifyPublished, which ignores a lock with an exclusive target.
 	Owner string
 	// WaitTimeout limits the wait for conflicting locks.
 	WaitTimeout time.Duration

@@ -65,7 +65,7 @@ func (x *execution) planAlter(current *protocol.Table, references []*rowcodec.Fo
 	}
 	final, err := ddl.AlterTable(current, node.Clauses, x.evaluateForColumn, referencedColumnIDs...)
 	if err == nil {
-		err = cmp.Or(x.checkDefinitionVersion(final), x.checkConstraints(final), x.tolerateInDump(ddl.CheckPortability(current, final)))
+		err = cmp.Or(x.checkDefinitionVersion(final), x.checkConstraints(final), x.checkPortability(current, final))
 	}
 	if err != nil {
 		return nil, err

@@ -19,7 +19,7 @@ import (
 // Invariant: while a process has its guard lock, its snapshots succeed only if it also has the lock that names their catalog.
 
 var errDumpGuard = sqlerror.New(sqlerror.Retryable,
-	"a table lock of this client is broken by a schema change, or the first connection of its dump has failed; start the dump again")
+	"a table lock is broken by a schema change, or the first connection of its dump has failed; start the dump again")
 
 // formatGuardLockName returns a name in upper case, which GET_LOCK cannot take.
 func (s *Session) formatGuardLockName() string {

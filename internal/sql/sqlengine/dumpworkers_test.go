@@ -1,12 +1,12 @@
 package sqlengine
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 func TestFailedDumpStopsWorkersWithoutTheController(t *testing.T) {
@@ -22,18 +22,29 @@ func TestFailedDumpStopsWorkersWithoutTheController(t *testing.T) {
 
 func TestSnapshotOfAnotherProcessAfterBrokenLock(t *testing.T) {
 	t.Parallel()
+	const snapshot, read = "START TRANSACTION WITH CONSISTENT SNAPSHOT", "SELECT COUNT(*) FROM shop.notes"
 	f, holder := createClerk(t)
 	writer, worker := f.connect(t, 1, "root"), f.connect(t, 1, "root")
 	worker.options.ProcessID = "2"
-	holder.mustRun("LOCK TABLES notes READ")
-	writer.mustRun("INSERT INTO shop.notes VALUES (1)")
-	knownissue.Expect(t, "table_lock_misses_other_processes", func() error {
-		worker.mustRun("START TRANSACTION WITH CONSISTENT SNAPSHOT")
-		if rowCount, err := worker.run("SELECT COUNT(*) FROM shop.notes"); err == nil && rowCount != "0" {
-			return knownissue.NewViolation("the worker's snapshot has %s rows, but the locked table had 0", rowCount)
+	for index, test := range [][2]string{{"LOCK TABLES notes READ", read}, {"FLUSH TABLES WITH READ LOCK", snapshot}} {
+		lock, failingStatement := test[0], test[1]
+		holder.mustRun(lock)
+		worker.mustRun(snapshot)
+		writer.mustRun(fmt.Sprintf("INSERT INTO shop.notes VALUES (%d)", index))
+		worker.expect(read, fmt.Sprint(index))
+		if failingStatement != snapshot {
+			worker.mustRun(snapshot)
 		}
-		return nil
-	})
-	holder.expect("SELECT COUNT(*) FROM notes", "error 1213")
+		worker.expect(failingStatement, "error 1213")
+		holder.expect("UNLOCK TABLES", "error 1213")
+		worker.mustRunAll("ROLLBACK", snapshot)
+		worker.expect(read, fmt.Sprint(index+1))
+	}
+
+	// No other process depends on the lock of mysqldump.
+	holder.mustRunAll(dumpToolStatements[toolMysqldump], "LOCK TABLES notes READ")
+	writer.mustRun("INSERT INTO shop.notes VALUES (2)")
+	worker.mustRun(snapshot)
+	worker.expect(read, "3")
 	holder.expect("UNLOCK TABLES", "error 1213")
 }

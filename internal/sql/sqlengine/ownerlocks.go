@@ -1,6 +1,8 @@
 package sqlengine
 
 import (
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
@@ -15,8 +17,17 @@ var errUnroutedGroup = sqlerror.New(sqlerror.Retryable,
 // getLockOwner identifies the client's process. It omits the address, which a load balancer may vary between connections.
 func (s *Session) getLockOwner() string { return s.options.User + "\x00" + s.options.ProcessID }
 
-// verifyOwnerLocks follows takeConsistentSnapshot. It excludes from the snapshot the table groups in which the
-// client's process has a broken READ lock and, without the controller, those whose route is not cached.
+// getPublishedLockOwner returns the owner whose snapshots depend on the session's table lock. Any process can be a worker of the holder,
+// unless that is mysqldump, which has one connection.
+func (s *Session) getPublishedLockOwner() string {
+	if s.dump.tool == toolMysqldump || s.dump.tool == toolMysqldump8 || s.engine.kv.GetClusterVersion() < clusterversion.V5 {
+		return s.getLockOwner()
+	}
+	return protocol.AnyTableLockOwner
+}
+
+// verifyOwnerLocks follows takeConsistentSnapshot. It excludes from the snapshot the table groups with a broken
+// READ lock that is published for the client's process and, without the controller, those whose route is not cached.
 func (x *execution) verifyOwnerLocks(hasController bool) error {
 	var groupIDs []uint32
 	x.excludedGroups = map[uint32]error{}

@@ -95,7 +95,7 @@ func (x *execution) createDatabase(node *syntax.CreateDatabase) error {
 	if node.IfNotExists && strings.EqualFold(node.Name, accounts.DatabaseName) || strings.EqualFold(node.Name, "sys") && !x.isLoadingDump() {
 		return x.tolerateError(sqlerror.New(sqlerror.DatabaseExists, "Can't create database '%s'; database exists", node.Name), node.IfNotExists)
 	}
-	if err := cmp.Or(x.checkDatabaseChange(node.Name, accounts.PrivilegeCreate), x.tolerateInDump(ddl.CheckPortableName(node.Name))); err != nil {
+	if err := cmp.Or(x.checkDatabaseChange(node.Name, accounts.PrivilegeCreate), x.tolerateNameInDump(ddl.CheckPortableName(node.Name))); err != nil {
 		return err
 	}
 	collation, err := ddl.ResolveCollation(node.Options.CharacterSet, node.Options.Collation, "")
@@ -233,7 +233,7 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 		if err != nil {
 			return nil, err
 		}
-		return request, x.tolerateInDump(ddl.CheckPortability(nil, request.Table))
+		return request, x.checkPortability(nil, request.Table)
 	}
 	if node.GroupName != "" || len(node.PartitionColumns) > 0 || node.LastHashBits != 0 {
 		return nil, syntax.NewUnsupportedError("partition clauses in CREATE TABLE ... LIKE")
@@ -242,15 +242,35 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 	if err != nil {
 		return nil, err
 	}
-	return ddl.CopyTable(original.Table, x.snapshot.GetGroupByID(original.Table.GroupId), database.Name, name), ddl.CheckPortableName(name)
+	request := ddl.CopyTable(original.Table, x.snapshot.GetGroupByID(original.Table.GroupId), database.Name, name)
+	return request, cmp.Or(ddl.CheckPortableName(name), x.refuseNameInFeed(ddl.CheckPortableNames(nil, request.Table)))
 }
 
-// tolerateInDump returns portabilityErr, the refusal of a definition that MySQL refuses, unless a dump is being loaded. Earlier releases dumped them.
-func (x *execution) tolerateInDump(portabilityErr error) error {
+// checkPortability refuses what final adds to current and MySQL refuses, unless a dump is being loaded. Earlier releases dumped such definitions.
+func (x *execution) checkPortability(current, final *protocol.Table) error {
 	if x.isLoadingDump() {
+		return x.refuseNameInFeed(ddl.CheckPortableNames(current, final))
+	}
+	return ddl.CheckPortability(current, final)
+}
+
+// tolerateNameInDump is checkPortability for the result of ddl.CheckPortableName.
+func (x *execution) tolerateNameInDump(nameErr error) error {
+	if x.isLoadingDump() {
+		return x.refuseNameInFeed(nameErr)
+	}
+	return nameErr
+}
+
+// refuseNameInFeed returns nameErr, MySQL's refusal of a name, if the feed is on. A replica would stop at that name.
+func (x *execution) refuseNameInFeed(nameErr error) error {
+	if nameErr == nil {
+		return nil
+	} else if known, isCurrent := x.engine.tryRefresh(x.ctx); isCurrent && known.Catalog.FeedEpoch == 0 {
 		return nil
 	}
-	return portabilityErr
+	refusal := sqlerror.From(nameErr)
+	return sqlerror.New(refusal.Code, "%s; a MySQL replica would stop at it, so use another name, or run the statement while the archive is off", refusal.Message)
 }
 
 // dropTables drops all tables of node or none. It resolves the names again if one has passed to another table.

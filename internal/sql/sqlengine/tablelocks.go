@@ -92,7 +92,7 @@ func (x *execution) acquireTableLock(statement *syntax.Maintenance) error {
 			}
 		}
 		lock.Lock, err = tablelock.Acquire(x.ctx, x.engine.kv.Client, slices.Collect(maps.Values(lock.targets)), tablelock.Options{
-			IsGlobal: isGlobal, Owner: x.getLockOwner(), WaitTimeout: time.Duration(seconds) * time.Second,
+			IsGlobal: isGlobal, Owner: x.getPublishedLockOwner(), WaitTimeout: time.Duration(seconds) * time.Second,
 		})
 		if err == nil && isGlobal {
 			x.globalLock = lock

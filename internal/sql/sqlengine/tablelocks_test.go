@@ -37,7 +37,7 @@ func testTableLocks(t *testing.T, f *fixture, c *client) {
 		c.mustRun("ROLLBACK")
 	}
 
-	// Until the holder unlocks, new snapshots of its process exclude the table, even if the holder has received the error.
+	// Until the holder unlocks, new snapshots of any process exclude the table, even if the holder has received the error.
 	const snapshot, readOther = "START TRANSACTION WITH CONSISTENT SNAPSHOT", "SELECT n FROM b"
 	unrelated := c.connectToOtherEngine(f)
 	unrelated.options.ProcessID = "2"
@@ -51,7 +51,9 @@ func testTableLocks(t *testing.T, f *fixture, c *client) {
 			other.mustRunAll("ROLLBACK", read)
 			c.expect(read, "error 1213")
 		}
-		unrelated.mustRunAll(snapshot, read, "COMMIT")
+		unrelated.mustRunAll(snapshot, readOther)
+		unrelated.expect(read, "error 1213")
+		unrelated.mustRun("ROLLBACK")
 		c.expect("UNLOCK TABLES", "error 1213")
 		other.mustRunAll(snapshot, read, "COMMIT")
 	}

@@ -21,7 +21,7 @@ func (x *execution) createView(node *syntax.CreateView) error {
 	if node.MayExist {
 		privilege |= accounts.PrivilegeDrop
 	}
-	if err := cmp.Or(x.tolerateInDump(ddl.CheckPortableName(node.Name.Name)), x.checkTableAccess(node.Name, privilege)); err != nil {
+	if err := cmp.Or(x.tolerateNameInDump(ddl.CheckPortableName(node.Name.Name)), x.checkTableAccess(node.Name, privilege)); err != nil {
 		return err
 	}
 	if x.isSessionTable(node.Name) {
@@ -108,7 +108,11 @@ func (x *execution) defineView(node *syntax.CreateView, database string, previou
 			view.Sql = fmt.Sprintf("select %s from (%s) %s", columns, view.Sql, ast.QuoteName(view.Name))
 		}
 	}
-	return view, fixViewColumns(view, scalar.ListFieldNames(fields))
+	names := scalar.ListFieldNames(fields)
+	if err := fixViewColumns(view, names); err != nil {
+		return nil, err
+	}
+	return view, x.tolerateNameInDump(ddl.CheckPortableViewColumns(names))
 }
 
 var leadingStarPattern = regexp.MustCompile(`(?i)^select ?\* ?from`)

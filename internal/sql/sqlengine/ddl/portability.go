@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"unicode"
@@ -13,19 +14,11 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
-// listPortabilityErrors returns the reasons for which MySQL refuses table although the stores could keep it.
-// Earlier releases accepted such a table. withPortableDefinition removes the reasons other than names.
-func listPortabilityErrors(table *protocol.Table) []error {
+// listNameErrors returns the errors of MySQL for the names in table, and nil for the valid ones.
+func listNameErrors(table *protocol.Table) []error {
 	errs := []error{CheckPortableName(table.Name)}
 	for _, column := range table.Columns[:table.CountVisibleColumns()] {
 		errs = append(errs, checkColumnName(column))
-		for _, check := range column.Checks {
-			errs = append(errs, checkTypeConstraint(table, column, check))
-		}
-		for _, input := range listLaterDefaults(table, column) {
-			errs = append(errs, sqlerror.New(sqlerror.LaterGeneratedColumn,
-				"Generated column '%s' must follow column '%s', whose default is an expression.", column.Name, input.Name))
-		}
 	}
 	for _, index := range table.Indexes {
 		if errs = append(errs, CheckPortableName(index.Name)); strings.EqualFold(index.Name, "GEN_CLUST_INDEX") {
@@ -35,15 +28,34 @@ func listPortabilityErrors(table *protocol.Table) []error {
 	for _, check := range catalog.ListChecks(table) {
 		errs = append(errs, CheckPortableName(check.Name))
 	}
+	for _, key := range table.ForeignKeys {
+		errs = append(errs, CheckPortableName(key.Name))
+	}
+	return errs
+}
+
+// listPortabilityErrors is listNameErrors with the other reasons for which MySQL refuses table although the stores could keep it.
+// Earlier releases accepted such a table. withPortableDefinition removes the reasons other than names.
+func listPortabilityErrors(table *protocol.Table) []error {
+	errs := listNameErrors(table)
+	for _, column := range table.Columns[:table.CountVisibleColumns()] {
+		for _, check := range column.Checks {
+			errs = append(errs, checkTypeConstraint(table, column, check))
+		}
+		for _, input := range listLaterDefaults(table, column) {
+			errs = append(errs, sqlerror.New(sqlerror.LaterGeneratedColumn,
+				"Generated column '%s' must follow column '%s', whose default is an expression.", column.Name, input.Name))
+		}
+	}
 	for _, check := range table.Checks {
 		if node, err := syntax.ParseExpression(check.Sql); err == nil && !isBoolean(node) {
 			errs = append(errs, newNonBooleanError("check constraint '"+check.Name+"'"))
 		}
 	}
 	for _, key := range table.ForeignKeys {
-		errs = append(errs, CheckPortableName(key.Name), checkSelfReference(table, key), checkCascadedInputs(table, key))
+		errs = append(errs, checkSelfReference(table, key), checkCascadedInputs(table, key))
 	}
-	return slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+	return errs
 }
 
 // listLaterDefaults returns the inputs of column that follow it in table and have an expression as their default.
@@ -76,19 +88,48 @@ func withPortableDefinition(schema *rowcodec.Schema) *rowcodec.Schema {
 
 // CheckPortability returns the first of listPortabilityErrors that final has and current, which may be nil, does not.
 func CheckPortability(current, final *protocol.Table) error {
+	return findAddedError(current, final, listPortabilityErrors)
+}
+
+// CheckPortableNames is CheckPortability for the reasons that the feed cannot remove.
+func CheckPortableNames(current, final *protocol.Table) error {
+	return findAddedError(current, final, listNameErrors)
+}
+
+func findAddedError(current, final *protocol.Table, listErrors func(*protocol.Table) []error) error {
 	isTolerated := map[string]bool{}
 	if current != nil {
-		for _, err := range listPortabilityErrors(current) {
-			isTolerated[err.Error()] = true
+		for _, err := range listErrors(current) {
+			isTolerated[fmt.Sprint(err)] = true
 		}
 	}
-	return cmp.Or(slices.DeleteFunc(listPortabilityErrors(final), func(err error) bool { return isTolerated[err.Error()] })...)
+	return cmp.Or(slices.DeleteFunc(listErrors(final), func(err error) bool { return isTolerated[fmt.Sprint(err)] })...)
 }
 
 // CheckPortableName refuses an identifier that MySQL, which stores them as utf8mb3, would change or refuse.
 func CheckPortableName(name string) error {
-	if strings.ContainsFunc(name, func(character rune) bool { return character > 0xffff && character <= unicode.MaxRune }) {
+	if strings.ContainsFunc(name, isOutsideUTF8MB3) {
 		return sqlerror.New(sqlerror.InvalidCharacterString, "Invalid utf8mb3 character string: %+q; a name cannot have a character above U+FFFF", name)
+	}
+	return nil
+}
+
+func isOutsideUTF8MB3(character rune) bool { return character > 0xffff && character <= unicode.MaxRune }
+
+// CheckPortableViewColumns refuses names that are equal in MySQL, which replaces each character outside utf8mb3 by "?".
+func CheckPortableViewColumns(names []string) error {
+	isUsed := map[string]bool{}
+	for _, name := range names {
+		converted := strings.Map(func(character rune) rune {
+			if isOutsideUTF8MB3(character) {
+				return '?'
+			}
+			return unicode.ToLower(character)
+		}, name)
+		if isUsed[converted] {
+			return sqlerror.New(sqlerror.DuplicateColumn, "Duplicate column name '%s'", converted)
+		}
+		isUsed[converted] = true
 	}
 	return nil
 }

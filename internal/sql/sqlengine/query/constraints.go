@@ -189,7 +189,7 @@ func uniteAlternatives(operands []*scalar.Expression, analyze func(*scalar.Expre
 
 // isKeyColumn reports whether operand is a column of one of the table's indexes.
 func (t *table) isKeyColumn(operand *scalar.Expression) bool {
-	if !operand.IsStoredColumnOf(t.source) {
+	if !operand.IsIndexableColumnOf(t.source) {
 		return false
 	}
 	hasColumn := func(index *rowcodec.Index) bool { return slices.Contains(index.Columns, operand.ColumnIndex) }

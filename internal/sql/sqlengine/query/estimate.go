@@ -119,10 +119,10 @@ func (t *table) estimateAccess(conditions []*scalar.Expression) keyAccess {
 func (t *table) addColumnLimits(uses []columnLimits, conditions []*scalar.Expression) []columnLimits {
 	for _, condition := range conditions {
 		operator, operands := condition.Operator, condition.Operands
-		if mirrored := mirroredOperators[operator]; mirrored != 0 && !operands[0].IsStoredColumnOf(t.source) {
+		if mirrored := mirroredOperators[operator]; mirrored != 0 && !operands[0].IsIndexableColumnOf(t.source) {
 			operator, operands = mirrored, []*scalar.Expression{operands[1], operands[0]}
 		}
-		if len(operands) < 2 || !operands[0].IsStoredColumnOf(t.source) || !operands[1].IsIndependentOf(t.source) {
+		if len(operands) < 2 || !operands[0].IsIndexableColumnOf(t.source) || !operands[1].IsIndependentOf(t.source) {
 			continue
 		}
 		use, isConstant := &uses[operands[0].ColumnIndex], len(condition.Sources) == 1

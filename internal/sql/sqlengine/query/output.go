@@ -65,7 +65,7 @@ func (s *scope) compileOutput(clauses *ast.QueryClauses) *output {
 }
 
 func (o *output) isOrderedByColumnsOf(stored *table) bool {
-	return stored.schema != nil && !slices.ContainsFunc(o.order, func(key sortKey) bool { return !key.IsStoredColumnOf(stored.source) })
+	return stored.schema != nil && !slices.ContainsFunc(o.order, func(key sortKey) bool { return !key.IsIndexableColumnOf(stored.source) })
 }
 
 // pushHints offers the order and the limit to the first table of joins. hasOneTable says that

@@ -42,10 +42,10 @@ func (t *table) splitKeyEqualities(
 				return false
 			}
 			column := condition.Operands[0]
-			if operand = condition.Operands[1]; operand.IsStoredColumnOf(t.source) {
+			if operand = condition.Operands[1]; operand.IsIndexableColumnOf(t.source) {
 				column, operand = operand, column
 			}
-			return column.IsStoredColumnOf(t.source) && column.ColumnIndex == columnIndex &&
+			return column.IsIndexableColumnOf(t.source) && column.ColumnIndex == columnIndex &&
 				operand.IsIndependentOf(t.source) && isKey(t.schema.Columns[columnIndex], operand)
 		})
 		if position < 0 || index.GetPrefixLength(columnIndex) != 0 {
@@ -77,7 +77,7 @@ func (t *table) compileFilterNodes(path *accessPath) (filter []byte, accepted []
 	}
 	isRepeated := !path.isLookup && t.isValidated()
 	for _, condition := range conditions {
-		node, err := condition.ToStoreNode(t.source, nil)
+		node, err := t.compareStoredKey(condition, path.index).ToStoreNode(t.source, nil)
 		if err != nil {
 			return nil, nil, nil, err
 		}

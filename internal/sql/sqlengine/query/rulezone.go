@@ -80,7 +80,8 @@ func (z *zoneSearch) matches(offset int) bool {
 	row := slices.Clone(z.stored)
 	isMatch := rules.apply(row, 1) == nil && !slices.ContainsFunc(rules.generations, func(generation assignment) bool {
 		index := generation.columnIndex
-		return !isComputedOnRead(z.schema, index) && !isSameValue(row[index], z.stored[index])
+		isIndexed := slices.ContainsFunc(z.schema.AllIndexes, func(key *rowcodec.Index) bool { return slices.Contains(key.Columns, index) })
+		return (isIndexed || !isComputedOnRead(z.schema, index)) && !isSameValue(row[index], z.stored[index])
 	})
 	if isMatch || offset%15 == 0 {
 		z.rules[offset] = rules

@@ -5,15 +5,16 @@ import (
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/data/expression"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/scalar"
 )
 
-// isComputedOnRead reports whether a column is virtual and takes the reader's time zone. One in an index keeps that of its writer, as MySQL's index does.
+// isComputedOnRead reports whether a column is virtual and takes the reader's time zone. As in MySQL, an index of it has the values of the writers' zones.
 func isComputedOnRead(schema *rowcodec.Schema, columnIndex int) bool {
 	column := schema.Columns[columnIndex].Definition
-	hasColumn := func(index *rowcodec.Index) bool { return slices.Contains(index.Columns, columnIndex) }
 	return column.Generation.GetIsVirtual() && !column.IsPending && catalog.ColumnDependsOnZone(schema.Table, column) &&
-		!hasColumn(schema.Primary) && !slices.ContainsFunc(schema.AllIndexes, hasColumn)
+		!slices.Contains(schema.Primary.Columns, columnIndex)
 }
 
 // compileVirtualColumns sets t.virtualRules if the statement can read a column that isComputedOnRead. The stores then evaluate nothing on those columns.
@@ -34,6 +35,24 @@ func (t *table) compileVirtualColumns() {
 			return !isComputedOnRead(t.schema, generation.columnIndex)
 		})
 	}
+}
+
+// compareStoredKey returns condition, or a copy for the stores if it equates a computed column of index with a value. As in MySQL,
+// such a lookup returns the rows that the index has for that value.
+func (t *table) compareStoredKey(condition *scalar.Expression, index *rowcodec.Index) *scalar.Expression {
+	if t.virtualRules == nil || condition.Operator != expression.Equal {
+		return condition
+	}
+	for position, operand := range condition.Operands {
+		if operand.IsIndexableColumnOf(t.source) && !operand.IsStoredColumnOf(t.source) && slices.Contains(index.Columns, operand.ColumnIndex) &&
+			condition.Operands[1-position].IsIndependentOf(t.source) {
+			stored := *condition
+			stored.Operands = slices.Clone(condition.Operands)
+			stored.Operands[position] = t.NewStoredColumn(t.source, t.schema, operand.ColumnIndex)
+			return &stored
+		}
+	}
+	return condition
 }
 
 // decodeRow is Schema.DecodeRow with the virtual columns that the statement reads.

@@ -333,7 +333,12 @@ func (e *Expression) ReadsOnly(source *Source) bool {
 
 // IsStoredColumnOf reports whether e is a column of source, exactly as stored.
 func (e *Expression) IsStoredColumnOf(source *Source) bool {
-	return e.Source != nil && e.Source == source && !e.isConverted && !e.isComputed
+	return e.IsIndexableColumnOf(source) && !e.isComputed
+}
+
+// IsIndexableColumnOf is IsStoredColumnOf, but also true after MarkComputed. An index of such a column has the stored values.
+func (e *Expression) IsIndexableColumnOf(source *Source) bool {
+	return e.Source != nil && e.Source == source && !e.isConverted
 }
 
 // MarkComputed keeps the stores from evaluating e, a column whose stored value the router replaces.
