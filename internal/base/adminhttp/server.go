@@ -104,6 +104,8 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	case !isOpen && !s.isAuthenticated(request):
 		writer.Header().Set("WWW-Authenticate", `Basic realm="hotsplit"`)
 		http.Error(writer, "expected a client certificate or the admin password", http.StatusUnauthorized)
+	case !s.hasEndpoint(request) && !s.config.IsReady(): // A node adds its endpoints when it has started.
+		http.Error(writer, "The node is not ready.", http.StatusServiceUnavailable)
 	default:
 		s.config.Mux.ServeHTTP(writer, request)
 	}
@@ -125,4 +127,9 @@ func IsLoopback(address string) bool {
 		address = host
 	}
 	return strings.EqualFold(address, "localhost") || net.ParseIP(strings.Trim(address, "[]")).IsLoopback()
+}
+
+func (s *Server) hasEndpoint(request *http.Request) bool {
+	_, pattern := s.config.Mux.Handler(request)
+	return pattern != ""
 }

@@ -69,6 +69,11 @@ func TestSecureServerNeedsACertificateOrThePassword(t *testing.T) {
 	require.Equal(t, http.StatusUnauthorized, getStatusCode(t, anonymous, "https://admin:@"+startServer(t, trusted, "")+"/metrics", ""))
 }
 
+func TestStartingNodeDoesNotAnswerNotFound(t *testing.T) {
+	address := startServer(t, nil, "")
+	require.Equal(t, http.StatusServiceUnavailable, getStatusCode(t, nil, "http://"+address+"/dashboard/overview", "localhost"))
+}
+
 func TestIsLoopback(t *testing.T) {
 	for address, expected := range map[string]bool{
 		"127.0.0.1:80": true, "localhost": true, "[::1]:80": true, "[::1]": true,

@@ -33,8 +33,10 @@ type RouterReport struct {
 	IsStopping     bool             `protobuf:"varint,4,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	Statements     *StatementCounts `protobuf:"bytes,5,opt,name=statements,proto3" json:"statements,omitempty"`
 	StoreLatencies []*StoreLatency  `protobuf:"bytes,6,rep,name=store_latencies,json=storeLatencies,proto3" json:"store_latencies,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// At the time of the report.
+	RunningStatementCount uint32 `protobuf:"varint,7,opt,name=running_statement_count,json=runningStatementCount,proto3" json:"running_statement_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RouterReport) Reset() {
@@ -107,6 +109,13 @@ func (x *RouterReport) GetStoreLatencies() []*StoreLatency {
 		return x.StoreLatencies
 	}
 	return nil
+}
+
+func (x *RouterReport) GetRunningStatementCount() uint32 {
+	if x != nil {
+		return x.RunningStatementCount
+	}
+	return 0
 }
 
 // StatementCounts has a count for each of loadhistory.LatencyBounds, and one for slower statements.
@@ -887,6 +896,8 @@ type Overview struct {
 	Zones          []*ZoneStatus `protobuf:"bytes,14,rep,name=zones,proto3" json:"zones,omitempty"`
 	// The table groups that have an unavailable partition, by name.
 	UnavailableGroups []string `protobuf:"bytes,15,rep,name=unavailable_groups,json=unavailableGroups,proto3" json:"unavailable_groups,omitempty"`
+	// As the running routers last reported.
+	RunningStatementCount uint32 `protobuf:"varint,16,opt,name=running_statement_count,json=runningStatementCount,proto3" json:"running_statement_count,omitempty"`
 	// As in ClusterStatus.
 	Feed          *FeedStatus `protobuf:"bytes,120,opt,name=feed,proto3" json:"feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1026,6 +1037,13 @@ func (x *Overview) GetUnavailableGroups() []string {
 		return x.UnavailableGroups
 	}
 	return nil
+}
+
+func (x *Overview) GetRunningStatementCount() uint32 {
+	if x != nil {
+		return x.RunningStatementCount
+	}
+	return 0
 }
 
 func (x *Overview) GetFeed() *FeedStatus {
@@ -1188,7 +1206,7 @@ var File_monitoring_proto protoreflect.FileDescriptor
 const file_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\x10monitoring.proto\x12\bhotsplit\x1a\x10controller.proto\x1a\n" +
-	"feed.proto\x1a\fsurvey.proto\"\xfa\x01\n" +
+	"feed.proto\x1a\fsurvey.proto\"\xb2\x02\n" +
 	"\fRouterReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1a\n" +
@@ -1198,7 +1216,8 @@ const file_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"statements\x18\x05 \x01(\v2\x19.hotsplit.StatementCountsR\n" +
 	"statements\x12?\n" +
-	"\x0fstore_latencies\x18\x06 \x03(\v2\x16.hotsplit.StoreLatencyR\x0estoreLatencies\"`\n" +
+	"\x0fstore_latencies\x18\x06 \x03(\v2\x16.hotsplit.StoreLatencyR\x0estoreLatencies\x126\n" +
+	"\x17running_statement_count\x18\a \x01(\rR\x15runningStatementCount\"`\n" +
 	"\x0fStatementCounts\x12\x14\n" +
 	"\x05reads\x18\x01 \x03(\x04R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x03(\x04R\x06writes\x12\x1f\n" +
@@ -1271,7 +1290,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x04zone\x18\n" +
 	" \x01(\tR\x04zone\x12\x14\n" +
 	"\x05fault\x18\v \x01(\tR\x05fault\"\x14\n" +
-	"\x12GetOverviewRequest\"\xe1\x06\n" +
+	"\x12GetOverviewRequest\"\x99\a\n" +
 	"\bOverview\x12,\n" +
 	"\x06sample\x18\x01 \x01(\v2\x14.hotsplit.LoadSampleR\x06sample\x122\n" +
 	"\x15is_collecting_reports\x18\x02 \x01(\bR\x13isCollectingReports\x12'\n" +
@@ -1290,7 +1309,8 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x10store_risk_count\x18\f \x01(\rR\x0estoreRiskCount\x12&\n" +
 	"\x0fzone_risk_count\x18\r \x01(\rR\rzoneRiskCount\x12*\n" +
 	"\x05zones\x18\x0e \x03(\v2\x14.hotsplit.ZoneStatusR\x05zones\x12-\n" +
-	"\x12unavailable_groups\x18\x0f \x03(\tR\x11unavailableGroups\x12(\n" +
+	"\x12unavailable_groups\x18\x0f \x03(\tR\x11unavailableGroups\x126\n" +
+	"\x17running_statement_count\x18\x10 \x01(\rR\x15runningStatementCount\x12(\n" +
 	"\x04feed\x18x \x01(\v2\x14.hotsplit.FeedStatusR\x04feed\x1a=\n" +
 	"\x0fGroupNamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

@@ -50,6 +50,11 @@ func (m *RouterReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RunningStatementCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunningStatementCount))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.StoreLatencies) > 0 {
 		for iNdEx := len(m.StoreLatencies) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.StoreLatencies[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -843,6 +848,13 @@ func (m *Overview) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.RunningStatementCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunningStatementCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.UnavailableGroups) > 0 {
 		for iNdEx := len(m.UnavailableGroups) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UnavailableGroups[iNdEx])
@@ -1135,6 +1147,9 @@ func (m *RouterReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RunningStatementCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunningStatementCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1504,6 +1519,9 @@ func (m *Overview) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RunningStatementCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunningStatementCount))
+	}
 	if m.Feed != nil {
 		l = m.Feed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1742,6 +1760,25 @@ func (m *RouterReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningStatementCount", wireType)
+			}
+			m.RunningStatementCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunningStatementCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4109,6 +4146,25 @@ func (m *Overview) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnavailableGroups = append(m.UnavailableGroups, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningStatementCount", wireType)
+			}
+			m.RunningStatementCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunningStatementCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Feed", wireType)

@@ -24,14 +24,12 @@ const (
 type PinStep_Action int32
 
 const (
-	// Reads the pin of partition_id at change_index. A store that lacks it pins its replica if
-	// that is in the same state, and otherwise fails with EXPIRED.
+	// READ and COPY fail with EXPIRED: a store keeps no state for a snapshot, whose reads name a timestamp.
 	PinStep_READ PinStep_Action = 0
-	// Makes the leader of the request's key hold new writes and pin its current state.
-	PinStep_PIN PinStep_Action = 1
-	// Makes a follower pin partition_id when it reaches change_index.
+	// Makes the leader of the request's key hold new writes and report its current state.
+	PinStep_PIN  PinStep_Action = 1
 	PinStep_COPY PinStep_Action = 2
-	// These apply to all of the snapshot's pins on the store, and have no key.
+	// These apply to all of the snapshot's holds on the store, and have no key.
 	PinStep_RELEASE_WRITES PinStep_Action = 3
 	PinStep_RENEW          PinStep_Action = 4
 	PinStep_CLOSE          PinStep_Action = 5
@@ -84,16 +82,11 @@ func (PinStep_Action) EnumDescriptor() ([]byte, []int) {
 	return file_querypin_proto_rawDescGZIP(), []int{0, 0}
 }
 
-// PinStep makes a ReadRequest a step of a large query's snapshot. A pin is one state of one
-// partition, which a store keeps for that snapshot. Requires cluster version 3.
+// PinStep makes a ReadRequest a step of the rounds that find the instant of a snapshot.
 type PinStep struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Action      PinStep_Action         `protobuf:"varint,1,opt,name=action,proto3,enum=hotsplit.PinStep_Action" json:"action,omitempty"`
-	SnapshotId  uint64                 `protobuf:"fixed64,2,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
-	PartitionId uint64                 `protobuf:"varint,3,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	ChangeIndex uint64                 `protobuf:"varint,4,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
-	// For READ: an encoded Table, which the pin lacks.
-	Table []byte `protobuf:"bytes,5,opt,name=table,proto3" json:"table,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Action     PinStep_Action         `protobuf:"varint,1,opt,name=action,proto3,enum=hotsplit.PinStep_Action" json:"action,omitempty"`
+	SnapshotId uint64                 `protobuf:"fixed64,2,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	// For PIN: the longest hold, from its start.
 	HoldNanoseconds int64 `protobuf:"varint,6,opt,name=hold_nanoseconds,json=holdNanoseconds,proto3" json:"hold_nanoseconds,omitempty"`
 	// For PIN: the steps of transactions that started at or before this time are not held.
@@ -148,27 +141,6 @@ func (x *PinStep) GetSnapshotId() uint64 {
 	return 0
 }
 
-func (x *PinStep) GetPartitionId() uint64 {
-	if x != nil {
-		return x.PartitionId
-	}
-	return 0
-}
-
-func (x *PinStep) GetChangeIndex() uint64 {
-	if x != nil {
-		return x.ChangeIndex
-	}
-	return 0
-}
-
-func (x *PinStep) GetTable() []byte {
-	if x != nil {
-		return x.Table
-	}
-	return nil
-}
-
 func (x *PinStep) GetHoldNanoseconds() int64 {
 	if x != nil {
 		return x.HoldNanoseconds
@@ -194,14 +166,11 @@ var File_querypin_proto protoreflect.FileDescriptor
 
 const file_querypin_proto_rawDesc = "" +
 	"\n" +
-	"\x0equerypin.proto\x12\bhotsplit\"\x81\x03\n" +
+	"\x0equerypin.proto\x12\bhotsplit\"\xab\x02\n" +
 	"\aPinStep\x120\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x18.hotsplit.PinStep.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
-	"snapshotId\x12!\n" +
-	"\fpartition_id\x18\x03 \x01(\x04R\vpartitionId\x12!\n" +
-	"\fchange_index\x18\x04 \x01(\x04R\vchangeIndex\x12\x14\n" +
-	"\x05table\x18\x05 \x01(\fR\x05table\x12)\n" +
+	"snapshotId\x12)\n" +
 	"\x10hold_nanoseconds\x18\x06 \x01(\x03R\x0fholdNanoseconds\x12*\n" +
 	"\x11exempt_started_at\x18\a \x01(\x10R\x0fexemptStartedAt\x12\x1f\n" +
 	"\vspan_bounds\x18\b \x03(\fR\n" +
@@ -212,7 +181,7 @@ const file_querypin_proto_rawDesc = "" +
 	"\x04COPY\x10\x02\x12\x12\n" +
 	"\x0eRELEASE_WRITES\x10\x03\x12\t\n" +
 	"\x05RENEW\x10\x04\x12\t\n" +
-	"\x05CLOSE\x10\x05B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\x05CLOSE\x10\x05J\x04\b\x03\x10\x06B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_querypin_proto_rawDescOnce sync.Once

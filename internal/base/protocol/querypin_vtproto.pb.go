@@ -27,15 +27,8 @@ func (m *PinStep) CloneVT() *PinStep {
 	r := new(PinStep)
 	r.Action = m.Action
 	r.SnapshotId = m.SnapshotId
-	r.PartitionId = m.PartitionId
-	r.ChangeIndex = m.ChangeIndex
 	r.HoldNanoseconds = m.HoldNanoseconds
 	r.ExemptStartedAt = m.ExemptStartedAt
-	if rhs := m.Table; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Table = tmpBytes
-	}
 	if rhs := m.SpanBounds; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -66,15 +59,6 @@ func (this *PinStep) EqualVT(that *PinStep) bool {
 		return false
 	}
 	if this.SnapshotId != that.SnapshotId {
-		return false
-	}
-	if this.PartitionId != that.PartitionId {
-		return false
-	}
-	if this.ChangeIndex != that.ChangeIndex {
-		return false
-	}
-	if string(this.Table) != string(that.Table) {
 		return false
 	}
 	if this.HoldNanoseconds != that.HoldNanoseconds {
@@ -152,23 +136,6 @@ func (m *PinStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if len(m.Table) > 0 {
-		i -= len(m.Table)
-		copy(dAtA[i:], m.Table)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Table)))
-		i--
-		dAtA[i] = 0x2a
-	}
-	if m.ChangeIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeIndex))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.PartitionId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionId))
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.SnapshotId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SnapshotId))
@@ -194,16 +161,6 @@ func (m *PinStep) SizeVT() (n int) {
 	}
 	if m.SnapshotId != 0 {
 		n += 9
-	}
-	if m.PartitionId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartitionId))
-	}
-	if m.ChangeIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeIndex))
-	}
-	l = len(m.Table)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HoldNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldNanoseconds))
@@ -279,78 +236,6 @@ func (m *PinStep) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SnapshotId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PartitionId", wireType)
-			}
-			m.PartitionId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PartitionId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChangeIndex", wireType)
-			}
-			m.ChangeIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ChangeIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Table", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Table = append(m.Table[:0], dAtA[iNdEx:postIndex]...)
-			if m.Table == nil {
-				m.Table = []byte{}
-			}
-			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HoldNanoseconds", wireType)
@@ -492,75 +377,6 @@ func (m *PinStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SnapshotId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PartitionId", wireType)
-			}
-			m.PartitionId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PartitionId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChangeIndex", wireType)
-			}
-			m.ChangeIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ChangeIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Table", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Table = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HoldNanoseconds", wireType)

@@ -20,6 +20,8 @@ type directoryEntry struct {
 	largeValues     []*protocol.LargeValue
 	load            *protocol.PartitionLoad
 	loadTime        time.Time // When load was reported.
+	// spanChangeTime is when a split or merge made this span.
+	spanChangeTime time.Time
 	// isReported is set once the leader hint is from this term. Until then a new
 	// hint is not news to routers, which have learned it from the stores.
 	isReported bool
@@ -115,6 +117,9 @@ func (d *directory) mergeRoute(route *protocol.Route) *directoryEntry {
 	}
 
 	entry := &directoryEntry{route: route.CloneVT(), isReported: true, isSizeEstimated: true}
+	if partition.Generation > 1 {
+		entry.spanChangeTime = time.Now()
+	}
 	for _, other := range overlapped {
 		d.removeEntry(other)
 		// Until the next report, assume that a merge adds up the sizes.
@@ -128,6 +133,7 @@ func (d *directory) mergeRoute(route *protocol.Route) *directoryEntry {
 		entry.laggingStoreIDs, entry.published = previous.laggingStoreIDs, previous.published
 		if bytes.Equal(previous.route.Partition.End, partition.End) {
 			entry.load, entry.loadTime, entry.leaderChangeTime = previous.load, previous.loadTime, time.Now()
+			entry.spanChangeTime = previous.spanChangeTime
 		}
 	}
 	d.insertEntry(entry)

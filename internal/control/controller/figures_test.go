@@ -65,3 +65,59 @@ func TestOutageEventNamesItsTableGroup(t *testing.T) {
 		require.Equal(c.t, orders.Table.GroupId, events[index].GroupId)
 	})
 }
+
+func TestLoadIsShownThroughASplit(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		schema := c.createTable("orders", "", 1)
+		insertFor := func(firstID, count int) {
+			for orderID := firstID; orderID < firstID+count; orderID++ {
+				require.NoError(c.t, c.insertRows(schema, orderID, orderID, 1))
+				time.Sleep(50 * time.Millisecond)
+			}
+		}
+		insertFor(0, 120)
+		startTime := time.Now().UnixMilli()
+		require.NoError(c.t, c.client.ChangePartitions(c.ctx, &protocol.ChangePartitionsRequest{
+			GroupId:   schema.Table.GroupId,
+			Operation: &protocol.ChangePartitionsRequest_SplitPartitionId{SplitPartitionId: c.getOverview().Sample.Groups[0].BusiestPartitions[0].PartitionId},
+		}))
+		insertFor(120, 120)
+		for _, sample := range c.listSamples() {
+			if sample.EndTime > startTime {
+				require.InDelta(c.t, 20, sample.WritesPerSecond, 8, "%d ms after the split", sample.EndTime-startTime)
+			}
+		}
+	})
+}
+
+func TestOverviewCountsTheStatementsOfRunningRouters(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		require.NoError(c.t, c.reportRouter(&protocol.RouterReport{Address: "router:1", BootId: 1, RunningStatementCount: 2}))
+		time.Sleep(2 * time.Second)
+		require.EqualValues(c.t, 2, c.getOverview().RunningStatementCount)
+		c.waitForDownNodes("router:1")
+		require.Zero(c.t, c.getOverview().RunningStatementCount)
+	})
+}
+
+func TestOutagesOfTheFeedAndTheControllersLeaveEvents(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.createTable("orders", "", 1)
+		require.NoError(c.t, c.changeSettings(func(settings *protocol.ClusterSettings) { settings.ArchiveLocation = "/archive" }))
+		time.Sleep(40 * time.Second)
+		require.Zero(c.t, c.countEvents("has become the leader"))
+		for _, node := range c.controllers[1:] {
+			node.kill()
+		}
+		time.Sleep(40 * time.Second)
+		for _, node := range c.controllers[1:] {
+			c.startController(node)
+		}
+		time.Sleep(40 * time.Second)
+		require.Equal(c.t, 1, c.countEvents("has become the leader"))
+		require.Equal(c.t, 1, c.countEvents("the change feed is over 10 s behind"))
+		require.Zero(c.t, c.countEvents("no longer behind"))
+		require.NoError(c.t, c.changeSettings(func(settings *protocol.ClusterSettings) { settings.ArchiveLocation = "" }))
+		c.waitUntil("the delay has ended", func() bool { return c.countEvents("no longer behind") == 1 })
+	})
+}

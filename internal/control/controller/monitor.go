@@ -50,6 +50,8 @@ type monitor struct {
 	lastEventID    uint64
 	hadReports     bool // The stores' reports were complete at the previous sample.
 	availability   availabilityLog
+	groupRates     map[uint32]loadhistory.Rates // At the previous sample with a load.
+	isFeedDelayed  bool                         // As in the last event about that.
 }
 
 // observation is immutable.
@@ -81,6 +83,8 @@ func (m *monitor) run() error {
 	if err := m.state.scanRecords(newKey(livenessTag), end, m.loadRecord); err != nil {
 		return err
 	}
+	m.recordLeaderChange()
+	m.isFeedDelayed = m.state.isFeedDelayRecorded()
 	sampleTime := time.Now()
 	for wait.Sleep(m.state.ctx, sampleInterval-time.Since(sampleTime)) == nil {
 		sample := m.beginSample(time.Since(sampleTime))

@@ -19,6 +19,8 @@ const (
 	groupValueCount   = 6
 	// labelTimeout bounds the delay of a sample by the row lookups for its labels.
 	labelTimeout = 300 * time.Millisecond
+	// firstLoadTimeout covers the first report of a new partition's load, even a light one.
+	firstLoadTimeout = 3 * time.Second
 )
 
 // observeCluster completes sample and returns the overview that contains it.
@@ -39,6 +41,7 @@ func (m *monitor) observeCluster(sample *protocol.LoadSample) *protocol.Overview
 	hasReports := !isCollecting && !isPlannerWaiting && conditions[nodeUp] > 0
 	// The planner finds the hot values in its first round after the reports are complete.
 	if hasReports && m.hadReports {
+		m.groupRates = loadhistory.EstimateLoads(m.partitions, m.groupRates)
 		loadhistory.RecordLoad(overview, m.partitions, m.listHotValues())
 	}
 	m.hadReports = hasReports
@@ -48,8 +51,10 @@ func (m *monitor) observeCluster(sample *protocol.LoadSample) *protocol.Overview
 		overview.StoreRiskCount, overview.ZoneRiskCount, overview.Zones = status.StoreRiskCount, status.ZoneRiskCount, status.Zones
 		overview.UnavailableGroups = unavailableGroups
 		m.observeAvailability(overview)
+		m.observeFeed(status.Feed)
 	}
 	loadhistory.RecordStatements(sample, m.routers.takeStatements())
+	overview.RunningStatementCount = m.routers.countRunningStatements()
 	events, _ := m.state.selectEvents(&protocol.ListEventsRequest{AfterId: m.lastEventID})
 	if len(events) > 0 {
 		m.lastEventID = events[len(events)-1].EventId
@@ -150,6 +155,7 @@ func (m *monitor) readDirectory(
 			unavailableGroups = append(unavailableGroups, groupNames[group.Id])
 		}
 		partition := loadhistory.Partition{Route: entry.route, Load: entry.getCurrentLoad(stores, now)}
+		partition.IsUnmeasured = partition.Load == nil && now.Sub(entry.spanChangeTime) < firstLoadTimeout
 		m.partitions = append(m.partitions, partition)
 	}
 	m.state.scanDirectory(readEntry)

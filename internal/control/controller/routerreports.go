@@ -31,9 +31,10 @@ type routerReports struct {
 }
 
 type routerState struct {
-	bootID, sequence uint64
-	reportTime       time.Time // Zero if only an earlier leader heard from the router.
-	hasStopped       bool
+	bootID, sequence      uint64
+	reportTime            time.Time // Zero if only an earlier leader heard from the router.
+	hasStopped            bool
+	runningStatementCount uint32
 }
 
 func newRouterReports() *routerReports {
@@ -59,7 +60,7 @@ func (r *routerReports) addReport(report *protocol.RouterReport) error {
 		return sqlerror.New(sqlerror.CapacityExceeded, "router report: the limit is %d routers", maxWatchCount)
 	}
 	if previous.bootID != report.BootId || previous.sequence < report.Sequence {
-		state := routerState{report.BootId, report.Sequence, time.Now(), report.IsStopping}
+		state := routerState{report.BootId, report.Sequence, time.Now(), report.IsStopping, report.RunningStatementCount}
 		r.routers[strings.Clone(report.Address)] = state
 		loadhistory.AddStatementCounts(r.statements, report.Statements)
 		r.decayStatementRate(state.reportTime)
@@ -106,6 +107,18 @@ func (r *routerReports) listRouters() map[string]routerState {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return maps.Clone(r.routers)
+}
+
+// countRunningStatements omits the routers that are down.
+func (r *routerReports) countRunningStatements() (count uint32) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, state := range r.routers {
+		if time.Since(state.reportTime) < routerDownTimeout {
+			count += state.runningStatementCount
+		}
+	}
+	return count
 }
 
 // takeStatements returns the counts that were reported since its previous call.

@@ -30,6 +30,7 @@ func TestBrowser(t *testing.T) {
 		"HotRow": testHotRow, "HotValueOfAQuieterGroup": testHotValueOfAQuieterGroup, "DroppedGroup": testDroppedGroup,
 		"ZoneOutage": testZoneOutage, "BusiestPartition": testBusiestPartition, "FailingStatements": testFailingStatements,
 		"FocusBesideNewEvents": testFocusBesideNewEvents, "DelayedFeed": testDelayedFeed, "LinkOfASplit": testLinkOfASplit,
+		"LongQuery": testLongQuery, "UnsampledGroup": testUnsampledGroup,
 	} {
 		t.Run(name, func(t *testing.T) { test(ctx, t) })
 	}

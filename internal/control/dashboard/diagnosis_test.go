@@ -82,6 +82,7 @@ func testBusiestPartition(ctx context.Context, t *testing.T) {
 	c.recordSamples(300)
 	p := openPage(ctx, t, newMux(c))
 	p.waitForText("#headline", "No value is hot.")
+	p.waitForText("#busiest-partition", "500 requests/s on p4711, stores 2, 5, 6; store 5 leads")
 	readTooltip := func(heightFraction string) string {
 		return evaluateScript[string](p, `(() => {
 			const canvas = document.getElementById("heat-map");

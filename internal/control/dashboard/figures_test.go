@@ -7,6 +7,8 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
 func testLinkOfASplit(ctx context.Context, t *testing.T) {
@@ -26,4 +28,23 @@ func testLinkOfASplit(ctx context.Context, t *testing.T) {
 	p.pressTabUntil("#live")
 	p.runActions(chromedp.KeyEvent(kb.Enter))
 	p.waitForText("#group", "orders (automatic)")
+}
+
+func testLongQuery(ctx context.Context, t *testing.T) {
+	c := newFakeController(3)
+	c.overview.Sample, c.overview.RunningStatementCount, c.overview.Feed = &protocol.LoadSample{HasLoad: true}, 1, &protocol.FeedStatus{}
+	p := openPage(ctx, t, newMux(c))
+	p.waitForText("#headline", "1 statement is running.")
+	p.waitForText("#alert", "the change feed has no collector")
+	c.changeState(func() { c.overview.RunningStatementCount = 0 })
+	p.waitForText("#headline", "The cluster is idle.")
+}
+
+func testUnsampledGroup(ctx context.Context, t *testing.T) {
+	c := newFakeController(3)
+	c.overview.Sample.Groups = nil
+	for index := range uint32(16) {
+		c.overview.Sample.Groups = append(c.overview.Sample.Groups, newGroupLoad(100+index, 900))
+	}
+	openPage(ctx, t, newMux(c)).waitForText("#busiest-partition", "only the 16 busiest table groups have data")
 }

@@ -28,6 +28,8 @@ const (
 type Partition struct {
 	Route *protocol.Route
 	Load  *protocol.PartitionLoad
+	// IsUnmeasured marks a partition without a Load that a split or merge has just made.
+	IsUnmeasured bool
 }
 
 // RecordStatements sets the latencies and the error rate of sample.
@@ -45,7 +47,7 @@ func RecordEvents(sample *protocol.LoadSample, events []*protocol.ClusterEvent) 
 		switch event.Kind {
 		case "move", "leader", "merge":
 			sample.MoveCount++
-		case "split", "zone", "availability", "store", "controller", "router":
+		case "split", "zone", "availability", "store", "controller", "router", "feed":
 			sample.Events = append(sample.Events, event)
 		}
 	}

@@ -37,7 +37,7 @@ func newSale(storeCount, ordinaryCount int) (partitions []Partition, values []*p
 			load, hot.PartitionIds = &protocol.PartitionLoad{WritesPerSecond: 400}, append(hot.PartitionIds, 1)
 		}
 		route := &protocol.Route{Partition: descriptor, LeaderStoreId: descriptor.Replicas[0].StoreId}
-		partitions = append(partitions, Partition{route, load})
+		partitions = append(partitions, Partition{Route: route, Load: load})
 	}
 	return partitions, []*protocol.HotValue{hot}
 }

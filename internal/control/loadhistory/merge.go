@@ -130,7 +130,7 @@ func rankEvent(event *protocol.ClusterEvent) int {
 	switch {
 	case event.IsValueSplit || event.Kind == "zone" || event.Kind == "availability":
 		return 0
-	case event.Kind == "store" || event.Kind == "controller":
+	case event.Kind == "store" || event.Kind == "controller" || event.Kind == "feed":
 		return 1
 	default:
 		return 2

@@ -82,7 +82,7 @@ func TestLateRequestDoesNotReopenClosedSnapshot(t *testing.T) {
 	require.Nil(t, pinned.Failure)
 	send(&protocol.PinStep{Action: protocol.PinStep_CLOSE})
 	for _, action := range []protocol.PinStep_Action{protocol.PinStep_PIN, protocol.PinStep_COPY} {
-		send(&protocol.PinStep{Action: action, PartitionId: pinned.PartitionId, ChangeIndex: pinned.AppliedIndex})
+		send(&protocol.PinStep{Action: action})
 		require.Empty(t, c.stores[0].exports.queries.snapshots, action)
 	}
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,7 +32,7 @@ func TestReportsCountEachStatementOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMetrics()
 		var reports []*protocol.RouterReport
-		stop := startReporter(m, "router:1", measureNoStore, func(_ context.Context, report *protocol.RouterReport) error {
+		stop := startReporter(m, func() uint32 { return 0 }, "router:1", measureNoStore, func(_ context.Context, report *protocol.RouterReport) error {
 			reports = append(reports, report)
 			return nil
 		})
@@ -49,6 +50,22 @@ func TestReportsCountEachStatementOnce(t *testing.T) {
 		require.True(t, proto.Equal(expected, reports[1].Statements), reports[1])
 		require.Nil(t, reports[2].Statements)
 		require.True(t, reports[3].IsStopping)
+	})
+}
+
+func TestReportsFollowTheRunningStatements(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var runningCount, reportedCount atomic.Uint32
+		defer startReporter(newMetrics(), runningCount.Load, "router:1", measureNoStore, func(_ context.Context, report *protocol.RouterReport) error {
+			reportedCount.Store(report.RunningStatementCount)
+			return nil
+		})()
+		for _, count := range []uint32{2, 0, 1, 0} {
+			synctest.Wait()
+			runningCount.Store(count)
+			time.Sleep(reportInterval + time.Millisecond)
+			require.Equal(t, count, reportedCount.Load())
+		}
 	})
 }
 

@@ -30,6 +30,7 @@ const (
 // those that it cannot deliver in time, because they would be recorded at the wrong time.
 type reporter struct {
 	metrics          *metrics
+	countRunning     func() uint32
 	measure          measureFunc
 	send             func(context.Context, *protocol.RouterReport) error
 	address          string
@@ -41,20 +42,22 @@ type reporter struct {
 type measureFunc func(ctx context.Context, interval time.Duration) []*protocol.StoreLatency
 
 // startControllerReports is startReporter with the probes that each of the controller's responses requests.
-func startControllerReports(m *metrics, address string, controller *controlclient.Client, stores *kvclient.Client) (stop func()) {
+func startControllerReports(m *metrics, countRunning func() uint32, address string, controller *controlclient.Client, stores *kvclient.Client) (stop func()) {
 	var response *protocol.RouterReportResponse
 	measure := func(ctx context.Context, interval time.Duration) []*protocol.StoreLatency {
 		return stores.MeasureStores(ctx, response, interval)
 	}
-	return startReporter(m, address, measure, func(ctx context.Context, report *protocol.RouterReport) (err error) {
+	return startReporter(m, countRunning, address, measure, func(ctx context.Context, report *protocol.RouterReport) (err error) {
 		response, err = controller.ReportRouter(ctx, report)
 		return err
 	})
 }
 
 // startReporter returns a function that ends the reports and announces the router's shutdown.
-func startReporter(m *metrics, address string, measure measureFunc, send func(context.Context, *protocol.RouterReport) error) (stop func()) {
-	r := &reporter{metrics: m, measure: measure, send: send, address: address, bootID: rand.Uint64(), totals: m.readTotals()}
+func startReporter(
+	m *metrics, countRunning func() uint32, address string, measure measureFunc, send func(context.Context, *protocol.RouterReport) error,
+) (stop func()) {
+	r := &reporter{metrics: m, countRunning: countRunning, measure: measure, send: send, address: address, bootID: rand.Uint64(), totals: m.readTotals()}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { r.sendReports(ctx) })
@@ -69,10 +72,12 @@ func startReporter(m *metrics, address string, measure measureFunc, send func(co
 func (r *reporter) sendReports(ctx context.Context) {
 	var err error
 	var latencies []*protocol.StoreLatency
+	var reportedRunningCount uint32
 	for round := 0; ctx.Err() == nil; round++ {
-		startTime := time.Now()
-		if counts := r.takeCounts(); counts != nil || latencies != nil || err != nil || round%idleReportPeriod == 0 {
-			err = r.sendReport(ctx, reportInterval, &protocol.RouterReport{Statements: counts, StoreLatencies: latencies})
+		startTime, counts, runningCount := time.Now(), r.takeCounts(), r.countRunning()
+		if counts != nil || runningCount != reportedRunningCount || latencies != nil || err != nil || round%idleReportPeriod == 0 {
+			report := &protocol.RouterReport{Statements: counts, StoreLatencies: latencies, RunningStatementCount: runningCount}
+			reportedRunningCount, err = runningCount, r.sendReport(ctx, reportInterval, report)
 		}
 		latencies = r.measure(ctx, reportInterval-time.Since(startTime))
 	}

@@ -137,7 +137,7 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	r.closers = append(r.closers, kills.close)
 	plans := fastpath.NewCache(engine, kv, watcher)
 	r.metrics = newMetrics()
-	r.closers = append(r.closers, startControllerReports(r.metrics, getReportedAddress(config.Listener), r.NewControlClient(), kv.Client))
+	r.closers = append(r.closers, startControllerReports(r.metrics, engine.CountRunningStatements, getReportedAddress(config.Listener), r.NewControlClient(), kv.Client))
 	stopRefusing()
 	r.server = mysqlserver.Start(config.Listener, mysqlserver.Config{
 		Handler:        &handler{engine: engine, plans: plans, metrics: r.metrics},

@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	binlogDumpText         = "Binlog Dump"
 	maxShownStatementBytes = 1024
 	defaultSlowQueryTime   = 10 * time.Second
 	// In an outage every statement is slow, so the slow-query log has a rate limit.
@@ -65,6 +66,16 @@ func (e *Engine) ReadActivity(request *protocol.ActivityRequest) *protocol.Activ
 	}
 	activity.Compact(int(request.RowLimit))
 	return activity
+}
+
+// CountRunningStatements returns the number of this router's connections that are running a statement.
+func (e *Engine) CountRunningStatements() (count uint32) {
+	for _, entry := range e.sessions.Range {
+		if text := entry.(*Session).activity.text.Load(); text != nil && *text != binlogDumpText {
+			count++
+		}
+	}
+	return count
 }
 
 // describeProcesses returns this router's connections of account, or all if that is nil.

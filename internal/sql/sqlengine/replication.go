@@ -43,7 +43,7 @@ func (s *Session) DumpBinlog(ctx context.Context, usesGTIDs bool, payload []byte
 		return err
 	}
 	defer s.memory.Release(&charge)
-	s.SetRunningText(new("Binlog Dump"))
+	s.SetRunningText(new(binlogDumpText))
 	defer s.SetRunningText(nil)
 	return convertError(s.engine.feed.Dump(ctx, request, binlog.Consumer{
 		EventSink: pacedSink{sink, cpushare.FindStatement(ctx)}, ExpectsChecksum: strings.EqualFold(checksum.Text(), "CRC32"),

@@ -10,6 +10,8 @@ import { getEventTime, isHighlighted, listPeakValues } from "./data.js";
 import { formatCount, formatDateTime, formatNumber, formatShare } from "./format.js";
 
 const positionCount = 2 ** 16;
+// As in package loadhistory.
+const maxSampledGroupCount = 16;
 const maxMagnifiedCount = 4;
 const markerHeight = 18;
 const pointerRadius = 3;
@@ -91,15 +93,36 @@ function describeStripe({ bandStarts, bandRates, busiestPartitions }, getDistanc
   const busiest = busiestPartitions.find(({ start, rate }) =>
     rate === bandRates[findBand(start)] && (findBand(start) === index || getDistance(start) <= pointerRadius));
   if (!busiest) return `${formatNumber(bandRates[index] ?? 0)} requests/s on the stripe's busiest partition`;
-  const { rate, partitionId, voterStoreIds, leaderStoreId } = busiest;
+  return describePartition(busiest);
+}
+
+function describePartition({ rate, partitionId, voterStoreIds, leaderStoreId }) {
   return `${formatNumber(rate)} requests/s on p${partitionId}\nstores ${voterStoreIds.join(", ")}; store ${leaderStoreId} leads`;
+}
+
+// A sample has only the busiest groups. If the last of those is idle, so are the omitted ones.
+function findGroupLoad({ groups }, groupID) {
+  const idleGroup = { bandStarts: [0], bandRates: [0], busiestPartitions: [] };
+  return groups.find((group) => group.groupId === groupID) ??
+    (groups.length === maxSampledGroupCount && groups.at(-1).requestsPerSecond === 0 ? idleGroup : undefined);
+}
+
+// Returns the text for the busiest partition of one table group in samples, or why some lack that group.
+export function describeBusiestPartition(samples, groupID) {
+  const groups = samples.map((sample) => findGroupLoad(sample, groupID));
+  const [busiest] = groups.flatMap((group) => group?.busiestPartitions ?? []).sort((a, b) => b.rate - a.rate);
+  const isOmitted = samples.some((sample, index) => !groups[index] && sample.groups.length === maxSampledGroupCount);
+  return [
+    busiest && `busiest: ${describePartition(busiest).replace("\n", ", ")}`,
+    isOmitted && `only the ${maxSampledGroupCount} busiest table groups have data`,
+  ].filter(Boolean).join("; ");
 }
 
 // Draws one table group and returns the rate of the brightest colour.
 export function drawHeatMap(canvas, period, groupID) {
   const { context, width, height } = prepareCanvas(canvas);
   const getX = createTimeScale(period, width);
-  const findGroup = ({ groups }) => groups.find((group) => group.groupId === groupID);
+  const findGroup = (sample) => findGroupLoad(sample, groupID);
   const findValue = ({ values }, { hashes }) =>
     values.find((value) => value.groupId === groupID && value.hashes === hashes);
   const samples = period.samples.filter(findGroup);

@@ -5,7 +5,7 @@ import { drawLineChart, drawStoreChart } from "./charts.js";
 import { fetchMessage, History, listPeakValues, mapGroupNames, selectBusiestGroup } from "./data.js";
 import { setContent } from "./dom.js";
 import { formatCompactNumber, formatDateTime, formatDuration, formatNumber } from "./format.js";
-import { drawHeatMap, rateGradient, shareGradient } from "./heatmap.js";
+import { describeBusiestPartition, drawHeatMap, rateGradient, shareGradient } from "./heatmap.js";
 import { showEvents, showGroups, showHotValues, showOperators, showStatements, showStores, showZones } from "./panels.js";
 import { listAlerts, showAlerts, showSummary } from "./summary.js";
 import { changeView, readView } from "./view.js";
@@ -79,6 +79,7 @@ function showFigures(samples, prefix) {
   const formatLatency = (milliseconds) => (milliseconds < maxLatencyMilliseconds ? `${milliseconds.toFixed(1)} ms` : `over ${formatDuration(milliseconds)}`);
   showPeak("write-latency", "writeP99", (milliseconds) => `write ${formatLatency(milliseconds)}`);
   showPeak("read-latency", "readP99", (milliseconds) => `read ${formatLatency(milliseconds)}`);
+  setContent("busiest-partition", describeBusiestPartition(samples, groupID));
   const values = samples.some((sample) => sample.hasLoad) ? listPeakValues(samples, groupID) : null;
   showHotValues(values, `${prefix}share of the cluster's load`);
 }

@@ -45,8 +45,9 @@ function describeCluster(overview, groupID) {
   if (highlighted.length > 0) {
     return [`No value of ${groupNames[groupID] ?? "the dropped table"} is hot. See ${groupNames[highlighted[0].groupId]}.`];
   }
-  if (requestRate > 0) return ["No value is hot."];
-  const { downNodes } = overview;
+  if (requestRate + sample.readP99 + sample.writeP99 > 0) return ["No value is hot."];
+  const { downNodes, runningStatementCount } = overview;
+  if (runningStatementCount > 0) return [`${formatCount(runningStatementCount, "statement")} ${runningStatementCount > 1 ? "are" : "is"} running.`];
   if (downNodes.length === 0) return ["The cluster is idle."];
   return [`The cluster is idle, and ${downNodes.length > 1 ? `${downNodes.length} nodes are` : `${downNodes[0].name} is`} down.`];
 }
@@ -68,8 +69,9 @@ function formatFeedLag({ lagNanoseconds }) {
   return `${(Math.max(lagNanoseconds, 0) / 1e9).toFixed(1)} s`;
 }
 
-function describeFeed(feed) {
-  if (!(feed?.lagNanoseconds > maxFeedLagNanoseconds)) return [];
+function describeFeed(feed, isCollectingReports) {
+  if (!feed) return [];
+  if (feed.lagNanoseconds <= maxFeedLagNanoseconds) return feed.collector || isCollectingReports ? [] : ["the change feed has no collector"];
   const cause = feed.collector ? feed.collectorError : "no collector is running";
   return [`the change feed is ${formatFeedLag(feed)} behind${cause && `: ${cause}`}`];
 }
@@ -79,7 +81,9 @@ function describeDownZone({ name, storeCount, runningCount, rebuildDelayNanoseco
   return `zone ${name} is down, with ${runningCount} of ${formatCount(storeCount, "store")} running${rebuild}`;
 }
 
-export function listAlerts({ sample, underReplicatedCount, storeRiskCount, zoneRiskCount, unavailableGroups, zones, downNodes, stores, feed }) {
+export function listAlerts({
+  sample, underReplicatedCount, storeRiskCount, zoneRiskCount, unavailableGroups, zones, downNodes, stores, feed, isCollectingReports,
+}) {
   const names = unavailableGroups.slice(0, maxListedGroupCount).join(", ") + (unavailableGroups.length > maxListedGroupCount ? ", …" : "");
   const describePartitions = (count, problem) => (count > 0 ? [`${formatCount(count, "partition")} ${problem}`] : []);
   const nodes = ["controller", "store", "router"].flatMap((kind) => downNodes.filter((node) => node.kind === kind));
@@ -94,7 +98,7 @@ export function listAlerts({ sample, underReplicatedCount, storeRiskCount, zoneR
     ...stores.filter((store) => isRunning(store) && store.slowReason)
       .map((store) => `store ${store.storeId} at ${store.address} is slow: ${store.slowReason}`),
     ...stores.filter((store) => store.fault).map((store) => `store ${store.storeId} at ${store.address} ${store.fault}`),
-    ...describeFeed(feed),
+    ...describeFeed(feed, isCollectingReports),
   ];
 }
 
