@@ -152,7 +152,8 @@ func testAccount(f *fixture) {
 func testDump(f *fixture) {
 	f.createTypeTables()
 	testmysql.Execute(f, f.source, "CREATE TABLE large (id INT PRIMARY KEY, body TEXT, KEY (body(8)))",
-		`INSERT INTO large SELECT n, CONCAT(MD5(n), REPEAT('\nINSERT INTO x', 120)) FROM `+numbersTable)
+		`INSERT INTO large SELECT n, CONCAT(MD5(n), REPEAT('\nINSERT INTO x', 120)) FROM `+numbersTable,
+		"CREATE TABLE `large.20240101` LIKE large", "INSERT INTO `large.20240101` VALUES (-1, 'its name ends like a chunk number')")
 	plain := f.runMydumper("--statement-size", "70000")
 	flags := []string{"--from", plain, "--into", "plain", "--checkpoint-size", "1MiB"}
 	require.Contains(f, f.runImport(append(flags, "--share", "1/2")...), "this share is copied")
@@ -162,6 +163,7 @@ func testDump(f *fixture) {
 	for _, database := range []string{"plain", "compressed"} {
 		f.compareTypeTables(database)
 		f.compareRows(database, "SELECT id, MD5(body) FROM $.large")
+		f.compareRows(database, "SELECT * FROM $.`large.20240101`")
 	}
 	path := filepath.Join(plain, f.database+".large.sql")
 	require.NoError(f, os.Truncate(path, 9<<20))

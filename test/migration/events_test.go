@@ -37,7 +37,7 @@ func TestBinlogEvents(t *testing.T) {
 				{"large", checkLargeTransaction}, {"verify", checkVerify}, {"cutover", checkCutover}, {"again", checkSecondCopy},
 				{"replaced", checkReplacedTables}, {"unowned", checkUnownedTables}, {"excluded", checkOmittedExclusion},
 				{"definitions", checkDefinitions}, {"select", checkSkippedCreateSelect}, {"cascade", checkLargeCascade}, {"prepared", checkEarlierPreparedXA},
-				{"lost", checkLostBinlog},
+				{"phases", checkTwoPhaseAlter}, {"padding", checkPaddedCascade}, {"lost", checkLostBinlog},
 			} {
 				t.Run(scenario.name, func(t *testing.T) {
 					scenario.run(newMigration(t, c, flavor+"_"+scenario.name, []*testmysql.Source{server}, createNotes), isMariaDB)
@@ -149,11 +149,36 @@ func checkSessionVariables(m *migration, isMariaDB bool) {
 	if isMariaDB {
 		refusals = append(refusals, [3]string{"@unused = 0", "/*M!100000 TRUNCATE TABLE notes */", "only MariaDB executes"},
 			[3]string{"@unused = 0", "ALTER TABLE notes ADD e INT AS (GREATEST(id, '30')) STORED", "by MySQL's rules"})
+	} else {
+		refusals = append(refusals, [3]string{"default_week_format = 1", "ALTER TABLE notes ADD e INT AS (WEEK(day)) STORED", "default_week_format"},
+			[3]string{"div_precision_increment = 10", "ALTER TABLE notes ADD f DOUBLE AS (id / 3) STORED", "div_precision_increment"},
+			[3]string{"lc_time_names = 'de_DE'", "ALTER TABLE notes ADD g VARCHAR(20) AS (DATE_FORMAT(day, '%M')) STORED", "lc_time_names"})
 	}
 	for _, refusal := range refusals {
 		m.execute("SET "+refusal[0], refusal[1], "SET NAMES utf8mb4, sql_mode = DEFAULT, time_zone = DEFAULT")
 		follower = m.startFollowing(follower.requireFailure(refusal[2])...)
 	}
+}
+
+// The binlog has each statement twice: at its start, and at its commit or rollback.
+func checkTwoPhaseAlter(m *migration, isMariaDB bool) {
+	if !isMariaDB {
+		m.t.Skip("only MariaDB has binlog_alter_two_phase")
+	}
+	follower := m.startFollowing()
+	m.requireApplied(follower, "SET binlog_alter_two_phase = ON", "INSERT INTO notes (id) VALUES (1), (2)", "ALTER TABLE notes ADD n INT DEFAULT 7")
+	_, err := m.sources[0].Exec("ALTER TABLE notes ADD other INT, ADD UNIQUE (n)")
+	require.ErrorContains(m.t, err, "Error 1062")
+	m.requireApplied(follower, "INSERT INTO notes (id) VALUES (3)")
+}
+
+func checkPaddedCascade(m *migration, _ bool) {
+	m.execute("CREATE TABLE parents (code CHAR(5) PRIMARY KEY)", "INSERT INTO parents VALUES ('aaaaa')",
+		"CREATE TABLE children (id INT PRIMARY KEY, code VARCHAR(5), FOREIGN KEY (code) REFERENCES parents (code) ON UPDATE CASCADE)", "INSERT INTO children VALUES (1, 'aaaaa')")
+	follower := m.startFollowing()
+	m.requireApplied(follower, "UPDATE parents SET code = 'bbbbb'")
+	m.execute("UPDATE parents SET code = 'c'")
+	follower.requireFailure("the source pads", "--skip-transaction")
 }
 
 func checkRefusals(m *migration, isMariaDB bool) {

@@ -36,7 +36,7 @@ var (
 	compressedSuffixPattern = regexp.MustCompile(`\.(gz|zst)$`)
 	// A file is DATABASE.TABLE, followed by one of these.
 	schemaFilePattern = regexp.MustCompile(`^(.+)-schema(?:-(view|triggers|sequence))?\.sql$`)
-	dataFilePattern   = regexp.MustCompile(`^(.+?)(?:\.\d{5,})*\.(?:sql|dat)(?:\.\w+)*$`)
+	dataFilePattern   = regexp.MustCompile(`^(.+?)((?:\.\d{5,})*)\.(?:sql|dat)(?:\.\w+)*$`)
 
 	createTablePattern = regexp.MustCompile("(?ms)^CREATE TABLE (?:IF NOT EXISTS )?`((?:[^`]|``)+)`(.*);\\s*\\z")
 	collationPattern   = regexp.MustCompile(`COLLATE (\w+)`)
@@ -156,7 +156,11 @@ func (d *dump) readDefinitions(context.Context) (*definitions, error) {
 		} else if isTableFile && match != nil && objects[match[1]] == nil { // A view's file sorts before that of its placeholder.
 			objects[match[1]] = d.readTable(fileName, match[1])
 		} else if data := dataFilePattern.FindStringSubmatch(rest); isTableFile && match == nil && data != nil {
-			dataFiles[data[1]] = append(dataFiles[data[1]], fileName)
+			stem := data[1] + data[2] // A table's name can end like a chunk number. Its schema file sorts before its data.
+			for stem != data[1] && objects[stem] == nil {
+				stem = strings.TrimSuffix(stem, filepath.Ext(stem))
+			}
+			dataFiles[stem] = append(dataFiles[stem], fileName)
 		}
 	}
 	d.dataFiles = map[string][]string{}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -28,6 +29,9 @@ func (d *dump) readChunk(ctx context.Context, schema *rowcodec.Schema, part *chu
 			return session.RunWithGenerations(ctx, schema, func(generate func([]rowcodec.Value) error) error {
 				converter := &dumpConverter{schema: schema, isUTF8: settings.CharacterSet != "binary", generate: generate}
 				return reader.ReadRows(part.End, func(values []rowcodec.Value) error {
+					if !strings.EqualFold(reader.TableName, schema.Table.Name) {
+						return fmt.Errorf("the statement inserts into table %s, expected %s", reader.TableName, schema.Table.Name)
+					}
 					row, err := converter.convertRow(reader.ColumnNames, values)
 					if err != nil {
 						return err

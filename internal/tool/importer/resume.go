@@ -161,6 +161,10 @@ func (c *serverCopy) applyChanges(ctx context.Context, restartReasons map[uint32
 		if c.state.ChunkCounts[schema.Table.Id] == 0 {
 			return nil
 		}
+		// Each file of corrections is a transaction of the feed, so a replica could get the new owner of a value first.
+		if c.tables.snapshot.Catalog.FeedEpoch != 0 && change.ReleasesUniqueValue() {
+			restartReasons[schema.Table.Id] = "its unique values have moved, and the change feed is on"
+		}
 		changedIDs[schema.Table.Id] = true
 		var images [2][]byte
 		for index, row := range [][]rowcodec.Value{change.Before, change.After} {

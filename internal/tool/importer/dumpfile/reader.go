@@ -28,7 +28,7 @@ const (
 const namePattern = "`(?:[^`]|``)+`"
 
 var (
-	insertPattern   = regexp.MustCompile(`^(?:INSERT(?: IGNORE)?|REPLACE) INTO ` + namePattern + ` ?(?:\(((?:` + namePattern + `,? ?)+)\) ?)?VALUES`)
+	insertPattern   = regexp.MustCompile(`^(?:INSERT(?: IGNORE)?|REPLACE) INTO (` + namePattern + `) ?(?:\(((?:` + namePattern + `,? ?)+)\) ?)?VALUES`)
 	columnPattern   = regexp.MustCompile(namePattern)
 	settingPattern  = regexp.MustCompile(`^(?:/\*!\d+ )?SET (NAMES |TIME_ZONE=|SQL_MODE=|FOREIGN_KEY_CHECKS=|UNIQUE_CHECKS=)'?([^' ;*]*)'? ?(?:\*/)?;$`)
 	errMissingValue = errors.New("expected a literal")
@@ -48,7 +48,8 @@ type Reader struct {
 	line                   []byte
 	lineOffset, nextOffset int64
 
-	// ColumnNames is the column list of the current statement, or nil.
+	// TableName and ColumnNames, which may be nil, are those of the current statement.
+	TableName   string
 	ColumnNames []string
 	header      []byte // Of that statement.
 }
@@ -150,15 +151,17 @@ func (r *Reader) describeError(err error) error {
 	return fmt.Errorf("in the line at byte %d, before %.40q: %w", r.lineOffset, r.line, err)
 }
 
+func unquoteName(name string) string { return strings.ReplaceAll(name[1:len(name)-1], "``", "`") }
+
 func (r *Reader) readHeader() error {
 	if r.header == nil || !bytes.HasPrefix(r.line, r.header) {
 		match := insertPattern.FindSubmatch(r.line)
 		if match == nil {
 			return errors.New("expected INSERT INTO `table` [(`column`, ...)] VALUES")
 		}
-		r.header, r.ColumnNames = bytes.Clone(match[0]), nil
-		for _, name := range columnPattern.FindAllString(string(match[1]), -1) {
-			r.ColumnNames = append(r.ColumnNames, strings.ReplaceAll(name[1:len(name)-1], "``", "`"))
+		r.header, r.TableName, r.ColumnNames = bytes.Clone(match[0]), unquoteName(string(match[1])), nil
+		for _, name := range columnPattern.FindAllString(string(match[2]), -1) {
+			r.ColumnNames = append(r.ColumnNames, unquoteName(name))
 		}
 	}
 	r.line = r.line[len(r.header):]

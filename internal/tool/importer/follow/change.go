@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/go-mysql-org/go-mysql/replication"
 
@@ -28,13 +29,63 @@ func (c *Change) HasReferentialAction() bool {
 	return slices.ContainsFunc(c.Schema.References, func(key *rowcodec.ForeignKey) bool {
 		action := key.Definition.OnDelete
 		if c.After != nil {
-			if !slices.ContainsFunc(key.ParentColumns, func(index int) bool { return !areValuesIdentical(c.Before[index], c.After[index]) }) {
+			if !slices.ContainsFunc(key.ParentColumns, c.changesColumn) {
 				return false
 			}
 			action = key.Definition.OnUpdate
 		}
 		return changesChildren(action)
 	})
+}
+
+// ReleasesUniqueValue reports whether another row may take a value that the old row had in a unique secondary index.
+func (c *Change) ReleasesUniqueValue() bool {
+	return c.Before != nil && slices.ContainsFunc(c.Schema.AllIndexes, func(index *rowcodec.Index) bool {
+		return index.Unique && (c.After == nil || slices.ContainsFunc(index.KeyColumns, c.changesColumn))
+	})
+}
+
+func (c *Change) changesColumn(index int) bool {
+	return !areValuesIdentical(c.Before[index], c.After[index])
+}
+
+// checkCascadePadding refuses an update that can cascade a short CHAR value into a VARCHAR. InnoDB pads it with spaces, and the cluster does not.
+func (c *Change) checkCascadePadding() error {
+	if !c.ChecksForeignKeys || c.Before == nil || c.After == nil {
+		return nil
+	}
+	isVisited := map[*rowcodec.Column]bool{}
+	var checkColumn func(schema *rowcodec.Schema, index int, length uint64) error
+	checkColumn = func(schema *rowcodec.Schema, index int, length uint64) error {
+		parent := schema.Columns[index]
+		isVisited[parent] = true
+		for _, key := range schema.References {
+			position := slices.Index(key.ParentColumns, index)
+			if position < 0 || key.Definition.OnUpdate != protocol.ForeignKey_CASCADE {
+				continue
+			}
+			child := key.Child.Columns[key.Columns[position]]
+			if parent.Kind == protocol.TypeKind_TYPE_CHAR && child.Kind == protocol.TypeKind_TYPE_VARCHAR && length < parent.Definition.Type.Length {
+				return fmt.Errorf("the source pads the value that foreign key %s cascades from the CHAR column %s to the VARCHAR column %s.%s, and the cluster would not",
+					key.Definition.Name, parent.Name, key.Child.Table.Name, child.Name)
+			} else if isVisited[child] {
+				continue
+			} else if err := checkColumn(key.Child, key.Columns[position], length); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for _, key := range c.Schema.References {
+		for _, index := range key.ParentColumns {
+			if value := c.After[index]; value.Kind().IsString() && c.changesColumn(index) {
+				if err := checkColumn(c.Schema, index, uint64(utf8.RuneCountInString(value.Text()))); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 func changesChildren(action protocol.ForeignKey_Action) bool {
@@ -81,6 +132,11 @@ func appendChanges(changes []Change, schema *rowcodec.Schema, event *replication
 			change.Before = row
 		} else {
 			change.After = row
+		}
+		if !isOldRow && !dropsInvalidRows {
+			if err := change.checkCascadePadding(); err != nil {
+				return nil, err
+			}
 		}
 		if !isOldRow || kind == replication.EnumRowsEventTypeDelete {
 			changes = append(changes, change)

@@ -379,6 +379,7 @@ func (r *reader) handleStatement(event *replication.QueryEvent) error {
 	change := &schemaChange{id: open.id, tableFilter: r.stream.tableFilter, text: string(event.Query)}
 	change.defaultDatabase, change.session = string(event.Schema), parseStatementContext(event.StatusVars, r.source.IsMariaDB)
 	switch kind := change.classify(); {
+	case change.session.isUncommittedAlter:
 	case kind == dataStatement:
 		return r.refuseEvent(fmt.Errorf("the binlog has %s as a statement; set binlog_format = ROW for all sessions", change.summarize()))
 	case kind == programStatement:

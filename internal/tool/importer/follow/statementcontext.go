@@ -20,15 +20,29 @@ const (
 	characterSetVariable     = 4
 	timeZoneVariable         = 5
 	catalogVariable          = 6
+	localeVariable           = 7
 	invokerVariable          = 11
 	databasesVariable        = 12
 	explicitDefaultsVariable = 16
+	// These are MariaDB's.
+	microsecondsVariable = 128
+	xidVariable          = 129
+	alterPhaseVariable   = 130
+	collationMapVariable = 131
+
+	// The flags in alterPhaseVariable. The last two are followed by the sequence number of the start.
+	startAlterFlag    = 2
+	commitAlterFlag   = 4
+	rollbackAlterFlag = 8
 
 	// mariaDBExplicitDefaultsFlag is explicit_defaults_for_timestamp in flagsVariable.
 	mariaDBExplicitDefaultsFlag = 1 << 24
 )
 
-var statusVariableSizes = map[byte]int{flagsVariable: 4, sqlModeVariable: 8, 3: 4, characterSetVariable: 6, 7: 2, 8: 2, 9: 8, 10: 4, 13: 3, explicitDefaultsVariable: 1}
+var statusVariableSizes = map[byte]int{
+	flagsVariable: 4, sqlModeVariable: 8, 3: 4, characterSetVariable: 6, localeVariable: 2, 8: 2, 9: 8, 10: 4, 13: 3, explicitDefaultsVariable: 1,
+	microsecondsVariable: 3, xidVariable: 8,
+}
 
 // statementContext holds the variables of the source's session that can change what a statement means.
 type statementContext struct {
@@ -38,6 +52,10 @@ type statementContext struct {
 	timeZone string
 	// hasImplicitTimestamps is explicit_defaults_for_timestamp = OFF.
 	hasImplicitTimestamps bool
+	// hasOtherLocale says that lc_time_names is not en_US.
+	hasOtherLocale bool
+	// isUncommittedAlter marks the start or the rollback of an ALTER TABLE under binlog_alter_two_phase. Its commit repeats the text.
+	isUncommittedAlter bool
 }
 
 // parseStatementContext stops at the first unknown variable, since both servers write the needed ones before those.
@@ -48,6 +66,12 @@ func parseStatementContext(data []byte, isMariaDB bool) (session statementContex
 		switch code {
 		case timeZoneVariable, catalogVariable:
 			size = 1 + int(value[0])
+		case collationMapVariable:
+			size = 1 + 4*int(value[0])
+		case alterPhaseVariable:
+			if size = 1; value[0]&(commitAlterFlag|rollbackAlterFlag) != 0 {
+				size += 8
+			}
 		case invokerVariable:
 			if size = 1 + int(value[0]); size < len(value) {
 				size += 1 + int(value[size])
@@ -71,6 +95,10 @@ func parseStatementContext(data []byte, isMariaDB bool) (session statementContex
 			session.clientCollationID = binary.LittleEndian.Uint16(value)
 		case timeZoneVariable:
 			session.timeZone = string(value[1:])
+		case localeVariable:
+			session.hasOtherLocale = binary.LittleEndian.Uint16(value) != 0
+		case alterPhaseVariable:
+			session.isUncommittedAlter = value[0]&(startAlterFlag|rollbackAlterFlag) != 0
 		case explicitDefaultsVariable:
 			session.hasImplicitTimestamps = value[0] == 0
 		}
@@ -138,10 +166,34 @@ func (c *schemaChange) checkColumn(column definedColumn, current sourceSchema) e
 		dependency = "rounding of fractional seconds"
 	case c.source.IsMariaDB && column.fillsRows && column.Generation != nil:
 		return fmt.Errorf("the cluster would compute column %s of the existing rows by MySQL's rules, which differ from MariaDB's; --verify compares the results", column.Name)
-	default:
+	case column.fillsRows && column.Generation != nil && column.Generation.IsStored:
+		dependency = c.session.findDependency(column.Generation.Expression)
+	case column.fillsRows && column.Default != nil:
+		dependency = c.session.findDependency(column.Default)
+	}
+	if dependency == "" {
 		return nil
 	}
 	return fmt.Errorf("column %s depends on the source's %s", column.Name, dependency)
+}
+
+// findDependency names a variable that may have changed the value of expression. The binlog has neither default_week_format nor div_precision_increment.
+func (session statementContext) findDependency(expression ast.Expr) (variable string) {
+	ast.Walk(expression, func(node ast.Expr) {
+		switch node := node.(type) {
+		case *ast.Binary:
+			if node.Operator == "/" {
+				variable = "div_precision_increment"
+			}
+		case *ast.Call:
+			if node.Name == "week" && len(node.Arguments) == 1 || node.Name == "extract" && strings.EqualFold(node.Keyword, "week") {
+				variable = "default_week_format"
+			} else if session.hasOtherLocale && slices.Contains([]string{"date_format", "from_unixtime", "dayname", "monthname"}, node.Name) {
+				variable = "lc_time_names"
+			}
+		}
+	})
+	return variable
 }
 
 func (c *schemaChange) checkColumns(node any, current sourceSchema) (err error) {
