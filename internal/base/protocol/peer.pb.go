@@ -119,10 +119,12 @@ type RaftBatch struct {
 	LineageChallenge uint64 `protobuf:"fixed64,31,opt,name=lineage_challenge,json=lineageChallenge,proto3" json:"lineage_challenge,omitempty"`
 	// The receiver's challenge, if the sender's restart marker is known to be true.
 	LineageResponse uint64 `protobuf:"fixed64,32,opt,name=lineage_response,json=lineageResponse,proto3" json:"lineage_response,omitempty"`
-	// Sent only through the receiver's address, and only if the receiver has offered a duplex connection.
+	// Sent only through the receiver's address, until the receiver's process has answered it.
 	AddressChallenge uint64 `protobuf:"fixed64,33,opt,name=address_challenge,json=addressChallenge,proto3" json:"address_challenge,omitempty"`
 	// The receiver's address_challenge, if one has arrived since the sender's previous batch.
 	AddressResponse uint64 `protobuf:"fixed64,34,opt,name=address_response,json=addressResponse,proto3" json:"address_response,omitempty"`
+	// A process of the receiver's store that the sender ignores, because a later one has answered a challenge.
+	SupersededBootId uint64 `protobuf:"fixed64,35,opt,name=superseded_boot_id,json=supersededBootId,proto3" json:"superseded_boot_id,omitempty"`
 	// Nanoseconds since the sender started.
 	Timestamp int64 `protobuf:"varint,14,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// A timestamp from the receiver, plus the time for which the sender has held it.
@@ -153,8 +155,10 @@ type RaftBatch struct {
 	ConfirmRequestId  uint64           `protobuf:"fixed64,11,opt,name=confirm_request_id,json=confirmRequestId,proto3" json:"confirm_request_id,omitempty"`
 	ConfirmResponse   *ConfirmResponse `protobuf:"bytes,12,opt,name=confirm_response,json=confirmResponse,proto3" json:"confirm_response,omitempty"`
 	ConfirmResponseId uint64           `protobuf:"fixed64,17,opt,name=confirm_response_id,json=confirmResponseId,proto3" json:"confirm_response_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The batch uses the connection for large entries. It has only appends, the identities and the history lease. Requires cluster version 5.
+	IsBulk        bool `protobuf:"varint,18,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftBatch) Reset() {
@@ -285,6 +289,13 @@ func (x *RaftBatch) GetAddressResponse() uint64 {
 	return 0
 }
 
+func (x *RaftBatch) GetSupersededBootId() uint64 {
+	if x != nil {
+		return x.SupersededBootId
+	}
+	return 0
+}
+
 func (x *RaftBatch) GetTimestamp() int64 {
 	if x != nil {
 		return x.Timestamp
@@ -402,6 +413,13 @@ func (x *RaftBatch) GetConfirmResponseId() uint64 {
 		return x.ConfirmResponseId
 	}
 	return 0
+}
+
+func (x *RaftBatch) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
+	}
+	return false
 }
 
 // RaftMessage holds the fields of raftpb.Message that stores exchange.
@@ -1155,8 +1173,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\xda\n" +
-	"\n" +
+	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\xa1\v\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1174,7 +1191,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x11lineage_challenge\x18\x1f \x01(\x06R\x10lineageChallenge\x12)\n" +
 	"\x10lineage_response\x18  \x01(\x06R\x0flineageResponse\x12+\n" +
 	"\x11address_challenge\x18! \x01(\x06R\x10addressChallenge\x12)\n" +
-	"\x10address_response\x18\" \x01(\x06R\x0faddressResponse\x12\x1c\n" +
+	"\x10address_response\x18\" \x01(\x06R\x0faddressResponse\x12,\n" +
+	"\x12superseded_boot_id\x18# \x01(\x06R\x10supersededBootId\x12\x1c\n" +
 	"\ttimestamp\x18\x0e \x01(\x03R\ttimestamp\x12)\n" +
 	"\x10echoed_timestamp\x18\x0f \x01(\x03R\x0fechoedTimestamp\x12=\n" +
 	"\vperformance\x18\x10 \x01(\v2\x1b.hotsplit.PerformanceReportR\vperformance\x12%\n" +
@@ -1192,7 +1210,8 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\v2\x18.hotsplit.ConfirmRequestR\x0econfirmRequest\x12,\n" +
 	"\x12confirm_request_id\x18\v \x01(\x06R\x10confirmRequestId\x12D\n" +
 	"\x10confirm_response\x18\f \x01(\v2\x19.hotsplit.ConfirmResponseR\x0fconfirmResponse\x12.\n" +
-	"\x13confirm_response_id\x18\x11 \x01(\x06R\x11confirmResponseId\"\xc6\x04\n" +
+	"\x13confirm_response_id\x18\x11 \x01(\x06R\x11confirmResponseId\x12\x17\n" +
+	"\ais_bulk\x18\x12 \x01(\bR\x06isBulk\"\xc6\x04\n" +
 	"\vRaftMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +

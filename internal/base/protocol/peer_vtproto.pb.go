@@ -38,6 +38,7 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.LineageResponse = m.LineageResponse
 	r.AddressChallenge = m.AddressChallenge
 	r.AddressResponse = m.AddressResponse
+	r.SupersededBootId = m.SupersededBootId
 	r.Timestamp = m.Timestamp
 	r.EchoedTimestamp = m.EchoedTimestamp
 	r.Performance = m.Performance.CloneVT()
@@ -55,6 +56,7 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.ConfirmRequestId = m.ConfirmRequestId
 	r.ConfirmResponse = m.ConfirmResponse.CloneVT()
 	r.ConfirmResponseId = m.ConfirmResponseId
+	r.IsBulk = m.IsBulk
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RaftMessage, len(rhs))
 		for k, v := range rhs {
@@ -385,6 +387,9 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 	if this.ConfirmResponseId != that.ConfirmResponseId {
 		return false
 	}
+	if this.IsBulk != that.IsBulk {
+		return false
+	}
 	if this.LineageId != that.LineageId {
 		return false
 	}
@@ -398,6 +403,9 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 		return false
 	}
 	if this.AddressResponse != that.AddressResponse {
+		return false
+	}
+	if this.SupersededBootId != that.SupersededBootId {
 		return false
 	}
 	if this.WallTime != that.WallTime {
@@ -900,6 +908,14 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc1
 	}
+	if m.SupersededBootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SupersededBootId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x99
+	}
 	if m.AddressResponse != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AddressResponse))
@@ -939,6 +955,18 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf1
+	}
+	if m.IsBulk {
+		i--
+		if m.IsBulk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.ConfirmResponseId != 0 {
 		i -= 8
@@ -1830,6 +1858,9 @@ func (m *RaftBatch) SizeVT() (n int) {
 	if m.ConfirmResponseId != 0 {
 		n += 10
 	}
+	if m.IsBulk {
+		n += 3
+	}
 	if m.LineageId != 0 {
 		n += 10
 	}
@@ -1843,6 +1874,9 @@ func (m *RaftBatch) SizeVT() (n int) {
 		n += 10
 	}
 	if m.AddressResponse != 0 {
+		n += 10
+	}
+	if m.SupersededBootId != 0 {
 		n += 10
 	}
 	if m.WallTime != 0 {
@@ -2560,6 +2594,26 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ConfirmResponseId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBulk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBulk = bool(v != 0)
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LineageId", wireType)
@@ -2609,6 +2663,16 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AddressResponse = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 35:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededBootId", wireType)
+			}
+			m.SupersededBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SupersededBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 40:
 			if wireType != 1 {
@@ -4925,6 +4989,26 @@ func (m *RaftBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ConfirmResponseId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBulk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBulk = bool(v != 0)
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LineageId", wireType)
@@ -4974,6 +5058,16 @@ func (m *RaftBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AddressResponse = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 35:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededBootId", wireType)
+			}
+			m.SupersededBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SupersededBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 40:
 			if wireType != 1 {

@@ -7,7 +7,7 @@ import (
 
 // frameStepBytes is the progress of an incomplete frame that counts. A link that carries less
 // within a heartbeat's timeout is too slow for the deadline of a large write.
-const frameStepBytes = 512 << 10
+const frameStepBytes = 256 << 10
 
 // frameProgress records the growth of a connection's incomplete frame.
 type frameProgress struct {

@@ -54,7 +54,7 @@ func (e *exchange) setLeaderWait(wait *protocol.LeaderWait) bool {
 }
 
 // findSuccessor returns the eligible store that campaigns first when leader fails, or nil. So a router that
-// has not heard of an election usually finds the winner at once.
+// has not heard of an election usually finds the winner at once. A slow store wins only if it has the longest log.
 func findSuccessor(entry *partitionmap.Entry, leader *partitionmap.Store, isEligible func(*partitionmap.Store) bool) *partitionmap.Store {
 	followers := make([]*partitionmap.Store, 0, maxPendingAttempts)
 	for _, store := range entry.Stores {
@@ -62,6 +62,7 @@ func findSuccessor(entry *partitionmap.Entry, leader *partitionmap.Store, isElig
 			followers = append(followers, store)
 		}
 	}
+	followers = partitionmap.DeleteSlowStores(followers)
 	for rank := range followers {
 		for index, store := range followers {
 			if protocol.GetElectionRank(entry.PartitionID, index, len(followers)) == rank && isEligible(store) {

@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -8,10 +9,12 @@ import (
 )
 
 const (
-	// A read waits for the follower reportTimeoutFactor times as long as for the leader, and at
+	// After the leader's answer, a read waits for the follower for reportWaitFactor round trips, and in all for at
 	// least minReportTimeout. It is then repeated, and the leader asks both followers.
-	reportTimeoutFactor = 4
-	minReportTimeout    = 5 * time.Millisecond
+	reportWaitFactor = 3
+	minReportTimeout = 5 * time.Millisecond
+	// minReportWait covers two replies that a pause of the router has delayed together.
+	minReportWait = 2 * time.Millisecond
 )
 
 // reportCall asks a follower for its term while the leader reads. A linearizable read then takes one
@@ -77,7 +80,9 @@ func (p *PendingCall) waitForReport() bool {
 		return false
 	}
 	elapsed := time.Since(p.startTime)
-	p.timeout = min(p.timeout, max(reportTimeoutFactor*elapsed, minReportTimeout))
+	// The leader's time may include a wait for a write, which the repetition would not have.
+	roundTrip := min(elapsed, cmp.Or(p.entry.GetOtherRoundTrip(p.leader, p.reportCall.follower), elapsed))
+	p.timeout = min(p.timeout, max(elapsed+max(reportWaitFactor*roundTrip, minReportWait), minReportTimeout))
 	p.timer.Reset(p.timeout - elapsed)
 	return true
 }

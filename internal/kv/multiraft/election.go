@@ -24,7 +24,9 @@ const (
 	// A candidate that starts again discards the votes that are in flight. See journal/slow-elections.md.
 	voteDelayFactor = 2
 	maxVoteDelay    = 2 * time.Second
-	pingInterval    = 100 * time.Millisecond
+	// A voter withholds its pre-vote from a slow store until maxPreferredCampaigns of its own have failed.
+	maxPreferredCampaigns = 4
+	pingInterval          = 100 * time.Millisecond
 	// copyResumeTimeout is how long the log is kept for a learner that fell silent
 	// during its snapshot. Truncating it would make the learner start over.
 	copyResumeTimeout = time.Minute
@@ -97,7 +99,7 @@ func (g *Group) requestPull(m *member) {
 	m.lag.needsSnapshot = true
 	g.node.sendNotice(m.peer, &protocol.RaftNotice{
 		PartitionId: g.id, Kind: protocol.NoticeKind_NOTICE_PULL, To: m.ReplicaId, From: g.replicaID,
-		Term: g.hardState.Term, Index: g.storage.baseIndex, Partition: g.partition, Urgent: g.urgent,
+		Term: g.hardState.Term, Index: g.storage.baseIndex, Partition: g.partition, Urgent: g.node.lastTick.Before(g.urgentEndTime),
 		IsNeededForQuorum: hasQuorum(g.members, (*member).isLive) &&
 			!hasQuorum(g.members, func(other *member) bool { return other != m && other.isLive() }),
 	})
@@ -117,8 +119,8 @@ func (g *Group) tickElection(now time.Time) bool {
 		g.electionDeadline, g.electionCount = time.Time{}, 0
 		return false
 	}
-	if !g.canCampaign() || !g.hasLiveQuorum() {
-		g.electionDeadline = time.Time{}
+	if !g.canCampaign() || !g.canCompleteElection() {
+		g.electionDeadline, g.electionCount = time.Time{}, 0
 		return false
 	}
 	if g.electionDeadline.IsZero() {
@@ -145,7 +147,7 @@ func (g *Group) drawElectionTimeout() time.Duration {
 // getVoteDelay returns how long a vote of the slowest live voter may take. It includes that voter's log write.
 func (g *Group) getVoteDelay() (delay time.Duration) {
 	for _, m := range g.members {
-		if p := m.peer; p != nil && p.live && m.Role != protocol.ReplicaRole_ROLE_LEARNER {
+		if p := m.peer; p != nil && m.isLiveOrLate() && m.Role != protocol.ReplicaRole_ROLE_LEARNER {
 			delay = max(delay, p.performance.getRecentRoundTrip()+p.performance.Report.LogWrite)
 		}
 	}
@@ -181,11 +183,18 @@ func (g *Group) canCampaign() bool {
 		!g.node.draining && !g.node.stalled.Load() && g.recovery.admitsLog(g.storage.lastTerm, g.storage.lastIndex)
 }
 
-// getElectionRank orders the live voters, those with rows first.
+// isPreferredTo reports whether this replica should lead instead of the candidate of a pre-vote, which is slow.
+func (g *Group) isPreferredTo(candidate *member, request *protocol.RaftMessage) bool {
+	return candidate.isSlow() && !g.node.isSlow() && g.hasRows() && g.canCampaign() && g.canCompleteElection() &&
+		g.electionCount <= maxPreferredCampaigns && g.lastQueued.compare(entryID{request.LogTerm, request.Index}) >= 0
+}
+
+// getElectionRank orders the live voters, those with rows first. No voter waits for the turn of a slow store.
+// That store keeps its own turn, because it may have the only complete log; see isPreferredTo.
 func (g *Group) getElectionRank() int {
 	voterCount, position := 0, 0
 	for _, m := range g.members {
-		if m.Role != protocol.ReplicaRole_ROLE_LEARNER && m.isLive() && m.HasRows() == g.hasRows() {
+		if m.Role != protocol.ReplicaRole_ROLE_LEARNER && m.isLive() && m.HasRows() == g.hasRows() && (!m.isSlow() || g.node.isSlow()) {
 			if m.ReplicaId == g.replicaID {
 				position = voterCount
 			}

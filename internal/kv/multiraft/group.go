@@ -74,7 +74,7 @@ type Status struct {
 	SubstituteID uint64
 
 	members []*member
-	// canElect is set if no leader is known, and the replica runs and has a live quorum.
+	// canElect is set if no leader is known, and the replica runs and may get a quorum.
 	canElect bool
 }
 
@@ -95,6 +95,8 @@ type member struct {
 	isExpedited    bool // See ExpediteCatchUp.
 	// isWaiting is set from a probe that says so until the member's next Raft message. It acknowledges nothing meanwhile.
 	isWaiting bool
+	// bulkEntry is the leader's term and the last index of a large append that is not acknowledged, or zero; see routeAppend.
+	bulkEntry entryID
 	// These are maintained only beside a log-only member.
 	held       heldMessages
 	matchIndex uint64
@@ -105,6 +107,9 @@ type member struct {
 func (m *member) canAcknowledge() bool { return m.isLive() && (m.peer == nil || !m.isWaiting) }
 
 func (m *member) isLive() bool { return m.peer == nil || m.peer.live }
+
+// isSlow is false for the local replica; see Node.isSlow.
+func (m *member) isSlow() bool { return m.peer != nil && m.peer.performance.IsSlow }
 
 func (m *member) isOtherOldVoter() bool { return m.peer != nil && m.IsOldVoter() }
 
@@ -179,7 +184,7 @@ type Group struct {
 	sendEmptyAppends bool
 	settledTicks     int
 	skippedTicks     int
-	urgent           bool
+	urgentEndTime    time.Time // Until then the snapshots that the leader requests are urgent.
 	electionDeadline time.Time
 	electionCount    int
 	timedTerm        uint64 // The last term whose vote requests have started electionDeadline.
@@ -355,14 +360,15 @@ func (g *Group) publishStatus() {
 		g.term.Store(status.Term)
 	}
 	if g.state == raft.StateLeader {
-		status.Leading = g.hasRows() && !g.node.stalled.Load() && (status.SubstituteID != 0 || hasQuorum(g.members, (*member).canAcknowledge))
+		status.Leading = g.hasRows() && !g.node.stalled.Load() &&
+			(status.SubstituteID != 0 || hasQuorum(g.members, (*member).canAcknowledge) || g.canCommitWithLateVoters())
 		if status.Leading {
 			status.LeaderStoreID = g.node.config.Identity.StoreId
 		}
-	} else if leader := g.findMember(g.leaderID); leader != nil && leader.peer != nil && leader.peer.live {
+	} else if leader := g.findMember(g.leaderID); leader != nil && leader.peer != nil && g.canFollow(leader) {
 		status.LeaderStoreID = leader.StoreId
 	}
-	status.canElect = status.LeaderStoreID == 0 && !status.Recovering && g.state != raft.StateLeader && !g.node.stalled.Load() && g.hasLiveQuorum()
+	status.canElect = status.LeaderStoreID == 0 && !status.Recovering && g.state != raft.StateLeader && !g.node.stalled.Load() && g.canCompleteElection()
 	previous := g.status.Load()
 	if previous.Term == status.Term && previous.LeaderStoreID == status.LeaderStoreID && previous.Recovering == status.Recovering &&
 		previous.SubstituteID == status.SubstituteID && previous.canElect == status.canElect &&

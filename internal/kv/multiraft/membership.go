@@ -49,7 +49,7 @@ func (g *Group) setMembers(partition *protocol.Descriptor) {
 		m := &member{Replica: replica, isAssumed: replica.IsLogOnly() && g.node.forgotten[replica.StoreId]}
 		if previous := g.findMember(replica.ReplicaId); previous != nil {
 			m.applied, m.lag, m.hasStartedPull = previous.applied, previous.lag, previous.hasStartedPull
-			m.isWaiting, m.held = previous.isWaiting, previous.held
+			m.isWaiting, m.held, m.bulkEntry = previous.isWaiting, previous.held, previous.bulkEntry
 		}
 		if replica.ReplicaId != g.replicaID && !g.isProxied(partition, replica) {
 			m.peer = g.node.getPeer(replica.StoreId, replica.Address)
@@ -193,6 +193,9 @@ const (
 	maxPollBurst = 100
 )
 
+// urgencyRetention covers the pauses between the polls of one move. A later copy without an operator is paced again.
+const urgencyRetention = 5 * time.Second
+
 // PollProgress returns the commit index and what the members last reported, and
 // asks them to report again. urgent marks the snapshots that the leader requests.
 func (g *Group) PollProgress(urgent bool) (commitIndex uint64, members []MemberProgress) {
@@ -201,7 +204,9 @@ func (g *Group) PollProgress(urgent bool) (commitIndex uint64, members []MemberP
 	if g.removed {
 		return 0, nil
 	}
-	g.urgent = urgent
+	if g.urgentEndTime = (time.Time{}); urgent {
+		g.urgentEndTime = g.node.lastTick.Add(urgencyRetention)
+	}
 	// No report can end the wait for a copy, and the rate is needed for the cutovers after it.
 	isCopying := slices.ContainsFunc(g.members, func(m *member) bool {
 		return m.Role == protocol.ReplicaRole_ROLE_LEARNER && m.applied == 0

@@ -141,7 +141,7 @@ type Node struct {
 	barrier         barrierState
 	exchanges       exchangeSchedule
 	sharedReads     sharedReads
-	challengeCount  uint64 // Makes each peer.addressChallenge unique.
+	challengeCount  uint64 // Makes each succession.challenge unique.
 	entryCacheBytes int64
 	logWriteStart   time.Time // Zero unless a log write is in progress.
 	// deferralEnd is MinLogWriteInterval after the start of the last log write.

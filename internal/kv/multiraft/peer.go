@@ -61,10 +61,13 @@ type peer struct {
 	// live requires traffic in both directions, so that a one-way cut looks the
 	// same from both sides.
 	live   bool
+	isLate bool             // Set only if live is not; see latepeer.go.
 	sender transport.Sender // Of its last batch.
-	// isAddressVerified is set once the process of bootID has answered addressChallenge, which changes with bootID.
-	isAddressVerified bool
-	addressChallenge  uint64
+	// lastHealthyBatch is lastHealthy, except that isHandoverBlocked does not hold it back.
+	lastHealthyBatch time.Time
+	lostBootID       uint64    // bootID when live was last cleared.
+	falseLossTime    time.Time // When that process became live again.
+	succession       succession
 
 	// clockOrigin is Node.getOrigin of the wall time that it reported at clockOriginTime, or zero.
 	clockOrigin       int64
@@ -76,6 +79,7 @@ type peer struct {
 	dirty   bool
 	output  protocol.RaftBatch
 	held    heldOutput
+	bulk    bulkOutput
 	// sharedRequest is the memory of output.ConfirmRequest.
 	sharedRequest protocol.ConfirmRequest
 	distance      peerDistance
@@ -92,6 +96,7 @@ func (n *Node) getPeer(storeID uint64, address string) *peer {
 	if p == nil {
 		now := time.Now()
 		p = &peer{storeID: storeID, address: address, live: true, lastHeard: now, lastHealthy: now, lastRequired: now}
+		p.succession.setBootIDs(n.config.Marker.ListPeerBoots(storeID))
 		p.pages, p.pacedPages, n.peers[storeID] = pageQueue{peer: p}, pageQueue{peer: p, dutyCycle: &dutyCycle{}}, p
 	}
 	return p
@@ -123,11 +128,11 @@ func (n *Node) sendNotice(p *peer, notice *protocol.RaftNotice) {
 	n.markPeerDirty(p)
 }
 
-// appendMessage adds m to the output of p and returns its wire form. The wire structs are
+// appendMessage adds m to output and returns its wire form. The wire structs are
 // reused from one batch to the next.
-func (n *Node) appendMessage(p *peer, partitionID uint64, m *raftpb.Message) *protocol.RaftMessage {
+func appendMessage(output *[]*protocol.RaftMessage, partitionID uint64, m *raftpb.Message) *protocol.RaftMessage {
 	var wire *protocol.RaftMessage
-	p.output.Messages, wire = extendWithReuse(p.output.Messages)
+	*output, wire = extendWithReuse(*output)
 	*wire = protocol.RaftMessage{
 		PartitionId: partitionID, Type: int32(m.GetType()), To: m.GetTo(), From: m.GetFrom(),
 		Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
@@ -169,15 +174,21 @@ func decodeMessage(wire *protocol.RaftMessage) *raftpb.Message {
 // maxBatchPayloadBytes keeps a batch below the transport's frame limit.
 const maxBatchPayloadBytes = 8 << 20
 
-func (n *Node) sendBatch(p *peer) {
-	batch, identity := &p.output, n.config.Identity
+// addressBatch sets the fields that a batch has on either connection.
+func (n *Node) addressBatch(p *peer, batch *protocol.RaftBatch) {
+	identity := n.config.Identity
 	batch.ClusterId, batch.FromStoreId, batch.FromAddress = identity.ClusterId, identity.StoreId, identity.Address
 	batch.FromBootId, batch.ToStoreId, batch.BinaryVersion = n.bootID, p.storeID, uint32(clusterversion.Latest)
+	n.config.HistoryLease.completeBatch(batch)
+}
+
+func (n *Node) sendBatch(p *peer) {
+	batch := &p.output
+	n.addressBatch(p, batch)
 	batch.Healthy = n.lastTick.Sub(p.lastHeard) < p.getTimeout() && !n.stalled.Load()
 	batch.HeartbeatsRequired = p.groupCount > 0
 	n.completeClockReport(batch)
 	n.lineage.completeBatch(&p.lineage, batch)
-	n.config.HistoryLease.completeBatch(batch)
 	n.stampBatch(p)
 
 	messages := batch.Messages
@@ -190,7 +201,7 @@ func (n *Node) sendBatch(p *peer) {
 		}
 		batch.Messages, rest = rest[:count], rest[count:]
 		p.unreachable = !n.transmitBatch(p)
-		batch.Notices, batch.Performance, batch.AddressResponse = resetSlice(batch.Notices), nil, 0
+		batch.Notices, batch.Performance, batch.AddressResponse, batch.SupersededBootId = resetSlice(batch.Notices), nil, 0, 0
 		batch.ConfirmRequest, batch.ConfirmRequestId, batch.ConfirmResponse, batch.ConfirmResponseId = nil, 0, nil, 0
 		if len(rest) == 0 {
 			break
@@ -202,6 +213,7 @@ func (n *Node) sendBatch(p *peer) {
 		}
 	}
 	batch.Messages = messages[:0]
+	n.sendBulkBatches(p)
 	p.dirty, p.held.dueTime, p.held.byteCount = false, time.Time{}, 0
 	if p.unreachable && p.live {
 		n.ticks.requestTick()
@@ -213,27 +225,12 @@ func (n *Node) sendBatch(p *peer) {
 // Invariant: a process gets batches on its own connection only if it has been at the store's address since another process
 // of that store was last heard. A running copy can dial too, as can an original whose address has moved, and both would vote.
 func (n *Node) transmitBatch(p *peer) bool {
-	p.output.AddressChallenge = 0
-	if p.storeID < n.config.Identity.StoreId && p.sender.IsDuplex() && n.lastTick.Sub(p.lastHeard) < transport.MaxSilence {
-		if p.isAddressVerified {
-			return p.sender.Send(protocol.MethodRaft, &p.output)
-		}
-		p.output.AddressChallenge = p.addressChallenge
+	if p.output.AddressChallenge = 0; !p.succession.isVerified {
+		p.output.AddressChallenge = p.succession.challenge
+	} else if p.storeID < n.config.Identity.StoreId && p.sender.IsDuplex() && n.lastTick.Sub(p.lastHeard) < transport.MaxSilence {
+		return p.sender.Send(protocol.MethodRaft, &p.output)
 	}
 	return n.pool.Send(p.getTarget(), protocol.MethodRaft, &p.output)
-}
-
-// verifyAddress handles the address challenge and response of batch. It must precede the update of p.bootID.
-func (n *Node) verifyAddress(p *peer, batch *protocol.RaftBatch) {
-	if p.bootID != batch.FromBootId || p.addressChallenge == 0 {
-		n.challengeCount++
-		p.isAddressVerified, p.addressChallenge = false, n.bootID+n.challengeCount
-	} else if batch.AddressResponse == p.addressChallenge {
-		p.isAddressVerified = true
-	}
-	if batch.AddressChallenge != 0 {
-		p.output.AddressResponse = batch.AddressChallenge
-	}
 }
 
 func (n *Node) sendHeartbeats() {
@@ -271,15 +268,21 @@ func (n *Node) hearPeer(p *peer, batch *protocol.RaftBatch) {
 	if batch.HeartbeatsRequired {
 		p.lastRequired = now
 	}
+	if batch.Healthy {
+		p.lastHealthyBatch = now
+	}
 	isHealthy := batch.Healthy && !p.isHandoverBlocked()
 	if isHealthy {
 		p.lastHealthy = now
 		p.healthyTime.Store(int64(now.Sub(n.ticks.startTime)))
 	}
 	restarted := p.bootID != 0 && p.bootID != batch.FromBootId
+	if isHealthy && !p.live && p.lostBootID == batch.FromBootId {
+		p.falseLossTime = now
+	}
 	p.bootID = batch.FromBootId
 	if restarted || (isHealthy && !p.live) {
-		p.live = p.live || isHealthy
+		p.live, p.isLate = p.live || isHealthy, false
 		n.rejoin.extendDeadline(now)
 		n.notifyGroups(p, restarted)
 	}
@@ -306,6 +309,9 @@ func (p *peer) hearPartialBatch() {
 	if arrivalTime := p.sender.GetPartialFrameTime(); arrivalTime.After(p.lastHeard) {
 		if !p.lastHeard.After(p.lastHealthy) {
 			p.lastHealthy = arrivalTime
+		}
+		if !p.lastHeard.After(p.lastHealthyBatch) {
+			p.lastHealthyBatch = arrivalTime
 		}
 		p.lastHeard = arrivalTime
 	}
@@ -340,9 +346,15 @@ func (n *Node) tickPeers(now time.Time) {
 		} else if isOutage && p.bootID != 0 {
 			timeout -= peerTimeout - outageTimeout
 		}
+		wasLive, wasLate := p.live, p.isLate
 		if p.live && !paused && now.Sub(p.lastHealthy) > timeout {
-			p.live = false
+			p.live, p.lostBootID = false, p.bootID
 			n.recordPeerLoss(p, now)
+		}
+		if !paused {
+			p.isLate = n.isPeerLate(p, now)
+		}
+		if p.live != wasLive || p.isLate != wasLate {
 			n.notifyGroups(p, false)
 		}
 		if p.live && now.Sub(p.lastHealthy) > min(timeout, outageTimeout)-heartbeatInterval {
@@ -383,7 +395,7 @@ func (n *Node) detectOutage(now time.Time) bool {
 // notifyGroups wakes the groups that include p after its liveness or boot id changed.
 func (n *Node) notifyGroups(p *peer, restarted bool) {
 	if p.groupCount > 0 {
-		n.logAfterUnlock(slog.LevelInfo, "peer changed", "peer", p.storeID, "live", p.live, "restarted", restarted)
+		n.logAfterUnlock(slog.LevelInfo, "peer changed", "peer", p.storeID, "live", p.live, "late", p.isLate, "restarted", restarted)
 	}
 	for _, g := range n.listGroups() {
 		for _, m := range append(slices.Clip(g.members), g.newcomers...) { // A newcomer may be the leader.
@@ -392,10 +404,11 @@ func (n *Node) notifyGroups(p *peer, restarted bool) {
 			}
 			if restarted {
 				m.applied = 0
+				g.forgetLeader(m.ReplicaId)
 			}
 			// A delayed heartbeat can make a dead store live again, but must not restore its leadership.
-			if restarted || !p.live {
-				g.forgetLeader(m.ReplicaId)
+			if leader := g.findMember(g.leaderID); leader != nil && !g.canFollow(leader) {
+				g.forgetLeader(leader.ReplicaId)
 			}
 			g.wake()
 		}

@@ -108,6 +108,8 @@ func (n *Node) GetSlowReason() (reason string, hasOwnSymptom bool) {
 	return n.performance.detector.GetReason(), n.performance.detector.HasOwnSymptom()
 }
 
+func (n *Node) isSlow() bool { return n.performance.detector.GetReason() != "" }
+
 // SetSlownessVerdict passes on the controller's judgment of the store.
 func (n *Node) SetSlownessVerdict(verdict slowness.Verdict) {
 	n.mu.Lock()

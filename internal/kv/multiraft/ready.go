@@ -146,7 +146,11 @@ func (g *Group) sendMessage(m *raftpb.Message) {
 
 // transmitMessage queues m for the store of to, and returns its wire form.
 func (g *Group) transmitMessage(to *member, m *raftpb.Message) *protocol.RaftMessage {
-	wire := g.node.appendMessage(to.peer, g.id, m)
+	output, isBulk := &to.peer.output.Messages, m.GetType() == raftpb.MsgApp && g.routeAppend(to, m)
+	if isBulk {
+		output = &to.peer.bulk.messages
+	}
+	wire := appendMessage(output, g.id, m)
 	switch m.GetType() {
 	case raftpb.MsgAppResp:
 		if !wire.Reject && (wire.Term > g.lastAcknowledged.term || wire.Index > g.lastAcknowledged.index) {
@@ -174,7 +178,7 @@ func (g *Group) transmitMessage(to *member, m *raftpb.Message) *protocol.RaftMes
 	case raftpb.MsgHeartbeatResp:
 		wire.Applied = g.applied
 	}
-	if !g.holdMessage(to, wire) {
+	if isBulk || !g.holdMessage(to, wire) {
 		g.node.markPeerDirty(to.peer)
 	}
 	return wire

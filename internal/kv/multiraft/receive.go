@@ -47,11 +47,17 @@ func (n *Node) receiveBatch(payload []byte, sender transport.Sender) {
 		return
 	}
 	p := n.peers[batch.FromStoreId]
+	if batch.IsBulk {
+		n.receiveBulkBatch(p, &batch)
+		return
+	}
 	if p == nil {
 		p = n.getPeer(batch.FromStoreId, strings.Clone(batch.FromAddress))
 	}
+	if !n.admitProcess(p, &batch) {
+		return
+	}
 	p.sender = sender
-	n.verifyAddress(p, &batch)
 	n.hearPeer(p, &batch)
 	if batch.ConfirmRequest != nil {
 		n.answerSharedRequest(p, batch.ConfirmRequestId, batch.ConfirmRequest)
@@ -62,9 +68,7 @@ func (n *Node) receiveBatch(payload []byte, sender transport.Sender) {
 	for _, wire := range batch.Messages {
 		n.receiveMessage(p, wire)
 	}
-	for _, notice := range batch.Notices {
-		n.receiveNotice(p, notice.CloneVT())
-	}
+	n.receiveNotices(p, &batch)
 }
 
 func (n *Node) receiveMessage(p *peer, wire *protocol.RaftMessage) {
@@ -157,7 +161,7 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 	}
 	messageType := raftpb.MessageType(wire.Type)
 	// A stalled or half-connected leader keeps sending, which would end each pre-vote.
-	if (messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat) && g.state == raft.StatePreCandidate && !sender.isLive() {
+	if (messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat) && g.state == raft.StatePreCandidate && !g.canFollow(sender) {
 		return false
 	}
 	switch messageType {
@@ -172,6 +176,7 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 		return !g.node.stalled.Load() && g.hasSpaceForAppend(wire)
 	case raftpb.MsgAppResp:
 		g.sendEmptyAppends = g.sendEmptyAppends || wire.Reject
+		sender.recordAppendResponse(wire)
 		if wire.Reject {
 			g.wake()
 			g.checkRejection(sender, wire)
@@ -193,6 +198,11 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 		// replica's, its leader is deposed, and may have no member left to tell it so.
 		isAhead := wire.Term-1 > g.hardState.Term
 		if !isAhead && g.isLeaderStable(sender) {
+			return false
+		}
+		if !isAhead && g.isPreferredTo(sender, wire) {
+			g.forgetLeader(g.leaderID) // The candidate's request shows that waiting for the leader's timeout is useless.
+			g.sendHeartbeats()
 			return false
 		}
 		g.resolveConcurrentPreVote(wire)

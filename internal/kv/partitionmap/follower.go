@@ -3,8 +3,11 @@ package partitionmap
 import (
 	"cmp"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/hotsplit/hotsplit/internal/kv/slowness"
 )
 
 const (
@@ -60,6 +63,19 @@ func (s *Store) estimateRoundTrip(now time.Time) int64 {
 	return s.roundTrip.Load()
 }
 
+// DeleteSlowStores removes the stores whose last term report took so much longer than another's that they are probably marked slow.
+func DeleteSlowStores(stores []*Store) []*Store {
+	var shortest int64
+	for _, store := range stores {
+		if roundTrip := store.measuredRoundTrip.Load(); roundTrip > 0 {
+			shortest = min(cmp.Or(shortest, roundTrip), roundTrip)
+		}
+	}
+	return slices.DeleteFunc(stores, func(store *Store) bool {
+		return slowness.IsOutlier(time.Duration(store.measuredRoundTrip.Load()), time.Duration(shortest))
+	})
+}
+
 // SetBusy records the hint of the store's latest read; see protocol.ReadResponse.
 func (s *Store) SetBusy(isBusy bool) {
 	if s.isBusy.Load() != isBusy {
@@ -78,6 +94,17 @@ func (e *Entry) setLearners(learners uint8) {
 	if learners != 0 {
 		e.getRecoveryState().learners = learners
 	}
+}
+
+// GetOtherRoundTrip returns the last measured round trip of a follower that could confirm a read in place of chosen.
+// It returns zero if there is none, or if leader is busy and so would not confirm as quickly.
+func (e *Entry) GetOtherRoundTrip(leader, chosen *Store) time.Duration {
+	for index, store := range e.Stores {
+		if store != leader && store != chosen && e.getLearners()&(1<<index) == 0 && !store.IsSilent() && !leader.isBusy.Load() {
+			return time.Duration(store.measuredRoundTrip.Load())
+		}
+	}
+	return 0
 }
 
 // ChooseFollower returns the follower that a read should ask for its term, in parallel with leader. It is no learner and is not silent.

@@ -3,8 +3,8 @@
 //
 // A Marker is a small file in memory, outside the data directory. It survives the process
 // but not the kernel, and no restore of a disk includes it. It holds the number of the last
-// synced record of the Raft log, the replicas whose logs are complete, and the lineages of
-// the store's peers.
+// synced record of the Raft log, the replicas whose logs are complete, and the lineages and
+// recent processes of the store's peers.
 //
 // A lineage is a sequence of starts of which each has found the disk that the previous one
 // left. The marker cannot know of a start on another machine, so a replica also needs its
@@ -220,6 +220,30 @@ func (m *Marker) SetPeerLineage(storeID, lineageID uint64) {
 	defer m.mu.Unlock()
 	if setValue(m.peers, storeID, lineageID) {
 		m.writeSlot(slotKey{id: storeID, isPeer: true}, [3]uint64{1: lineageID})
+	}
+}
+
+// maxPeerBootCount bounds the result of ListPeerBoots.
+const maxPeerBootCount = 16
+
+// getBootSlotID returns the reserved store id whose peer slot holds a boot id of storeID. No real id has a bit of the top byte.
+func getBootSlotID(storeID uint64, index int) uint64 { return storeID | uint64(index+1)<<56 }
+
+// ListPeerBoots returns the last arguments of AddPeerBoot for a store, oldest first.
+func (m *Marker) ListPeerBoots(storeID uint64) (bootIDs []uint64) {
+	for index := range maxPeerBootCount {
+		if bootID := m.GetPeerLineage(getBootSlotID(storeID, index)); bootID != 0 {
+			bootIDs = append(bootIDs, bootID)
+		}
+	}
+	return slices.Compact(bootIDs) // A crash in AddPeerBoot leaves one of them twice.
+}
+
+// AddPeerBoot records a new process of a store. Calls for one store must not be concurrent.
+func (m *Marker) AddPeerBoot(storeID, bootID uint64) {
+	bootIDs := append(m.ListPeerBoots(storeID), bootID)
+	for index, kept := range bootIDs[max(0, len(bootIDs)-maxPeerBootCount):] {
+		m.SetPeerLineage(getBootSlotID(storeID, index), kept)
 	}
 }
 

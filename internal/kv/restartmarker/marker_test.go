@@ -137,3 +137,15 @@ func TestStartThatFailsBeforeBeginKeepsTheLineage(t *testing.T) {
 	require.NotEqual(t, started.Incarnation, marker.ChooseIncarnation(original))
 	require.False(t, marker.Begin(original, LogPosition{7, 99}), "an old copy has grown")
 }
+
+func TestNewestPeerBootsAreKeptInOrder(t *testing.T) {
+	m := NewVolatile()
+	var expected []uint64
+	for bootID := range uint64(maxPeerBootCount + 3) {
+		m.AddPeerBoot(7, bootID+1)
+		expected = append(expected, bootID+1)
+		require.Equal(t, expected[max(0, len(expected)-maxPeerBootCount):], m.ListPeerBoots(7))
+	}
+	require.Empty(t, m.ListPeerBoots(8))
+	require.Zero(t, m.GetPeerLineage(7))
+}

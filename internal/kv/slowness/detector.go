@@ -139,8 +139,8 @@ func (d *Detector) Observe(o Observation) {
 	isHot := o.CPUUtilization >= SaturatedUtilization && d.GetReport().CPUCores > peerCores
 	// Load cannot explain that every round trip is long while timers are not late.
 	minRoundTrip, _ := findMedians(o.Peers, func(p Peer) time.Duration { return p.MinRoundTrip })
-	isOwnFault := !isHot || isOutlier(minRoundTrip-severeDelay, max(peerRoundTrip, o.TimerDelay/outlierFactor))
-	isLate, isSevere := isOutlier(roundTrip, peerRoundTrip), isOutlier(roundTrip-severeDelay, peerRoundTrip)
+	isOwnFault := !isHot || IsOutlier(minRoundTrip-severeDelay, max(peerRoundTrip, o.TimerDelay/outlierFactor))
+	isLate, isSevere := IsOutlier(roundTrip, peerRoundTrip), IsOutlier(roundTrip-severeDelay, peerRoundTrip)
 
 	for range d.countPeriods(o.Now) {
 		isSustained := recordSymptom(&d.roundTripHistory, minBadPeriods, isOwnFault && isLate)
@@ -149,7 +149,7 @@ func (d *Detector) Observe(o Observation) {
 		}
 	}
 	// A write that spans a wait for the CPU says nothing about the disk.
-	isDiskSlow := isOutlier(o.LogWrite, peerLogWrite) && (o.TimerDelay <= 0 || isOutlier(o.LogWrite, o.TimerDelay))
+	isDiskSlow := IsOutlier(o.LogWrite, peerLogWrite) && (o.TimerDelay <= 0 || IsOutlier(o.LogWrite, o.TimerDelay))
 	if recordSymptom(&d.logWriteHistory, minBadPeriods, !isHot && isDiskSlow) {
 		d.recordOwnSymptom(o.Now, describeDelay("log writes", o.LogWrite, peerLogWrite))
 	}
@@ -206,7 +206,8 @@ func recordSymptom(history *uint8, minCount int, isPresent bool) bool {
 	return isPresent && bits.OnesCount8(*history) >= minCount
 }
 
-func isOutlier(delay, peerDelay time.Duration) bool {
+// IsOutlier reports whether delay is a symptom beside peerDelay, which is zero if it was not measured.
+func IsOutlier(delay, peerDelay time.Duration) bool {
 	return peerDelay > 0 && delay > minDelay+outlierFactor*peerDelay
 }
 

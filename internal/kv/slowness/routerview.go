@@ -74,7 +74,7 @@ func (r Responses) getLateShare() float64 {
 	return float64(r.LateCount) / float64(max(1, r.Count, r.LateCount))
 }
 
-func (r Responses) isOutlier(baseline float64) bool {
+func (r Responses) IsOutlier(baseline float64) bool {
 	return r.getLateShare() > minLateShare+lateShareFactor*baseline
 }
 
@@ -106,7 +106,7 @@ func (w *responseWindow) sum(now time.Time) (total Responses, latePeriodCount in
 
 // getSustainedShare returns the late share if it is an outlier that spans minLatePeriods, and otherwise 0.
 func (w *responseWindow) getSustainedShare(now time.Time, baseline float64) float64 {
-	if total, latePeriodCount := w.sum(now); latePeriodCount >= minLatePeriods && total.isOutlier(baseline) {
+	if total, latePeriodCount := w.sum(now); latePeriodCount >= minLatePeriods && total.IsOutlier(baseline) {
 		return total.getLateShare()
 	}
 	return 0
@@ -149,7 +149,7 @@ func (v *RouterView) recordResponses(now time.Time, window *responseWindow, adde
 	if window.periods[0].add(added); added.LateCount == 0 {
 		return
 	}
-	if total, _ := window.sum(now); total.isOutlier(baseline) {
+	if total, _ := window.sum(now); total.IsOutlier(baseline) {
 		v.outlierTime = now
 	}
 }

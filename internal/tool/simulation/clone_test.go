@@ -58,7 +58,48 @@ func TestOriginalReceivesNoRaftMessagesAfterItsAddressMoves(t *testing.T) {
 		if sentCount == 0 {
 			failf("%s sent no Raft messages, expected some", original.name)
 		}
-		s.intercept = nil
+		s.intercept, original.isSuperseded = nil, true
 		s.network.RedirectAddress(original.address, original.address)
 	})
+}
+
+// moveAddressBack leaves the last write on only store 3 and a copy of another store. The original
+// has not restarted, and would form a quorum with the lagging store.
+func (s *scenario) moveAddressBack(restartsLaggingStore bool) {
+	s.workloads.stop()
+	s.move(s.parentID, 3, 1, 2)
+	displacedID := chooseOne[uint64](1, 2)
+	original, lagging := s.getStore(displacedID), s.getStore(3-displacedID)
+	time.Sleep(time.Second)
+	resume := original.pause()
+	clone := s.createNode("clone-of-"+original.name, original.main)
+	clone.address = original.address
+	clone.replaceDisk(original.disk.CloneAfterPowerLoss(0))
+	s.network.RedirectAddress(original.address, getAddress(clone.name))
+	s.network.ResetConnections(original.name)
+	clone.start()
+	time.Sleep(2 * time.Second)
+	s.move(s.parentID, 3, 1, 2)
+	heal := s.cut([]*node{lagging}, []*node{s.getStore(3), clone})
+	s.writeWatchedRow()
+	clone.kill()
+	resumeLeader := s.getStore(3).pause()
+	if restartsLaggingStore {
+		lagging.kill()
+		lagging.start()
+	}
+	original.isSuperseded = true
+	s.network.RedirectAddress(original.address, original.address)
+	resume()
+	s.readDirectly(5*time.Second, 1, 2)
+	heal()
+	resumeLeader()
+}
+
+func TestOriginalRecoversWhenItsAddressMovesBack(t *testing.T) {
+	runScenario(t, 2, nil, func(s *scenario) { s.moveAddressBack(false) })
+}
+
+func TestOriginalRecoversBesideARestartedPeer(t *testing.T) {
+	runScenario(t, 2, nil, func(s *scenario) { s.moveAddressBack(true) })
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/control/controller"
 	"github.com/hotsplit/hotsplit/internal/kv/archive"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 	"github.com/hotsplit/hotsplit/internal/kv/restartmarker"
 	"github.com/hotsplit/hotsplit/internal/kv/statemachine"
 	"github.com/hotsplit/hotsplit/internal/kv/store"
@@ -55,7 +56,9 @@ type node struct {
 	// copiedPartitionIDs are the partitions of which a process other than the first has installed a snapshot.
 	copiedPartitionIDs []uint64
 	// mayFail is set from an injected disk error until the next clean start.
-	mayFail          bool
+	mayFail bool
+	// isSuperseded is set if a copy has run at its address, so that it must exit once.
+	isSuperseded     bool
 	isDamaged        bool
 	failedStartCount int
 }
@@ -156,7 +159,7 @@ func (i *instance) handleExit(err error) {
 	if err == nil || i.stopped.Err() != nil && errors.Is(err, context.Canceled) {
 		return
 	}
-	if !i.mayFail && !i.isDamaged {
+	if !i.mayFail && !i.isDamaged && (!i.isSuperseded || !errors.Is(err, multiraft.ErrSuperseded)) {
 		failf("%s exited without an injected disk fault: %v", i.name, err)
 	}
 	logf("%s exited: %v", i.name, err)
