@@ -33,3 +33,20 @@ Three more causes were found by reading, and their fixes have run only in tests:
 | The early thresholds and the number of pieces used the reported mean | The early thresholds wait while a third of the load is unreported. The number uses the corrected mean |
 | A queue at any voter of any piece lowered the threshold for another cut, and 104 pieces are on nearly all stores | A quarter of the pieces' leaders must have one |
 | On a piece of one hash, a list looked like a read of one order, which a cut divides | It counts as a scan |
+
+## Minor values
+
+In [the third run](full-load.md#splits-that-no-sale-caused), sellers with 0.2% of the load and single orders were cut. A store's mean load is 0.33% there, and the extrapolation of a surge multiplied a quarter of that by up to eight.
+`minorvalue_test.go` reproduces each kind in the planner's model. That a failover's backlog caused the cuts of single orders is inferred.
+
+| Case on 300 stores | Pieces before | After | Change |
+|---|---|---|---|
+| A seller rises from idle to 0.6 M | 27 | 1 | A value is *minor* unless its slope takes it to 5 M, or to a 24th of the cluster's load. A minor value is not extrapolated as a step, and must stay hot for 1.5 s |
+| A seller steps to 2 M | 32 | About 13 | Its ramp is extrapolated only as far as it has risen during that time |
+| One order gets a tenth of a hot seller's load for 0.4 s | One more split | None | A value with under half of the enclosing one's load is minor |
+| The other load ends, and a seller with 8 pieces is read | 64 | 8 | M is at least its average of the last 10 s |
+| One seller is all the load, with 3,000 reads/s | 32 | About 12 | No share is extrapolated beyond 100%, and from 12 pieces each must have 100 writes/s or their equal |
+
+The model splits a step to 35% after the same 240 to 400 ms as before, on 12, 48 and 300 stores.
+
+**Cost:** on more than 24 stores, a step that stays below the limit for minor values is cut 1.5 s later.

@@ -22,3 +22,19 @@ Models that did not write the code raised these by reading it, or saw them once.
 | Unchecked privileges; dropped columns in backups | Fixed earlier: [privileges](bugs/unchecked_privileges.md), [backups](bugs/dropped_column_in_backup.md) |
 | `FLUSH_TABLES` cannot be granted | True of all dynamic privileges. `RELOAD` permits the same statements and no others, and the error now says so |
 | DDL gets 1180 with one controller down and most of the stores that it knew dead | [Left](bugs/stores_replaced_at_new_addresses_block_ddl.md). If the dead stores and that controller return beside one old disk, they are a read quorum without the change. Nothing but `store remove` tells a dead store from a cut-off one |
+
+## Moves and repairs
+
+Found by a model that did not write the code, by reading. None was shown on real processes.
+
+| Lead | Result |
+|---|---|
+| A drain promotes an inherited learner into another voter's zone | Reproduced and fixed: `TestDrainPromotesNoLearnerOfAnotherZone` |
+| A hot split waits for a size scan, for up to 10 minutes | Reproduced and fixed: `TestHotSplitCancelsASizeScan` |
+| Of two learners, the one that has caught up clears the other's throttle | Reproduced and fixed: `TestCaughtUpLearnerKeepsTheThrottleOfAnother` |
+| A group's copies stay urgent after an urgent move | The urgency now ends 5 s after the move's last poll. It has no test |
+| A low `--copy-rate` leaves over 15 s between chunks | A paced chunk now has at most a second of the rate, so that happens only below 70 KiB/s. It has no test |
+| A copy from before a split continues for 35 s | Left: `pullAbandonTimeout` bounds it |
+| A queued copy counts as stalled behind copies without an operator | Left: nothing was copied, and the planner tries again or chooses another store |
+| A catch-up is paced after a leader change | Already fixed by `ExpediteCatchUp` |
+| The log's index is not bounded by `--memory`; an idle store frees history late | Not examined |

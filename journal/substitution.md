@@ -32,3 +32,14 @@ does not substitute.
 The promise check found two faults. Manual moves and merges named no learners, so they deleted the demoted store, and nothing could substitute.
 And one of them ran during a substitution: the leader and the learner committed the learner's removal, the learner deleted its log, and one old
 disk then left the partition waiting for a generation that no log had. A substitution now neither starts with such an entry in the log nor admits one.
+
+## The controllers' own group
+
+`returned_controller_cannot_replace_voter` has no fix among the controllers alone. With voters A and B and the demoted C, compare two histories:
+
+1. C stays down, and A reboots. A and B must resume, which is why C was demoted.
+2. B is down while A and C commit. Then A's disk is rolled back, C is down, and B returns. A and B must not resume.
+
+A and B have the same state in both. So either the first history needs the operator, as it did before demotions, or A and C commit nothing, as today.
+Only a third party can tell them apart. The stores could be that, with a grant on a majority of them, like [the catalog copies](catalog-copies.md). That was not built: two voters could split the stores' grants,
+so it needs a consensus of its own, and after each power loss the controllers would then wait for most stores.

@@ -82,7 +82,7 @@ func (r *operatorRunner) listPieceLeaders(record *protocol.OperatorRecord) []uin
 	storeIDs := slices.DeleteFunc(record.Partition.ListVoterStoreIDs(), func(storeID uint64) bool {
 		state := r.state.stores.byID[storeID]
 		return state == nil || state.record.Draining || r.state.stores.getPlacementState(state) != placement.StoreUp ||
-			state.statistics.GetIsCatchingUp() || state.statistics.GetDiskFull()
+			state.statistics.GetIsCatchingUp() || state.statistics.GetDiskFull() || state.statistics.GetSlowReason() != ""
 	})
 	leaderCount := slices.Index(storeIDs, entry.route.LeaderStoreId) + 1
 	return slices.Concat(storeIDs[leaderCount:], storeIDs[:leaderCount])
@@ -212,7 +212,7 @@ func (r *operatorRunner) callPartitionLeader(ctx context.Context, partition *pro
 		}
 		replica := partition.FindReplicaOnStore(route.LeaderStoreId)
 		if replica == nil || replica.StoreId == failedStoreID {
-			replicas := partition.ListDataReplicas()
+			replicas := r.state.listCallableReplicas(partition, route.LeaderStoreId)
 			replica = replicas[attempt%len(replicas)]
 		}
 		response, err := r.state.callStore(ctx, replica, timeout, request)
@@ -238,6 +238,20 @@ func (r *operatorRunner) callPartitionLeader(ctx context.Context, partition *pro
 		_ = wait.Sleep(ctx, backoff)
 		backoff = min(2*backoff, maxAdminBackoff)
 	}
+}
+
+// listCallableReplicas returns the replicas with rows, except absent ones that are not known to lead. A call of a silent store takes its whole timeout.
+func (s *clusterState) listCallableReplicas(partition *protocol.Descriptor, leaderStoreID uint64) []*protocol.Replica {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	replicas := slices.DeleteFunc(slices.Clone(partition.ListDataReplicas()), func(replica *protocol.Replica) bool {
+		state := s.stores.byID[replica.StoreId]
+		return replica.StoreId != leaderStoreID && state != nil && s.stores.getPlacementState(state) >= placement.StoreAbsent
+	})
+	if len(replicas) == 0 {
+		return partition.ListDataReplicas()
+	}
+	return replicas
 }
 
 // callStore sends request once and merges the routes of the response into the

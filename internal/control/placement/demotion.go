@@ -2,13 +2,27 @@ package placement
 
 import "slices"
 
+const (
+	// The sets of remaining voters share maxOperatorCount demotions, but each may run minDemotionsPerSet.
+	minDemotionsPerSet = 16
+	// maxDemotionsPerRound bounds the update that saves the operators of a round.
+	maxDemotionsPerRound = 8192
+)
+
+// voterSet identifies the voters that a demotion keeps, by their lowest and highest store id.
+type voterSet [2]uint64
+
+func newVoterSet(storeIDs []uint64) voterSet {
+	return voterSet{slices.Min(storeIDs), slices.Max(storeIDs)}
+}
+
 // listDemotableVoters returns the absent, dead and lost voters, if the others are a bare majority.
 // A reboot of any of those would then block the partition until the operator forgets a store.
 // Five voters keep one such store, because four tolerate no further failure either.
 func (p *partition) listDemotableVoters() []*store {
 	var demotable []*store
 	for _, s := range p.voters {
-		if s.State >= StoreAbsent {
+		if s.isDemotable() {
 			demotable = append(demotable, s)
 		}
 	}
@@ -22,20 +36,49 @@ func (p *partition) listDemotableVoters() []*store {
 //
 // Invariant: a partition whose operator cancelForDemotion has cancelled gets its demotion next.
 // Otherwise the step that planned that operator would take the partition again, for ever.
+//
+// Each set of voters has its own limit. The demotions of a set that cannot commit wait until
+// their timeout, and must delay neither those of other sets nor other operators.
 func (r *round) demoteAbsentVoters() {
+	runningCounts, waiting, waitingSets := map[voterSet]int{}, []*partition(nil), []voterSet(nil)
 	for index := range r.partitions {
-		if p := &r.partitions[index]; !p.isStable && r.canStartOperator(p, repairClass) && !r.isAtOperatorLimit() {
+		switch p := &r.partitions[index]; {
+		case p.operator != nil && isDemotion(p.operator):
+			runningCounts[newVoterSet(p.operator.Voters)]++
+			r.demotionCount++
+		case !p.isStable && r.canStartOperator(p, repairClass) && len(p.listDemotableVoters()) > 0:
+			set := newVoterSet(listStoreIDs(slices.DeleteFunc(slices.Clone(p.voters), (*store).isDemotable)))
+			waiting, waitingSets = append(waiting, p), append(waitingSets, set)
+			runningCounts[set] += 0
+		}
+	}
+	for index, p := range waiting {
+		set := waitingSets[index]
+		p.awaitsDemotion = runningCounts[set] >= max(minDemotionsPerSet, maxOperatorCount/len(runningCounts)) ||
+			len(r.plan.Operators) >= maxDemotionsPerRound
+		if !p.awaitsDemotion {
 			r.demoteVoters(p)
+			runningCounts[set]++
+			r.demotionCount++
 		}
 	}
 }
 
-// demoteVoters makes the demotable voters learners, if there are any.
+func (s *store) isDemotable() bool { return s.State >= StoreAbsent }
+
+// isDemotion reports whether operator removes voters and adds none.
+func isDemotion(operator *Operator) bool {
+	if len(operator.Voters) == 0 {
+		return false
+	}
+	voterIDs := operator.Partition.ListVoterStoreIDs()
+	return len(operator.Voters) < len(voterIDs) &&
+		!slices.ContainsFunc(operator.Voters, func(storeID uint64) bool { return !slices.Contains(voterIDs, storeID) })
+}
+
+// demoteVoters makes the demotable voters learners.
 func (r *round) demoteVoters(p *partition) {
 	demotable := p.listDemotableVoters()
-	if len(demotable) == 0 {
-		return
-	}
 	var target placement
 	var learnerIDs []uint64
 	for _, replica := range p.descriptor.ListDataReplicas() {
@@ -54,9 +97,8 @@ func (r *round) demoteVoters(p *partition) {
 
 // cancelForDemotion cancels the copy or the scan that a demotion would wait for. That counts as no failure.
 func (r *round) cancelForDemotion(p *partition) {
-	isSlow := p.operator.Kind == Move || p.operator.Kind == Split && len(p.operator.SplitKeys) == 0
 	keepsVoting := func(s *store) bool { return !slices.Contains(p.operator.Learners, s.ID) }
-	if isSlow && r.now >= p.history.retryTimes[repairClass] && slices.ContainsFunc(p.listDemotableVoters(), keepsVoting) {
+	if p.operator.isSlow() && r.now >= p.history.retryTimes[repairClass] && slices.ContainsFunc(p.listDemotableVoters(), keepsVoting) {
 		p.history.hasPendingResult, p.history.repairTargetIDs = false, nil
 		r.cancelOperator(p)
 	}

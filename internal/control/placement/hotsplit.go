@@ -15,6 +15,8 @@ const (
 	confirmationTime = 30 * time.Millisecond
 	// riseConfirmationTime replaces it while much load is unreported. The first interval that shows that began before the rise.
 	riseConfirmationTime = 300 * time.Millisecond
+	// minorConfirmationTime replaces it for a minor value. It outlasts the backlog of a failover in the reports.
+	minorConfirmationTime = 1500 * time.Millisecond
 	// pieceFraction of the mean store load is the target for the leader of a piece.
 	pieceFraction = 0.15
 	// A surge is cut for the load that its slope gives after stepDuration, but for at most
@@ -77,9 +79,9 @@ func (r *round) splitHotValues() {
 		}
 	}
 	for _, p := range partitions {
-		isDemotion := p.history.pendingClass == repairClass && len(p.history.repairTargetIDs) == 0 // It copies nothing.
-		if p.operator != nil && !p.operator.IsUrgent && !isDemotion {
-			r.cancelMove(p)
+		copiesNothing := p.history.pendingClass == repairClass && len(p.history.repairTargetIDs) == 0
+		if p.operator != nil && !p.operator.IsUrgent && !copiesNothing && p.operator.isSlow() {
+			r.cancelOperator(p)
 		}
 		if r.canSplit(p, urgentClass) {
 			r.addValueSplit(p, cuts[p], slices.ContainsFunc(cuts[p], func(c cut) bool { return c.value.isUrgent }))
@@ -99,6 +101,9 @@ func (v *value) getKeyShare(p *partition) float64 {
 // needsCut reports whether one partition has too much of a hot value's ownLoad.
 func (r *round) needsCut(v *value, ownLoad load) bool {
 	if r.isLoadUnderreported(v) && r.now-v.history.hotStartTime < riseConfirmationTime {
+		return false
+	}
+	if v.isMinor && r.now-v.history.hotStartTime < minorConfirmationTime {
 		return false
 	}
 	if r.now-v.history.hotStartTime < confirmationTime {
@@ -150,6 +155,9 @@ func (v *value) hasWidespreadRouterQueue() bool {
 
 // getStepFactor predicts by how much a surge raises the value's share of the load.
 func (r *round) getStepFactor(v *value) float64 {
+	if v.isMinor {
+		return 1
+	}
 	seconds := stepDuration.Seconds()
 	return max(1, min((1+v.growthPerSecond*seconds)/(1+r.growthPerSecond*seconds), maxGrowthFactor))
 }
@@ -158,13 +166,18 @@ func (r *round) getStepFactor(v *value) float64 {
 func (r *round) getGrowthFactor(v *value) float64 {
 	// A moving average lags a ramp by its slope times the time constant.
 	rise := 1 - r.getUsualCost(v)/v.totalLoad.getDivisibleCost()
-	return max(r.getStepFactor(v), 1+rise*float64(rampDuration)/float64(averagingTime))
+	rampFactor := 1 + rise*float64(rampDuration)/float64(averagingTime)
+	if history := v.history; v.isMinor { // Its confirmation has shown whether it still rises.
+		measuredRise := 1 - history.settledCost/v.totalLoad.getCertainCost()
+		rampFactor = min(rampFactor, 1+measuredRise*float64(rampDuration)/float64(r.now-history.settledTime))
+	}
+	return min(max(r.getStepFactor(v), rampFactor), max(1, r.totalLoad/v.totalLoad.getTotal())) // No share exceeds 1.
 }
 
 // getPieceCount returns the number of pieces for a whole value with the given divisible cost.
 func (r *round) getPieceCount(v *value, cost float64) int {
 	storeCount, replicaCount := max(1, len(r.activeStores)), v.partitions[0].group.ReplicaCount
-	meanLoad := r.meanCurrentLoad + max(0, v.getUnreportedLoad())
+	meanLoad := max(r.averageMeanLoad, r.meanCurrentLoad+max(0, v.getUnreportedLoad()))
 	count := int(math.Ceil(cost / (pieceFraction * max(minBalancedLoad, meanLoad))))
 	// Each layerSize pieces give every store one replica, which keeps the stores even at any load.
 	layerSize := storeCount / replicaCount
@@ -175,7 +188,7 @@ func (r *round) getPieceCount(v *value, cost float64) int {
 		count = min((count+layerSize-1)/layerSize, max(2, usualMaxPieceCount/layerSize)) * layerSize
 	}
 	// On a large, quiet cluster, each further piece must be worth a split by itself.
-	count = min(count, maxFirstPieceCount, max(usualMaxPieceCount, int(cost/minHotCost)))
+	count = min(count, maxFirstPieceCount, max(minStoreCount, int(cost/minHotCost)))
 	return min(max(count, 2*len(v.partitions)), storeCount, maxPieceCount)
 }
 

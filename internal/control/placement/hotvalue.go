@@ -25,6 +25,10 @@ const (
 	earlyFraction        = 0.4
 	risingFactor         = 3
 	urgentOverloadFactor = 1.5
+	// On a large cluster, a store's mean load is a tiny share of the whole, which a start of the load or the backlog
+	// after a failover can give any value. So a value is minor unless its slope takes it to the load of one in
+	// majorShareDivisor stores, or to saturatingLoadRatio times the threshold. See journal/false-hot-values.md.
+	majorShareDivisor = 24
 	// A value keeps its partitions from merging down to warmFraction of its threshold.
 	warmFraction = 0.7
 	// surgeReportDelay is about how long a lightly loaded partition takes to detect a surge.
@@ -42,12 +46,15 @@ type valueHistory struct {
 	// hotStartTime is valid while isHot is set.
 	isHot        bool
 	hotStartTime time.Duration
+	// settledCost is the divisible cost at settledTime, which follows hotStartTime by at most surgeReportDelay.
+	settledCost float64
+	settledTime time.Duration
 }
 
 // getHotCost returns the divisible cost from which any value is hot.
 func (r *round) getHotCost() float64 {
 	// While the whole load rises, the partitions that have yet to report the surge lower the mean.
-	return r.convertToHotCost(r.meanCurrentLoad * (1 + r.growthPerSecond*surgeReportDelay.Seconds()))
+	return r.convertToHotCost(max(r.averageMeanLoad, r.meanCurrentLoad*(1+r.growthPerSecond*surgeReportDelay.Seconds())))
 }
 
 func (r *round) convertToHotCost(meanLoad float64) float64 {
@@ -76,15 +83,16 @@ func (v *value) getUnreportedLoad() (meanLoad float64) {
 	return meanLoad
 }
 
-// getUsualCost returns the cost that the value would have at its average share of the load.
+// getUsualCost returns the cost that the value would have at its average share of the load. A fall of the other load does not lower it.
 func (r *round) getUsualCost(v *value) float64 {
-	return v.history.averageCost * r.totalLoad / max(r.averageTotalLoad, 1e-9)
+	return v.history.averageCost * max(1, r.totalLoad/max(r.averageTotalLoad, 1e-9))
 }
 
 // classifyValues decides which values are hot, and forgets those that have lost their load.
 func (r *round) classifyValues() {
 	weight := min(1, float64(r.interval)/float64(averagingTime))
 	r.averageTotalLoad += (r.totalLoad - r.averageTotalLoad) * weight
+	r.averageMeanLoad += (r.meanCurrentLoad - r.averageMeanLoad) * weight
 	for _, v := range r.values {
 		if v.history = r.valueHistories[string(v.prefix)]; v.history == nil {
 			v.history = &valueHistory{}
@@ -102,6 +110,14 @@ func (r *round) classifyValues() {
 	})
 }
 
+func (r *round) isMinorValue(v *value, hotCost float64) bool {
+	majorRatio, cost := min(float64(len(r.activeStores))/majorShareDivisor, saturatingLoadRatio), v.totalLoad.getCertainCost()
+	if !r.isLoadUnderreported(v) {
+		cost *= r.getStepFactor(v)
+	}
+	return majorRatio > 1 && cost < majorRatio*hotCost
+}
+
 func (r *round) classifyValue(v *value) {
 	history, cost, hotCost := v.history, v.totalLoad.getCertainCost(), r.getValueHotCost(v)
 	earlyCost := max(minHotCost, earlyFraction*hotCost)
@@ -110,6 +126,7 @@ func (r *round) classifyValue(v *value) {
 	exceedsLoad := func(factor float64) bool {
 		return v.hasStore(func(s *store) bool { return s.currentLoad > factor*r.meanCurrentLoad })
 	}
+	v.isMinor = v.isMinor || r.isMinorValue(v, hotCost)
 	overloadsStore, stepFactor := exceedsLoad(overloadFactor), r.getStepFactor(v)
 	switch {
 	case cost < hotCost && r.isLoadUnderreported(v):
@@ -124,6 +141,9 @@ func (r *round) classifyValue(v *value) {
 	}
 	if !history.isHot {
 		history.hotStartTime = r.now
+	}
+	if r.now-history.hotStartTime <= surgeReportDelay {
+		history.settledCost, history.settledTime = v.totalLoad.getDivisibleCost(), r.now
 	}
 	// A bulk load soon moves on, and is spread by its size if it does not.
 	history.isHot = cost >= v.hotCost && !v.isBulkLoad

@@ -98,3 +98,6 @@ type InitialPartition struct {
 	// StoreIDs lists the voters, the leader first.
 	StoreIDs []uint64
 }
+
+// isSlow reports whether the operator may copy or scan the partition's rows.
+func (o *Operator) isSlow() bool { return o.Kind == Move || o.Kind == Split && len(o.SplitKeys) == 0 }

@@ -13,6 +13,8 @@ type Planner struct {
 	roundNumber              uint64
 	// averageTotalLoad is the moving average of round.totalLoad.
 	averageTotalLoad float64
+	// averageMeanLoad is that of round.meanCurrentLoad.
+	averageMeanLoad float64
 	// referenceLoad is round.totalLoad at loadChangeTime.
 	referenceLoad  float64
 	loadChangeTime time.Duration

@@ -124,10 +124,10 @@ func (r *round) repairMembership(p *partition) {
 		}
 	}
 	// A learner may already hold the data, so it is promoted before any other
-	// store is considered, unless an awaited one is in a better zone.
+	// store is considered, unless an awaited one or a draining voter is in a better zone.
 	for _, s := range learners {
-		isBetter := func(awaited *store) bool { return countConflictsWith(awaited, kept) < countConflictsWith(s, kept) }
-		if s.isActive() && !r.hasStalledRepair(s) && len(kept) < p.group.ReplicaCount && !slices.ContainsFunc(p.awaitedLearners, isBetter) {
+		isBetter := func(other *store) bool { return countConflictsWith(other, kept) < countConflictsWith(s, kept) }
+		if s.isActive() && !r.hasStalledRepair(s) && len(kept) < p.group.ReplicaCount && !slices.ContainsFunc(slices.Concat(p.awaitedLearners, draining), isBetter) {
 			kept = append(kept, s)
 		}
 	}

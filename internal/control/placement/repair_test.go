@@ -373,3 +373,15 @@ func TestRoutineCopyOutlastsAPauseOfItsTarget(t *testing.T) {
 		t.Errorf("copied %.0f bytes, expected one copy:%s", m.copiedBytes, formatOperators(m.takeOperators()))
 	}
 }
+
+// A cancelled move has left a learner in the zone of a voter that stays.
+func TestDrainPromotesNoLearnerOfAnotherZone(t *testing.T) {
+	m := newModel(t, modelOptions{storeCount: 6, zoneCount: 3, partitionCount: 1})
+	descriptor := m.cluster.Partitions[0].Route.Partition
+	setMembership(descriptor, []uint64{1, 2, 3}, []uint64{4})
+	m.getStore(2).IsDraining = true
+	m.runRound()
+	if operators := m.takeOperators(); len(operators) != 1 || !slices.Equal(slices.Sorted(slices.Values(operators[0].Voters)), []uint64{1, 3, 5}) {
+		t.Errorf("expected one move to stores 1, 3 and 5, got:%s", formatOperators(operators))
+	}
+}

@@ -9,7 +9,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
-// maxOperatorCount limits the running operators that are not urgent.
+// maxOperatorCount limits the running operators that are neither urgent nor demotions.
 const maxOperatorCount = 1024
 
 // routineDelay lets the average loads settle after the first round, a surge or an urgent operator.
@@ -31,6 +31,8 @@ type round struct {
 	memberStoreCount, leaderStoreCount int
 	// probationStoreCount counts the stores that can lead and are on probation.
 	probationStoreCount int
+	// demotionCount counts the running and planned demotions.
+	demotionCount int
 	// meanUsage is the cluster's usage divided by the number of active stores.
 	meanUsage            usage
 	replicaOverheadBytes float64
@@ -70,6 +72,8 @@ type partition struct {
 	// isStable is set if all other replicas are voters on active stores, and there are
 	// as many replicas as the replication factor.
 	isStable bool
+	// awaitsDemotion is set if only the limit on demotions delays its own.
+	awaitsDemotion bool
 }
 
 // placement is the set of a partition's voters. leader is one of them, or nil
@@ -257,7 +261,7 @@ func (r *round) applyPlacement(p *partition, target placement) {
 // canStartOperator reports whether the partition is idle, has a quorum of
 // stores that are up, and is not waiting after a failure.
 func (r *round) canStartOperator(p *partition, class operatorClass) bool {
-	if p.operator != nil || r.now < p.history.retryTimes[class] {
+	if p.operator != nil || r.now < p.history.retryTimes[class] || p.awaitsDemotion && class != urgentClass {
 		return false
 	}
 	var counts [StoreLost + 1]int
@@ -269,7 +273,7 @@ func (r *round) canStartOperator(p *partition, class operatorClass) bool {
 }
 
 func (r *round) isAtOperatorLimit() bool {
-	return len(r.cluster.Operators)+len(r.plan.Operators) >= maxOperatorCount
+	return len(r.cluster.Operators)+len(r.plan.Operators)-r.demotionCount >= maxOperatorCount
 }
 
 func (r *round) isManuallyPlaced(p *partition) bool {

@@ -36,3 +36,14 @@ func TestSlowSplitDelaysOnlyItsOwnPieces(t *testing.T) {
 	m.checkSpread(saleSeller, 32, storeCount)
 	require.GreaterOrEqual(t, 4*earlyMoveCount, 3*m.checkSinglePlan(0), "three quarters of the moves must precede the slow split's end")
 }
+
+func TestHotSplitCancelsASizeScan(t *testing.T) {
+	t.Parallel()
+	m, w := startUniformModel(t, modelOptions{storeCount: 12}, 4000)
+	scanned := m.listValuePartitions(saleSeller)[0].Route.Partition
+	m.cluster.Operators = append(m.cluster.Operators, Operator{Kind: Split, Partition: scanned, PieceBytes: 1 << 30})
+	m.endTimes = append(m.endTimes, m.cluster.Now.Add(10*time.Minute))
+	m.runStep(w, 0.35, 1)
+	m.runFor(time.Second)
+	require.Greater(t, len(m.listValuePartitions(saleSeller)), 1)
+}

@@ -46,6 +46,8 @@ type value struct {
 	hotCost float64
 	// isUrgent is set if the value is above the full threshold, or about to be.
 	isUrgent bool
+	// isMinor is set if its load is too small a share of the cluster's, or of the enclosing value's, to trust its surge.
+	isMinor bool
 }
 
 // measureValues sums the load of each noticeable value over its partitions.
@@ -61,6 +63,7 @@ func (r *round) measureValues() {
 		if outer := valuesByPrefix[string(prefix[:hashvector.GetPrefixLength(layout, columnCount-1)])]; outer != nil {
 			evenShare := math.Ldexp(outer.totalLoad.getTotal(), -hashvector.GetHashBits(layout, columnCount-1))
 			minLoad = max(minLoad, min(innerValueFactor*evenShare, outer.totalLoad.getTotal()/2))
+			v.isMinor = v.totalLoad.getTotal() < outer.totalLoad.getTotal()/2
 		}
 		if v.totalLoad.getTotal() >= minLoad {
 			r.values = append(r.values, v)

@@ -98,3 +98,26 @@ func TestLeadersAreEvenAfterARollingRestart(t *testing.T) {
 		})
 	}
 }
+
+// A tenth of the surviving stores commit nothing, so the operators on their partitions never end.
+func TestStalledDemotionsDelayNoOthers(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, modelOptions{storeCount: 150, zoneCount: 3})
+	m.splitEvenly(20_000)
+	m.setZoneState("zone0", StoreAbsent)
+	isStalled := func(partition *protocol.Descriptor) bool {
+		return slices.ContainsFunc(partition.Replicas, func(replica *protocol.Replica) bool { return replica.StoreId%15 == 2 })
+	}
+	for range 16 {
+		m.runRound()
+		for index, operator := range m.cluster.Operators {
+			if isStalled(operator.Partition) {
+				m.endTimes[index] = m.cluster.Now.Add(time.Hour)
+			}
+		}
+	}
+	for _, p := range m.cluster.Partitions {
+		require.True(t, isStalled(p.Route.Partition) || len(listVoters(p.Route.Partition)) == 2, "p%d is not demoted", p.Route.Partition.PartitionId)
+	}
+	require.LessOrEqual(t, len(m.cluster.Operators), 2*maxOperatorCount)
+}

@@ -52,6 +52,7 @@ type catchUp struct {
 	isLagComplete bool
 	// settleDuration is how much longer it must stay caught up.
 	settleDuration time.Duration
+	isBehind       bool // At the last check.
 }
 
 // reconfigure implements protocol.Reconfigure for a request that names generation.
@@ -357,11 +358,17 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 	}
 	// The throttle lasts until the member has settled. One that applies slower than
 	// the clients write would otherwise fall behind again first, for ever.
-	if member.AppliedIndex < state.targetIndex || (state.settleDuration >= caughtUpLag && !s.target.Urgent) {
-		return false
+	state.isBehind = member.AppliedIndex < state.targetIndex || (state.settleDuration >= caughtUpLag && !s.target.Urgent)
+	if !state.isBehind && !slices.ContainsFunc(s.members, s.isIncomingAndBehind) {
+		s.throttledUntil.Store(0)
 	}
-	s.throttledUntil.Store(0)
-	return true
+	return !state.isBehind
+}
+
+// isIncomingAndBehind reports whether the change still waits for member, which may need the throttle.
+func (s *reconfigureStep) isIncomingAndBehind(member multiraft.MemberProgress) bool {
+	state, expected := s.catchUp[member.ReplicaId], s.findTarget(member.Replica)
+	return state != nil && state.isBehind && member.Live && !member.IsNewVoter() && expected != nil && expected.IsNewVoter()
 }
 
 func (s *reconfigureStep) hasEntriesAfter(index uint64) bool {

@@ -31,3 +31,23 @@ func TestGrowingLagEndsThePacingBeforeItThrottles(t *testing.T) {
 		require.Equal(t, expectsThrottle, step.throttledUntil.Load() != 0, "period %d", period)
 	}
 }
+
+func TestCaughtUpLearnerKeepsTheThrottleOfAnother(t *testing.T) {
+	c, key := startTestCluster(t, 3, 1, nil), makeKey(0)
+	c.put(key, "first")
+	leader, partition := c.findLeader(key)
+	target := &protocol.Reconfigure{Replicas: []*protocol.Replica{{StoreId: 8}, {StoreId: 9}}}
+	step := reconfigureStep{replica: leader.replicas.get(partition.PartitionId), target: target, partition: partition}
+	step.commitIndex = step.appliedIndex.Load()
+	for index, member := range target.Replicas {
+		learner := &protocol.Replica{ReplicaId: member.StoreId, StoreId: member.StoreId, Role: protocol.ReplicaRole_ROLE_LEARNER}
+		step.members = append(step.members, multiraft.MemberProgress{Replica: learner, Live: true, AppliedIndex: step.commitIndex - uint64(index)})
+	}
+	require.False(t, step.hasCaughtUp(step.members[1]))
+	step.adjustThrottle(time.Now(), false, false)
+	require.True(t, step.hasCaughtUp(step.members[0]))
+	require.NotZero(t, step.throttledUntil.Load())
+	step.members[1].AppliedIndex, step.catchUp[9].settleDuration = step.commitIndex, -time.Hour
+	require.True(t, step.hasCaughtUp(step.members[1]))
+	require.Zero(t, step.throttledUntil.Load())
+}

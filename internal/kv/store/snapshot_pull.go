@@ -311,6 +311,9 @@ func (p *snapshotPull) fetchChunks(ctx context.Context, source *protocol.Replica
 			return err
 		}
 		start := time.Now()
+		if !p.notice.Load().Urgent { // A long wait for the rate would look like a stall to the controller.
+			chunkBytes = s.config.clampChunkBytes(min(chunkBytes, s.config.SnapshotBytesPerSecond))
+		}
 		request.ChunkBytes = uint32(chunkBytes)
 		chunk := &protocol.SnapshotResponse{}
 		err := p.call(ctx, source, request, chunk, snapshotChunkTimeout)
