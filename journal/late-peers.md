@@ -38,8 +38,6 @@ Real processes on a shared machine, one run each. Of three stores one is killed,
 | Before | 18,116 | 18 | 1.9 |
 | After | 2,842 | 0 | 1.43 |
 
-RESULTS_LINKS
-
 Nothing has run on 300 stores since. The demotions at that size have run only in the planner's model.
 
 ## Cost
