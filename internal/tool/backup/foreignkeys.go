@@ -24,7 +24,7 @@ var foreignKeyRefusals = []sqlerror.Code{
 var errOmittedForeignKey = errors.New("has all its rows, but lacks a foreign key")
 
 // addForeignKeys validates and adds each foreign key of a partial job's table. It describes the refused ones in omissions.
-func (s *session) addForeignKeys(ctx context.Context, job *restoreJob) (omissions []error, _ error) {
+func (s *session) addForeignKeys(ctx context.Context, job *restoreJob) (addedNames []string, omissions []error, _ error) {
 	table := job.catalog.Tables[0]
 	for _, key := range table.ForeignKeys {
 		err := s.editForeignKeys(ctx, job, func(keys []*protocol.ForeignKey) []*protocol.ForeignKey {
@@ -36,10 +36,12 @@ func (s *session) addForeignKeys(ctx context.Context, job *restoreJob) (omission
 			omissions = append(omissions, fmt.Errorf("table %s %w: %w; correct that, then run ALTER TABLE with ADD %s",
 				table.FormatName(), errOmittedForeignKey, err, catalog.FormatForeignKey(table, key)))
 		} else if err != nil {
-			return nil, fmt.Errorf("add the foreign key %s: %w", key.Name, err)
+			return nil, nil, fmt.Errorf("add the foreign key %s: %w", key.Name, err)
+		} else {
+			addedNames = append(addedNames, key.Name)
 		}
 	}
-	return omissions, nil
+	return addedNames, omissions, nil
 }
 
 // editForeignKeys alters the table of a partial job, unless edit returns as many keys as it gets.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -56,12 +57,19 @@ type tableLoad struct {
 	config   ingest.Config
 	sources  []ingest.Source
 	rowCount uint64 // Set by loadRows.
+	// addedKeyNames has the foreign keys that a partial job has added to its table.
+	addedKeyNames []string
 }
+
+// errTableInUse ends a restore without the advice to drop its tables.
+var errTableInUse = errors.New("was created or completed by another process, such as a second run of this restore; this run has stopped")
 
 // findRestoredTable returns the table of target that j is loading for its own table.
 func (j *restoreJob) findRestoredTable(target *catalog.Snapshot, table *protocol.Table) (*rowcodec.Schema, error) {
 	restored := target.GetTable(table.Database, table.Name)
-	if restored == nil || restored.Table.LoadId != j.loadID {
+	if restored != nil && restored.Table.LoadId == 0 {
+		return nil, fmt.Errorf("table %s %w", table.FormatName(), errTableInUse)
+	} else if restored == nil || restored.Table.LoadId != j.loadID {
 		return nil, fmt.Errorf("table %s was changed during the restore", table.FormatName())
 	}
 	return restored, nil
@@ -123,11 +131,29 @@ func (l *tableLoad) verifyCounts(ctx context.Context, counts ingest.Counts) erro
 	})
 }
 
-// publishTables makes all tables usable at once.
-func (s *session) publishTables(ctx context.Context, tables restoredTables) error {
-	request := &protocol.PublishTables{}
-	for _, schema := range tables.listSchemas() {
-		request.TableIds = append(request.TableIds, schema.Table.Id)
+// checkTables fails unless current has the tables that l has loaded, unpublished and with the foreign keys that it has added.
+func (l *tableLoad) checkTables(current *catalog.Snapshot) error {
+	for _, loaded := range l.tables.listSchemas() {
+		restored, err := l.job.findRestoredTable(current, loaded.Table)
+		if err != nil {
+			return err
+		}
+		isMissing := func(name string) bool {
+			return !slices.ContainsFunc(restored.Table.ForeignKeys, func(key *protocol.ForeignKey) bool { return key.Name == name && !key.IsPending })
+		}
+		if restored.Table.Id != loaded.Table.Id || slices.ContainsFunc(l.addedKeyNames, isMissing) {
+			return fmt.Errorf("table %s was changed during the restore, perhaps by a second run that has not ended", loaded.Table.FormatName())
+		}
 	}
-	return s.changeSchema(ctx, "the loaded tables", &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_PublishTables{PublishTables: request}})
+	return nil
+}
+
+// publishTables makes all tables usable at once.
+func (l *tableLoad) publishTables(ctx context.Context) error {
+	publish := &protocol.PublishTables{}
+	for _, schema := range l.tables.listSchemas() {
+		publish.TableIds = append(publish.TableIds, schema.Table.Id)
+	}
+	request := &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_PublishTables{PublishTables: publish}}
+	return l.changeSchemaIf(ctx, "the loaded tables", request, l.checkTables)
 }

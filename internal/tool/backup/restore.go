@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/kv/archive"
@@ -100,7 +101,13 @@ func (s *session) runRestore(ctx context.Context, job *restoreJob) error {
 	} else {
 		err = s.restoreTables(ctx, job, source, existing)
 	}
-	if errors.Is(err, errOmittedForeignKey) {
+	if errors.Is(err, ingest.ErrTableChanged) {
+		if current, loadErr := s.loadSnapshot(ctx); loadErr == nil {
+			_, changeErr := s.newTableLoad(job, current)
+			err = cmp.Or(changeErr, err)
+		}
+	}
+	if errors.Is(err, errOmittedForeignKey) || errors.Is(err, errTableInUse) {
 		return err
 	} else if err != nil && job.isPartial {
 		return fmt.Errorf("%w; the restore is incomplete: run it again, or drop %s", err, job.catalog.Tables[0].FormatName())
@@ -141,13 +148,13 @@ func (s *session) restoreTables(ctx context.Context, job *restoreJob, source, ex
 	}
 	var omissions []error
 	if err == nil && job.isPartial {
-		omissions, err = s.addForeignKeys(ctx, job)
+		load.addedKeyNames, omissions, err = s.addForeignKeys(ctx, job)
 	} else if err == nil {
-		err = s.restorePrivileges(ctx, job.catalog)
+		err = load.restorePrivileges(ctx)
 	}
 	// The publication comes last, because only a restore whose tables are still being loaded can be repeated.
 	if err == nil {
-		err = s.publishTables(ctx, load.tables)
+		err = load.publishTables(ctx)
 	}
 	if err == nil && job.shares.ShareCount > 1 && len(load.tables.listSchemas()) > 0 {
 		_ = load.getShares().DeleteResults(ctx) // No later restore has the same table ids.
@@ -184,6 +191,30 @@ func (s *session) changeSchema(ctx context.Context, subject string, request *pro
 	return s.Controller.ChangeSchema(ctx, request)
 }
 
+// changeSchemaIf is changeSchema that applies request only to a catalog that check has accepted.
+// A process can stall for any time, while another one completes the restore and the tables come into use.
+func (s *session) changeSchemaIf(ctx context.Context, subject string, request *protocol.ChangeSchemaRequest, check func(*catalog.Snapshot) error) (err error) {
+	for {
+		current, loadErr := s.loadSnapshot(ctx)
+		if loadErr != nil || current.GetVersion() == request.ExpectedCatalogVersion {
+			return cmp.Or(loadErr, err)
+		} else if err := check(current); err != nil {
+			return err
+		}
+		request.ExpectedCatalogVersion = current.GetVersion()
+		if err = s.changeSchema(ctx, subject, request); !sqlerror.HasCode(err, sqlerror.Retryable) {
+			return err
+		}
+	}
+}
+
+func checkNoTables(current *catalog.Snapshot) error {
+	if tables := current.Permanent.Tables; len(tables) > 0 {
+		return fmt.Errorf("table %s %w", tables[0].FormatName(), errTableInUse)
+	}
+	return nil
+}
+
 // createNamespaces creates the databases and the named table groups, replacing empty ones. A partial job creates only a missing database.
 func (s *session) createNamespaces(ctx context.Context, job *restoreJob, current *catalog.Snapshot) error {
 	var requests []*protocol.ChangeSchemaRequest
@@ -207,8 +238,15 @@ func (s *session) createNamespaces(ctx context.Context, job *restoreJob, current
 		}
 		requests = append(requests, &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateTableGroup{CreateTableGroup: group}})
 	}
+	const subject = "databases and table groups"
 	for _, request := range requests {
-		if err := s.changeSchema(ctx, "databases and table groups", request); err != nil {
+		var err error
+		if request.GetDropDatabase() != "" || request.GetDropTableGroup() != "" {
+			err = s.changeSchemaIf(ctx, subject, request, checkNoTables)
+		} else {
+			err = s.changeSchema(ctx, subject, request)
+		}
+		if err != nil {
 			return fmt.Errorf("create databases and table groups: %w", err)
 		}
 	}
@@ -264,17 +302,19 @@ func (s *session) findGroupName(ctx context.Context, table *protocol.Table) (str
 	return "", fmt.Errorf("table %s was changed during the restore", table.FormatName())
 }
 
-func (s *session) restorePrivileges(ctx context.Context, saved *protocol.Catalog) error {
+// restorePrivileges replaces only accounts that were current while the tables were being loaded. Another run replaces them before it publishes.
+func (l *tableLoad) restorePrivileges(ctx context.Context) error {
+	saved := l.job.catalog
 	// A cluster that never changed its users has none stored.
 	for isDone := len(saved.Privileges) == 0; !isDone; {
-		watcher, err := s.Controller.StartWatcher(ctx, controlclient.WatcherConfig{})
+		watcher, err := l.Controller.StartWatcher(ctx, controlclient.WatcherConfig{})
 		if err != nil {
 			return err
 		}
-		current := watcher.Get().Catalog
-		restored, err := accounts.KeepRootPassword(saved, current)
-		if err == nil {
-			isDone, err = watcher.SetPrivileges(ctx, current.PrivilegesVersion, restored)
+		current := watcher.Get()
+		restored, err := accounts.KeepRootPassword(saved, current.Catalog)
+		if err = cmp.Or(err, l.checkTables(current)); err == nil {
+			isDone, err = watcher.SetPrivileges(ctx, current.Catalog.PrivilegesVersion, restored)
 		}
 		if watcher.Close(); err != nil {
 			return fmt.Errorf("restore users and grants: %w", err)
