@@ -888,8 +888,10 @@ type TransactionStep struct {
 	SkipsNoIncrement bool `protobuf:"varint,8,opt,name=skips_no_increment,json=skipsNoIncrement,proto3" json:"skips_no_increment,omitempty"`
 	// For RESOLVE_COMMITTED: TransactionRecord.apply_timestamp. It has no effect on evaluation, and requires cluster version 5.
 	ApplyTimestamp uint64 `protobuf:"fixed64,20,opt,name=apply_timestamp,json=applyTimestamp,proto3" json:"apply_timestamp,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For COMMIT: asks for WriteResponse.apply_timestamp. It has no effect on evaluation, and requires cluster version 5.
+	NeedsApplyTimestamp bool `protobuf:"varint,21,opt,name=needs_apply_timestamp,json=needsApplyTimestamp,proto3" json:"needs_apply_timestamp,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *TransactionStep) Reset() {
@@ -983,6 +985,13 @@ func (x *TransactionStep) GetApplyTimestamp() uint64 {
 		return x.ApplyTimestamp
 	}
 	return 0
+}
+
+func (x *TransactionStep) GetNeedsApplyTimestamp() bool {
+	if x != nil {
+		return x.NeedsApplyTimestamp
+	}
+	return false
 }
 
 // IndexStep processes one page of an index backfill or a purge, from the
@@ -1950,8 +1959,11 @@ type WriteResponse struct {
 	Committed bool `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
 	// For COMMIT, and with committed: TransactionRecord.commit_timestamp.
 	CommitTimestamp uint64 `protobuf:"fixed64,11,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	// For COMMIT: the leader's hlc.Timestamp when it applied the step, or zero if that is unknown. It is never stored.
+	// For needs_apply_timestamp: the leader's hlc.Timestamp when it applied the step, or zero. A quorum has confirmed since
+	// that it still leads, so no successor has shown the commit earlier. It is never stored.
 	ApplyTimestamp uint64 `protobuf:"fixed64,20,opt,name=apply_timestamp,json=applyTimestamp,proto3" json:"apply_timestamp,omitempty"`
+	// For PREPARE: lists read the partition's log of changes, and need the commit's apply timestamp. It is never stored.
+	HasLists bool `protobuf:"varint,21,opt,name=has_lists,json=hasLists,proto3" json:"has_lists,omitempty"`
 	// For a request that covers a span: the key at which to continue.
 	ResumeKey []byte `protobuf:"bytes,7,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	// Commit records and locks whose coordinators seem to have died. The
@@ -2051,6 +2063,13 @@ func (x *WriteResponse) GetApplyTimestamp() uint64 {
 		return x.ApplyTimestamp
 	}
 	return 0
+}
+
+func (x *WriteResponse) GetHasLists() bool {
+	if x != nil {
+		return x.HasLists
+	}
+	return false
 }
 
 func (x *WriteResponse) GetResumeKey() []byte {
@@ -3781,7 +3800,7 @@ const file_command_proto_rawDesc = "" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x03 \x01(\x10R\tstartedAt\"\xca\x04\n" +
+	"started_at\x18\x03 \x01(\x10R\tstartedAt\"\xfe\x04\n" +
 	"\x0fTransactionStep\x128\n" +
 	"\x06action\x18\x01 \x01(\x0e2 .hotsplit.TransactionStep.ActionR\x06action\x12:\n" +
 	"\vtransaction\x18\x02 \x01(\v2\x18.hotsplit.TransactionRefR\vtransaction\x128\n" +
@@ -3791,7 +3810,8 @@ const file_command_proto_rawDesc = "" +
 	"\x13checks_reservations\x18\x06 \x01(\bR\x12checksReservations\x12)\n" +
 	"\x10commit_timestamp\x18\a \x01(\x06R\x0fcommitTimestamp\x12,\n" +
 	"\x12skips_no_increment\x18\b \x01(\bR\x10skipsNoIncrement\x12'\n" +
-	"\x0fapply_timestamp\x18\x14 \x01(\x06R\x0eapplyTimestamp\"\x8c\x01\n" +
+	"\x0fapply_timestamp\x18\x14 \x01(\x06R\x0eapplyTimestamp\x122\n" +
+	"\x15needs_apply_timestamp\x18\x15 \x01(\bR\x13needsApplyTimestamp\"\x8c\x01\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPREPARE\x10\x01\x12\n" +
@@ -3887,7 +3907,7 @@ const file_command_proto_rawDesc = "" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x128\n" +
 	"\x0eprepared_spans\x18\x03 \x03(\v2\x11.hotsplit.KeySpanR\rpreparedSpans\x12)\n" +
 	"\x10commit_timestamp\x18\x04 \x01(\x06R\x0fcommitTimestamp\x12'\n" +
-	"\x0fapply_timestamp\x18\x14 \x01(\x06R\x0eapplyTimestamp\"\xf8\x04\n" +
+	"\x0fapply_timestamp\x18\x14 \x01(\x06R\x0eapplyTimestamp\"\x95\x05\n" +
 	"\rWriteResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.hotsplit.FailureR\afailure\x12/\n" +
 	"\x06detail\x18\x02 \x01(\v2\x17.hotsplit.FailureDetailR\x06detail\x12#\n" +
@@ -3897,7 +3917,8 @@ const file_command_proto_rawDesc = "" +
 	"\rrange_digests\x18\x05 \x03(\v2\x10.hotsplit.DigestR\frangeDigests\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x12)\n" +
 	"\x10commit_timestamp\x18\v \x01(\x06R\x0fcommitTimestamp\x12'\n" +
-	"\x0fapply_timestamp\x18\x14 \x01(\x06R\x0eapplyTimestamp\x12\x1d\n" +
+	"\x0fapply_timestamp\x18\x14 \x01(\x06R\x0eapplyTimestamp\x12\x1b\n" +
+	"\thas_lists\x18\x15 \x01(\bR\bhasLists\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\a \x01(\fR\tresumeKey\x12H\n" +
 	"\x11abandoned_records\x18\b \x03(\v2\x1b.hotsplit.TransactionRecordR\x10abandonedRecords\x12=\n" +

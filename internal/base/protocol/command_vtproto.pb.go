@@ -241,6 +241,7 @@ func (m *TransactionStep) CloneVT() *TransactionStep {
 	r.CommitTimestamp = m.CommitTimestamp
 	r.SkipsNoIncrement = m.SkipsNoIncrement
 	r.ApplyTimestamp = m.ApplyTimestamp
+	r.NeedsApplyTimestamp = m.NeedsApplyTimestamp
 	if rhs := m.PreparedSpans; rhs != nil {
 		tmpContainer := make([]*KeySpan, len(rhs))
 		for k, v := range rhs {
@@ -603,6 +604,7 @@ func (m *WriteResponse) CloneVT() *WriteResponse {
 	r.Committed = m.Committed
 	r.CommitTimestamp = m.CommitTimestamp
 	r.ApplyTimestamp = m.ApplyTimestamp
+	r.HasLists = m.HasLists
 	r.Barrier = m.Barrier.CloneVT()
 	r.Cost = m.Cost.CloneVT()
 	r.Ceiling = m.Ceiling
@@ -1454,6 +1456,9 @@ func (this *TransactionStep) EqualVT(that *TransactionStep) bool {
 	if this.ApplyTimestamp != that.ApplyTimestamp {
 		return false
 	}
+	if this.NeedsApplyTimestamp != that.NeedsApplyTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2185,6 +2190,9 @@ func (this *WriteResponse) EqualVT(that *WriteResponse) bool {
 		return false
 	}
 	if this.ApplyTimestamp != that.ApplyTimestamp {
+		return false
+	}
+	if this.HasLists != that.HasLists {
 		return false
 	}
 	if this.Ceiling != that.Ceiling {
@@ -3496,6 +3504,18 @@ func (m *TransactionStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsApplyTimestamp {
+		i--
+		if m.NeedsApplyTimestamp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.ApplyTimestamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ApplyTimestamp))
@@ -4574,6 +4594,18 @@ func (m *WriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.HasLists {
+		i--
+		if m.HasLists {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.ApplyTimestamp != 0 {
 		i -= 8
@@ -6590,6 +6622,9 @@ func (m *TransactionStep) SizeVT() (n int) {
 	if m.ApplyTimestamp != 0 {
 		n += 10
 	}
+	if m.NeedsApplyTimestamp {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7059,6 +7094,9 @@ func (m *WriteResponse) SizeVT() (n int) {
 	}
 	if m.ApplyTimestamp != 0 {
 		n += 10
+	}
+	if m.HasLists {
+		n += 3
 	}
 	if m.Ceiling != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Ceiling))
@@ -9121,6 +9159,26 @@ func (m *TransactionStep) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ApplyTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsApplyTimestamp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsApplyTimestamp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11494,6 +11552,26 @@ func (m *WriteResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ApplyTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLists", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLists = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ceiling", wireType)
@@ -17050,6 +17128,26 @@ func (m *TransactionStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ApplyTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsApplyTimestamp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsApplyTimestamp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19414,6 +19512,26 @@ func (m *WriteResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ApplyTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLists", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLists = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ceiling", wireType)

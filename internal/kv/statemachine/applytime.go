@@ -2,14 +2,9 @@ package statemachine
 
 import (
 	"encoding/binary"
-	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 )
-
-// maxDecisionDelay is shorter than the silence that precedes any election. A leader that applies a
-// commit later than this after its proposal may have been replaced, and its successor may have shown the commit.
-const maxDecisionDelay = hlc.Timestamp(250 * time.Millisecond)
 
 // applyTime bounds the apply timestamp of a commit: the clock of its leader, or of its primary's, when that applied it.
 //
@@ -20,6 +15,8 @@ type applyTime struct {
 	// earliest is the timestamp of the prepare, if there was one.
 	earliest, latest hlc.Timestamp
 	isExact          bool // latest is the apply timestamp.
+	// proposalDelay, if earliest is the apply timestamp of this replica, is its distance from the commit timestamp.
+	proposalDelay hlc.Timestamp
 }
 
 // getApplyTimestamp advances the clock once for each request.
@@ -30,9 +27,10 @@ func (a *Applier) getApplyTimestamp() hlc.Timestamp {
 	return a.current.applyTimestamp
 }
 
-// GetDecisionTimestamp returns protocol.WriteResponse.ApplyTimestamp for the last call of Apply. No read may run in between.
+// GetDecisionTimestamp returns the apply timestamp of the commit that the last call of Apply has decided, or zero. No read may
+// run in between. It is valid only once a quorum has confirmed the leader again: a successor may have shown the commit earlier.
 func (a *Applier) GetDecisionTimestamp() hlc.Timestamp {
-	if !a.current.isDecision || !a.IsLeading || a.Timestamp != 0 && a.getApplyTimestamp() > a.Timestamp+maxDecisionDelay {
+	if !a.current.isDecision || !a.IsLeading {
 		return 0
 	}
 	return a.getApplyTimestamp()
@@ -43,7 +41,8 @@ func (a *Applier) getApplyTime(key []byte) applyTime {
 	fragment := a.current.resolved
 	switch {
 	case fragment == nil && a.IsLeading:
-		return applyTime{earliest: a.getApplyTimestamp(), latest: a.getApplyTimestamp(), isExact: true}
+		timestamp := a.getApplyTimestamp()
+		return applyTime{earliest: timestamp, latest: timestamp, isExact: true, proposalDelay: timestamp - min(a.Timestamp, timestamp)}
 	case fragment == nil:
 		return applyTime{earliest: a.Timestamp, latest: a.getApplyTimestamp()}
 	// The end of a batch of increments writes those of several commits.
@@ -53,19 +52,53 @@ func (a *Applier) getApplyTime(key []byte) applyTime {
 	return applyTime{earliest: hlc.Timestamp(fragment.PrepareTimestamp), latest: a.current.primaryApplyTimestamp, isExact: true}
 }
 
+// HasLists reports whether lists have lately read the log of changes at a timestamp.
+func (s *State) HasLists() bool { return s.changes.keepsValues() }
+
+// StartTerm follows the first applied entry of a Raft term. The replica may have applied
+// the earlier writes as a leader that did not know of its successor, so their timestamps may be late.
+func (s *State) StartTerm() { s.changes.termStart.Store(s.changes.end.Load()) }
+
+// visitListedChanges is visitChanges with only the apply timestamps that no deposed leader has taken. A
+// confirmed read vouches for those of the current term. A successor may have shown the others earlier, but not before their proposals.
+func (l *changeLog) visitListedChanges(logID, position uint64, isConfirmed bool, visit func(change)) (isKnown bool) {
+	termStart := l.termStart.Load()
+	return l.visitChanges(logID, position, func(changed change) {
+		if !isConfirmed || changed.position < termStart {
+			changed.earliest, changed.isExact = changed.earliest-changed.proposalDelay, false
+		}
+		visit(changed)
+	})
+}
+
+// The low bits of an encoded applyTime's width.
+const (
+	exactFlag = 1 << iota
+	proposalDelayFlag
+	flagBitCount = iota
+)
+
 func (t applyTime) appendTo(buffer []byte) []byte {
-	width := uint64(t.latest-min(t.earliest, t.latest)) << 1
+	width := uint64(t.latest-min(t.earliest, t.latest)) << flagBitCount
+	if t.proposalDelay != 0 {
+		width = uint64(t.proposalDelay)<<flagBitCount | proposalDelayFlag
+	}
 	if t.isExact {
-		width++
+		width |= exactFlag
 	}
 	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, uint64(t.latest)), width)
 }
 
-func decodeApplyTime(encoded []byte) (_ applyTime, rest []byte, isValid bool) {
+func decodeApplyTime(encoded []byte) (t applyTime, rest []byte, isValid bool) {
 	if len(encoded) < 8 {
 		return applyTime{}, nil, false
 	}
-	latest := hlc.Timestamp(binary.LittleEndian.Uint64(encoded))
+	t.latest = hlc.Timestamp(binary.LittleEndian.Uint64(encoded))
 	width, size := binary.Uvarint(encoded[8:])
-	return applyTime{earliest: latest - hlc.Timestamp(width>>1), latest: latest, isExact: width&1 != 0}, encoded[8+max(size, 0):], size > 0
+	if t.earliest, t.isExact = t.latest, width&exactFlag != 0; width&proposalDelayFlag != 0 {
+		t.proposalDelay = hlc.Timestamp(width >> flagBitCount)
+	} else {
+		t.earliest -= hlc.Timestamp(width >> flagBitCount)
+	}
+	return t, encoded[8+max(size, 0):], size > 0
 }

@@ -56,6 +56,8 @@ type changeLog struct {
 	valueSegmentCount atomic.Int32
 
 	end atomic.Uint64 // The position of the next entry. Written under mu.
+	// termStart is the end after the first entry of the last applied Raft term.
+	termStart atomic.Uint64
 	// requestStart is the end before the request that is being applied. Only Apply uses it.
 	requestStart uint64
 

@@ -87,3 +87,20 @@ func TestEarlierCursorEndsAtPreparedWriteOrNewSchema(t *testing.T) {
 	f.write(&protocol.WriteRequest{Command: &protocol.WriteRequest_SetSchema{SetSchema: newSchema(t, 22).Table}})
 	require.False(t, isUnchanged(), "TRUNCATE writes no key")
 }
+
+// A leader that is elected again may have applied the writes of its former term after a successor.
+func TestApplyTimestampsOfFormerTermAreBounds(t *testing.T) {
+	state, applied := &State{changes: &changeLog{}}, applyTime{earliest: 50, latest: 50, isExact: true, proposalDelay: 8}
+	cursor := state.changes.getCursor()
+	state.changes.addChange(change{key: []byte("former"), applyTime: applied}, 0)
+	state.StartTerm()
+	state.changes.addChange(change{key: []byte("current"), applyTime: applied}, 0)
+	bounds := applyTime{earliest: 42, latest: 50, proposalDelay: 8}
+	for isConfirmed, expected := range map[bool][]applyTime{true: {bounds, applied}, false: {bounds, bounds}} {
+		var actual []applyTime
+		require.True(t, state.changes.visitListedChanges(cursor.LogId, cursor.Position, isConfirmed, func(changed change) {
+			actual = append(actual, changed.applyTime)
+		}))
+		require.Equal(t, expected, actual)
+	}
+}

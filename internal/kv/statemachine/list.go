@@ -64,7 +64,7 @@ func (s *State) planList(
 	if len(step.Keys)+len(step.PhantomChecks) > 0 || step.ReportsWriters || step.KeepsValues {
 		position := s.skipDiscardedChanges(schema.Table, step.Position)
 		result.LacksWriterIds = position != step.Position
-		result.IsCursorLost = !s.changes.visitChanges(step.LogId, position, func(changed change) {
+		result.IsCursorLost = !s.changes.visitListedChanges(step.LogId, position, true, func(changed change) {
 			addChange(changed)
 			p.addTwoPhaseWriter(changed.writer)
 		})

@@ -47,7 +47,7 @@ func (p *listPlan) planView(s *State, partition *protocol.Descriptor, selection 
 	view.StartTimestamp, view.StartPosition = view.WriteTimestamp, s.changes.end.Load()
 	position := s.skipDiscardedChanges(p.schema.Table, p.step.Position)
 	result.LacksWriterIds = position != p.step.Position
-	isKnown := s.changes.visitChanges(p.step.LogId, position, func(changed change) {
+	isKnown := s.changes.visitListedChanges(p.step.LogId, position, isLeader, func(changed change) {
 		view.WriteTimestamp = max(view.WriteTimestamp, uint64(changed.latest))
 		if changed.isExact && uint64(changed.earliest) > view.ClosedTimestamp {
 			view.StartPosition = min(view.StartPosition, changed.position)

@@ -141,8 +141,12 @@ func (r *replica) commitEntries(applier *statemachine.Applier, evaluate func() (
 	defer r.commitMu.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	previousTerm := r.appliedTerm
 	entry, err := evaluate()
 	if err == nil {
+		if entry.Term != previousTerm {
+			r.machine.StartTerm()
+		}
 		applied := r.getAppliedState()
 		applied.Index, applied.Term = entry.Index, entry.Term
 		err = putRecord(applier.Batch(), r.appliedKey, applied)

@@ -20,6 +20,7 @@ type write struct {
 	isAdmitted bool
 	request    protocol.WriteRequest
 	proposal   multiraft.Proposal
+	term       uint64 // Of its entry, once that is applied.
 	locks      rowlock.Write
 	call       transport.Call
 	local      chan *protocol.WriteResponse // Replaces call for a caller in this process.
@@ -198,7 +199,11 @@ func (w *write) finish(response *protocol.WriteResponse) {
 		response = response.CloneVT()
 		w.store.completeFailure(response.Failure, w.request.Key)
 	}
-	w.reply(response)
+	if response.ApplyTimestamp != 0 {
+		w.confirmDecision(response)
+	} else {
+		w.reply(response)
+	}
 }
 
 func (w *write) reply(response *protocol.WriteResponse) {

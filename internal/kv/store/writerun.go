@@ -50,7 +50,9 @@ func (run *writeRun) apply(r *replica, entries []multiraft.Entry) (count int) {
 	responses := run.responses
 	for index := range count {
 		for _, proposal := range entries[index].Proposals {
-			proposal.Owner.(*write).finish(responses[0])
+			w := proposal.Owner.(*write)
+			w.term = entries[index].Term
+			w.finish(responses[0])
 			responses = responses[1:]
 		}
 	}
@@ -165,8 +167,10 @@ func (run *writeRun) evaluateWrite(entry *multiraft.Entry, request *protocol.Wri
 		return &protocol.WriteResponse{Failure: failure}, nil
 	}
 	response, sizeDelta, err := run.applier.Apply(r.machine, r.getPartition(), entry.Timestamp, request)
-	if err == nil {
+	if step := request.GetStep(); err == nil && step.GetNeedsApplyTimestamp() {
 		response.ApplyTimestamp = uint64(run.applier.GetDecisionTimestamp())
+	} else if err == nil && step.GetAction() == protocol.TransactionStep_PREPARE && r.machine.HasLists() {
+		response.HasLists = true
 	}
 	r.sizeBytes.Add(sizeDelta)
 	if sizeDelta < 0 {

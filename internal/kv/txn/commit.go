@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/busypoll"
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
@@ -129,6 +130,7 @@ type commitAttempt struct {
 	preparedSpans     []*protocol.KeySpan      // Including those whose outcome is unknown.
 	budget            *prepareBudget           // Nil before begin, and below cluster version 3.
 	bulkPartCount     int                      // Zero unless the attempt has entered the commitWindow.
+	hasLists          bool                     // See protocol.WriteResponse.
 	hasPendingPrepare bool                     // A prepare may still be applied.
 	onPrepared        func(*workload)          // If not nil, called for each part that is prepared.
 }
@@ -182,6 +184,7 @@ func (a *commitAttempt) buildPrimaryRequest(op *kvclient.Operation, work *worklo
 	var step *protocol.TransactionStep
 	if len(a.preparedSpans) > 0 {
 		step = &protocol.TransactionStep{Action: protocol.TransactionStep_COMMIT, Transaction: a.transaction, PreparedSpans: a.preparedSpans}
+		step.NeedsApplyTimestamp = a.hasLists && a.client.GetClusterVersion() >= clusterversion.V5
 	}
 	a.locks.markRequest(work.fillRequest(&a.buffers.request, step)).Budget = a.getPrimaryBudget()
 	a.buffers.request.BlockedSince = a.blockedSince
@@ -392,6 +395,7 @@ func (a *commitAttempt) recordPrepare(op *kvclient.Operation, part *workload, re
 	case response.Failure != nil:
 		return a.newRefusedPart(part, response)
 	}
+	a.hasLists = a.hasLists || response.HasLists
 	if a.preparedSpans = append(a.preparedSpans, part.getSpan()); a.onPrepared != nil {
 		a.onPrepared(part)
 	}
