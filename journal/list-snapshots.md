@@ -51,9 +51,5 @@ If those differ by more than the second write takes, a list can show it without 
 No design without a hold avoids that: [nothing in the cluster knows the order of such writes](consistent-queries.md#lists-without-commits-or-locks).
 The earlier design needed no clock for the rows that it returned, and paid for that with the omitted ones.
 
-A primary's leader that is paused between a commit and its apply, and replaced unawares, reports a late timestamp. A list then shows that transaction whole or not at all,
-but can omit it and show a write that followed a read of its primary row during the list.
-
-These are the known issues `list_orders_unrelated_writes_by_clocks` and `list_misorders_commit_of_deposed_leader`.
-
-Below cluster version 5, lists run as before.
+That is the known issue [`list_orders_unrelated_writes_by_clocks`](bugs/list_orders_unrelated_writes_by_clocks.md).
+Later changes ended [the late timestamps of deposed leaders](bugs/list_misorders_commit_of_deposed_leader.md) and [the omissions below cluster version 5](bugs/list_omits_commit_in_upgrade.md).

@@ -96,12 +96,9 @@ Failed runs of six seeds in each of `TestViewsUnderRandomFaults` and `TestViewsD
 
 ## What remains
 
-- [Late lists multiply the views](bugs/late_wide_lists_multiply_reads.md), which fails `TestWideListsShareTheirReads` in 2 of 32 seeds.
-- Lists beside a slow store and transfers [still fail at times](bugs/wide_list_fails_beside_slow_pieces.md).
+- [Late lists multiplied the views](bugs/late_wide_lists_multiply_reads.md), and lists [failed beside a slow store and transfers](bugs/wide_list_fails_beside_slow_store_and_transfers.md). Both were fixed later.
 - A list needs an instant at which all pieces have a leader. Failovers that overlap add up.
 - At hundreds of writes a second on each piece, the former leader's bounds cover most of a gap. A wave of moves can then delay lists until it ends. That was not measured.
 - `list_orders_unrelated_writes_by_clocks` [has no fix without a hold](consistent-queries.md#lists-without-commits-or-locks): a view also picks one position in each piece, and no node knows the order of such writes.
-- `list_misorders_commit_of_deposed_leader` is narrower. A leader that applies a decision over 250 ms after its proposal now reports no timestamp, and an election needs 300 ms of silence. A pause during a transfer,
-  or a wrong clock, still shows it. Commits that take that long now delay the lists of their rows. An exact fix must confirm the leadership after each decision, which adds a round trip to every two-phase commit.
-  Treating all such timestamps as bounds would make every list of a seller with a global index hold its writes. Neither was built.
+- A limit of 250 ms narrowed `list_misorders_commit_of_deposed_leader`. [A confirmation](bugs/list_misorders_commit_of_deposed_leader.md) later ended it.
 - `list_outlasts_timeout` stays. A list that bulk writes or increments starve, or one below cluster version 5, must either fail because its rows change or [wait for a snapshot](bugs/list_outlasts_timeout.md).

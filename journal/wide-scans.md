@@ -19,7 +19,7 @@ Only the last was built.
 
 The limit starts at 16, rises by two with each quick batch up to twice the leaders that the scan has met, and falls by eight with each slow one. So a scan that ends early wastes
 about as much as it has used, and a seller whose 256 pieces are still on three stores gets no more reads than before. The reads start only while the scan waits, so a slow client starts none.
-Each reserves its largest result beforehand, and only while half of the router's budget is free, so the wide window cannot fail a statement. Up to 12 stores nothing changes.
+Each reserves its largest result beforehand, and only while half of the router's budget is free, so the wide window cannot fail its own statement. It could [fail another](bugs/wide_scan_holds_half_of_memory.md). Up to 12 stores nothing changes.
 
 ## Measured
 

@@ -1,10 +1,11 @@
-# A list omits an earlier commit at the end of an upgrade
+# A list omitted an earlier commit during an upgrade
 
-**Found by** CI, once, in `TestRollingUpgradeFromVersion4UnderLoad`. **Open.**
-
-**Symptom.** A list that began at second 50.7 of 56.6 showed a write without an earlier one.
-
-**Cause.** Unproven. Lists below cluster version 5 [do that](../list-snapshots.md), and the test required otherwise of them. The version rose at about that time, but the log did not say when.
-So it is not excluded that this list ran under version 5 or across the switch, which would be a new bug.
-
-**Test.** The upgrade tests now log that time. They expect this one violation of lists that began before it, and fail for a later one.
+- **Found by:** CI, once, in `TestRollingUpgradeFromVersion4UnderLoad`.
+- **Symptom:** A list that began at second 50.7 of 56.6 showed a write without an earlier one.
+- **Cause:** A new router ran version 4's rounds, which omit later inserts, until its own catalog had version 5. That is later than the controller's switch.
+  A model test shows the same symptom. Reading and that test found no defect of the switch itself, and the log of the CI run cannot prove which version its list had.
+- **Fix:** A list fixes its kind before its first request. A full one without a timestamp is validated as a range, and after two conflicts runs on a snapshot.
+- **Rejected:** Timestamps below version 5 wherever the stores are new. Old stores and relays ignore those fields, so every answer would need a marker and a fallback.
+- **Cost:** Only until the upgrade has ended. A new router's list takes a third round. Beside steady inserts it runs twice, and then holds the seller's writes for a snapshot.
+- **Tests:** `TestListIsSnapshotBelowVersion5`, also with the switch between any rounds. `TestRollingUpgradeUnderLoad` checks the order in every list through a new router.
+  Lists through 088bac11's routers keep the defect, and are exempt from that one check.

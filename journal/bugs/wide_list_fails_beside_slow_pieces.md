@@ -7,5 +7,5 @@
 - **Failed attempts:** The second timeout alone failed all three seeds. Granting it only after a successful round failed 2 of 50, in which a router's first round took over 1.9 s.
 - **Cost:** On slow stores a list can take 4 s to fail, instead of 2 s.
 - **Left open, and [reduced later](list_restarts_at_each_new_leader.md):** With ten leader transfers during the 3 s, lists failed in 12 of 12 seeds (`TestWideListsOutlastSlowPiecesAndTransfers`). Letting a relay ask for a snapshot after any lost cursor did not change that.
-- **Still open:** With views, that test fails in 2 of 52 seeds. With 60 transfers, 10 of 12 fail, so `TestWideListsOutlastSlowPiecesAndManyTransfers` is expected to fail.
+- **Fixed later:** [The remaining failures beside transfers](wide_list_fails_beside_slow_store_and_transfers.md).
 - **Test:** `TestWideListsOutlastSlowPieces`.

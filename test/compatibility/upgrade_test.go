@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,8 +22,6 @@ import (
 	"github.com/hotsplit/hotsplit/internal/tool/chaos"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
-	"github.com/hotsplit/hotsplit/internal/tool/history"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/testenv"
 	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
@@ -81,16 +80,14 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	waitForVersion(t, c, clusterversion.Oldest, 1)
 	rowCount := stopInserts() // A router's clients must reconnect.
 	restartOnNewBinary(t, c, c.Routers[0])
-	var upgradeTime time.Time
 	snapshots.runAround(func() {
 		waitForVersion(t, c, clusterversion.Latest, 0)
-		upgradeTime = time.Now()
 		runCommand(t, c, "settings", "--log-voters=lazy")
 	})
 	runFeatures(t, c, 0, "upgraded")
 	snapshots.waitForCommits()
 	snapshots.stop()
-	stopLoad(upgradeTime)
+	stopLoad()
 
 	require.Equal(t, fmt.Sprintln(rowCount), queryText(t, db, "SELECT COUNT(*) FROM t"))
 	verifyArchive(t, c, archive, mysqlclient.DefaultDatabase) // The old release wrote its full backup and first segments.
@@ -112,10 +109,15 @@ func upgradeNodes(t *testing.T, c *clustertest.Cluster, nodes ...*cluster.Node) 
 	}
 }
 
+// upgradedAddresses has the nodes that restartOnNewBinary has stopped.
+var upgradedAddresses sync.Map
+
 func restartOnNewBinary(t *testing.T, c *clustertest.Cluster, nodes ...*cluster.Node) {
 	for _, node := range nodes {
 		require.NoError(t, node.Stop())
 		node.Command[0] = clustertest.BuildBinary(t)
+		upgradedAddresses.Store(node.Address, true)
+		t.Cleanup(func() { upgradedAddresses.Delete(node.Address) })
 		c.Restart(node)
 	}
 }
@@ -168,9 +170,13 @@ func waitForVersion(t *testing.T, c *clustertest.Cluster, expected clusterversio
 	})
 }
 
-// startLoad starts the load of package chaos. stop ends it and checks its history; the cluster version had risen by upgradeTime.
-func startLoad(t *testing.T, c *clustertest.Cluster) (stop func(upgradeTime time.Time)) {
+// startLoad starts the load of package chaos. stop ends it and checks its history.
+func startLoad(t *testing.T, c *clustertest.Cluster) (stop func()) {
 	driver := &mysqlclient.Driver{Addresses: c.ListAddresses(cluster.RoleRouter), User: "root", Database: mysqlclient.DefaultDatabase}
+	driver.HasUnorderedLists = func(address string) bool { // The old release promises no more.
+		_, isUpgraded := upgradedAddresses.Load(address)
+		return !isUpgraded
+	}
 	started := make(chan struct{})
 	upgrading, endUpgrade := context.WithCancel(t.Context())
 	group, ctx := errgroup.WithContext(t.Context())
@@ -187,31 +193,11 @@ func startLoad(t *testing.T, c *clustertest.Cluster) (stop func(upgradeTime time
 	case <-ctx.Done():
 		require.NoError(t, group.Wait())
 	}
-	startTime := time.Now()
-	return func(upgradeTime time.Time) {
+	return func() {
 		endUpgrade()
 		require.NoError(t, group.Wait())
 		report.Print(t.Output())
-		t.Logf("the cluster version had risen at %s", upgradeTime.Sub(startTime))
-		expectEarlyListViolations(t, &report.Violations, upgradeTime.Sub(startTime))
 		require.Empty(t, report.Violations.FormatLines())
-	}
-}
-
-// expectEarlyListViolations removes from violations the lists that began before upgradeDuration and omit an earlier commit.
-func expectEarlyListViolations(t *testing.T, violations *history.Report, upgradeDuration time.Duration) {
-	var early []string
-	for _, example := range violations.Examples[history.NotSerializable] {
-		rest, isList := strings.CutPrefix(example, "the list at ")
-		text, _, _ := strings.Cut(rest, " ")
-		if start, err := time.ParseDuration(text); isList && err == nil && start < upgradeDuration {
-			early = append(early, example)
-		}
-	}
-	if len(early) > 0 && len(early) == violations.Counts[history.NotSerializable] {
-		delete(violations.Counts, history.NotSerializable)
-		// Without a violation, Expect would skip the rest of the test.
-		knownissue.Expect(t, "list_omits_commit_in_upgrade", func() error { return knownissue.NewViolation("%s", strings.Join(early, "; ")) })
 	}
 }
 

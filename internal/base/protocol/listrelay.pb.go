@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ViewHealth tells whether another relay could answer a late list sooner.
+type ViewHealth int32
+
+const (
+	// The relay has no running view, or most pieces answer it late.
+	ViewHealth_VIEW_SLOW ViewHealth = 0
+	// Most pieces answer in time, but some are silent.
+	ViewHealth_VIEW_LACKS_PIECES ViewHealth = 1
+	// Most pieces answer in time, and none is silent.
+	ViewHealth_VIEW_HEALTHY ViewHealth = 2
+)
+
+// Enum value maps for ViewHealth.
+var (
+	ViewHealth_name = map[int32]string{
+		0: "VIEW_SLOW",
+		1: "VIEW_LACKS_PIECES",
+		2: "VIEW_HEALTHY",
+	}
+	ViewHealth_value = map[string]int32{
+		"VIEW_SLOW":         0,
+		"VIEW_LACKS_PIECES": 1,
+		"VIEW_HEALTHY":      2,
+	}
+)
+
+func (x ViewHealth) Enum() *ViewHealth {
+	p := new(ViewHealth)
+	*p = x
+	return p
+}
+
+func (x ViewHealth) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ViewHealth) Descriptor() protoreflect.EnumDescriptor {
+	return file_listrelay_proto_enumTypes[0].Descriptor()
+}
+
+func (ViewHealth) Type() protoreflect.EnumType {
+	return &file_listrelay_proto_enumTypes[0]
+}
+
+func (x ViewHealth) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ViewHealth.Descriptor instead.
+func (ViewHealth) EnumDescriptor() ([]byte, []int) {
+	return file_listrelay_proto_rawDescGZIP(), []int{0}
+}
+
 // RelayListRequest asks a store to run a list together with those of other routers.
 type RelayListRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -32,7 +85,9 @@ type RelayListRequest struct {
 	// The list reads at a timestamp. Requires cluster version 5.
 	UsesTimestamp bool `protobuf:"varint,5,opt,name=uses_timestamp,json=usesTimestamp,proto3" json:"uses_timestamp,omitempty"`
 	// The query has no other read, so the response needs no pieces and cursors. Requires cluster version 5.
-	OmitsCursors  bool `protobuf:"varint,6,opt,name=omits_cursors,json=omitsCursors,proto3" json:"omits_cursors,omitempty"`
+	OmitsCursors bool `protobuf:"varint,6,opt,name=omits_cursors,json=omitsCursors,proto3" json:"omits_cursors,omitempty"`
+	// Runs no list, and asks only for the view_health of selection. It may have routes. Requires cluster version 5.
+	IsProbe       bool `protobuf:"varint,7,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +164,13 @@ func (x *RelayListRequest) GetOmitsCursors() bool {
 	return false
 }
 
+func (x *RelayListRequest) GetIsProbe() bool {
+	if x != nil {
+		return x.IsProbe
+	}
+	return false
+}
+
 type RelayListResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The list has not run.
@@ -128,7 +190,8 @@ type RelayListResponse struct {
 	// There is no result: the sender should resolve these transactions, to whose primaries a relay has no routes.
 	ExpiredLocks []*LockHolder `protobuf:"bytes,9,rep,name=expired_locks,json=expiredLocks,proto3" json:"expired_locks,omitempty"`
 	// With omits_cursors: rows is the result, even if it is empty.
-	HasResult     bool `protobuf:"varint,10,opt,name=has_result,json=hasResult,proto3" json:"has_result,omitempty"`
+	HasResult     bool       `protobuf:"varint,10,opt,name=has_result,json=hasResult,proto3" json:"has_result,omitempty"`
+	ViewHealth    ViewHealth `protobuf:"varint,11,opt,name=view_health,json=viewHealth,proto3,enum=hotsplit.ViewHealth" json:"view_health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,18 +296,26 @@ func (x *RelayListResponse) GetHasResult() bool {
 	return false
 }
 
+func (x *RelayListResponse) GetViewHealth() ViewHealth {
+	if x != nil {
+		return x.ViewHealth
+	}
+	return ViewHealth_VIEW_SLOW
+}
+
 var File_listrelay_proto protoreflect.FileDescriptor
 
 const file_listrelay_proto_rawDesc = "" +
 	"\n" +
-	"\x0flistrelay.proto\x12\bhotsplit\x1a\rcatalog.proto\x1a\rcommand.proto\x1a\x0fpartition.proto\"\xfe\x01\n" +
+	"\x0flistrelay.proto\x12\bhotsplit\x1a\rcatalog.proto\x1a\rcommand.proto\x1a\x0fpartition.proto\"\x99\x02\n" +
 	"\x10RelayListRequest\x121\n" +
 	"\tselection\x18\x01 \x01(\v2\x13.hotsplit.SelectionR\tselection\x12\x1b\n" +
 	"\trow_limit\x18\x02 \x01(\rR\browLimit\x12%\n" +
 	"\x05table\x18\x03 \x01(\v2\x0f.hotsplit.TableR\x05table\x12'\n" +
 	"\x06routes\x18\x04 \x03(\v2\x0f.hotsplit.RouteR\x06routes\x12%\n" +
 	"\x0euses_timestamp\x18\x05 \x01(\bR\rusesTimestamp\x12#\n" +
-	"\romits_cursors\x18\x06 \x01(\bR\fomitsCursors\"\xf1\x02\n" +
+	"\romits_cursors\x18\x06 \x01(\bR\fomitsCursors\x12\x19\n" +
+	"\bis_probe\x18\a \x01(\bR\aisProbe\"\xa8\x03\n" +
 	"\x11RelayListResponse\x12!\n" +
 	"\fneeds_routes\x18\x01 \x01(\bR\vneedsRoutes\x12\x1b\n" +
 	"\tis_shared\x18\x02 \x01(\bR\bisShared\x12\x12\n" +
@@ -258,7 +329,14 @@ const file_listrelay_proto_rawDesc = "" +
 	"\rexpired_locks\x18\t \x03(\v2\x14.hotsplit.LockHolderR\fexpiredLocks\x12\x1d\n" +
 	"\n" +
 	"has_result\x18\n" +
-	" \x01(\bR\thasResultB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	" \x01(\bR\thasResult\x125\n" +
+	"\vview_health\x18\v \x01(\x0e2\x14.hotsplit.ViewHealthR\n" +
+	"viewHealth*D\n" +
+	"\n" +
+	"ViewHealth\x12\r\n" +
+	"\tVIEW_SLOW\x10\x00\x12\x15\n" +
+	"\x11VIEW_LACKS_PIECES\x10\x01\x12\x10\n" +
+	"\fVIEW_HEALTHY\x10\x02B5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_listrelay_proto_rawDescOnce sync.Once
@@ -272,25 +350,28 @@ func file_listrelay_proto_rawDescGZIP() []byte {
 	return file_listrelay_proto_rawDescData
 }
 
+var file_listrelay_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_listrelay_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_listrelay_proto_goTypes = []any{
-	(*RelayListRequest)(nil),  // 0: hotsplit.RelayListRequest
-	(*RelayListResponse)(nil), // 1: hotsplit.RelayListResponse
-	(*Selection)(nil),         // 2: hotsplit.Selection
-	(*Table)(nil),             // 3: hotsplit.Table
-	(*Route)(nil),             // 4: hotsplit.Route
-	(*LockHolder)(nil),        // 5: hotsplit.LockHolder
+	(ViewHealth)(0),           // 0: hotsplit.ViewHealth
+	(*RelayListRequest)(nil),  // 1: hotsplit.RelayListRequest
+	(*RelayListResponse)(nil), // 2: hotsplit.RelayListResponse
+	(*Selection)(nil),         // 3: hotsplit.Selection
+	(*Table)(nil),             // 4: hotsplit.Table
+	(*Route)(nil),             // 5: hotsplit.Route
+	(*LockHolder)(nil),        // 6: hotsplit.LockHolder
 }
 var file_listrelay_proto_depIdxs = []int32{
-	2, // 0: hotsplit.RelayListRequest.selection:type_name -> hotsplit.Selection
-	3, // 1: hotsplit.RelayListRequest.table:type_name -> hotsplit.Table
-	4, // 2: hotsplit.RelayListRequest.routes:type_name -> hotsplit.Route
-	5, // 3: hotsplit.RelayListResponse.expired_locks:type_name -> hotsplit.LockHolder
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 0: hotsplit.RelayListRequest.selection:type_name -> hotsplit.Selection
+	4, // 1: hotsplit.RelayListRequest.table:type_name -> hotsplit.Table
+	5, // 2: hotsplit.RelayListRequest.routes:type_name -> hotsplit.Route
+	6, // 3: hotsplit.RelayListResponse.expired_locks:type_name -> hotsplit.LockHolder
+	0, // 4: hotsplit.RelayListResponse.view_health:type_name -> hotsplit.ViewHealth
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_listrelay_proto_init() }
@@ -306,13 +387,14 @@ func file_listrelay_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_listrelay_proto_rawDesc), len(file_listrelay_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_listrelay_proto_goTypes,
 		DependencyIndexes: file_listrelay_proto_depIdxs,
+		EnumInfos:         file_listrelay_proto_enumTypes,
 		MessageInfos:      file_listrelay_proto_msgTypes,
 	}.Build()
 	File_listrelay_proto = out.File

@@ -30,6 +30,7 @@ func (m *RelayListRequest) CloneVT() *RelayListRequest {
 	r.Table = m.Table.CloneVT()
 	r.UsesTimestamp = m.UsesTimestamp
 	r.OmitsCursors = m.OmitsCursors
+	r.IsProbe = m.IsProbe
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*Route, len(rhs))
 		for k, v := range rhs {
@@ -57,6 +58,7 @@ func (m *RelayListResponse) CloneVT() *RelayListResponse {
 	r.IsShared = m.IsShared
 	r.IsDelayedByChanges = m.IsDelayedByChanges
 	r.HasResult = m.HasResult
+	r.ViewHealth = m.ViewHealth
 	if rhs := m.Rows; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -140,6 +142,9 @@ func (this *RelayListRequest) EqualVT(that *RelayListRequest) bool {
 		return false
 	}
 	if this.OmitsCursors != that.OmitsCursors {
+		return false
+	}
+	if this.IsProbe != that.IsProbe {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -226,6 +231,9 @@ func (this *RelayListResponse) EqualVT(that *RelayListResponse) bool {
 	if this.HasResult != that.HasResult {
 		return false
 	}
+	if this.ViewHealth != that.ViewHealth {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -265,6 +273,16 @@ func (m *RelayListRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsProbe {
+		i--
+		if m.IsProbe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.OmitsCursors {
 		i--
@@ -355,6 +373,11 @@ func (m *RelayListResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ViewHealth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ViewHealth))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.HasResult {
 		i--
@@ -505,6 +528,9 @@ func (m *RelayListRequest) SizeVT() (n int) {
 	if m.OmitsCursors {
 		n += 2
 	}
+	if m.IsProbe {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -559,6 +585,9 @@ func (m *RelayListResponse) SizeVT() (n int) {
 	}
 	if m.HasResult {
 		n += 2
+	}
+	if m.ViewHealth != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ViewHealth))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -758,6 +787,26 @@ func (m *RelayListRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitsCursors = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1193,6 +1242,25 @@ func (m *RelayListResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasResult = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ViewHealth", wireType)
+			}
+			m.ViewHealth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ViewHealth |= ViewHealth(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1409,6 +1477,26 @@ func (m *RelayListRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OmitsCursors = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1840,6 +1928,25 @@ func (m *RelayListResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasResult = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ViewHealth", wireType)
+			}
+			m.ViewHealth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ViewHealth |= ViewHealth(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

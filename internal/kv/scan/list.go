@@ -25,6 +25,7 @@ var ErrNeedsPages = errors.New("the list must be read in pages")
 //
 // Below cluster version 5 it watches those rows, and no newer ones, until a round reports that none has changed
 // since the previous round. A change replaces only that row, and adds the other rows of its transaction.
+// Its query then validates the listed range.
 //
 // Its listGroup owns it until done has a value.
 type list struct {
@@ -42,6 +43,8 @@ type list struct {
 	// hasSeenChanges tells the caller, after a timeout, that writes have delayed the list.
 	hasSeenChanges atomic.Bool
 	hasLostCursor  atomic.Bool
+	// hasMetNewLeader says that a piece of its view has answered from another leader during the current timeout.
+	hasMetNewLeader atomic.Bool
 	// followsFailedRound says that a round failed while the list waited for its admission.
 	followsFailedRound atomic.Bool
 
@@ -97,9 +100,9 @@ const listTimeoutReason = "the partitions of a list did not answer in time"
 //
 // A list that has lost a cursor, or whose pieces answer slowly, gets twice its time. The snapshot that
 // replaces it needs the same pieces, and those of many routers would wait seconds for each other's holds.
-// A piece that does not answer at all fails the round within one timeout.
+// A piece that does not answer at all fails the round within one timeout. New leaders that answer renew it, up to kvclient.MaxExtension.
 func (l *list) waitForResult(op *kvclient.Operation, relayed <-chan struct{}) error {
-	timer := time.NewTimer(time.Until(op.Deadline))
+	timer, timeout := time.NewTimer(time.Until(op.Deadline)), op.Deadline.Sub(l.startTime)
 	defer timer.Stop()
 	for isExtended := false; ; isExtended = true {
 		select {
@@ -111,11 +114,14 @@ func (l *list) waitForResult(op *kvclient.Operation, relayed <-chan struct{}) er
 		case <-timer.C:
 		case <-op.Ctx.Done():
 		}
-		if isExtended || !l.hasLostCursor.Load() && (!l.isRelayed && !l.usesTimestamp || l.followsFailedRound.Load()) {
-			l.isCanceled.Store(true)
-			return op.CheckDeadline(listTimeoutReason)
+		isSlow := l.hasLostCursor.Load() || (l.isRelayed || l.usesTimestamp) && !l.followsFailedRound.Load()
+		if l.hasMetNewLeader.Swap(false) || isSlow && !isExtended {
+			op.ExtendDeadline(timeout)
 		}
-		op.ExtendDeadline(op.Deadline.Sub(l.startTime))
+		if err := op.CheckDeadline(listTimeoutReason); err != nil {
+			l.isCanceled.Store(true)
+			return err
+		}
 		timer.Reset(time.Until(op.Deadline))
 	}
 }

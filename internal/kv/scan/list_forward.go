@@ -2,12 +2,17 @@ package scan
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
 )
@@ -29,6 +34,8 @@ const (
 	maxNarrowPieceCount = 32
 	// From cluster version 5, the forwarded lists of more pieces than this also stay with the relays while those are late.
 	maxLocalRetryPieceCount = 8
+	// probeTimeout is how long a relay may take to report its protocol.ViewHealth. Most pieces must answer it as quickly.
+	probeTimeout = kvclient.FanOutTimeout / 2
 )
 
 // listDemand is what a router knows about the lists of one listGroupID.
@@ -48,7 +55,9 @@ func (s *listScheduler) startList(id listGroupID, pieceCount int, hasViews bool)
 	defer s.mu.Unlock()
 	demand, now := s.demands[id], time.Now()
 	isWide, localListCount := pieceCount > maxNarrowPieceCount, minLocalListCount
-	if isWide {
+	if hasViews && pieceCount > maxLocalRetryPieceCount {
+		localListCount = math.MaxInt // Slow pieces raise the count in all routers at once, and delay a group more than a view.
+	} else if isWide {
 		localListCount = pieceCount / 2
 	}
 	isFrequent := hasViews && demand.rate.recordEvent(now, localListInterval/time.Duration(max(1, pieceCount/piecesPerRelay)))
@@ -102,11 +111,14 @@ func (s *listSource) runSharedList(l *list) (_ *list, err error) {
 	scheduler, id := s.client.lists, getListGroupID(s.selection)
 	var forwardUntil time.Time
 	defer func() { scheduler.endList(id, forwardUntil) }()
-	call, pieces := &relayCall{}, s.listCachedPieces()
+	call, pieces := &relayCall{}, s.client.listCachedPieces(s.selection)
 	if scheduler.startList(id, len(pieces), l.usesTimestamp && s.client.ViewPolicy != ViewsNever) && pieces != nil {
 		forwardUntil = time.Now()
 		if len(pieces) > maxNarrowPieceCount || l.usesTimestamp && len(pieces) > maxLocalRetryPieceCount {
-			if call, err = s.runWideList(l, id, pieces); err != nil {
+			for call, err = s.runWideList(l, id, pieces); errors.Is(err, errStaleRelays); call, err = s.runWideList(l, id, pieces) {
+				pieces = s.client.listCachedPieces(s.selection)
+			}
+			if err != nil {
 				forwardUntil = time.Now().Add(forwardPeriod)
 				return l, s.convertTimeout(l, err)
 			}
@@ -131,15 +143,23 @@ func (s *listSource) runSharedList(l *list) (_ *list, err error) {
 	return call.list, nil
 }
 
+// errStaleRelays says that a list was forwarded by routes that have changed, to relays that have not answered.
+var errStaleRelays = errors.New("the list has another relay")
+
 // runWideList asks a second relay if the first fails or is late. It returns the call that has succeeded, or
-// the zero value if both relays refuse the list in time. A relay can answer after two timeouts.
+// the zero value if both relays refuse the list in time. A relay can answer after two timeouts, or later if it says so.
 func (s *listSource) runWideList(l *list, id listGroupID, pieces []*partitionmap.Entry) (*relayCall, error) {
-	calls, firstRelay := [...]*relayCall{{}, {}}, s.chooseRelay(pieces, s.client.lists.getLateRelay(id))
-	defer s.startRelayCall(calls[0], pieces, firstRelay)()
-	if calls[0].waitForList(kvclient.FanOutTimeout) {
+	calls := [...]*relayCall{{}, {}}
+	defer s.startRelayCall(calls[0], pieces, s.chooseRelay(pieces, s.client.lists.getLateRelay(id)))()
+	if s.waitForFirstRelay(calls[0]) {
 		return calls[0], nil
 	}
-	defer s.startRelayCall(calls[1], pieces, s.chooseRelay(pieces, firstRelay))()
+	secondStartTime := time.Now()
+	defer s.startRelayCall(calls[1], pieces, s.chooseRelay(pieces, calls[0].relay))()
+	var refreshed <-chan struct{}
+	if s.usesTimestamp {
+		refreshed = s.startRefresh(calls[1])
+	}
 	timer := time.NewTimer(time.Until(s.op.Deadline) + s.client.Config.Timeout + kvclient.FanOutTimeout)
 	defer timer.Stop()
 	for running := [...]chan struct{}{calls[0].ended, calls[1].ended}; running[0] != nil || running[1] != nil; {
@@ -148,28 +168,107 @@ func (s *listSource) runWideList(l *list, id listGroupID, pieces []*partitionmap
 		case <-running[0]:
 		case <-running[1]:
 			index = 1
+		case <-refreshed:
+			if refreshed = nil; s.op.CheckDeadline(listTimeoutReason) == nil && s.hasOtherRelay(id, calls[0].relay, calls[1].relay) {
+				return nil, errStaleRelays
+			}
+			continue
 		case <-timer.C:
-			return nil, s.op.CheckDeadline(listTimeoutReason)
+			if time.Since(s.op.Deadline) > kvclient.MaxExtension || !slices.ContainsFunc(calls[:], s.isProgressing) {
+				return nil, s.op.CheckDeadline(listTimeoutReason)
+			}
+			timer.Reset(s.client.Config.Timeout)
+			continue
 		}
 		if running[index] = nil; calls[index].list != nil {
-			if running[0] != nil && l.usesTimestamp {
-				s.client.lists.setLateRelay(id, firstRelay)
+			if running[0] != nil && l.usesTimestamp && time.Since(secondStartTime) < kvclient.FanOutTimeout {
+				s.client.lists.setLateRelay(id, calls[0].relay)
 			}
 			return calls[index], nil
 		} else if calls[index].isDelayedByChanges {
 			l.hasSeenChanges.Store(true)
 		}
-		if err := s.op.CheckDeadline(listTimeoutReason); err != nil {
+		isLast := running[1-index] == nil || l.hasSeenChanges.Load()
+		if err := s.op.CheckDeadline(listTimeoutReason); err != nil && (isLast || !s.isProgressing(calls[1-index])) {
 			return nil, err
 		}
 	}
 	return &relayCall{}, nil
 }
 
+// startRefresh looks up the routes of the pieces unless the relay of call soon hears from most. A relay has
+// no directory, and corrects no route of its router. refreshed is closed if they have changed and the relay is silent.
+func (s *listSource) startRefresh(call *relayCall) (refreshed <-chan struct{}) {
+	client, request, done := s.client, &protocol.RelayListRequest{Selection: s.selection.CloneVT(), IsProbe: true}, make(chan struct{})
+	go func() {
+		if wait.Sleep(call.ctx, probeTimeout/2) != nil {
+			return
+		}
+		health, err := client.probeRelay(call, request)
+		if health != protocol.ViewHealth_VIEW_SLOW || call.ctx.Err() != nil || !client.RefreshSpan(call.ctx, request.Selection.Start, request.Selection.End) {
+			return
+		} else if err != nil {
+			close(done)
+			return
+		}
+		for _, entry := range client.listCachedPieces(request.Selection) {
+			request.Routes = append(request.Routes, convertToRoute(entry))
+		}
+		_, _ = client.probeRelay(call, request)
+	}()
+	return done
+}
+
+// hasOtherRelay reports whether the cached routes now select a relay that is none of relays.
+func (s *listSource) hasOtherRelay(id listGroupID, relays ...*partitionmap.Store) bool {
+	relay := s.chooseRelay(s.client.listCachedPieces(s.selection), s.client.lists.getLateRelay(id))
+	return relay != nil && !slices.Contains(relays, relay)
+}
+
+// waitForFirstRelay reports whether call succeeds before a second relay is due. Each relay polls all pieces, so one
+// that waits for a few silent ones gets twice the time, and a healthy one a whole timeout.
+func (s *listSource) waitForFirstRelay(call *relayCall) bool {
+	deadline, neededHealth := time.Now().Add(kvclient.FanOutTimeout), protocol.ViewHealth_VIEW_LACKS_PIECES
+	for !call.waitForList(time.Until(deadline) - probeTimeout) {
+		if deadline.After(s.op.Deadline) || s.getViewHealth(call) < neededHealth {
+			return call.waitForList(time.Until(deadline))
+		}
+		deadline, neededHealth = deadline.Add(kvclient.FanOutTimeout), protocol.ViewHealth_VIEW_HEALTHY
+	}
+	return true
+}
+
+// getViewHealth returns VIEW_SLOW unless the relay of call answers a probe.
+func (s *listSource) getViewHealth(call *relayCall) (health protocol.ViewHealth) {
+	if s.usesTimestamp {
+		health, _ = s.client.probeRelay(call, &protocol.RelayListRequest{Selection: s.selection, IsProbe: true})
+	}
+	return health
+}
+
+// isProgressing reports whether call has a result, or its relay is waiting for pieces.
+func (s *listSource) isProgressing(call *relayCall) bool {
+	return s.getViewHealth(call) != protocol.ViewHealth_VIEW_SLOW || call.ctx.Err() != nil && call.waitForList(probeTimeout)
+}
+
+// probeRelay returns an error after probeTimeout or the end of call. It requires cluster version 5.
+func (c *Reader) probeRelay(call *relayCall, request *protocol.RelayListRequest) (protocol.ViewHealth, error) {
+	if call.relay == nil || call.ctx.Err() != nil {
+		return protocol.ViewHealth_VIEW_SLOW, context.Canceled
+	}
+	ctx, cancel := context.WithTimeout(call.ctx, probeTimeout)
+	defer cancel()
+	response := &protocol.RelayListResponse{}
+	err := c.Config.Pool.Call(ctx, call.relay.GetTarget(), protocol.MethodRelayList, request, response)
+	return response.ViewHealth, err
+}
+
 // relayCall is a list at a relay. Its zero value is one that was not sent.
 type relayCall struct {
 	// ended is closed last. succeeded is closed once list is set.
 	succeeded, ended   chan struct{}
+	ctx                context.Context     // Is done after ended.
+	relay              *partitionmap.Store // May be nil.
 	list               *list
 	isDelayedByChanges bool // Valid once ended is closed.
 }
@@ -177,10 +276,11 @@ type relayCall struct {
 // startRelayCall returns a function that cancels call and waits for its end.
 func (s *listSource) startRelayCall(call *relayCall, pieces []*partitionmap.Entry, relay *partitionmap.Store) (stop func()) {
 	ctx, cancel := context.WithCancel(s.ctx)
-	call.succeeded, call.ended = make(chan struct{}), make(chan struct{})
+	call.ctx, call.relay, call.succeeded, call.ended = ctx, relay, make(chan struct{}), make(chan struct{})
 	go func() {
+		defer cancel()
 		defer close(call.ended)
-		relayed := &list{selection: s.selection, limit: s.limit}
+		relayed := &list{selection: s.selection, limit: s.limit, usesTimestamp: s.usesTimestamp}
 		response := s.forwardList(ctx, pieces, relay)
 		if call.isDelayedByChanges = response.GetIsDelayedByChanges(); response != nil && s.takeRelayedList(relayed, response) {
 			call.list, relayed.isShared = relayed, response.IsShared
@@ -209,9 +309,9 @@ func (c *relayCall) waitForList(timeout time.Duration) bool {
 }
 
 // listCachedPieces returns nil if the route of a piece is missing.
-func (s *listSource) listCachedPieces() (entries []*partitionmap.Entry) {
-	for key := s.selection.Start; string(key) < string(s.selection.End); {
-		entry := s.client.Routes.Find(key)
+func (c *Reader) listCachedPieces(selection *protocol.Selection) (entries []*partitionmap.Entry) {
+	for key := selection.Start; string(key) < string(selection.End); {
+		entry := c.Routes.Find(key)
 		if entry == nil {
 			return nil
 		}
@@ -220,32 +320,49 @@ func (s *listSource) listCachedPieces() (entries []*partitionmap.Entry) {
 	return entries
 }
 
-// chooseRelay returns a store that is neither silent nor failedRelay, or nil. The relays of a span are the leaders of evenly
-// spaced pieces, and a router always prefers the same one. Their followers replace a failedRelay that leads them all.
+// chooseRelay returns a store that is neither silent nor failedRelay, or nil. A span has a few relays, and a router always prefers the same one.
 //
-// From cluster version 5 a relay's followers come first. They are in other zones, and the other relays keep their load.
+// A relay is the leader with the highest hash, on which routers agree also while their routes of some pieces differ.
+// Its substitutes are first the other replicas of its pieces, which are in other zones.
 func (s *listSource) chooseRelay(entries []*partitionmap.Entry, failedRelay *partitionmap.Store) *partitionmap.Store {
-	var stores, followers []*partitionmap.Store
-	hasViews, spacing := s.client.hasApplyTimestamps(), uint64(piecesPerRelay)
-	if hasViews {
+	spacing := uint64(piecesPerRelay)
+	if s.usesTimestamp {
 		spacing = piecesPerViewRelay
 	}
-	relayCount := max(1, uint64(len(entries))/spacing)
-	for offset := range relayCount {
-		entry := entries[(s.client.Session/2+offset)%relayCount*spacing]
+	return findRelay(entries, xxh3.HashSeed(s.selection.Start, s.client.Session/2%max(1, uint64(len(entries))/spacing)), failedRelay)
+}
+
+func findRelay(entries []*partitionmap.Entry, seed uint64, failedRelay *partitionmap.Store) (relay *partitionmap.Store) {
+	var highestRank uint64
+	addCandidate := func(store *partitionmap.Store, isPreferred bool) {
+		var id [8]byte
+		binary.LittleEndian.PutUint64(id[:], store.ID)
+		rank := xxh3.HashSeed(id[:], seed) >> 1
+		if isPreferred {
+			rank |= 1 << 63
+		}
+		if relay == nil || rank > highestRank {
+			relay, highestRank = store, rank
+		}
+	}
+	for _, entry := range entries {
 		leader, _ := entry.GetLeader()
-		if stores = append(stores, leader); hasViews {
-			stores = append(stores, entry.Stores...)
-		} else if failedRelay != nil {
-			followers = append(followers, entry.Stores...)
+		addCandidate(leader, false)
+	}
+	isUsable := func(store *partitionmap.Store) bool { return store != nil && store != failedRelay && !store.IsSilent() }
+	if isUsable(relay) {
+		return relay
+	}
+	first := relay
+	relay = nil
+	for _, entry := range entries {
+		for _, store := range entry.Stores {
+			if isUsable(store) {
+				addCandidate(store, slices.Contains(entry.Stores, first))
+			}
 		}
 	}
-	for _, store := range append(stores, followers...) {
-		if store != failedRelay && !store.IsSilent() {
-			return store
-		}
-	}
-	return nil
+	return relay
 }
 
 // forwardList returns nil unless relay, which may be nil, has run the list.
@@ -253,8 +370,8 @@ func (s *listSource) forwardList(ctx context.Context, entries []*partitionmap.En
 	if relay == nil {
 		return nil
 	}
-	request := &protocol.RelayListRequest{Selection: s.selection, RowLimit: uint32(s.limit), UsesTimestamp: s.client.hasApplyTimestamps()}
-	request.OmitsCursors = request.UsesTimestamp && s.isOnlyRead()
+	request := &protocol.RelayListRequest{Selection: s.selection, RowLimit: uint32(s.limit), UsesTimestamp: s.usesTimestamp}
+	request.OmitsCursors = s.isOnlyRead()
 	for {
 		response := &protocol.RelayListResponse{}
 		err := s.client.Config.Pool.Call(ctx, relay.GetTarget(), protocol.MethodRelayList, request, response)

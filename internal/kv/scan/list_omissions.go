@@ -13,11 +13,11 @@ func (d *descendingList) MayOmitEntries() bool {
 
 // NeedsListedRange reports whether the rows that the first list may omit could hide part of a transaction
 // that the query shows. A list completes transactions only within its own table, and nothing is
-// known of the keys that the query would have read after an omitted row.
+// known of the keys that the query would have read after an omitted row. One without a timestamp can also show a later transaction.
 func (s *ReadSet) NeedsListedRange() bool {
 	d := s.Anchor.List
-	return d != nil && (d.MayOmitEntries() || d.result.mayOmitRows() &&
-		slices.ContainsFunc(s.Reads[s.Anchor.readCount:], func(read RecordedRead) bool { return read.list != d }))
+	return d != nil && (d.MayOmitEntries() || d.result.mayOmitRows() && (!d.result.usesTimestamp ||
+		slices.ContainsFunc(s.Reads[s.Anchor.readCount:], func(read RecordedRead) bool { return read.list != d })))
 }
 
 // listTruncatedLists returns the lists of s that may lack rows which have entered their ranges.

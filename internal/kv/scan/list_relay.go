@@ -76,6 +76,12 @@ func (r *ListRelay) ServeList(
 	ctx context.Context,
 	request *protocol.RelayListRequest,
 ) (*protocol.RelayListResponse, error) {
+	if request.IsProbe && isListSelection(request.Selection) {
+		if len(request.Routes) > 0 {
+			r.client.Routes.Insert(request.Routes)
+		}
+		return &protocol.RelayListResponse{ViewHealth: r.client.probeView(ctx, request.Selection)}, nil
+	}
 	rowCount := int64(request.RowLimit)
 	if request.UsesTimestamp {
 		rowCount = rowCount/viewRowsPerGroupRow + 1

@@ -76,8 +76,8 @@ func (p *pieceCursor) lacksChanges(request *protocol.ReadRequest, response *prot
 // listPiece is the part of a group's span that one partition owns. Another span makes another listPiece.
 type listPiece struct {
 	pieceCursor
-	share      float64 // Of the group's hash vectors.
-	generation uint64  // Of the route that the current round uses.
+	share            float64 // Of the group's hash vectors.
+	generation, term uint64  // Of the route that the current round uses.
 	// The rows of the current round.
 	knownRows, newRows []*watchedRow
 	holdID             uint64 // Nonzero while the piece may be holding writes.

@@ -40,6 +40,7 @@ func (s *listSpan) updatePieces() error {
 			piece.share = getSpanShare(s.span.Start, piece.start, piece.end)
 			s.pieces = slices.Insert(s.pieces, count, piece)
 		}
+		_, s.pieces[count].term = entry.GetLeader()
 		start, s.pieces[count].generation = s.pieces[count].end, entry.Generation
 	}
 	s.pieces = s.pieces[:count]

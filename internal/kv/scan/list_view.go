@@ -11,6 +11,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 )
 
 const (
@@ -39,6 +40,7 @@ type listView struct {
 	listSpan
 	ctx         context.Context // Ends with the view.
 	gapReads    chan *gapRead
+	probes      chan chan<- protocol.ViewHealth
 	demand      *viewDemand
 	arrivals    chan struct{} // Has a value after demand has got its first waiting list.
 	polls       chan *viewPoll
@@ -49,6 +51,7 @@ type listView struct {
 	rows      viewRows
 	timestamp hlc.Timestamp
 	queue     viewQueue
+	ages      ageTracker
 	states    []*viewPiece // For each of pieces.
 	batches   []*viewBatch // In the order of their arrival.
 
@@ -84,7 +87,7 @@ func (c *Reader) newListView(schema *rowcodec.Schema, selection *protocol.Select
 	span := selection.CloneVT()
 	span.Lower, span.Upper, span.Filter = span.Lower[:rowcodec.IndexIDLength], upper, nil
 	v := &listView{listSpan: c.newListSpan(span), demand: demand, arrivals: make(chan struct{}, 1), polls: make(chan *viewPoll, 64)}
-	v.rows.schema, v.gapReads = schema, make(chan *gapRead)
+	v.rows.schema, v.gapReads, v.probes = schema, make(chan *gapRead), make(chan chan<- protocol.ViewHealth)
 	v.clearRows()
 	v.memory, v.maxRowBytes = c.Config.ListMemory.NewAccount(), maxViewBytes
 	return v
@@ -125,6 +128,8 @@ func (v *listView) run() {
 				err = v.takePolls(poll)
 			case read := <-v.gapReads:
 				v.finishGapRead(read)
+			case answer := <-v.probes:
+				answer <- v.getHealth()
 			case <-ctx.Done():
 				err = ctx.Err()
 			}
@@ -204,6 +209,30 @@ func (v *listView) removeLists(isEnded func(*viewBatch, *list) bool) {
 	})
 }
 
+// recordNewLeader gives the waiting lists more time.
+func (v *listView) recordNewLeader() {
+	for _, batch := range v.batches {
+		for _, l := range batch.lists {
+			l.hasMetNewLeader.Store(true)
+		}
+	}
+}
+
+func (v *listView) getHealth() protocol.ViewHealth {
+	health, timelyCount := protocol.ViewHealth_VIEW_HEALTHY, 0
+	for _, piece := range v.states {
+		if piece.pollCount > 0 && time.Since(piece.answerTime) > kvclient.FanOutTimeout {
+			health = protocol.ViewHealth_VIEW_LACKS_PIECES
+		} else if piece.answerDelay < probeTimeout {
+			timelyCount++
+		}
+	}
+	if 2*timelyCount <= len(v.states) {
+		return protocol.ViewHealth_VIEW_SLOW
+	}
+	return health
+}
+
 // failLists ends the lists that have waited for the whole timeout of a poll of round.
 func (v *listView) failLists(round int, err error) {
 	v.removeLists(func(batch *viewBatch, l *list) bool {
@@ -223,16 +252,27 @@ func (v *listView) advance() {
 	}
 	timestamp, answeredRound := unknownTimestamp, v.roundCount
 	for _, piece := range v.states {
-		timestamp, answeredRound = min(timestamp, piece.getCompleteTimestamp(maxPrepareAge)), min(answeredRound, piece.answeredRound)
+		timestamp, answeredRound = min(timestamp, piece.getCompleteTimestamp(v.ages.agedTimestamp)), min(answeredRound, piece.answeredRound)
 	}
-	if timestamp = v.queue.findKnownTimestamp(timestamp); timestamp >= max(v.timestamp, 1) {
-		v.timestamp = timestamp
-		v.answerLists(v.queue.applyChanges(&v.rows, timestamp))
+	// An earlier timestamp may be outside the bounds of all writes. Those of a gap cover most timestamps.
+	timestamp = findTimestampOutside(v.queue.loads, timestamp)
+	if exact := v.queue.findExactTimestamp(timestamp); exact < timestamp && exact > v.timestamp {
+		if v.moveRows(exact); len(v.states) == 0 {
+			return
+		}
+	}
+	if timestamp >= max(v.timestamp, 1) {
+		v.moveRows(timestamp)
 	}
 	if answeredRound > v.attemptRound {
 		v.attemptRound = answeredRound
 		v.passStarvedLists()
 	}
+}
+
+func (v *listView) moveRows(timestamp hlc.Timestamp) {
+	v.timestamp = timestamp
+	v.answerLists(v.queue.applyChanges(&v.rows, timestamp))
 }
 
 func (v *listView) answerLists(uncertain []viewChange) {
@@ -261,6 +301,7 @@ func (v *listView) answerLists(uncertain []viewChange) {
 		case v.isUncertain(l, uncertain, batch.startTimestamp):
 			return false
 		default:
+			v.clearOutdatedVersions(batch)
 			l.firstPieces, l.lastPieces, l.isShared, l.hasBusyPiece = batch.cursors, batch.cursors, true, v.hasBusyPiece
 			v.missCount = max(v.missCount-1, 0)
 			v.client.lists.viewListCount.Inc()
@@ -272,6 +313,16 @@ func (v *listView) answerLists(uncertain []viewChange) {
 		v.clearRows()
 	}
 	v.hasBusyPiece = false
+}
+
+// clearOutdatedVersions keeps a query from taking the rows for one state of one partition, if they may be later than the cursors of batch.
+func (v *listView) clearOutdatedVersions(batch *viewBatch) {
+	version := batch.cursors[0].version
+	if version != (PartitionVersion{}) && version == batch.cursors[len(batch.cursors)-1].version &&
+		slices.ContainsFunc(v.states, func(piece *viewPiece) bool { return piece.version != version }) {
+		batch.cursors = slices.Clone(batch.cursors) // Earlier lists share them.
+		batch.cursors[0].version = PartitionVersion{}
+	}
 }
 
 // isUncertain reports whether one of changes, which l.rows lacks, may belong to its result.

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"bytes"
+	"context"
 	"maps"
 	"time"
 
@@ -113,6 +114,28 @@ func (c *Reader) submitToView(schema *rowcodec.Schema, l *list) bool {
 		}
 	}
 	return true
+}
+
+// probeView gets its result from the view's goroutine, so an overloaded one is late.
+func (c *Reader) probeView(ctx context.Context, selection *protocol.Selection) protocol.ViewHealth {
+	var view *listView
+	c.lists.mu.Lock()
+	if demand := c.lists.viewDemands[getViewID(selection)]; demand != nil {
+		view = demand.view
+	}
+	c.lists.mu.Unlock()
+	if view == nil {
+		return protocol.ViewHealth_VIEW_SLOW
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	answer := make(chan protocol.ViewHealth, 1)
+	select {
+	case view.probes <- answer:
+		return <-answer
+	case <-ctx.Done():
+		return protocol.ViewHealth_VIEW_SLOW
+	}
 }
 
 // removeView requires mu.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/kv/partitionmap"
 )
 
 // gapRead asks a piece's former leader for the writes between its last answer and the load from its successor.
@@ -13,17 +12,9 @@ import (
 // A view has no state at the timestamps in between. Without these writes, lists would wait for
 // an instant at which no piece changes its leader, and a hot seller's pieces do so in waves.
 type gapRead struct {
-	load                                   *viewLoad
-	previousLoadTimestamp, closedTimestamp hlc.Timestamp // Of the piece before load.
-	response                               protocol.ReadResponse
-}
-
-// findLeader returns nil if the route of key is not cached.
-func (c *Reader) findLeader(key []byte) (leader *partitionmap.Store) {
-	if entry := c.Routes.Find(key); entry != nil {
-		leader, _ = entry.GetLeader()
-	}
-	return leader
+	load                  *viewLoad
+	previousLoadTimestamp hlc.Timestamp // Of the piece before load.
+	response              protocol.ReadResponse
 }
 
 // startGapRead must precede the replacement of the piece's cursor by that of poll, which has returned load. It makes one attempt.
@@ -32,7 +23,7 @@ func (v *listView) startGapRead(piece *viewPiece, poll *viewPoll, load *viewLoad
 	if store == nil || store == poll.store || partitionID == 0 || partitionID != piece.version.partitionID {
 		return
 	}
-	request, read := newListRequest(v.span, piece.start, piece.end), &gapRead{load: load, previousLoadTimestamp: piece.loadTimestamp, closedTimestamp: piece.closedTimestamp}
+	request, read := newListRequest(v.span, piece.start, piece.end), &gapRead{load: load, previousLoadTimestamp: piece.loadTimestamp}
 	step := request.List
 	step.LogId, step.Position, step.View = piece.cursor.LogId, piece.cursor.Position, &protocol.ListRange{Lower: v.rows.frontier, Upper: v.span.Upper}
 	step.PartitionId, step.MinAppliedIndex = partitionID, poll.version.appliedIndex
@@ -56,9 +47,6 @@ func (v *listView) finishGapRead(read *gapRead) {
 	}
 	writes := make([]viewChange, len(result.View.Changes))
 	for index, encoded := range result.View.Changes {
-		if encoded.IsExact { // The store may have applied it after its successor, without knowing of that.
-			encoded.IsExact, encoded.Earliest = false, min(encoded.Earliest, uint64(read.closedTimestamp)+1)
-		}
 		writes[index] = v.convertChange(encoded, read.previousLoadTimestamp)
 	}
 	v.queue.fillGap(read.load, writes)

@@ -22,9 +22,10 @@ const (
 	busyIntervalFactor = 2
 	// Rounds overlap, so that a list waits for a slow piece once. About this many start while a poll is unanswered.
 	roundsPerRoundTrip = 4
+	maxOverlapInterval = 150 * time.Millisecond
 	maxPiecePollCount  = 16
 	// maxPrepareAge is how long a prepared write keeps the timestamp of a view back. After that it delays only the lists of its row.
-	maxPrepareAge = hlc.Timestamp(StarvationTime)
+	maxPrepareAge = StarvationTime
 )
 
 var errViewRefused = errors.New("a piece cannot report the changes of a view")
@@ -45,18 +46,35 @@ type viewPiece struct {
 	logStore       *partitionmap.Store // Presumably has the log of the cursor. It may be nil.
 	loadRound      int                 // The last one that had started when the load arrived.
 	answeredRound  int
-	pollCount      int // Of those in progress.
+	answerTime     time.Time
+	answerDelay    time.Duration // From the start of its round.
+	answeredTerm   uint64        // The viewPoll.term of the last answer.
+	pollCount      int           // Of those in progress.
 }
 
-// getCompleteTimestamp returns the timestamp up to which all writes are known, apart from those that were prepared maxAge earlier.
-func (p *viewPiece) getCompleteTimestamp(maxAge hlc.Timestamp) hlc.Timestamp {
+// getCompleteTimestamp returns the timestamp up to which all writes are known, apart from those that were prepared before agedTimestamp.
+func (p *viewPiece) getCompleteTimestamp(agedTimestamp hlc.Timestamp) hlc.Timestamp {
 	timestamp := p.closedTimestamp
 	for _, prepared := range p.prepared {
-		if prepared.earliest <= timestamp && p.closedTimestamp-prepared.earliest <= maxAge {
+		if agedTimestamp <= prepared.earliest && prepared.earliest <= timestamp {
 			timestamp = max(prepared.earliest, 1) - 1
 		}
 	}
 	return timestamp
+}
+
+// ageTracker finds a timestamp that is older than maxPrepareAge. The difference of
+// two timestamps does not suffice: hybrid clocks stand still while they are ahead of the wall time.
+type ageTracker struct {
+	agedTimestamp, sampledTimestamp hlc.Timestamp
+	sampleTime                      time.Time
+}
+
+func (t *ageTracker) recordTimestamp(timestamp hlc.Timestamp, now time.Time) {
+	t.agedTimestamp = max(t.agedTimestamp, timestamp-min(timestamp, hlc.Timestamp(maxPrepareAge)))
+	if now.Sub(t.sampleTime) >= maxPrepareAge {
+		t.agedTimestamp, t.sampledTimestamp, t.sampleTime = max(t.agedTimestamp, t.sampledTimestamp), timestamp+1, now
+	}
 }
 
 // viewRound is one poll of each piece.
@@ -72,7 +90,8 @@ type viewPoll struct {
 	round    *viewRound
 	step     *protocol.ListStep
 	version  PartitionVersion
-	store    *partitionmap.Store // Has presumably answered. Set only for a load.
+	term     uint64              // Of the piece's route, at the end of the poll.
+	store    *partitionmap.Store // Has presumably answered. It may be nil.
 	response *protocol.ReadResponse
 	err      error
 }
@@ -84,7 +103,7 @@ func (v *listView) getNextRoundTime() time.Time {
 	} else if v.isThrottled {
 		return time.Now().Add(time.Hour) // Each poll has a timeout.
 	}
-	interval := max(v.getRoundInterval(), v.roundTime.Sub(v.rounds[0].startTime)/(roundsPerRoundTrip-1))
+	interval := max(v.getRoundInterval(), min(v.roundTime.Sub(v.rounds[0].startTime)/(roundsPerRoundTrip-1), maxOverlapInterval))
 	return v.roundTime.Add(interval)
 }
 
@@ -107,7 +126,7 @@ func (v *listView) updateStates() error {
 	}
 	v.states = make([]*viewPiece, len(v.pieces))
 	for index, piece := range v.pieces {
-		v.states[index] = &viewPiece{listPiece: piece, index: index}
+		v.states[index] = &viewPiece{listPiece: piece, index: index, answeredTerm: piece.term}
 		if len(oldStates) > 0 {
 			v.states[index].closedTimestamp = unknownTimestamp
 		}
@@ -117,7 +136,7 @@ func (v *listView) updateStates() error {
 			if state := v.states[index]; state.listPiece == old.listPiece {
 				v.states[index], old.index = old, index
 			} else {
-				state.closedTimestamp = min(state.closedTimestamp, old.getCompleteTimestamp(unknownTimestamp))
+				state.closedTimestamp = min(state.closedTimestamp, old.getCompleteTimestamp(0))
 			}
 		}
 	}
@@ -148,12 +167,16 @@ func (v *listView) startRound(lists []*list) error {
 	v.roundCount++
 	v.client.lists.roundCount.Inc()
 	v.roundTime, v.roundTimestamp, v.isThrottled = time.Now(), v.client.getListTimestamp(), false
+	v.ages.recordTimestamp(v.roundTimestamp, v.roundTime)
 	if v.paceTime = v.paceTime.Add(v.getRoundInterval()); v.paceTime.Before(v.roundTime) {
 		v.paceTime = v.roundTime
 	}
 	round := &viewRound{number: v.roundCount, startTime: v.roundTime}
+	isAhead := v.findPiecesAhead()
 	for _, piece := range v.states {
-		if piece.pollCount == 0 || piece.cursor != nil && piece.pollCount < maxPiecePollCount {
+		if isAhead(piece) {
+			continue
+		} else if piece.pollCount == 0 || piece.cursor != nil && piece.pollCount < maxPiecePollCount {
 			v.startPoll(piece, round)
 		}
 	}
@@ -161,6 +184,24 @@ func (v *listView) startRound(lists []*list) error {
 		v.rounds = append(v.rounds, round)
 	}
 	return nil
+}
+
+// findPiecesAhead selects the pieces that need no poll, because they have told all that the lists need and others have not.
+func (v *listView) findPiecesAhead() (isAhead func(*viewPiece) bool) {
+	neededTimestamp, neededRound := v.timestamp, 0
+	for _, batch := range v.batches {
+		neededTimestamp, neededRound = max(neededTimestamp, batch.startTimestamp), max(neededRound, batch.firstRound)
+	}
+	for _, change := range v.queue.loads {
+		neededTimestamp = max(neededTimestamp, change.latest)
+	}
+	isBehind := func(piece *viewPiece) bool {
+		return piece.closedTimestamp < neededTimestamp || piece.answeredRound < neededRound
+	}
+	hasLatePiece := slices.ContainsFunc(v.states, func(piece *viewPiece) bool { return piece.pollCount > 0 && isBehind(piece) })
+	return func(piece *viewPiece) bool {
+		return hasLatePiece && !isBehind(piece) && piece.pollCount == 0 && piece.cursor != nil && len(piece.prepared) == 0
+	}
 }
 
 func (v *listView) startPoll(piece *viewPiece, round *viewRound) {
@@ -174,9 +215,9 @@ func (v *listView) startPoll(piece *viewPiece, round *viewRound) {
 	go func() {
 		if poll.response, poll.err = v.readPiece(v.client.NewOperation(v.ctx), schema, request, generation); poll.err == nil {
 			poll.version = getVersion(request, poll.response)
-			if poll.response.List.GetIsCursorLost() {
-				poll.store = v.client.findLeader(request.Key)
-			}
+		}
+		if entry := v.client.Routes.Find(request.Key); entry != nil {
+			poll.store, poll.term = entry.GetLeader()
 		}
 		select {
 		case v.polls <- poll:
@@ -197,7 +238,9 @@ func (v *listView) finishPoll(poll *viewPoll) error {
 	case piece.index < 0 || number < piece.answeredRound || errors.Is(poll.err, errStalePieces):
 		return nil
 	case sqlerror.HasCode(poll.err, sqlerror.Retryable):
-		v.failLists(number, poll.err)
+		if poll.term == piece.answeredTerm { // Otherwise the poll has spent its time on the way to a new leader.
+			v.failLists(number, poll.err)
+		}
 		return nil
 	case poll.err != nil:
 		return poll.err
@@ -221,6 +264,10 @@ func (v *listView) finishPoll(poll *viewPoll) error {
 		piece.startTimestamp, piece.startCursor = piece.writeTimestamp, piece.pieceCursor
 	}
 	v.recordAnswer(piece, number)
+	if poll.term != piece.answeredTerm {
+		v.recordNewLeader()
+	}
+	piece.answerTime, piece.answerDelay, piece.answeredTerm = time.Now(), time.Since(poll.round.startTime), poll.term
 	return nil
 }
 
@@ -271,7 +318,7 @@ func (v *listView) addLoad(piece *viewPiece, poll *viewPoll) error {
 	}
 	piece.logStore = poll.store
 	piece.loadTimestamp, piece.loadRound = max(readTimestamp, piece.writeTimestamp, piece.closedTimestamp), v.roundCount
-	v.queue.addChange(viewChange{load: load, earliest: piece.getCompleteTimestamp(unknownTimestamp) + 1, latest: piece.loadTimestamp})
+	v.queue.addChange(viewChange{load: load, earliest: piece.getCompleteTimestamp(0) + 1, latest: piece.loadTimestamp})
 	piece.writeTimestamp = piece.loadTimestamp
 	piece.setState(poll)
 	return nil

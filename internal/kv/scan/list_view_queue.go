@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -68,17 +69,26 @@ func (q *viewQueue) fillGap(load *viewLoad, writes []viewChange) {
 	q.changes, q.loads = slices.Insert(q.changes, index, writes...), slices.DeleteFunc(q.loads, hasLoad)
 }
 
-// findKnownTimestamp returns the highest timestamp up to limit at which no load hides the state of its piece.
-func (q *viewQueue) findKnownTimestamp(limit hlc.Timestamp) hlc.Timestamp {
-	for isLowered := true; isLowered; {
-		isLowered = false
-		for _, change := range q.loads {
-			if change.earliest <= limit && limit < change.latest {
-				limit, isLowered = change.earliest-1, true
-			}
+// findTimestampOutside returns the highest timestamp up to limit that is not within the bounds of one of changes.
+func findTimestampOutside(changes []viewChange, limit hlc.Timestamp) hlc.Timestamp {
+	slices.SortFunc(changes, func(left, right viewChange) int { return cmp.Compare(right.latest, left.latest) })
+	for _, change := range changes {
+		if change.earliest <= limit && limit < change.latest {
+			limit = max(change.earliest, 1) - 1
 		}
 	}
 	return limit
+}
+
+// findExactTimestamp returns the highest timestamp up to limit at which the state of every queued row is known.
+func (q *viewQueue) findExactTimestamp(limit hlc.Timestamp) hlc.Timestamp {
+	var bounded []viewChange
+	for _, change := range q.changes {
+		if !change.isExact && change.earliest <= limit {
+			bounded = append(bounded, change)
+		}
+	}
+	return findTimestampOutside(bounded, limit)
 }
 
 // tightenBounds lowers to timestamp the latest of each change whose key has a later change up to timestamp. Otherwise the older

@@ -20,9 +20,8 @@ const maxPartialCommits = 2
 // snapshot; see RecordStreamedRow. A query that is too large to validate, or still conflicts at its timeout, runs again on
 // pinned partitions.
 //
-// A descending scan of a table that stops before its last row, and is the last read, may leave
-// out whole transactions that commit meanwhile. Otherwise the newest rows of a busy range could
-// be listed only by delaying its inserts. See journal/consistent-queries.md.
+// A descending scan of a table that stops before its last row, and is the last read, is a snapshot
+// by itself from cluster version 5. See journal/list-snapshots.md.
 //
 // An error of body that may depend on the rows is validated like a result.
 func (c *Reader) RunQuery(ctx context.Context, body func(ctx context.Context, reads *ReadSet) error) error {

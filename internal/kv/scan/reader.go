@@ -5,6 +5,7 @@ package scan
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/cpushare"
@@ -29,6 +30,7 @@ type Reader struct {
 	barriers   *barrier.Client
 
 	existenceReads *semaphore.Weighted
+	wideBytes      atomic.Int64 // Reserved by all wideWindows.
 }
 
 // NewReader returns a Reader that lasts until client is closed. Only RunQuery uses committer.

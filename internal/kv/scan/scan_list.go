@@ -21,6 +21,8 @@ import (
 type listSource struct {
 	scanContext
 	limit int
+	// usesTimestamp is fixed before the first request, because the cluster version can rise during the list.
+	usesTimestamp bool
 	// isOpenEnded marks a scan without a limit, whose caller filters the rows itself. It is a list
 	// if the caller stops within limit rows, and goes on as an ordered scan otherwise.
 	isOpenEnded bool
@@ -94,8 +96,11 @@ func (s *listSource) runList() (*list, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &list{selection: s.selection, limit: s.limit, startTime: time.Now(), usesTimestamp: s.client.hasApplyTimestamps()}
-	if entry.End < string(s.selection.End) && len(s.selection.Start) > hashvector.GroupPrefixLength {
+	s.usesTimestamp = s.client.hasApplyTimestamps()
+	l := &list{selection: s.selection, limit: s.limit, startTime: time.Now(), usesTimestamp: s.usesTimestamp}
+	// A relay or a shared round would evaluate the filter outside the account's share of the stores.
+	mayShare := len(s.selection.Filter) == 0 || s.statement.GetStoreShare().Percent == 0
+	if mayShare && entry.End < string(s.selection.End) && len(s.selection.Start) > hashvector.GroupPrefixLength {
 		if l, err = s.runSharedList(l); !errors.Is(err, ErrNeedsPages) {
 			return l, err
 		}
@@ -238,7 +243,7 @@ func getCommonVersion(left, right PartitionVersion) PartitionVersion {
 
 // isOnlyRead reports whether the list is its query's result, so that nothing is validated.
 func (s *listSource) isOnlyRead() bool {
-	return s.list.reads.HasOneScan && s.transaction == nil && !s.isOpenEnded && !s.schema.Table.HoldsIndexEntries
+	return s.usesTimestamp && s.list.reads.HasOneScan && s.transaction == nil && !s.isOpenEnded && !s.schema.Table.HoldsIndexEntries
 }
 
 // recordList adds a page for each piece to the query's reads, of which readCount preceded the list.

@@ -100,7 +100,8 @@ func (s *suffixOrderSource) runRound(r *round) (isLast bool, err error) {
 		}
 	}
 	start := time.Now()
-	if len(scans) > 1 && len(scans) <= kvclient.MaxRequestsAtOnce {
+	// Only readPage marks a request with the account's share of the stores.
+	if len(scans) > 1 && len(scans) <= kvclient.MaxRequestsAtOnce && s.statement.GetStoreShare().Percent == 0 {
 		if scans, err = s.readFirstPages(r, scans); err != nil {
 			return false, err
 		}

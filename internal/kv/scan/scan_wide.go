@@ -2,6 +2,7 @@ package scan
 
 import (
 	"bytes"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
@@ -20,6 +21,8 @@ const (
 	maxWideBatches = 8192
 	plannedBatches = 256
 	maxWideBytes   = 64 << 20
+	// The windows of a router together hold at most its budget divided by wideBudgetDivisor.
+	wideBudgetDivisor = 8
 	// A running batch reserves what it can return: minBatchBytes and a page, or a count.
 	rowBatchBytes, countBatchBytes = minBatchBytes + 256<<10, 16 << 10
 	// batchOverheadBytes covers a batch and its selection.
@@ -42,6 +45,7 @@ type wideWindow struct {
 	budget        *memorybudget.Budget // May be nil.
 	account       *memorybudget.Account
 	reservedBytes int
+	totalBytes    *atomic.Int64 // Of all windows of the Reader.
 }
 
 // waitForBatch keeps the wideWindow busy until head is finished.
@@ -50,7 +54,7 @@ func (s *storageOrderSource) waitForBatch(head *batch, neededCount int) {
 		budget := s.client.Config.Memory
 		s.wide = &wideWindow{
 			finished: make(chan *batch, maxWideReads), leaders: map[*partitionmap.Store]bool{}, maxRunningCount: MaxPrefetchedBatches,
-			budget: budget, account: budget.NewAccount(),
+			budget: budget, account: budget.NewAccount(), totalBytes: &s.client.wideBytes,
 		}
 	}
 	for s.wide != nil {
@@ -105,9 +109,10 @@ func (s *storageOrderSource) startWideBatches() {
 	}
 }
 
-// tryReserve leaves half of the router's budget to the work that cannot do without it.
+// tryReserve leaves most of the router's budget to the work that cannot do without it, and takes nothing of its second half.
 func (w *wideWindow) tryReserve(byteCount int) bool {
-	if w.reservedBytes+byteCount > maxWideBytes || w.budget != nil && w.account.ExceedsHalfBudget(int(w.budget.GetReservedBytes())+byteCount) {
+	if w.reservedBytes+byteCount > maxWideBytes || w.budget != nil && (w.account.ExceedsHalfBudget(int(w.budget.GetReservedBytes())+byteCount) ||
+		w.account.ExceedsHalfBudget((int(w.totalBytes.Load())+byteCount)*wideBudgetDivisor/2)) {
 		return false
 	}
 	w.addBytes(byteCount)
@@ -116,6 +121,7 @@ func (w *wideWindow) tryReserve(byteCount int) bool {
 
 func (w *wideWindow) addBytes(byteCount int) {
 	w.reservedBytes += byteCount
+	w.totalBytes.Add(int64(byteCount))
 	_ = w.account.Add(byteCount) // The bytes count all the same, and tryReserve then refuses.
 }
 
@@ -145,5 +151,6 @@ func (w *wideWindow) close() {
 	for ; w.runningCount > 0; w.runningCount-- {
 		<-w.finished
 	}
+	w.totalBytes.Add(-int64(w.reservedBytes))
 	w.account.Close()
 }

@@ -61,6 +61,7 @@ type fakeStore struct {
 	beforeRead        func(*protocol.ReadRequest)
 	repartitionPeriod int
 	readDelay         time.Duration
+	reportsVersions   bool // Reads name the state of their partition.
 	maxDelayedReads   int64
 	clock             *fakeClock
 
@@ -262,6 +263,9 @@ func (f *fakeStore) handleRead(call transport.Call) {
 		iterator := must(storage.NewIterator(first.db))
 		response = must(plan.Execute(iterator))
 		must(0, iterator.Close())
+	}
+	if f.reportsVersions && response.Failure == nil {
+		response.PartitionId, response.AppliedIndex = partition.PartitionId, partition.Generation<<32+f.pins.writeCounts[partition.PartitionId]
 	}
 	f.examinedCount.Add(response.ExaminedCount)
 	f.addRoute(response.Failure, request.Key)

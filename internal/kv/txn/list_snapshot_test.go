@@ -162,6 +162,34 @@ func TestListOfBusyRowsTakesTwoRounds(t *testing.T) {
 	}
 }
 
+// Orders are inserted one by one before each request, also while the cluster version rises. A snapshot of them has no gap.
+func TestListIsSnapshotBelowVersion5(t *testing.T) {
+	t.Parallel()
+	const limit = 20
+	for _, switchReadCount := range []int{0, 1, 3, 6, 10, 14} {
+		store, client := newListFixture(t, 100, 4)
+		runList(t, client, newList(listedTable.Primary, limit)) // Loads the routes.
+		lastID, readCount := int64(99), 0
+		store.setReadHook(func(*protocol.ReadRequest) {
+			if readCount++; readCount == switchReadCount {
+				setClusterVersion(client, clusterversion.V5)
+			}
+			for count := 0; count < 3 && len(store.pins.snapshotIDs) == 0; count++ { // A snapshot holds the writes.
+				lastID++
+				store.mutateLocked(listedTable.newMutation(kvclient.Insert, order{0, lastID}))
+			}
+		})
+		var listed []order
+		require.NoError(t, client.RunQuery(t.Context(), func(ctx context.Context, reads *scan.ReadSet) (err error) {
+			reads.HasOneScan = true
+			listed, err = listedTable.collectOrders(client.Scan(ctx, newList(listedTable.Primary, limit)))
+			return err
+		}))
+		require.Len(t, listed, limit)
+		require.Equal(t, listed[0][columnID]-limit+1, listed[limit-1][columnID], "version 5 from read %d: list %v", switchReadCount, listed)
+	}
+}
+
 // planSpanningInserts returns the requests of a transaction that inserts the orders from 100 on, with primary as its primary.
 func planSpanningInserts(store *fakeStore, primary order) (requests []*protocol.WriteRequest, decisionIndex int) {
 	mutations := []kvclient.Mutation{listedTable.newMutation(kvclient.Insert, primary)}
@@ -247,8 +275,8 @@ func TestListKeepsOrderOfWritesDespiteSlowClock(t *testing.T) {
 }
 
 // A first commit makes the list take a later timestamp. A second one is decided before an insert that
-// precedes that timestamp, but its primary's deposed leader reports an apply timestamp that follows it.
-func TestListKeepsOrderOfCommitDespiteLateTimestamp(t *testing.T) {
+// precedes that timestamp, and resolved after it. Its primary's deposed leader reports no apply timestamp.
+func TestListKeepsOrderOfCommitOfDeposedLeader(t *testing.T) {
 	t.Parallel()
 	store, client := newSnapshotListFixture(t, 100, 4)
 	store.split(getSellerPrefix(1))
@@ -258,7 +286,7 @@ func TestListKeepsOrderOfCommitDespiteLateTimestamp(t *testing.T) {
 	store.applyAll(first[:firstIndex+1])
 	second, secondIndex := store.planCommit(2, listedTable.newMutation(kvclient.Insert, order{1, 2}), listedTable.newMutation(kvclient.Insert, order{0, 200}))
 	store.mu.Unlock()
-	store.clock.getReportedTimestamp = func(hlc.Timestamp) hlc.Timestamp { return store.clock.advance() }
+	store.clock.getReportedTimestamp = func(hlc.Timestamp) hlc.Timestamp { return 0 }
 	store.setReadHook(func(request *protocol.ReadRequest) {
 		if step := request.List; step.GetTimestamp() != 0 && first != nil {
 			store.applyAll(slices.Concat(first[firstIndex+1:], second[:secondIndex+1]))
@@ -269,22 +297,12 @@ func TestListKeepsOrderOfCommitDespiteLateTimestamp(t *testing.T) {
 			second = nil
 		}
 	})
-	listed := runList(t, client, newList(listedTable.Primary, 2))
-	knownissue.Expect(t, "list_misorders_commit_of_deposed_leader", func() error { return checkListedOrder(listed, 200, 201) })
+	require.Equal(t, []order{{0, 201}, {0, 200}}, runList(t, client, newList(listedTable.Primary, 2)))
 }
 
 // The router of a transaction whose primary is another seller's row has died. A relay has no route to that row.
 func TestRelayedListResolvesExpiredLocks(t *testing.T) {
 	t.Parallel()
-	if err := listBesideExpiredLock(t); err != nil {
-		require.ErrorContains(t, err, "the partitions of a list did not answer in time")
-		knownissue.Expect(t, "relayed_list_fails_after_pause", func() error { return knownissue.NewViolation("%v", err) })
-		require.NoError(t, listBesideExpiredLock(t), "a relay that never reports the lock fails every time")
-	}
-}
-
-// listBesideExpiredLock starts a store and a relay, and checks the list unless it returns its error.
-func listBesideExpiredLock(t *testing.T) error {
 	store, client := newSnapshotListFixture(t, 100, 40)
 	store.split(getSellerPrefix(1))
 	store.split(append(getSellerPrefix(1), 255, 255))
@@ -299,17 +317,5 @@ func listBesideExpiredLock(t *testing.T) error {
 	store.clockOffset.Store(0)
 	store.mu.Unlock()
 	client.Config.Timeout = kvclient.DefaultTimeout // The router does not outlast the relay.
-	var orders []order
-	attemptCount := 0
-	err := client.RunQuery(t.Context(), func(ctx context.Context, _ *scan.ReadSet) (err error) {
-		attemptCount++
-		orders, err = listedTable.collectOrders(client.Scan(ctx, newList(listedTable.Primary, 1)))
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	require.Equal(t, 1, attemptCount)
-	require.Equal(t, []order{{0, 109}}, orders)
-	return nil
+	require.Equal(t, []order{{0, 109}}, runList(t, client, newList(listedTable.Primary, 1)))
 }

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -47,15 +49,21 @@ func newList(index *rowcodec.Index, limit int) scan.Scan {
 	return tableScan
 }
 
-// runList fails the test unless the first attempt of the query is its result.
+// errUnvalidated ends a query before its validation.
+var errUnvalidated = errors.New("the rounds of the list have ended")
+
+// runList fails the test unless the first attempt of the query is its result. Below cluster version 5 it returns the
+// result of the list's rounds, which a relay gives the routers of that version, and TestListIsSnapshotBelowVersion5 covers the validation.
 func runList(t *testing.T, client *Client, tableScan scan.Scan) (orders []order) {
 	attemptCount := 0
 	err := client.RunQuery(t.Context(), func(ctx context.Context, _ *scan.ReadSet) (err error) {
 		attemptCount++
-		orders, err = listedTable.collectOrders(client.Scan(ctx, tableScan))
+		if orders, err = listedTable.collectOrders(client.Scan(ctx, tableScan)); err == nil && client.GetClusterVersion() < clusterversion.V5 {
+			return errUnvalidated
+		}
 		return err
 	})
-	if err != nil || attemptCount != 1 {
+	if err != nil && !errors.Is(err, errUnvalidated) || attemptCount != 1 {
 		t.Errorf("list returned error %v after %d attempts", err, attemptCount)
 	}
 	return orders
@@ -282,7 +290,7 @@ func TestDescendingScanWithoutLimit(t *testing.T) {
 	t.Parallel()
 	const orderCount = scan.FirstRoundRows + 100
 	for _, pieceCount := range []int{1, 8} {
-		store, client := newListFixture(t, orderCount, pieceCount)
+		store, client := newSnapshotListFixture(t, orderCount, pieceCount)
 		for rowCount, expectedAttempts := range map[int]int{20: 1, scan.FirstRoundRows + 1: 2, orderCount + 1: 2} {
 			var orders []order
 			attemptCount := 0

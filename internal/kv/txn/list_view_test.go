@@ -1,14 +1,15 @@
 package txn
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/base/cpushare"
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -96,21 +97,6 @@ func TestViewsOfOneSellerAreLimited(t *testing.T) {
 	require.Less(t, len(viewUppers), listCount/2)
 }
 
-// The primary's leader is paused between the proposal of each commit and its apply.
-func TestLateDecisionHasNoApplyTimestamp(t *testing.T) {
-	t.Parallel()
-	for pause, isExact := range map[time.Duration]bool{time.Millisecond: true, 300 * time.Millisecond: false} {
-		store, _ := newSnapshotListFixture(t, 10, 4)
-		store.mu.Lock()
-		store.replicas[0].applier.AdvanceClock = func() hlc.Timestamp { return store.clock.Advance(store.clock.Get()+hlc.Timestamp(pause), 1) }
-		requests, decisionIndex := planSpanningInserts(store, order{0, 110})
-		store.applyAll(requests[:decisionIndex+1])
-		hasTimestamp := len(store.clock.applyTimestamps) > 0
-		store.mu.Unlock()
-		require.Equal(t, isExact, hasTimestamp, "pause %v", pause)
-	}
-}
-
 // The primary is on another store, whose clock is ahead, and the list begins before the resolutions.
 func TestViewShowsAcknowledgedCommitWithLaterTimestamp(t *testing.T) {
 	t.Parallel()
@@ -130,4 +116,68 @@ func TestViewShowsAcknowledgedCommitWithLaterTimestamp(t *testing.T) {
 		}
 	})
 	require.Equal(t, []order{{0, 109}}, runList(t, client, newList(listedTable.Primary, 1)))
+}
+
+// The view is loaded beside the lock of a dead router's transaction, and the store's clock stands still.
+func TestNewViewOutlastsExpiredLock(t *testing.T) {
+	t.Parallel()
+	store, client := newViewFixture(t, 100, 4)
+	store.split(getSellerPrefix(1))
+	store.split(append(getSellerPrefix(1), 255, 255))
+	store.mu.Lock()
+	store.clockOffset.Store(-int64(kvclient.LockTimeout))
+	requests, decisionIndex := planSpanningInserts(store, order{1, 1})
+	store.applyAll(requests[:decisionIndex+1])
+	store.clockOffset.Store(0)
+	store.mu.Unlock()
+	require.Equal(t, []order{{0, 109}}, runList(t, client, newList(listedTable.Primary, 1)))
+}
+
+// The view's first answers have the version of an earlier read. That row and then a listed one are replaced while the view loads more rows.
+func TestViewOfMergedPiecesIsValidatedWithEarlierRead(t *testing.T) {
+	t.Parallel()
+	store, client := newViewFixture(t, 400, 2)
+	runList(t, client, newList(listedTable.Indexes[0], 1)) // Loads the routes.
+	store.mu.Lock()
+	store.mergeLocked(0)
+	store.reportsVersions = true
+	store.mu.Unlock()
+	pollCount := 0
+	store.setReadHook(func(request *protocol.ReadRequest) {
+		if request.List.GetView() == nil {
+			return
+		} else if pollCount++; pollCount == 3 {
+			store.mutateLocked(listedTable.newMutation(kvclient.Replace, order{0, 0, 0, 7, 0}))
+			store.mutateLocked(listedTable.newMutation(kvclient.Replace, order{0, 399, 0, 7, 399}))
+		}
+	})
+	var first, listed []order
+	require.NoError(t, client.RunQuery(t.Context(), func(ctx context.Context, _ *scan.ReadSet) (err error) {
+		oldest, page := listedTable.newScan(listedTable.Primary, 0, 0), newList(listedTable.Primary, 1)
+		if first, err = listedTable.collectOrders(client.Scan(ctx, oldest)); err == nil {
+			page.Filter = listedTable.newFilter(columnCode, 7)
+			listed, err = listedTable.collectOrders(client.Scan(ctx, page))
+		}
+		return err
+	}))
+	require.Equal(t, []order{{0, 0, 0, 7, 0}, {0, 399, 0, 7, 399}}, append(first, listed...))
+}
+
+func TestFilteredListStaysWithinStoreShare(t *testing.T) {
+	t.Parallel()
+	store, client := newViewFixture(t, 100, 4)
+	statement := &cpushare.Statement{}
+	statement.SetStoreShare(&cpushare.Share{AccountKey: "analyst", Percent: 10})
+	ctx, page := cpushare.WithStatement(t.Context(), statement), newList(listedTable.Primary, 1)
+	page.Filter = listedTable.newFilter(columnAmount, 50)
+	store.setReadHook(func(request *protocol.ReadRequest) {
+		if request.List == nil || request.List.View != nil || len(request.List.Scans) > 0 {
+			assert.EqualValues(t, 10, request.MaxStorePercent)
+		}
+	})
+	require.NoError(t, client.RunQuery(ctx, func(ctx context.Context, _ *scan.ReadSet) error {
+		orders, err := listedTable.collectOrders(client.Scan(ctx, page))
+		assert.Equal(t, []order{{0, 99, 0, 0, 99}}, orders)
+		return err
+	}))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
@@ -43,6 +44,7 @@ func TestQueryValidation(t *testing.T) {
 		store := newFakeStore(t, 1)
 		store.splitEvenly(partitionCount)
 		client := store.newClient(kvclient.Config{})
+		setClusterVersion(client, clusterversion.V5)
 		table.insertOrders(t, client, 200, newOrder)
 		for _, test := range []struct {
 			name         string

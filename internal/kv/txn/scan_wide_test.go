@@ -91,9 +91,9 @@ func TestWideScanReadsPastAStalledPartition(t *testing.T) {
 	}
 }
 
-func TestWideScanLeavesHalfOfTheBudgetAndReleasesItAtAnEarlyClose(t *testing.T) {
+func TestWideScanLeavesMostOfTheBudgetAndReleasesItAtAnEarlyClose(t *testing.T) {
 	t.Parallel()
-	const budgetBytes = 4 << 20
+	const budgetBytes = 16 << 20
 	store, _ := newWideStore(t)
 	budget := memorybudget.New(budgetBytes)
 	var maxReservedBytes int64
@@ -109,7 +109,7 @@ func TestWideScanLeavesHalfOfTheBudgetAndReleasesItAtAnEarlyClose(t *testing.T) 
 	scanner.Close()
 	store.mu.Lock()
 	defer store.mu.Unlock()
-	if maxReservedBytes == 0 || maxReservedBytes > budgetBytes/2 || budget.GetReservedBytes() != 0 {
-		t.Errorf("the scan reserved up to %d bytes and kept %d, expected up to %d and none", maxReservedBytes, budget.GetReservedBytes(), budgetBytes/2)
+	if maxReservedBytes == 0 || maxReservedBytes > budgetBytes/4 || budget.GetReservedBytes() != 0 {
+		t.Errorf("the scan reserved up to %d bytes and kept %d, expected up to %d and none", maxReservedBytes, budget.GetReservedBytes(), budgetBytes/4)
 	}
 }

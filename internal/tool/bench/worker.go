@@ -111,6 +111,8 @@ func (w *worker) attemptList(r *request, operation *history.Operation) error {
 	err := w.client.ListOrders(query, w.visitOrder)
 	operation.End = w.run.getElapsed()
 	if err == nil {
+		client, hasMethod := w.client.(interface{ HasUnorderedLists() bool })
+		operation.IsUnordered = hasMethod && client.HasUnorderedLists()
 		w.recordList(*operation, &query, int64(end))
 	}
 	return err

@@ -78,6 +78,8 @@ type Operation struct {
 	Outcome Outcome
 	// ChangesItems marks an Update of both the order and its items.
 	ChangesItems bool `json:",omitempty"`
+	// IsUnordered marks a Read by a list that may show a write without an earlier one.
+	IsUnordered bool `json:",omitempty"`
 }
 
 func (o *Operation) String() string {

@@ -36,7 +36,7 @@ func (h *Orders) checkLists(report *Report, index *keyIndex) {
 				chunk[end].Start == first.Start && chunk[end].End == first.End; {
 				end++
 			}
-			if end-start > 1 {
+			if end-start > 1 && !first.IsUnordered {
 				h.checkList(report, chunk[start:end], func(key Key) firstWrites {
 					if _, isKnown := summaries[key]; !isKnown {
 						summaries[key] = summarizeWrites(index.listOperations(key))

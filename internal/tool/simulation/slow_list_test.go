@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -34,17 +35,8 @@ func (c *cluster) runCheckedLists(insertsPerList int, checkOutcome func(error), 
 			return
 		}
 		requests.Go(func() {
-			schema, startTime := r.getSchema("counters"), time.Now()
-			keys := schema.NewRange(schema.Primary, []rowcodec.Value{rowcodec.NewInt(saleSeller)}, rowcodec.Bound{}, rowcodec.Bound{})
-			err := r.client.RunQuery(context.Background(), func(ctx context.Context, _ *scan.ReadSet) error {
-				scanner := r.client.Scan(ctx, scan.Scan{Schema: schema, Range: keys, Order: scan.Descending, Limit: 20})
-				defer scanner.Close()
-				for _, isValid := scanner.Next(); isValid; _, isValid = scanner.Next() {
-					c.counts["listed-rows"]++
-				}
-				return scanner.Err()
-			})
-			checkOutcome(err)
+			startTime := time.Now()
+			checkOutcome(r.listSaleSeller())
 			latencies = append(latencies, time.Since(startTime))
 		})
 	})
@@ -52,6 +44,19 @@ func (c *cluster) runCheckedLists(insertsPerList int, checkOutcome func(error), 
 	stop()
 	requests.Wait()
 	return latencies
+}
+
+func (r *router) listSaleSeller() error {
+	schema := r.getSchema("counters")
+	keys := schema.NewRange(schema.Primary, []rowcodec.Value{rowcodec.NewInt(saleSeller)}, rowcodec.Bound{}, rowcodec.Bound{})
+	return r.client.RunQuery(context.Background(), func(ctx context.Context, _ *scan.ReadSet) error {
+		scanner := r.client.Scan(ctx, scan.Scan{Schema: schema, Range: keys, Order: scan.Descending, Limit: 20})
+		defer scanner.Close()
+		for _, isValid := scanner.Next(); isValid; _, isValid = scanner.Next() {
+			r.cluster.counts["listed-rows"]++
+		}
+		return scanner.Err()
+	})
 }
 
 // runSlowLists lists a seller of 32 pieces through relays. For 3 s, one store's answers take up to delay,
@@ -142,14 +147,14 @@ func TestWideListsOutlastSlowPiecesAndTransfers(t *testing.T) {
 
 func TestWideListsOutlastSlowPiecesAndManyTransfers(t *testing.T) {
 	t.Parallel()
-	expectSymptom(t, "wide_list_fails_beside_slow_store_and_transfers", "list the seller: request timed out", func() { runSlowWideLists(60) })
+	runSeeds(t, 1, func() { runSlowWideLists(60) })
 }
 
 // Lists are late during the transfers, so the routers ask further relays, and each of those polls all pieces.
 func TestWideListsShareTheirReadsDuringTransfers(t *testing.T) {
 	const pieceCount, symptom = 64, "the lists took too many reads"
 	t.Parallel()
-	expectSymptom(t, "late_wide_lists_multiply_reads", symptom, func() {
+	runSeeds(t, 1, func() {
 		options := newDefaultOptions()
 		options.storeCount, options.routerCount = 6, 48
 		s := &scenario{cluster: startCluster(options)}
@@ -165,6 +170,7 @@ func TestWideListsShareTheirReadsDuringTransfers(t *testing.T) {
 			return false
 		}
 		listCount := len(s.runListsBesideInserts(10, func() { time.Sleep(time.Second) }))
+		logf("%d lists took %d reads", listCount, readCount)
 		if maxCount := listCount * pieceCount * 2 / 3; readCount > maxCount {
 			failf("%s: %d, expected at most %d", symptom, readCount, maxCount)
 		}
@@ -246,6 +252,53 @@ func TestWideListsOutlastTheirOnlyRelay(t *testing.T) {
 		})
 		if logf("longest-list-ms=%d", slices.Max(latencies).Milliseconds()); slices.Max(latencies) > failoverLimit {
 			failf("the longest list took %v, expected at most %v", slices.Max(latencies), failoverLimit)
+		}
+	})
+}
+
+// The first router gets no route updates. It misses the moves of all pieces, and their old stores then drop its packets.
+func TestWideListsOutlastMissedMoves(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		options := newDefaultOptions()
+		options.storeCount = 6
+		s := &scenario{cluster: startCluster(options)}
+		requireSuccess("split the seller", s.changePartitions(s.newHotSplitRequest(saleSeller, 40), stepTimeout))
+		time.Sleep(3 * time.Second)
+		pieces, r := s.listPartitions(), s.routers[0].current.router
+		movePieces := func(storeIDs ...uint64) {
+			var moves sync.WaitGroup
+			for _, piece := range pieces {
+				moves.Go(func() { s.move(piece.Route.Partition.PartitionId, storeIDs...) })
+			}
+			moves.Wait()
+		}
+		for _, n := range s.controllers {
+			n.kill()
+		}
+		movePieces(1, 2, 3)
+		for _, piece := range pieces {
+			r.client.UpdateRoutes([]*protocol.Route{s.waitForLeader(piece.Route.Partition.PartitionId)})
+		}
+		requireSuccess("list the seller", r.listSaleSeller())
+		movePieces(4, 5, 6)
+		s.cut(s.stores[:3], slices.Concat(s.stores[3:], s.controllers, s.routers))
+		for _, n := range s.controllers {
+			n.start()
+		}
+		waitUntil("report the moves", stepTimeout, func() error {
+			ctx, cancel := newCallContext()
+			defer cancel()
+			routes, err := r.client.Config.Directory.ListRoutes(ctx, pieces[0].Route.Partition.Start, pieces[len(pieces)-1].Route.Partition.End, protocol.MaxRoutePageSize)
+			if slices.ContainsFunc(routes, func(route *protocol.Route) bool { return route.LeaderStoreId < 4 }) {
+				return errors.New("a route has an old leader")
+			}
+			return err
+		})
+		startTime := time.Now()
+		requireSuccess("list the seller", r.listSaleSeller())
+		if latency := time.Since(startTime); latency > failoverLimit {
+			failf("the list took %v, expected at most %v", latency, failoverLimit)
 		}
 	})
 }

@@ -112,6 +112,9 @@ func (c *client) ListOrders(query bench.ListQuery, visit func(*bench.Order)) err
 	return c.queryOrders(statement, visit, c.values...)
 }
 
+// HasUnorderedLists is Driver.HasUnorderedLists for the server that has answered last.
+func (c *client) HasUnorderedLists() bool { return c.hasUnorderedLists }
+
 func (c *client) ScanOrders(shard bench.Shard, visit func(*bench.Order)) error {
 	return c.queryOrders(selectOrders+c.formatShardFilter(shard), visit)
 }

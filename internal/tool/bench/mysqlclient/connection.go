@@ -54,9 +54,10 @@ type Connection struct {
 	socket     net.Conn
 	statements map[string]preparedStatement
 
-	isInTransaction bool
-	arguments       []driver.NamedValue
-	row             []driver.Value
+	hasUnorderedLists bool // Of the last session.
+	isInTransaction   bool
+	arguments         []driver.NamedValue
+	row               []driver.Value
 }
 
 // NewConnection returns a connection that connects on first use.
@@ -110,6 +111,7 @@ func (c *Connection) connect() error {
 		return fmt.Errorf("%w: connect to %s: %w", bench.ErrRetryable, config.Addr, err)
 	}
 	c.session, c.statements = connected.(session), make(map[string]preparedStatement)
+	c.hasUnorderedLists = c.driver.HasUnorderedLists != nil && c.driver.HasUnorderedLists(config.Addr)
 	c.SetDeadline(c.deadline)
 	return nil
 }

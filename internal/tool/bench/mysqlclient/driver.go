@@ -52,6 +52,8 @@ type Driver struct {
 	WithForeignKey bool
 	// PartitionCount is hotsplit's initial number of partitions; zero selects its default.
 	PartitionCount int
+	// HasUnorderedLists, if set, reports whether a list of the server at address may show a write without an earlier one.
+	HasUnorderedLists func(address string) bool
 }
 
 // Table is the part of a CREATE TABLE statement from the name to the closing parenthesis, and its partition key.
