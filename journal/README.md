@@ -104,6 +104,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Faults on real processes](chaos.md)
 - [Testing the safety rules directly](safety-scripts.md)
 - [Known kinds of fault and their tests](fault-coverage.md)
+- [Restoring weakened fault tests](restored-tests.md)
 - [The promise check](promise-check.md)
 - [The wrong answers of f897b38, and the test of each](reported-defects.md)
 - [Suspected wrong answers](leads-answers.md)

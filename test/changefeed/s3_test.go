@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -44,11 +43,6 @@ func startS3Server(t *testing.T) (string, *os.Process) {
 	client, err := minio.New(endpoint, &minio.Options{Creds: credentials.NewStaticV4(testKeyID, testSecret, ""), MaxRetries: 1})
 	require.NoError(t, err)
 	clustertest.WaitUntil(t, waitTimeout, func() error { return client.MakeBucket(t.Context(), "archive", minio.MakeBucketOptions{}) })
-	// SeaweedFS creates the bucket's volumes for its first object, which can outlast the product's upload timeout.
-	clustertest.WaitUntil(t, waitTimeout, func() error {
-		_, err := client.PutObject(t.Context(), "archive", "first", strings.NewReader("x"), 1, minio.PutObjectOptions{})
-		return err
-	})
 	return "s3://archive/some/prefix?endpoint=http://" + endpoint, server.Process
 }
 

@@ -25,6 +25,10 @@ type simulatedProcess struct {
 
 // runProcess runs the tasks that start adds for 2 s, beside requests that take requestShare of the CPU.
 func runProcess(t *testing.T, requestShare float64, start func(*simulatedProcess)) *simulatedProcess {
+	return runProcessFor(t, 2*time.Second, requestShare, start)
+}
+
+func runProcessFor(t *testing.T, duration time.Duration, requestShare float64, start func(*simulatedProcess)) *simulatedProcess {
 	p := &simulatedProcess{}
 	synctest.Test(t, func(t *testing.T) {
 		p.Scheduler = NewScheduler(Config{
@@ -32,7 +36,7 @@ func runProcess(t *testing.T, requestShare float64, start func(*simulatedProcess
 			CountDiskReads: func() int { return int(p.diskReadCount.Load()) },
 		})
 		var cancel context.CancelFunc
-		p.ctx, cancel = context.WithTimeout(t.Context(), 2*time.Second)
+		p.ctx, cancel = context.WithTimeout(t.Context(), duration)
 		defer cancel()
 		start(p)
 		for ; requestShare > 0 && p.ctx.Err() == nil; time.Sleep(time.Millisecond) {
@@ -84,6 +88,10 @@ func TestShareFollowsTheRequests(t *testing.T) {
 		require.EqualValues(t, 1, p.maxRunningCount.Load())
 		// The run ends inside a round, and a turn ends inside a slice.
 		require.LessOrEqual(t, slices.Max(stepCounts)-slices.Min(stepCounts), int(turnDuration/stepDuration)*3/2, stepCounts)
+
+		// At minShare, 10% of a task's steps exceed 1.5 turns only from 6 s on.
+		runProcessFor(t, 8*time.Second, requestShare, func(p *simulatedProcess) { stepCounts = p.startTasks(Bulk, 16, p.compute) })
+		require.InEpsilon(t, slices.Max(stepCounts), slices.Min(stepCounts), 0.1, stepCounts)
 	}
 }
 
@@ -115,13 +123,15 @@ func TestBackgroundIsLimitedOnlyBesideRequests(t *testing.T) {
 	}{
 		{expectedBackground: 1},
 		{requestShare: 0.2, expectedBackground: maxBackgroundShare},
+		{requestShare: 0.4, bulkCount: 1, expectedBulk: 0.4 - maxBackgroundShare, expectedBackground: maxBackgroundShare},
+		{requestShare: 0.4, bulkCount: 16, expectedBulk: 0.4 - maxBackgroundShare, expectedBackground: maxBackgroundShare},
 		{requestShare: 0.2, bulkCount: 2, expectedBulk: 0.6 - maxBackgroundShare, expectedBackground: maxBackgroundShare},
 	} {
 		var bulkSteps, backgroundSteps []int
 		runProcess(t, test.requestShare, func(p *simulatedProcess) {
 			bulkSteps, backgroundSteps = p.startTasks(Bulk, test.bulkCount, p.compute), p.startTasks(Background, 2, p.compute)
 		})
-		require.InDelta(t, test.expectedBulk, getShare(bulkSteps...), 0.04, "%+v", test)
+		require.InDelta(t, test.expectedBulk, getShare(bulkSteps...), 0.03, "%+v", test)
 		require.InDelta(t, test.expectedBackground, getShare(backgroundSteps...), 0.03, "%+v", test)
 	}
 }

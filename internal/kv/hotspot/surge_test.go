@@ -88,6 +88,31 @@ func TestSurgeIsReportedEarlyAtItsPresentRateAndSlope(t *testing.T) {
 	}
 }
 
+// Without Poisson noise, the reported rate and slope are exact.
+func TestSurgeIsReportedAtItsPresentRateAndSlope(t *testing.T) {
+	const interval = 100 * time.Millisecond
+	tracker, now := NewTracker(hashvector.NewLayout(2)), startTime
+	runInterval := func(interval time.Duration, writesPerSecond float64) *protocol.PartitionLoad {
+		for index := range uint64(writesPerSecond * interval.Seconds()) {
+			tracker.Record(makeKey(tracker.layout, 1, index<<56), true, 0)
+		}
+		now = now.Add(interval)
+		return tracker.Report(now)
+	}
+	for range 20 {
+		runInterval(reportInterval, 1000)
+	}
+	require.Zero(t, runInterval(interval, 5000).GrowthPerSecond)
+	report := runInterval(interval, 8000)
+	checkNear(t, "WritesPerSecond", report.WritesPerSecond, 8000, 1e-9)
+	checkNear(t, "Load", report.HotPrefixes[0].Load, 8000, 0.15)
+	checkNear(t, "GrowthPerSecond", report.GrowthPerSecond, 35_000.0/8000, 1e-9)
+	for range 10 {
+		runInterval(interval, 8000)
+	}
+	require.Zero(t, runInterval(interval, 8000).GrowthPerSecond)
+}
+
 func TestBacklogAfterAStallIsNoSurge(t *testing.T) {
 	const writesPerSecond = 2500
 	for _, stall := range []time.Duration{50 * time.Millisecond, 150 * time.Millisecond, 500 * time.Millisecond} {

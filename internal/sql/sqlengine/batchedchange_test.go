@@ -2,6 +2,7 @@ package sqlengine
 
 import (
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -147,9 +148,15 @@ func testBatchedChangeIsKilled(t *testing.T, f *fixture, c *client) {
 		return nil
 	})
 	observer.mustRun("KILL QUERY " + id)
-	if err := <-result; err == nil || !strings.HasSuffix(err.Error(), "rows are committed") {
-		t.Errorf("the killed statement returned %v, expected the count of committed rows", err)
+	match := regexp.MustCompile(`the changes of (at least )?(\d+) rows are committed$`).FindStringSubmatch(fmt.Sprint(<-result))
+	if match == nil {
+		t.Fatal("the killed statement's error has no count of committed rows")
 	}
 	c.mustRun("ROLLBACK")
+	maxUnknownCount := "0"
+	if match[1] != "" {
+		maxUnknownCount = "10" // One batch was running.
+	}
+	c.expect("SELECT 600 - COUNT(*) - "+match[2]+" BETWEEN 0 AND "+maxUnknownCount+" FROM orders", "1")
 	c.expect("SELECT COUNT(*) FROM orders WHERE seller = 3 AND id = 3", "1")
 }

@@ -66,8 +66,15 @@ func (i *injector) listSoundStores(ctx context.Context, nodes []*cluster.Node) (
 func (i *injector) loseZone(ctx context.Context) error {
 	const duration = 3 * storeDeadTimeout
 	nodes := i.selectZone(ctx)
-	i.describef("power loss of %s for %s", formatNames(nodes), duration)
 	expected, err := i.listSoundStores(ctx, nodes)
+	// After an earlier fault has drained one of two stores, the other's loss is no zone outage, so another zone is lost.
+	for _, other := range i.cluster.Stores {
+		if err == nil && len(nodes) > 1 && len(expected) < 2 {
+			nodes = slices.DeleteFunc(slices.Clone(i.cluster.Stores), func(node *cluster.Node) bool { return node.Zone != other.Zone })
+			expected, err = i.listSoundStores(ctx, nodes)
+		}
+	}
+	i.describef("power loss of %s for %s", formatNames(nodes), duration)
 	if err = errors.Join(err, i.cutPower(nodes...)); err != nil {
 		return err
 	}

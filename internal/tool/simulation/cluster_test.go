@@ -75,6 +75,7 @@ type cluster struct {
 	counts map[string]int
 	// hadWrongClock is set once timestamps need not match the simulated time.
 	hadWrongClock bool
+	wrongClocks   wrongClocks
 	// intercept, if set, may take frames off the network.
 	intercept  simnet.Interceptor
 	isLost     func(simnet.Frame) bool // See dropPackets.

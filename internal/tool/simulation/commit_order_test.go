@@ -82,6 +82,32 @@ func (w *commitOrderWorkload) takeBarrier(r *router) error {
 	return nil
 }
 
+// wrongClocks has the readings of wrong clocks that raised the largest error in either direction.
+type wrongClocks []clockReading
+
+type clockReading struct {
+	time   time.Time
+	offset time.Duration
+}
+
+func (c *wrongClocks) addReading(offset time.Duration) {
+	now := time.Now()
+	if earliest, latest := c.getTimeRange(now, now); now.Add(offset).Before(earliest) || now.Add(offset).After(latest) {
+		*c = append(*c, clockReading{now, offset})
+	}
+}
+
+// getTimeRange widens [start, end] by the errors of the clocks that were read until end.
+func (c *wrongClocks) getTimeRange(start, end time.Time) (earliest, latest time.Time) {
+	var minOffset, maxOffset time.Duration
+	for _, reading := range *c {
+		if !reading.time.After(end) {
+			minOffset, maxOffset = min(minOffset, reading.offset), max(maxOffset, reading.offset)
+		}
+	}
+	return start.Add(minOffset), end.Add(maxOffset)
+}
+
 func (w *commitOrderWorkload) verify(r *router) {
 	waitUntil("take a barrier", recoveryTimeout, func() error { return w.takeBarrier(r) })
 	r.scanAll("stamps") // It waits for the resolution of every acknowledged write.
@@ -93,7 +119,8 @@ func (w *commitOrderWorkload) verify(r *router) {
 			failf("no store has applied the write of key %x that was acknowledged at %s", write.key, formatTime(write.end))
 		}
 		write.timestamp = timestamps[index]
-		if wallTime := write.timestamp.ToTime(); !r.cluster.hadWrongClock && (wallTime.Before(write.start) || wallTime.After(write.end)) {
+		earliest, latest := r.cluster.wrongClocks.getTimeRange(write.start, write.end)
+		if wallTime := write.timestamp.ToTime(); wallTime.Before(earliest) || wallTime.After(latest) {
 			failf("a write from %s to %s has the timestamp %s", formatTime(write.start), formatTime(write.end), formatTime(wallTime))
 		}
 	}

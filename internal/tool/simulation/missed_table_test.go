@@ -140,15 +140,17 @@ func TestStoreThatMissedATableIsReadyOnlyAfterItsPromotion(t *testing.T) {
 		third.stopGracefully()
 		partitionID := s.createMissedTable()
 		heal := s.cut(s.controllers, s.stores)
-		time.Sleep(2 * time.Second) // A leader works for 1 s on a promotion that it received before the cut.
 		third.start()
 		waitFor("install the partition on store 3", func() bool {
 			route, _ := third.getLocalRoute(partitionID)
 			return route != nil
 		})
-		if time.Sleep(3 * time.Second); third.checkReady() == nil {
-			route, _ := third.getLocalRoute(partitionID)
-			failf("%s is ready before its promotion: %s", third.name, formatRoute(route))
+		// The leader may still finish a promotion that it received before the cut.
+		for start := time.Now(); time.Since(start) <= 3*time.Second; time.Sleep(10 * time.Millisecond) {
+			isReady := third.checkReady() == nil
+			if route, _ := third.getLocalRoute(partitionID); isReady && route.Partition.FindReplicaOnStore(3).Role == protocol.ReplicaRole_ROLE_LEARNER {
+				failf("%s is ready before its promotion: %s", third.name, formatRoute(route))
+			}
 		}
 		heal()
 		waitUntil("promote store 3", recoveryTimeout, third.checkReady)

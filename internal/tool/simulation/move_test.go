@@ -92,10 +92,12 @@ func TestLongCopyNeedsOneSnapshot(t *testing.T) {
 	}
 	runScenario(t, 1, configure, func(s *scenario) {
 		s.insertOrders(300)
-		var snapshotCount, writtenBytes uint64
+		var requestCount, snapshotCount, writtenBytes uint64
 		s.intercept = func(frame simnet.Frame) bool {
 			if writtenBytes += countEntryBytes(frame); isSnapshotHeader(frame) {
 				snapshotCount++
+			} else if getOpenedPartition(frame) != 0 {
+				requestCount++
 			}
 			return false
 		}
@@ -103,8 +105,9 @@ func TestLongCopyNeedsOneSnapshot(t *testing.T) {
 		s.move(s.parentID, 1, 2, 4)
 		stop()
 		retainedBytes := s.options.storeConfig.LogFlushBytes + s.options.storeConfig.LogRetentionBytes
-		if snapshotCount != 1 || writtenBytes < 10*retainedBytes {
-			failf("the move took %d snapshots and %d bytes of log, expected 1 and at least %d", snapshotCount, writtenBytes, 10*retainedBytes)
+		if requestCount > 2 || snapshotCount != 1 || writtenBytes < 10*retainedBytes {
+			failf("the move took %d requests, %d snapshots and %d bytes of log, expected at most 2, 1 and at least %d",
+				requestCount, snapshotCount, writtenBytes, 10*retainedBytes)
 		}
 	})
 }

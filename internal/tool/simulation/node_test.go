@@ -88,7 +88,12 @@ type service interface {
 	Close() error
 }
 
-func (n *node) getTime() time.Time { return time.Now().Add(n.clockOffset) }
+func (n *node) getTime() time.Time {
+	if n.clockOffset != 0 {
+		n.cluster.wrongClocks.addReading(n.clockOffset)
+	}
+	return time.Now().Add(n.clockOffset)
+}
 
 func (n *node) getCPUTime() time.Duration {
 	if n.saturatedSince.IsZero() {

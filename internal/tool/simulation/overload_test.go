@@ -16,11 +16,8 @@ const overloadDuration = 3 * time.Second
 
 // runOverloadedSeller calls offerLoad with the hot seller in its own partition, on slow disks.
 // Meanwhile the other sellers must be served, and the partition must keep its leader.
-func runOverloadedSeller(t *testing.T, configure func(*clusterOptions), offerLoad func(*scenario)) {
-	runScenario(t, 1, func(o *clusterOptions) {
-		o.storeConfig.LogSegmentBytes = 1 << 20
-		configure(o)
-	}, func(s *scenario) {
+func runOverloadedSeller(t *testing.T, offerLoad func(*scenario)) {
+	runScenario(t, 1, func(o *clusterOptions) { o.storeConfig.LogSegmentBytes = 1 << 20 }, func(s *scenario) {
 		s.workloads.stop()
 		prefix := s.schema.AppendHashPrefix(nil, []rowcodec.Value{rowcodec.NewInt(hotSeller)})
 		hotID := s.split(prefix, hashvector.GetPrefixEnd(prefix))[0]
@@ -58,8 +55,7 @@ func (s *scenario) runClosedLoopClients(checkOutcome func(outcome) bool) {
 
 // The excess fits in a short queue, so no write may fail.
 func TestOverloadedSellerStarvesNoOther(t *testing.T) {
-	// With the default memtables, flushes can halve the rate, and the queue then stands.
-	runOverloadedSeller(t, func(o *clusterOptions) { o.storeConfig.MemoryBytes = 64 << 20 }, func(s *scenario) {
+	runOverloadedSeller(t, func(s *scenario) {
 		s.runClosedLoopClients(func(result outcome) bool { return result == acknowledged })
 	})
 }
@@ -67,7 +63,7 @@ func TestOverloadedSellerStarvesNoOther(t *testing.T) {
 // A queue may be shed only after it has stood for a second in which the partition did not pause.
 func TestPausesOfAnOverloadedSellerRefuseNoWrite(t *testing.T) {
 	const minPause, minStandingDuration = 250 * time.Millisecond, time.Second
-	runOverloadedSeller(t, func(*clusterOptions) {}, func(s *scenario) {
+	runOverloadedSeller(t, func(s *scenario) {
 		lastAnswer, pauseEnd, isShedding := time.Now(), time.Now(), false
 		s.runClosedLoopClients(func(result outcome) bool {
 			if result != acknowledged {
@@ -87,7 +83,7 @@ func TestPausesOfAnOverloadedSellerRefuseNoWrite(t *testing.T) {
 func TestSustainedOverloadIsRefusedEarly(t *testing.T) {
 	const ordersPerMillisecond, onsetDuration = 24, 1500 * time.Millisecond
 	maxLatencies := map[outcome]time.Duration{acknowledged: time.Second, refused: 10 * time.Millisecond}
-	runOverloadedSeller(t, func(*clusterOptions) {}, func(s *scenario) {
+	runOverloadedSeller(t, func(s *scenario) {
 		var clients sync.WaitGroup
 		counts := map[outcome]int{}
 		for loadStart := time.Now(); time.Since(loadStart) < overloadDuration; time.Sleep(time.Millisecond) {

@@ -38,37 +38,57 @@ func (r *router) reportLatencies(control *controlclient.Client) {
 	}
 }
 
+// runRouterPacketLoss returns the lossy stores once they have handed over, and have lost packets for another 30 s.
 // Only the routers' connections lose packets, so no store can measure that.
+func runRouterPacketLoss(configure func(*clusterOptions), drawID func() rowID) (c *cluster, lossy []*node, isLeading func(*node) bool) {
+	options := newDefaultOptions()
+	useThreeZones(&options)
+	options.reportsLatencies = true
+	configure(&options)
+	c, partitionIDs := startLoadedCluster(options)
+	c.workloads.stop()
+	stopWrites := c.probeWrites(4*time.Millisecond, drawID)
+	lossy = chooseOne(c.stores[:1], listZone(c.stores, "zone1"))
+	defer c.dropPackets(lossy, 0.05)()
+	isLost := c.isLost
+	c.isLost = func(frame simnet.Frame) bool { return frame.Method != protocol.MethodRaft && isLost(frame) }
+	isLeading = func(n *node) bool { return n.countLeaderships(partitionIDs) > 0 }
+	requireWithin("the handover", 5*time.Second, func() {
+		waitFor("hand over the leaderships", func() bool { return !slices.ContainsFunc(lossy, isLeading) })
+	})
+	stopWrites()
+	for start := time.Now(); time.Since(start) < 30*time.Second; time.Sleep(50 * time.Millisecond) {
+		if slices.ContainsFunc(lossy, isLeading) {
+			failf("one of %v leads again while it loses packets", listNames(lossy))
+		}
+	}
+	return c, lossy, isLeading
+}
+
+// With so few partitions a sound store may lead none, so only the end of the marks shows the recovery.
 func TestStoresThatAreLossyForRoutersHandOver(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, 2, func() {
-		options := newDefaultOptions()
-		useThreeZones(&options)
+		c, _, _ := runRouterPacketLoss(func(*clusterOptions) {}, drawProbeID)
+		waitFor("end the slow marks", func() bool {
+			ctx, cancel := newCallContext()
+			defer cancel()
+			status, err := c.control.GetStatus(ctx)
+			return err == nil && !slices.ContainsFunc(status.Stores, func(s *protocol.StoreStatus) bool { return s.Statistics == nil || s.Statistics.SlowReason != "" })
+		})
+		c.verifyAndReport()
+	})
+}
+
+func TestLeadershipsReturnAfterPacketLossForRouters(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 2, func() {
 		// The planner restores a store's leader count only from a share of 10.
-		options.reportsLatencies, options.partitionCount = true, 72
-		c, partitionIDs := startLoadedCluster(options)
-		c.workloads.stop()
-		// Routers notice only a store that gets requests, and the workloads' few sellers may miss one.
-		stopWrites := c.probeWrites(4*time.Millisecond, func() rowID {
+		c, lossy, isLeading := runRouterPacketLoss(func(o *clusterOptions) { o.partitionCount = 72 }, func() rowID {
 			id := drawProbeID()
 			id.seller = 1000 + rand.Int64N(1000)
 			return id
 		})
-		lossy := chooseOne(c.stores[:1], listZone(c.stores, "zone1"))
-		restore := c.dropPackets(lossy, 0.05)
-		isLost := c.isLost
-		c.isLost = func(frame simnet.Frame) bool { return frame.Method != protocol.MethodRaft && isLost(frame) }
-		isLeading := func(n *node) bool { return n.countLeaderships(partitionIDs) > 0 }
-		requireWithin("the handover", 5*time.Second, func() {
-			waitFor("hand over the leaderships", func() bool { return !slices.ContainsFunc(lossy, isLeading) })
-		})
-		stopWrites()
-		for start := time.Now(); time.Since(start) < 30*time.Second; time.Sleep(50 * time.Millisecond) {
-			if slices.ContainsFunc(lossy, isLeading) {
-				failf("one of %v leads again while it loses packets", listNames(lossy))
-			}
-		}
-		restore()
 		waitFor("return the leaderships", func() bool { return slices.ContainsFunc(lossy, isLeading) })
 		c.verifyAndReport()
 	})

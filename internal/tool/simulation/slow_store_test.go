@@ -124,11 +124,6 @@ func TestUnreachableStoreHandsOverToVotersInTheirHoldTime(t *testing.T) {
 		for index, faultName := range []string{"disk", "disk", "routers"} {
 			slow := c.stores[index]
 			restore := slowFaults[faultName](c, []*node{slow})
-			if faultName == "routers" { // A store that serves through relays keeps its leaderships from such voters.
-				c.intercept = func(frame simnet.Frame) bool {
-					return frame.To == slow.name && slices.Contains([]protocol.Method{protocol.MethodRead, protocol.MethodWrite, protocol.MethodLock}, frame.Method)
-				}
-			}
 			requireWithin("the handover of "+slow.name, handOverLimit, func() {
 				waitFor("hand over the leaderships", func() bool { return slow.countLeaderships(partitionIDs) == 0 })
 			})
