@@ -68,6 +68,7 @@ type fakeStore struct {
 	clockOffset, delayedReads          atomic.Int64
 	writeCount, readCount, lookupCount atomic.Int64
 	examinedCount                      atomic.Uint64
+	lastCallFinished                   atomic.Pointer[chan struct{}]
 }
 
 type quietLogger struct{ pebble.Logger }
@@ -92,6 +93,7 @@ func startServer(t testing.TB) (*transport.Server, string) {
 func newFakeStore(t testing.TB, seed uint64) *fakeStore {
 	f := &fakeStore{t: t, random: rand.New(rand.NewPCG(seed, 1)), nextID: 2, pins: newFakePins()}
 	t.Cleanup(f.compareReplicas)
+	t.Cleanup(f.waitForCalls)
 	server, address := startServer(t)
 	start, end := hashvector.GetGroupSpan(testGroupID)
 	f.address, f.server = address, server
@@ -108,10 +110,33 @@ func newFakeStore(t testing.TB, seed uint64) *fakeStore {
 	f.clock.Raise(1)
 	f.replicas[0].applier.AdvanceClock, f.replicas[0].applier.IsLeading = f.clock.advance, true
 	f.serveSnapshots(server)
-	server.Handle(protocol.MethodWrite, f.handleWrite)
-	server.Handle(protocol.MethodRead, f.handleRead)
+	server.Handle(protocol.MethodWrite, f.runAsynchronously(f.handleWrite))
+	server.Handle(protocol.MethodRead, f.runAsynchronously(f.handleRead))
 	server.Handle(protocol.MethodLock, grantLocks)
 	return f
+}
+
+// runAsynchronously runs handler after all earlier calls, on a goroutine of its own.
+// Like a real store, the server then answers liveness probes during a long apply.
+func (f *fakeStore) runAsynchronously(handler func(transport.Call)) func(transport.Call) {
+	return func(call transport.Call) {
+		finished := make(chan struct{})
+		previous := f.lastCallFinished.Swap(&finished)
+		go func() {
+			defer close(finished)
+			if previous != nil {
+				<-*previous
+			}
+			handler(call)
+		}()
+	}
+}
+
+// waitForCalls must follow the server's Close.
+func (f *fakeStore) waitForCalls() {
+	if finished := f.lastCallFinished.Load(); finished != nil {
+		<-*finished
+	}
 }
 
 func (f *fakeStore) newClient(config kvclient.Config) *Client {

@@ -52,8 +52,8 @@ func newShortcutFixture(t *testing.T, indexes ...*protocol.Index) *shortcutFixtu
 	}
 	server, address := startServer(t)
 	f.store.serveSnapshots(server)
-	server.Handle(protocol.MethodWrite, f.store.handleWrite)
-	server.Handle(protocol.MethodRead, f.store.handleRead)
+	server.Handle(protocol.MethodWrite, f.store.runAsynchronously(f.store.handleWrite))
+	server.Handle(protocol.MethodRead, f.store.runAsynchronously(f.store.handleRead))
 	server.Handle(protocol.MethodLock, f.handleLock)
 	f.store.partitions[0].Replicas[0].Address = address
 	f.store.split(getSellerPrefix(0))
