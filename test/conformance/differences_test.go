@@ -38,8 +38,12 @@ func TestDefaultLengthOfGroupConcat(t *testing.T) {
 	c := startFixture(t).startComparison(t, "concatenation", "CREATE DATABASE ~; USE ~")
 	const query = "SELECT LENGTH(GROUP_CONCAT(REPEAT('a', 2000)))"
 	assert.Equal(t, [3]string{"1024", "2000", "2000"}, c.run(query, false))
-	c.requireEqual(c.run("SET group_concat_max_len = 1500", false))
-	c.requireEqual(c.run(query, false))
+	c.requireEqual(c.run("CREATE TABLE t (text MEDIUMTEXT)", false))
+	for _, maxLength := range []int{1024, 1500, 16 << 20} { // Only the default differs.
+		c.requireEqual(c.run(fmt.Sprint("SET group_concat_max_len = ", maxLength), false))
+		c.requireEqual(c.run(query, false))
+		c.requireEqual(c.run("INSERT INTO t SELECT GROUP_CONCAT(REPEAT('a', 2000))", false))
+	}
 }
 
 func TestQuotientsInAggregateDependOnPlan(t *testing.T) {

@@ -96,10 +96,10 @@ func TestTimeColumnInListOfInvalidBoundNumbers(t *testing.T) {
 	}
 }
 
-func TestRowListWithBoundNull(t *testing.T) {
-	c := startFixture(t).startComparison(t, "boundnull", "CREATE DATABASE ~; USE ~; CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (3)")
+func TestConditionalOfNumberAndBoundText(t *testing.T) {
+	c := startFixture(t).startComparison(t, "boundtext", "CREATE DATABASE ~; USE ~; CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (3)")
 	knownissue.Expect(t, "residual_sweep_differences", func() error {
-		return c.checkRows(t, "SELECT ('abc', id) IN ((?, 1), ('abc', 2)) FROM t", nil)
+		return c.checkRows(t, "SELECT CASE WHEN id = 3 THEN ? ELSE 19.99 END FROM t", "abc")
 	})
 }
 

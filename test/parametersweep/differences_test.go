@@ -3,7 +3,6 @@ package parametersweep
 import (
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -15,88 +14,126 @@ var documentedDifferences = []struct {
 	// pattern matches testCase.String.
 	pattern          *regexp.Regexp
 	example, control string
+	// respell rewrites testCase.String into an equivalent without the form.
+	respell func(text string) string
 }{
 	{
 		regexp.MustCompile(`(HOUR|MINUTE|SECOND|TIME)\(\?\).*'\d\d:00:00`),
 		"SELECT HOUR(?), ? <- '11:00:00'; 1",
 		"SELECT HOUR(?), ? <- '9:00'; 1 <- '11:00:00'; 1",
+		keepSpelling,
 	},
 	{
 		regexp.MustCompile(`\b(tm|t2) +(NOT )?IN \(.*, .*\?`),
 		"SELECT tm IN (?, ?) FROM t WHERE id = 1 <- '10:00:00'; NULL",
 		"SELECT tm IN (?, ?) FROM t WHERE id = 1 <- TIME '10:00:00.000000'; NULL <- '10:00:00'; NULL",
+		expandLists,
 	},
 	{
 		regexp.MustCompile(`(MIN|MAX)\((IF\(.*, \?, \?\)|CASE WHEN .* THEN \?|(COALESCE|IFNULL|NULLIF|GREATEST|LEAST)\(\?, \?)`),
 		"SELECT MAX(COALESCE(?, ?)) FROM t <- 'abc'; 'b'",
 		"SELECT MAX(COALESCE(?, ?)) FROM t <- 'abc'; 1.5e0 <- 'abc'; 'b'",
+		newCallRewrite("MIN|MAX", "%s(CONCAT%s)"),
 	},
 	{
 		utcSuffixPattern,
 		"SELECT ? + INTERVAL 1 DAY <- '2024-03-05T10:20:30Z'",
 		"SELECT ? + INTERVAL 1 DAY <- '2024-03-05 10:00:00' <- '2024-03-05T10:20:30Z'",
+		newReplacement(utcSuffixPattern.String(), "$1'"),
 	},
 	{
 		regexp.MustCompile(`, id\) IN \(\(.*(\b[dfg]\b|/|\d\.\d|'1e1')`),
 		"SELECT (2, id) IN ((?, 1), (0, 2)) FROM t WHERE id = 1 <- 1.50",
 		"SELECT (2, id) IN ((?, 1)) FROM t WHERE id = 1 <- 1.50",
+		expandLists,
 	},
 	{
 		regexp.MustCompile(`((DATE|TIME|CAST|TZ|JSON)\w*\(.*NULLIF\(|NULLIF\(.*INTERVAL).*(d3|t2|TIME|:00\.\d|'-01)`),
 		"SELECT ADDDATE(NULLIF(d3, ?), 1) FROM t WHERE id = 1 <- NULL",
 		"SELECT ADDDATE(CONCAT(NULLIF(d3, ?)), 1) FROM t WHERE id = 1 <- NULL",
+		newCallRewrite("NULLIF", "CONCAT(%s%s)"),
 	},
 	{
 		regexp.MustCompile(`((GREATEST|LEAST|NULLIF)\(\?, \?|\(\?, id\)|\(\? +(NOT )?(BETWEEN|IN|[<=>]+) \(?\?).*\+01:00'`),
 		"SELECT GREATEST(?, ?, ts) FROM t WHERE id = 1 <- '2024-03-05 11:00:00+01:00'; DATE '2024-03-05'",
 		"SELECT GREATEST(ts, ?, ?) FROM t WHERE id = 1 <- '2024-03-05 11:00:00+01:00'; DATE '2024-03-05'",
+		newReplacement(`11:00:00\+01:00`, "10:00:00"),
 	},
 	{
 		regexp.MustCompile(`(IF\(.*, \?, \?\)|THEN \? +END|THEN \? ELSE \? END) LIKE|LIKE IF\(.*, \?, \?\)`),
 		"SELECT IF(id = 1, ?, ?) LIKE 'abc' FROM t WHERE id = 1 <- 'ABC'; 'b'",
 		"SELECT IF(id = 1, ?, ?) = 'abc' FROM t WHERE id = 1 <- 'ABC'; 'b'",
+		newReplacement("_binary", ""),
 	},
 	{
 		regexp.MustCompile(`[-+] YEAR\(|YEAR\([\w?]+\) [-+]|BETWEEN YEAR\(`),
 		"SELECT YEAR(dt) + ? FROM t WHERE id = 1 <- '1.5'",
 		"SELECT YEAR(dt) + ? FROM t WHERE id = 1 <- 1.50",
+		newCallRewrite("YEAR", "CAST(%s%s AS SIGNED)"),
 	},
 	{
 		regexp.MustCompile(`'abc'.*\bl\b.*'é '`),
 		"SELECT CASE id WHEN 2 THEN 'abc' WHEN 3 THEN l ELSE ? END FROM t WHERE id = 1 <- 'é '",
 		"SELECT CASE id WHEN 3 THEN l WHEN 2 THEN 'abc' ELSE ? END FROM t WHERE id = 1 <- 'é '",
+		convertLatin1Column,
+	},
+	{
+		regexp.MustCompile(`\bl\b`),
+		"SELECT CONCAT(?, l) FROM t WHERE id = 1 <- DATE '2024-03-05'",
+		"SELECT CONCAT(DATE '2024-03-05', l) FROM t WHERE id = 1",
+		convertLatin1Column,
+	},
+	{
+		regexp.MustCompile(`JSON.*_binary`),
+		"SELECT JSON_ARRAY(COALESCE(?, s)) FROM t WHERE id = 1 <- _binary'abc'",
+		"SELECT JSON_ARRAY(COALESCE(?, s)) FROM t WHERE id = 1 <- 'abc'",
+		newReplacement("_binary", ""),
+	},
+	{ // CONVERT ignores @@default_collation_for_utf8mb4. That of utf8mb3 has the same rules as hotsplit's default.
+		regexp.MustCompile(`USING utf8mb4`),
+		"SELECT CONVERT(? USING utf8mb4) = s FROM t WHERE id = 1 <- 'abc'",
+		"SELECT CAST(? AS CHAR) = s FROM t WHERE id = 1 <- 'abc'",
+		newReplacement("USING utf8mb4", "USING utf8mb3"),
+	},
+	{
+		regexp.MustCompile(`, id\) IN \(\(.*(NULL|DATE|TIMESTAMP)`),
+		"SELECT ('abc', id) IN ((?, 1), ('abc', 2)) FROM t WHERE id = 3 <- NULL",
+		"SELECT ('abc', id) IN ((NULL, 1), ('abc', 2)) FROM t WHERE id = 3",
+		expandLists,
 	},
 }
 
-// longJSONTimePattern matches a TIME of 32 hours or more in JSON.
-var longJSONTimePattern = regexp.MustCompile(`"-?(3[2-9]|[4-9]\d|\d{3}):\d\d:\d\d\.\d{6}"`)
-
-var latin1ColumnPattern = regexp.MustCompile(`\bl\b`)
+// longJSONTimePattern matches a TIME of 32 hours or more in JSON, and jsonHoursPattern the hours of any.
+var (
+	longJSONTimePattern = regexp.MustCompile(`"-?(3[2-9]|[4-9]\d|\d{3}):\d\d:\d\d\.\d{6}"`)
+	jsonHoursPattern    = regexp.MustCompile(`"\-?\d+(:\d\d:\d\d\.\d{6}")`)
+)
 
 var utcSuffixPattern = regexp.MustCompile(`('[\d-]+T[\d:.]+)Z'`)
 
-// matchesWithoutUTCSuffix reports whether actual is MySQL's outcome of the last execution of current, with "Z" removed from each value.
-func (c *comparison) matchesWithoutUTCSuffix(current testCase, actual outcome) bool {
-	respelled, index := parseCase(c.t, utcSuffixPattern.ReplaceAllString(current.String(), "$1'")), len(current.executions)-1
-	expected := c.reference.runCase(respelled)[index]
-	return describeDifference(actual, expected) == "" || c.dependsOnEarlierExecution(respelled, index, actual, expected)
-}
-
-// isDocumentedDifference judges the execution at index, which later ones cannot affect.
+// isDocumentedDifference judges the execution at index, which later ones cannot affect. For a documented form,
+// actual must be MySQL's outcome of an equivalent statement: with the form respelled, with the values as literals, or both.
 func (c *comparison) isDocumentedDifference(current testCase, index int, actual, expected outcome) bool {
-	current.executions = current.executions[:index+1]
-	if expected.err != nil && strings.HasPrefix(expected.err.Message, "Illegal mix of collations") {
-		return latin1ColumnPattern.MatchString(current.text)
-	}
-	if strings.Contains(current.String(), "_binary") && strings.Contains(strings.Join(expected.rows, ""), "base64:type15:") {
+	if slices.ContainsFunc(actual.rows, longJSONTimePattern.MatchString) && describeDifference(removeJSONHours(actual), removeJSONHours(expected)) == "" {
 		return true
 	}
+	current.executions = current.executions[index : index+1]
+	var spellings []testCase
 	for _, difference := range documentedDifferences {
-		if difference.pattern.MatchString(current.String()) && (difference.pattern != utcSuffixPattern || c.matchesWithoutUTCSuffix(current, actual)) {
-			return true
+		if !difference.pattern.MatchString(current.String()) {
+			continue
+		} else if spellings == nil {
+			spellings = []testCase{current, current.inlineValues()}
+		}
+		for _, spelling := range spellings {
+			if text := difference.respell(spelling.String()); text != spelling.String() {
+				spellings = append(spellings, parseCase(c.t, text))
+			}
 		}
 	}
-	return slices.ContainsFunc(actual.rows, longJSONTimePattern.MatchString)
+	return slices.ContainsFunc(spellings, func(spelling testCase) bool {
+		return describeDifference(trimNumbers(actual), trimNumbers(c.reference.runCase(spelling)[0])) == ""
+	})
 }
 
 func TestMySQLContradictsItselfInDocumentedDifferences(t *testing.T) {

@@ -29,7 +29,9 @@ func (c testCase) String() string {
 		for _, bound := range values {
 			literals = append(literals, bound.literal)
 		}
-		parts = append(parts, strings.Join(literals, valueSeparator))
+		if literals != nil {
+			parts = append(parts, strings.Join(literals, valueSeparator))
+		}
 	}
 	return strings.Join(parts, executionSeparator)
 }

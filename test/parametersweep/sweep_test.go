@@ -3,6 +3,7 @@
 package parametersweep
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -91,7 +92,8 @@ func (c *comparison) checkCase(current testCase) error {
 		case isDocumentedRefusal(actual):
 			c.refusedCount++
 		default:
-			return fmt.Errorf("execution %d: %s", index+1, difference)
+			literal := c.reference.runCase(testCase{current.text, current.executions[index : index+1], false}.inlineValues())[0]
+			return fmt.Errorf("execution %d: %s; with literals in MySQL: %s", index+1, difference, cmp.Or(describeDifference(actual, literal), "equal"))
 		}
 	}
 	return nil
