@@ -109,6 +109,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [The wrong answers of f897b38, and the test of each](reported-defects.md)
 - [Suspected wrong answers](leads-answers.md)
 - [Suspected faults in upgrades, limits and the operator's commands](leads-operations.md)
+- [Suspected faults in SQL, snapshots, schema changes and dumps](leads-sql.md)
 - [Limits without a fix](limits-without-a-fix.md)
 - [Documents that promised different things](disagreeing-documents.md)
 - [One owner for each piece of state](type-split.md)

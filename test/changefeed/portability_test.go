@@ -358,3 +358,41 @@ func TestIndexedVirtualColumnTakesTheZoneOfItsReader(t *testing.T) {
 	output, err := clustertest.RunCommand(t, "check", "--dir", f.Directory)
 	require.NoError(t, err, output)
 }
+
+func TestReplicaFollowsDefinitionsThatMySQLRefusesAsWritten(t *testing.T) {
+	t.Parallel()
+	f, r := startFollowedFixture(t)
+	f.Execute(f.db, "CREATE TABLE products (seller INT, sku VARCHAR(64), PRIMARY KEY (seller, sku))", "INSERT INTO products VALUES (1, 'a'), (1, 'b'), (2, 'c')",
+		"CREATE INDEX by_sku ON products (sku(8))", "CREATE TABLE copied LIKE products", "DROP INDEX by_sku ON copied",
+		"CREATE TABLE "+strings.Repeat("表", 50)+" (id INT PRIMARY KEY)", "CREATE TABLE "+strings.Repeat("表", 49)+" (id INT PRIMARY KEY)",
+		"CREATE VIEW hinted AS SELECT p.sku FROM products p USE INDEX (missing) IGNORE KEY FOR JOIN (absent) JOIN products FORCE INDEX (by_sku) USING (seller)",
+		"CREATE VIEW newest AS SELECT * FROM products WHERE sku IN (SELECT sku FROM products USE INDEX (missing) ORDER BY sku DESC LIMIT 2)",
+		`CREATE VIEW nested AS SELECT sku FROM products p WHERE (seller, seller) NOT IN ((SELECT seller, seller FROM products WHERE sku >= ALL
+			(SELECT sku FROM products WHERE seller = p.seller ORDER BY sku LIMIT 1) ORDER BY sku DESC LIMIT 1))`,
+		"CREATE VIEW united AS SELECT sku FROM products WHERE sku = ANY ((SELECT sku FROM products ORDER BY sku LIMIT 1) UNION SELECT 'c')",
+		"DROP INDEX by_sku ON products",
+		`CREATE TABLE orders (id INT PRIMARY KEY, created_at DATETIME, note VARCHAR(30), age INT AS (DATEDIFF(created_at, '2020-01-01T00:00:00Z')) STORED,
+			CHECK (created_at > '2020-01-01T00:00:00Z' AND created_at NOT IN ('2021-01-01T00:00:00.5Z', '2021-01-01') AND note = '2020-01-01T00:00:00Z'))`,
+		"INSERT INTO orders (id, created_at, note) VALUES (1, '2024-01-01', '2020-01-01T00:00:00Z')", "CREATE TABLE notes (id INT PRIMARY KEY, body TEXT DEFAULT 'none')")
+	const addColumn = "ALTER TABLE notes ADD body_length INT AS (LENGTH(body)) STORED AFTER id"
+	_, err := f.db.Exec(addColumn)
+	require.ErrorContains(t, err, "3107")
+	f.Execute(f.db, "SET unique_checks = 0", addColumn, "INSERT INTO notes (id) VALUES (1)")
+	r.requireReplicated(f)
+}
+
+func TestDumpOfKeyBesideUniquePrefixLoads(t *testing.T) {
+	t.Parallel()
+	f := startSmallFixture(t)
+	f.db.SetMaxOpenConns(1)
+	for _, key := range []string{"PRIMARY KEY (code)", "UNIQUE KEY whole (id, code)"} {
+		f.Execute(f.db, "CREATE TABLE codes (id INT NOT NULL, code VARCHAR(64) NOT NULL, UNIQUE KEY by_start (code(2)))", "ALTER TABLE codes ADD "+key)
+		definition := listRows(t, f.db, "SHOW CREATE TABLE codes")
+		f.Execute(f.db, "DROP TABLE codes", "SET unique_checks = 0", strings.TrimPrefix(definition[0], "codes "), "SET unique_checks = 1",
+			"INSERT INTO codes VALUES (1, 'abc')")
+		require.Equal(t, definition, listRows(t, f.db, "SHOW CREATE TABLE codes"))
+		_, err := f.db.Exec("INSERT INTO codes VALUES (2, 'abd')")
+		require.ErrorContains(t, err, "1062")
+		f.Execute(f.db, "DROP TABLE codes")
+	}
+}

@@ -1,5 +1,7 @@
 package protocol
 
+import "slices"
+
 // HasRowID reports whether the table was declared without a primary key, and so has a hidden one.
 func (t *Table) HasRowID() bool {
 	return len(t.Columns) > 0 && t.Columns[len(t.Columns)-1].IsRowId
@@ -90,4 +92,9 @@ func findPrefixLength(prefixes []*KeyPrefix, columnID uint32) uint32 {
 		}
 	}
 	return 0
+}
+
+// ListPartitionedGroups omits the table groups that no table has joined yet. A request for their keys finds no route. c may be nil.
+func (c *Catalog) ListPartitionedGroups() []*TableGroup {
+	return slices.DeleteFunc(slices.Clone(c.GetGroups()), func(group *TableGroup) bool { return group.Layout == nil })
 }

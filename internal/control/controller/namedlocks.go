@@ -24,6 +24,8 @@ type namedLockTable struct {
 	state  *clusterState
 	leases map[string]*namedLockLease // Guarded by state.mu.
 	waits  map[uint64]namedLockWait   // By the token of the acquisition. Guarded by state.mu.
+	// cancelTimes has, by token, the releases that found no lease. Their acquisitions may still arrive. Guarded by state.mu.
+	cancelTimes map[uint64]time.Time
 }
 
 // namedLockWait is the last refused acquisition of a session that holds other locks and will poll again.
@@ -49,6 +51,7 @@ func (t *namedLockTable) expireLocks() {
 		_ = t.state.commitUpdate(t.state.ctx, func(u *update) error {
 			t.deleteExpiredLocks(u, "")
 			maps.DeleteFunc(t.waits, func(_ uint64, lockWait namedLockWait) bool { return time.Since(lockWait.pollTime) > lockWaitLifetime })
+			maps.DeleteFunc(t.cancelTimes, func(_ uint64, cancelTime time.Time) bool { return time.Since(cancelTime) > protocol.NamedLockLease })
 			return nil
 		})
 	}
@@ -85,7 +88,12 @@ func (t *namedLockTable) changeNamedLock(
 	err = t.state.commitUpdate(ctx, func(u *update) error {
 		holder = t.getHolder(lock.Name)
 		delete(t.waits, lock.Token)
-		switch isHolder := holder.Token != 0 && holder.Token == lock.Token; {
+		isHolder := holder.Token != 0 && holder.Token == lock.Token
+		if !isHolder && request.Action == protocol.NamedLockRequest_RELEASE {
+			t.cancelTimes[lock.Token] = time.Now()
+		}
+		switch _, isCancelled := t.cancelTimes[lock.Token]; {
+		case isCancelled && request.Action == protocol.NamedLockRequest_ACQUIRE:
 		case isHolder && request.Action == protocol.NamedLockRequest_RELEASE:
 			holder = &protocol.NamedLock{}
 			t.deleteLock(u, lock.Name)

@@ -41,7 +41,7 @@ func newService(ctx context.Context, c *Controller, term uint64) *service {
 		copier:       &catalogCopier{state: state, lock: make(semaphore, 1)},
 		routePages:   &routePageCache{state: state, lookupSlots: make(chan struct{}, maxConcurrentLookups)},
 		hotValues:    &hotValueTable{state: state, texts: map[string]*valueText{}},
-		namedLocks:   &namedLockTable{state: state, leases: map[string]*namedLockLease{}, waits: map[uint64]namedLockWait{}},
+		namedLocks:   &namedLockTable{state: state, leases: map[string]*namedLockLease{}, waits: map[uint64]namedLockWait{}, cancelTimes: map[uint64]time.Time{}},
 		kills:        &killRelay{startTime: state.startTime},
 	}
 	s.operators = &operatorRunner{state, s.hotValues}

@@ -83,6 +83,19 @@ func TestNamedLocksDoNotLimitSessionTables(t *testing.T) {
 	})
 }
 
+func TestReleaseOfNamedLockOvertakesItsAcquisition(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		changeLock := func(action protocol.NamedLockRequest_Action, token uint64) (holderToken uint64) {
+			holder, err := c.client.ChangeNamedLock(c.ctx, action, &protocol.NamedLock{Name: "job", Token: token})
+			require.NoError(c.t, err)
+			return holder.Token
+		}
+		changeLock(protocol.NamedLockRequest_RELEASE, 1)
+		require.Zero(c.t, changeLock(protocol.NamedLockRequest_ACQUIRE, 1))
+		require.EqualValues(c.t, 3, changeLock(protocol.NamedLockRequest_ACQUIRE, 3))
+	})
+}
+
 func TestLoadingTableCannotBeTruncated(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		require.NoError(c.t, c.changeSchema(newCreateDatabase("shop")))

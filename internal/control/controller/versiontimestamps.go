@@ -53,7 +53,7 @@ func (s *clusterState) stampUpgradedTables() {
 		if !slices.ContainsFunc(definition.Tables, func(table *protocol.Table) bool { return definition.VersionTimestamps[table.Id] == 0 }) {
 			return
 		}
-		if err := s.stampAfterBarrier(barriers, definition.Groups); err != nil {
+		if err := s.stampAfterBarrier(barriers, definition.ListPartitionedGroups()); err != nil {
 			s.controller.config.Logger.Debug("the upgraded tables have no version timestamps yet", "error", err)
 		}
 	}

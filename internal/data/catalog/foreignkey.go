@@ -40,7 +40,7 @@ func (s *Snapshot) hasSameLinks(previous *Snapshot) bool {
 		})
 }
 
-// linkForeignKeys links them in the order of their names, in which InnoDB applies their actions.
+// linkForeignKeys links them in the order of their names, in which InnoDB applies the actions of those that share an index of the parent.
 func (s *Snapshot) linkForeignKeys() error {
 	type ownedKey struct {
 		*protocol.ForeignKey

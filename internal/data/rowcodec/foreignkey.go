@@ -50,6 +50,9 @@ func LinkForeignKey(definition *protocol.ForeignKey, child, parent *Schema) erro
 		return column.ValueKind == parentColumn.ValueKind && column.Scale == parentColumn.Scale
 	})
 	parent.References = append(parent.References, key)
+	slices.SortStableFunc(parent.References, func(left, right *ForeignKey) int { // InnoDB applies the actions index by index.
+		return parent.getIndexRank(left.ParentIndex) - parent.getIndexRank(right.ParentIndex)
+	})
 	parent.ForeignKeyColumns |= newColumnSet(key.ParentColumns)
 	// ALTER TABLE may not yet have given a column without values its final type.
 	if !slices.ContainsFunc(columns, func(columnIndex int) bool { return child.Columns[columnIndex].rejectsValues }) {
@@ -116,4 +119,12 @@ func (s *Schema) BuildProbeKey() []byte {
 	key := make([]byte, s.vectorLength)
 	copy(key, s.AppendHashPrefix(nil, nil))
 	return binary.BigEndian.AppendUint32(key, s.Table.Id)
+}
+
+// getIndexRank orders the primary key, also one that was added, before the other indexes.
+func (s *Schema) getIndexRank(index *Index) int {
+	if index.Name == "PRIMARY" {
+		return -1
+	}
+	return slices.Index(s.AllIndexes, index)
 }

@@ -22,8 +22,8 @@ var allKeys = spanSet{{End: kvclient.NewGroupSpan(math.MaxUint32).Start}}
 
 // waitForClock returns once reads at timestamp are valid, or an error with reason.
 func (c *Reader) waitForClock(ctx context.Context, timestamp hlc.Timestamp, reason string) error {
-	if known := c.Catalog.Load(); known != nil && len(known.Catalog.GetGroups()) > 0 {
-		if err := c.discoverStores(ctx, kvclient.NewGroupSpan(known.Catalog.Groups[0].Id).Start); err != nil {
+	if known := c.Catalog.Load(); known != nil && len(known.Catalog.GetTables()) > 0 {
+		if err := c.discoverStores(ctx, kvclient.NewGroupSpan(known.Catalog.Tables[0].GroupId).Start); err != nil {
 			return err
 		}
 	}

@@ -136,7 +136,7 @@ func (c *Reader) listBarrierGroups(spans spanSet) (groupIDs []uint32) {
 
 func (c *Reader) listKnownGroups() []*protocol.TableGroup {
 	if known := c.Catalog.Load(); known != nil {
-		return known.Permanent.GetGroups()
+		return known.Permanent.ListPartitionedGroups()
 	}
 	return nil
 }

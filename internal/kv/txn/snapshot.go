@@ -28,7 +28,7 @@ func (t *Transaction) trackReads(ctx context.Context) context.Context {
 
 // TakeSnapshot makes all queries of a new transaction read the present state of the permanent tables of known, and of temporaryGroups.
 func (t *Transaction) TakeSnapshot(ctx context.Context, known *catalog.Snapshot, temporaryGroups ...*protocol.TableGroup) error {
-	taken, err := t.client.TakeGroupSnapshot(ctx, slices.Concat(known.Permanent.Groups, temporaryGroups))
+	taken, err := t.client.TakeGroupSnapshot(ctx, slices.Concat(known.Permanent.ListPartitionedGroups(), temporaryGroups))
 	if err == nil {
 		t.snapshot.Fix(taken, known)
 	}

@@ -19,7 +19,9 @@ func (s *Session) DefineTable(ctx context.Context, node *syntax.CreateTable, dat
 }
 
 func (x *execution) translateTable(node *syntax.CreateTable, database *protocol.Database) (*protocol.CreateTable, error) {
-	request, err := ddl.NewTable(node, database, x.evaluateForColumn)
+	definition := *node
+	definition.IsFromDump = x.isLoadingDump()
+	request, err := ddl.NewTable(&definition, database, x.evaluateForColumn)
 	if err != nil {
 		return nil, err
 	}

@@ -31,7 +31,7 @@ func (s *Session) getPublishedLockOwner() string {
 func (x *execution) verifyOwnerLocks(hasController bool) error {
 	var groupIDs []uint32
 	x.excludedGroups = map[uint32]error{}
-	for _, group := range x.initialCatalog.Permanent.GetGroups() {
+	for _, group := range x.initialCatalog.Permanent.ListPartitionedGroups() {
 		if hasController || x.engine.kv.Routes.Find(hashvector.AppendGroupPrefix(nil, group.Id)) != nil {
 			groupIDs = append(groupIDs, group.Id)
 		} else {

@@ -161,7 +161,7 @@ func (x *execution) takePresentTimestamp() (timestamp hlc.Timestamp, err error) 
 			break
 		}
 		var taken *scan.Snapshot
-		if taken, err = x.engine.kv.TakeGroupSnapshot(x.ctx, known.Permanent.Groups); err == nil {
+		if taken, err = x.engine.kv.TakeGroupSnapshot(x.ctx, known.Permanent.ListPartitionedGroups()); err == nil {
 			var snapshot scan.TransactionSnapshot
 			snapshot.Fix(taken, known)
 			timestamp = max(snapshot.GetTimestamp(), x.engine.kv.Config.Pool.GetClock().Get())

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
@@ -131,8 +133,8 @@ func formatPartitioning(schema *rowcodec.Schema) (portable, extension string) {
 	return "", clause
 }
 
-// hasPortablePartitioning reports whether each unique index has all partition columns, those fit in a key,
-// and the table has no part in a foreign key, as MySQL and MariaDB require.
+// hasPortablePartitioning reports whether each unique index has all partition columns, no index has a prefix of one, those fit in a key,
+// the partition's file name is valid, and the table has no part in a foreign key, as MySQL and MariaDB require.
 func hasPortablePartitioning(schema *rowcodec.Schema) bool {
 	const maxFixedBytes = 30 // Of a DECIMAL. It also covers the length before a string.
 	var byteCount uint64
@@ -144,10 +146,27 @@ func hasPortablePartitioning(schema *rowcodec.Schema) bool {
 	}
 	isShown := func(key *rowcodec.ForeignKey) bool { return !key.Definition.IsPending }
 	isLinked := slices.ContainsFunc(schema.ForeignKeys, isShown) || slices.ContainsFunc(schema.References, isShown)
-	return !isLinked && byteCount <= rowcodec.MaxDeclaredKeyBytes && !slices.ContainsFunc(schema.AllIndexes, func(index *rowcodec.Index) bool {
-		isMissing := func(columnIndex int) bool { return !slices.Contains(index.Columns, columnIndex) }
-		return index.Unique && schema.IsDefined(index) && slices.ContainsFunc(schema.PartitionColumns, isMissing)
-	})
+	excludesPartitioning := func(index *rowcodec.Index) bool {
+		isMissing := func(columnIndex int) bool { return index.Unique && !slices.Contains(index.Columns, columnIndex) }
+		hasPrefix := func(id uint32) bool { return schema.Table.FindIndexByID(index.ID).FindDeclaredPrefixLength(id) != 0 }
+		return schema.IsDefined(index) && (slices.ContainsFunc(schema.PartitionColumns, isMissing) || slices.ContainsFunc(schema.Table.PartitionColumnIds, hasPrefix))
+	}
+	return !isLinked && byteCount <= rowcodec.MaxDeclaredKeyBytes && fitsPartitionFileName(schema.Table.Name) &&
+		!slices.ContainsFunc(schema.AllIndexes, excludesPartitioning)
+}
+
+// fitsPartitionFileName reports whether InnoDB can create a partition of a table with name. It encodes a character in up to five bytes.
+func fitsPartitionFileName(name string) bool {
+	const maxFileNameBytes, encodedCharacterBytes = 255, 5
+	byteCount := len("#p#p0.ibd")
+	for _, character := range name {
+		if character < utf8.RuneSelf && (character == '_' || unicode.IsLetter(character) || unicode.IsDigit(character)) {
+			byteCount++
+		} else {
+			byteCount += encodedCharacterBytes
+		}
+	}
+	return byteCount <= maxFileNameBytes
 }
 
 func formatColumnList(schema *rowcodec.Schema, columnIndexes []int) string {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -61,7 +62,8 @@ func listPortabilityErrors(table *protocol.Table) []error {
 // listLaterDefaults returns the inputs of column that follow it in table and have an expression as their default.
 func listLaterDefaults(table *protocol.Table, column *protocol.Column) (inputs []*protocol.Column) {
 	for _, id := range column.Generation.GetColumnIds() {
-		if input := table.FindColumnByID(id); strings.HasPrefix(input.DefaultSql, "(") && slices.Index(table.Columns, input) > slices.Index(table.Columns, column) {
+		input := table.FindColumnByID(id)
+		if strings.HasPrefix(formatDefault(input, time.UTC), "(") && slices.Index(table.Columns, input) > slices.Index(table.Columns, column) {
 			inputs = append(inputs, input)
 		}
 	}

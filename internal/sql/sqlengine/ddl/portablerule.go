@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -84,6 +85,42 @@ func collateLiterals(table *protocol.Table, node ast.Expr, collations map[*ast.U
 	return textSources{}
 }
 
+// utcLiteralPattern matches a datetime with the suffix Z, which MySQL ignores in a query and refuses in a rule.
+var utcLiteralPattern = regexp.MustCompile(`^'[\d-]+[T ][\d:.]+[Zz]'$`)
+
+// findTimeOperands returns the operands in root of the differences of times, and of the comparisons with a column that has a date.
+func findTimeOperands(table *protocol.Table, root ast.Expr) map[ast.Expr]bool {
+	isReadAsTime := map[ast.Expr]bool{}
+	hasDate := func(operand ast.Expr) bool {
+		column, isColumn := ast.StripParentheses(operand).(*ast.Column)
+		if !isColumn {
+			return false
+		}
+		columnType, err := rowcodec.NewType(findColumn(table, column.Name).GetType())
+		return err == nil && columnType.ValueKind.HasDate()
+	}
+	ast.Walk(root, func(node ast.Expr) {
+		operands, readsTimes := ast.ListOperands(node), false
+		switch node := node.(type) {
+		case *ast.Call:
+			readsTimes = slices.Contains([]string{"datediff", "timediff", "timestampdiff"}, node.Name)
+		case *ast.Between:
+			readsTimes = slices.ContainsFunc(operands, hasDate)
+		case *ast.Comparison:
+			readsTimes = node.Operator != "like" && node.Operator != "regexp" && slices.ContainsFunc(operands, hasDate)
+			if list, isList := node.Right.(ast.Tuple); isList {
+				operands = slices.Concat(operands, list)
+			}
+		}
+		for _, operand := range operands {
+			if literal, isUnary := ast.StripParentheses(operand).(*ast.Unary); isUnary && readsTimes {
+				isReadAsTime[literal] = true
+			}
+		}
+	})
+	return isReadAsTime
+}
+
 // formatPortableRule returns the stored text of a rule of table in a form that means the same to MySQL and MariaDB.
 func formatPortableRule(table *protocol.Table, sql string) string {
 	if !strings.Contains(sql, "_utf8mb4'") {
@@ -95,12 +132,17 @@ func formatPortableRule(table *protocol.Table, sql string) string {
 	}
 	collations, replacements := map[*ast.Unary]string{}, map[*ast.Unary]string{}
 	collateLiterals(table, root, collations)
+	isReadAsTime := findTimeOperands(table, root)
 	ast.Walk(root, func(node ast.Expr) {
 		literal, isUnary := node.(*ast.Unary)
 		if !isUnary || !isStringLiteral(literal) {
 			return
 		}
 		text := ast.Format(literal.Operand)
+		if isReadAsTime[node] && utcLiteralPattern.MatchString(text) {
+			replacements[literal] = literal.Operator + text[:len(text)-len("Z'")] + "'"
+			return
+		}
 		hasEscape := strings.ContainsAny(text[1:len(text)-1], `'\`)
 		if !hasEscape { // MariaDB stores a string after an introducer without its escapes.
 			text = literal.Operator + text

@@ -116,7 +116,14 @@ func defineKeys(table *protocol.Table, statement *syntax.CreateTable) error {
 			definitions[table.Indexes[len(table.Indexes)-1]] = node
 		}
 	}
-	if promoteUniqueIndex(table, statement.PartitionColumns); table.PrimaryKeyColumnIds == nil {
+	if keyIDs := table.PrimaryKeyColumnIds; statement.IsFromDump && hasPrefixOf(table, keyIDs) { // Only an added primary key allows that.
+		table.PrimaryKeyColumnIds = nil
+		added := &protocol.Index{Unique: true, Public: true, ColumnIds: keyIDs}
+		if err := cmp.Or(addRowID(table, statement.PartitionColumns), addPrimaryKeyIndex(table, added)); err != nil {
+			return err
+		}
+		definitions[added] = &syntax.IndexDefinition{IsPrimary: true}
+	} else if promoteUniqueIndex(table, statement.PartitionColumns); table.PrimaryKeyColumnIds == nil {
 		if err := addRowID(table, statement.PartitionColumns); err != nil {
 			return err
 		}
@@ -132,6 +139,13 @@ func defineKeys(table *protocol.Table, statement *syntax.CreateTable) error {
 		}
 	}
 	return nil
+}
+
+// hasPrefixOf reports whether an index of table stores a prefix of one of columnIDs, which then cannot be in the key of its rows.
+func hasPrefixOf(table *protocol.Table, columnIDs []uint32) bool {
+	return slices.ContainsFunc(table.Indexes, func(index *protocol.Index) bool {
+		return slices.ContainsFunc(columnIDs, func(id uint32) bool { return index.FindPrefixLength(id) != 0 })
+	})
 }
 
 // CopyTable translates CREATE TABLE ... LIKE. The copy joins the explicit table
@@ -280,7 +294,7 @@ func sortUniqueIndexes(table *protocol.Table) {
 }
 
 // promoteUniqueIndex makes the first NOT NULL unique index the primary key of a
-// table that has none, as InnoDB does, unless that index lacks a partition column.
+// table that has none, as InnoDB does, unless that index lacks a partition column, or another has a prefix of one of its columns.
 func promoteUniqueIndex(table *protocol.Table, partitionColumnNames []string) {
 	position := slices.IndexFunc(table.Indexes, func(index *protocol.Index) bool {
 		return index.Unique && !hasNullableColumn(table, index) && len(index.Prefixes) == 0
@@ -288,7 +302,8 @@ func promoteUniqueIndex(table *protocol.Table, partitionColumnNames []string) {
 	isMissing := func(name string) bool {
 		return !slices.Contains(table.Indexes[position].ColumnIds, findColumn(table, name).GetId())
 	}
-	if table.PrimaryKeyColumnIds == nil && position >= 0 && !slices.ContainsFunc(partitionColumnNames, isMissing) {
+	if table.PrimaryKeyColumnIds == nil && position >= 0 && !slices.ContainsFunc(partitionColumnNames, isMissing) &&
+		!hasPrefixOf(table, table.Indexes[position].ColumnIds) {
 		table.PrimaryKeyColumnIds, table.HasPromotedKey = table.Indexes[position].ColumnIds, true
 		table.PromotedKeyName = table.Indexes[position].Name
 		table.Indexes = slices.Delete(table.Indexes, position, position+1)

@@ -121,6 +121,9 @@ func (c viewChanges) addDefinition(database string, view *protocol.View) {
 		return
 	}
 	restricted, err := RestrictViewInputs(database, view, c.next.listColumns)
+	if err == nil {
+		restricted.Sql, err = syntax.FormatPortableQuery(restricted.Sql)
+	}
 	if !isValid || err != nil {
 		const missingName = "`hotsplit missing table`"
 		prefix := "CREATE OR REPLACE DEFINER=" + ast.QuoteName(view.DefinerUser) + "@" + ast.QuoteName(view.DefinerHost) + " SQL SECURITY INVOKER VIEW "

@@ -94,7 +94,10 @@ func (p *parser) readNamedTable(name ast.TableName) *ast.Table {
 	if table.Alias = table.Name.Name; p.accept("AS") || p.isAtAlias() {
 		table.Alias, table.HasAlias = p.readIdentifier(), true
 	}
-	p.skipIndexHints()
+	hintStart := p.PreviousEnd
+	if p.skipIndexHints(); p.portableEdits != nil && p.PreviousEnd > hintStart {
+		p.portableEdits = append(p.portableEdits, textEdit{hintStart, p.PreviousEnd, " "})
+	}
 	return table
 }
 

@@ -122,7 +122,9 @@ func (p *parser) readComparison(left ast.Expr, operator string) ast.Expr {
 	comparison := &ast.Comparison{Operator: operator, Left: left}
 	if operator != "<=>" && (p.isAt("ALL (") || p.isAt("ANY (") || p.isAt("SOME (")) {
 		comparison.Quantifier = strings.Replace(p.readKeyword(), "some", "any", 1)
+		start := p.Start
 		comparison.Right = p.readSubquery()
+		p.wrapLimitedSubquery(comparison, start)
 	} else {
 		comparison.Right = p.readOperand(precedencePredicate)
 	}
@@ -140,7 +142,9 @@ func (p *parser) readPredicate(left ast.Expr, operator string) ast.Expr {
 	}
 	comparison := &ast.Comparison{Operator: operator, Left: left, IsNegated: isNegated}
 	if operator == "in" {
+		start := p.Start
 		comparison.Right = p.readParenthesized()
+		p.wrapLimitedSubquery(comparison, start)
 		return comparison
 	}
 	comparison.Right = p.readOperand(precedenceBitOr)

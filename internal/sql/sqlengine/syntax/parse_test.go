@@ -120,6 +120,7 @@ func FuzzParse(f *testing.F) {
 		"INSERT t (a) VALUES (1), (DEFAULT) AS n ON DUPLICATE KEY UPDATE a = VALUES(a)", "DELETE a.* FROM a, b WHERE c->'$' = 1",
 		"ALTER TABLE t ADD c INT DEFAULT -1 FIRST, ADD UNIQUE GLOBAL INDEX i (c) COVERING (d), COMMENT 'e'",
 		"LOAD DATA LOCAL INFILE 'f' INTO TABLE t FIELDS ENCLOSED BY '' IGNORE 1 LINES (a, @b) SET c = @b",
+		"SELECT 1 FROM t USE INDEX (i) WHERE (a, b) IN ((SELECT a, b FROM u IGNORE KEY ()WHERE c > ALL (SELECT 1 LIMIT 1) LIMIT 2))",
 	} {
 		f.Add(seed, false)
 	}
@@ -131,6 +132,10 @@ func FuzzParse(f *testing.F) {
 		}
 		if node, err := ParseExpression(text); err == nil {
 			require.NotEmpty(t, ast.Format(node))
+		}
+		if portable, err := FormatPortableQuery(text); err == nil {
+			_, err = Parse(portable, Options{IsStored: true})
+			require.NoError(t, err, portable)
 		}
 		var shape lexer.Shape
 		options := Options{Mode: Mode{ANSIQuotes: hasANSIQuotes}, ExtractsLiterals: true}

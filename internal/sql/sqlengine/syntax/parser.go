@@ -28,6 +28,8 @@ type parser struct {
 	reservedNameOffsets map[int]bool
 	// tableReferences is nil outside RestrictTableColumns.
 	tableReferences []tableReference
+	// portableEdits is nil outside FormatPortableQuery.
+	portableEdits []textEdit
 	// searchAssignsInsertID and readsInsertID are explained at refuseOrderDependentInsertID.
 	searchAssignsInsertID, readsInsertID bool
 	// insertIDCallCount counts the calls of LAST_INSERT_ID, with or without an argument.

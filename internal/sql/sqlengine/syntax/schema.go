@@ -30,6 +30,8 @@ type CreateTable struct {
 	Options     ObjectOptions
 	Partitioning
 	IsTemporary bool
+	// IsFromDump is not set by the parser. It says that the primary key may have been added by ALTER TABLE.
+	IsFromDump bool
 	// Insert, unless nil, has the query of CREATE TABLE ... SELECT, and no table or columns.
 	Insert *ast.Insert
 }
