@@ -123,6 +123,8 @@ type Checks struct {
 	Rows    []*protocol.RowCheck
 	Ranges  []*protocol.RangeCheck
 	Schemas kvclient.SchemaSet
+	// VisitSpilled, if not nil, visits further Rows and Ranges of a transaction's snapshot, in batches.
+	VisitSpilled func(ctx context.Context, visit func(Checks) error) error
 	// IsIncomplete says that a transaction has made more reads of its snapshot than it could record.
 	IsIncomplete bool
 }

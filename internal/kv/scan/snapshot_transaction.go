@@ -45,6 +45,9 @@ func (s *TransactionSnapshot) SetLaterCatalog(later *catalog.Snapshot) {
 	s.current.laterCatalog = later
 }
 
+// IsFixed reports whether Fix has set the snapshot, which no query then replaces.
+func (s *TransactionSnapshot) IsFixed() bool { return s.isFixed }
+
 // GetCatalog returns the catalog of the snapshot, or nil if there is none.
 func (s *TransactionSnapshot) GetCatalog() *catalog.Snapshot { return s.catalog }
 
@@ -263,6 +266,11 @@ func (c *Reader) compareChecks(ctx context.Context, checks Checks) error {
 			Schema: schemas[check.Selection.TableId], Selection: check.Selection, Digest: check.Digest, HashKey: check.Digest.HashKey,
 		})
 	}
-	_, _, err := c.compareReads(ctx, reads, time.Time{})
-	return err
+	if _, _, err := c.compareReads(ctx, reads, time.Time{}); err != nil || checks.VisitSpilled == nil {
+		return err
+	}
+	return checks.VisitSpilled(ctx, func(batch Checks) error {
+		batch.Schemas = checks.Schemas
+		return c.compareChecks(ctx, batch)
+	})
 }

@@ -78,7 +78,8 @@ func (t *Transaction) RunSnapshotQuery(ctx context.Context, known *catalog.Snaps
 			t.forgetReads(mark)
 			t.uncachePartlyCheckedRows()
 			return scan.Checks{
-				Rows: t.rowChecks, Ranges: t.rangeChecks, Schemas: t.schemas, IsIncomplete: t.size.hasUnrecordedReads || t.size.hasUnrecordedRanges,
+				Rows: t.rowChecks, Ranges: t.rangeChecks, Schemas: t.schemas, VisitSpilled: t.spilled.visitChecks,
+				IsIncomplete: (t.size.hasUnrecordedReads || t.size.hasUnrecordedRanges) && (t.spilled == nil || t.spilled.isIncomplete),
 			}
 		}
 	}
@@ -91,6 +92,7 @@ func (t *Transaction) RunSnapshotQuery(ctx context.Context, known *catalog.Snaps
 	if errors.Is(err, kvclient.ErrStaleSchema) { // The caller repeats the query.
 		t.forgetReads(mark)
 	}
+	t.spilled.endQuery()
 	t.retained.hasQueriedWrite = true // A query that follows a write must agree with these reads, which no set has.
 	return err
 }
@@ -101,9 +103,20 @@ func (t *Transaction) DiscardSnapshotReads() bool {
 	if !t.CanReadSnapshot() || !t.HasTakenSnapshot() || t.isInSnapshotQuery || len(t.reads) == 0 {
 		return false
 	}
+	spilled := t.getSpilledChecks()
+	for _, check := range t.rowChecks {
+		spilled.addRow(check)
+	}
+	spilled.endQuery()
 	t.reads, t.rowChecks, t.cachedBytes = nil, nil, 0
 	t.size.byteCount, t.size.hasUnrecordedReads = t.size.byteCount+MaxTransactionBytes, true
 	return true
+}
+
+func (t *Transaction) releaseSnapshot() {
+	t.snapshot.Release()
+	t.spilled.close()
+	t.spilled = nil
 }
 
 // uncachePartlyCheckedRows precedes a replacement of the snapshot, on which their other columns may differ.
@@ -132,6 +145,7 @@ func (t *Transaction) markReads() readMark {
 // forgetReads removes the reads after mark from the validation and the cache of t, which has no writes or locks.
 func (t *Transaction) forgetReads(mark readMark) {
 	t.forgetScans(mark.scanMark)
+	t.spilled.discardQuery()
 	for _, check := range t.rowChecks[mark.rowCheckCount:] {
 		delete(t.reads, string(check.Key))
 	}

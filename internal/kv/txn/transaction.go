@@ -39,6 +39,7 @@ type Transaction struct {
 	reads       map[string]rowRead
 	cachedBytes int
 	rangeChecks []*protocol.RangeCheck
+	spilled     *spilledChecks
 	outdated    outdatedChecks
 	statement   statementReads
 	retained    retainedChecks
@@ -292,6 +293,12 @@ func (t *Transaction) recordRead(schema *rowcodec.Schema, row scan.Row, columns 
 	}
 	if t.size.addKey(len(row.Key)); t.size.byteCount-t.size.rangeByteCount > MaxTransactionBytes {
 		t.size.hasUnrecordedReads = true
+		if spilled := t.getSpilledChecks(); spilled != nil {
+			check := newRowCheck(schema, row.Key)
+			t.client.setCheckedColumns(check, schema, row.Value, columns)
+			spilled.addRow(check)
+			t.schemas = t.schemas.Add(schema)
+		}
 		return nil
 	}
 	read := rowRead{check: newRowCheck(schema, row.Key), isLocked: isLocked}
@@ -310,6 +317,10 @@ func (t *Transaction) recordRead(schema *rowcodec.Schema, row scan.Row, columns 
 // recordRange adds a check for the commit, which the caller may still extend.
 func (t *Transaction) recordRange(schema *rowcodec.Schema, check *protocol.RangeCheck) {
 	if t.size.addRange(check.SizeVT()); t.size.hasUnrecordedRanges {
+		if spilled := t.getSpilledChecks(); spilled != nil {
+			spilled.addRange(check)
+			t.schemas = t.schemas.Add(schema)
+		}
 		return
 	}
 	t.statement.addRangeRead(check)
@@ -322,7 +333,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	if t.commitBuffers == nil {
 		return sqlerror.New(sqlerror.Unknown, "transaction is already finished")
 	}
-	defer t.snapshot.Release()
+	defer t.releaseSnapshot()
 	if err := t.upgradeUndoneIncrements(ctx); err != nil {
 		t.Rollback()
 		t.commitBuffers = nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/spill"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
@@ -29,6 +30,8 @@ type TransactionOptions struct {
 	// read can then return a row whose commit a fault aborts; the reader's commit fails. Turn it on if
 	// the application acts on nothing that it read until COMMIT succeeds. See journal/row-locks.md.
 	PipelinesLocks bool
+	// SpillQuota, if not nil, limits the temporary file with the reads of a large snapshot transaction.
+	SpillQuota *spill.Quota
 }
 
 // SetOptions applies to the following calls.
@@ -39,7 +42,7 @@ func (t *Transaction) SetOptions(options TransactionOptions) {
 // Rollback discards the writes and releases the locks. It does nothing after Commit.
 func (t *Transaction) Rollback() {
 	if t.commitBuffers != nil {
-		t.snapshot.Release()
+		t.releaseSnapshot()
 		t.ReleaseRangeLocks()
 		t.locks.releaseAll()
 		t.locks = nil

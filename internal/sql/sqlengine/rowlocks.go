@@ -15,7 +15,7 @@ import (
 func (s *Session) getTransactionOptions() txn.TransactionOptions {
 	return txn.TransactionOptions{
 		LocksRows: true, ChecksInserts: !s.settings.defersInsertChecks, PipelinesLocks: s.settings.pipelinesLocks,
-		IsReadCommitted: strings.HasPrefix(s.current.isolation, "READ-"),
+		IsReadCommitted: strings.HasPrefix(s.current.isolation, "READ-"), SpillQuota: s.engine.spillQuota,
 	}
 }
 

@@ -210,12 +210,24 @@ func (c *client) checkResultDespiteChange(query, expected string) error {
 	return nil
 }
 
+// With 24 MiB, the reader also discards the keys that it has recorded in memory. The last range is read after the limit.
 func checkWideningIgnoresUnreadRows(c, other *client) {
 	c.createNamedRows()
-	reader := c.startLargeSnapshotReader(1 << 30)
-	defer reader.Close()
-	other.mustRun("INSERT INTO t VALUES (1, 'unread')")
-	knownissue.Expect(c.t, "large_read_only_checks_unread_rows", func() error { return reader.checkResultDespiteChange("SELECT id FROM u WHERE id = 7", "7") })
+	for _, test := range []struct {
+		memoryBytes      int64
+		change, expected string
+	}{
+		{1 << 30, "INSERT INTO t VALUES (1, 'unread')", "7"},
+		{24 << 20, "INSERT INTO t VALUES (1, 'also unread')", "7"},
+		{24 << 20, "INSERT INTO t VALUES (1, CONCAT(REPEAT('x', 900), 0))", "error 1213"},
+		{24 << 20, "INSERT INTO t VALUES (1, 'yes')", "error 1213"},
+	} {
+		reader := c.startLargeSnapshotReader(test.memoryBytes)
+		reader.expect("SELECT COUNT(*) FROM t WHERE seller = 1 AND name > 'y'", "0")
+		other.mustRun(test.change)
+		reader.expect("SELECT id FROM u WHERE id = 7", test.expected)
+		reader.Close()
+	}
 }
 
 func checkTablesKeyedByID(c, other *client) {
