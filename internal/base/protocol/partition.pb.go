@@ -571,7 +571,10 @@ type Failure struct {
 	// With OVERLOADED: the overload has outlasted a burst, so a retry only adds to it.
 	IsSustained bool `protobuf:"varint,4,opt,name=is_sustained,json=isSustained,proto3" json:"is_sustained,omitempty"`
 	// How long the store has delayed the request for its LeaderWait.
-	WaitedMs      uint32 `protobuf:"varint,5,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	WaitedMs uint32 `protobuf:"varint,5,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	// With NOT_LEADER: the store hears too few of the partition's other stores for a quorum, so it would
+	// refuse every partition with the same replicas. From cluster version 5.
+	LacksQuorum   bool `protobuf:"varint,6,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +642,13 @@ func (x *Failure) GetWaitedMs() uint32 {
 		return x.WaitedMs
 	}
 	return 0
+}
+
+func (x *Failure) GetLacksQuorum() bool {
+	if x != nil {
+		return x.LacksQuorum
+	}
+	return false
 }
 
 // LeaderWait lets a replica that does not lead delay a request until the partition has a new leader. It then
@@ -805,13 +815,14 @@ const file_partition_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\x04R\rleaderStoreId\x12\x1f\n" +
 	"\vleader_term\x18\x03 \x01(\x04R\n" +
-	"leaderTerm\"\xb7\x01\n" +
+	"leaderTerm\"\xda\x01\n" +
 	"\aFailure\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.hotsplit.FailureCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12'\n" +
 	"\x06routes\x18\x03 \x03(\v2\x0f.hotsplit.RouteR\x06routes\x12!\n" +
 	"\fis_sustained\x18\x04 \x01(\bR\visSustained\x12\x1b\n" +
-	"\twaited_ms\x18\x05 \x01(\rR\bwaitedMs\"}\n" +
+	"\twaited_ms\x18\x05 \x01(\rR\bwaitedMs\x12!\n" +
+	"\flacks_quorum\x18\x06 \x01(\bR\vlacksQuorum\"}\n" +
 	"\n" +
 	"LeaderWait\x12\x1d\n" +
 	"\n" +

@@ -101,6 +101,7 @@ type Client struct {
 	// repeatedReads limits the reads that are repeated for a follower's late report.
 	repeatedReads retryBudget
 	slowRetries   retryBudget // See chargeRetry.
+	quorumLosses  quorumLosses
 
 	lastAccountsProbe atomic.Pointer[accountsProbe] // The latest one that has succeeded, or nil.
 

@@ -87,6 +87,8 @@ type exchange struct {
 	leaderWaits          [maxPendingAttempts]time.Duration // How long each pending attempt may wait for one.
 	isWaitingStoreActive bool                              // The store of the latest attempt has since answered another request.
 	isLargeWrite         bool
+	quorumRound          quorumRound
+	isWaitingForQuorum   bool      // The request counts in quorumLosses.waitingCount.
 	activityTime         time.Time // When the store of a large write was last seen to send.
 	refresh              *lookup
 	window               *admission.Window // Counts the request until the exchange ends. May be nil.
@@ -105,6 +107,9 @@ func (e *exchange) run(op *Operation) error {
 	err := e.sendUntilAnswered(op)
 	e.slot.timer.Stop()
 	e.leaveWindow(err)
+	if e.isWaitingForQuorum {
+		e.client.quorumLosses.waitingCount.Add(-1)
+	}
 	if e.entry != nil && sqlerror.HasCode(err, sqlerror.Retryable) {
 		e.logTimeout()
 		if _, term := e.entry.GetLeader(); e.refusalRoundTrip >= minPacedRoundTrip && term == e.leaderTerm && !e.entry.IsPaced() {
@@ -140,7 +145,6 @@ func (e *exchange) logTimeout() {
 
 func (e *exchange) sendUntilAnswered(op *Operation) error {
 	initialRemaining := time.Until(op.Deadline)
-	remaining := initialRemaining
 	var busyStore *partitionmap.Store // Has the latest attempt, and gets another AttemptTimeout.
 	if started := op.Started; started != nil {
 		op.Started, initialRemaining = nil, op.Deadline.Sub(started.startTime)
@@ -151,19 +155,18 @@ func (e *exchange) sendUntilAnswered(op *Operation) error {
 		if !hasArrived && e.handleTimeout(e.firstStore, AttemptTimeout) {
 			busyStore = e.firstStore
 		}
-		if !hasArrived {
-			remaining = time.Until(op.Deadline) // The copy's send time derives from it.
-		}
 	}
-	for ; ; remaining = time.Until(op.Deadline) {
-		if remaining <= 0 || op.Ctx.Err() != nil {
-			return op.CheckDeadline(e.reason)
-		}
-		e.elapsed = initialRemaining - remaining
+	for {
 		entry, err := e.client.FindRoute(op, e.key)
 		if err != nil {
 			return err
 		}
+		// The send time of an attempt derives from remaining, so nothing may block between the two.
+		remaining := time.Until(op.Deadline)
+		if remaining <= 0 || op.Ctx.Err() != nil {
+			return op.CheckDeadline(e.reason)
+		}
+		e.elapsed = initialRemaining - remaining
 		store, delay := busyStore, e.getAttemptTimeout()
 		if store != nil {
 			busyStore = nil
@@ -174,6 +177,9 @@ func (e *exchange) sendUntilAnswered(op *Operation) error {
 			isLeaderLive := e.isLeaderLive && !e.hasWaited
 			if e.endRound() {
 				return ErrStaleSchema
+			}
+			if !e.tryWaitForQuorum(op) {
+				return sqlerror.New(sqlerror.Retryable, "partition %d has no quorum; not applied, retry after a delay", entry.PartitionID)
 			}
 			if e.pendingCount > 0 {
 				op.Backoff = MaxBackoff // Replacing a silent leader takes far longer than the first backoffs.
@@ -212,8 +218,18 @@ func (e *exchange) getAttemptTimeout() time.Duration {
 // partition starts a new round at once.
 func (e *exchange) chooseStore(op *Operation, entry *partitionmap.Entry) *partitionmap.Store {
 	leader, term := entry.GetLeader()
+	isFirstRound := e.entry == nil
 	if entry != e.entry || term != e.leaderTerm {
+		if !isFirstRound {
+			e.quorumRound = fullRound
+		}
 		e.entry, e.leaderTerm, e.tried, e.refusalRoundTrip = entry, term, e.tried[:0], 0
+	}
+	if e.quorumRound == noRound {
+		if e.quorumRound = e.client.quorumLosses.beginRound(entry, isFirstRound); e.quorumRound == noRound {
+			e.hasReplica, e.reason = true, "the partition has no quorum"
+			return nil
+		}
 	}
 	if entry.IsPaced() && !e.ownsRound {
 		if e.ownsRound = e.pendingCount == 0 && entry.TryBeginRound(); !e.ownsRound {
@@ -221,7 +237,8 @@ func (e *exchange) chooseStore(op *Operation, entry *partitionmap.Entry) *partit
 		}
 	}
 	isUntried := func(store *partitionmap.Store) bool {
-		return e.pendingCount < maxPendingAttempts && !slices.Contains(e.tried, store) && !slices.Contains(e.pending[:e.pendingCount], store)
+		return e.pendingCount < maxPendingAttempts && !slices.Contains(e.tried, store) && !slices.Contains(e.pending[:e.pendingCount], store) &&
+			(e.quorumRound != probeRound || !store.IsSilent())
 	}
 	// The other operations release locks, or have finished work to lose.
 	mayWait := op.IsSheddable || e.method == protocol.MethodRead
@@ -301,6 +318,7 @@ func (e *exchange) endRound() (isDropped bool) {
 		e.refresh = e.client.startRefresh(e.key, e.isMisrouted)
 	}
 	e.tried, e.hasReplica, e.isMisrouted, e.isLeaderLive, e.ownsRound = e.tried[:0], false, false, false, false
+	e.quorumRound = noRound
 	return isDropped
 }
 
@@ -340,6 +358,7 @@ func (e *exchange) handleReply(op *Operation, received reply) bool {
 		store.RecordLateAnswer()
 	}
 	e.updatePacing(failure, roundTrip)
+	e.client.quorumLosses.recordReply(e.entry, store, failure)
 	if failure == nil {
 		e.entry.ConfirmLeader(store)
 		e.client.slowRetries.recordSuccess()

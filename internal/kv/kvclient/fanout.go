@@ -57,7 +57,7 @@ func (c *Client) TryReads(
 				return nil //nolint:nilerr // The caller's retry reports it.
 			}
 			leader, _ := entry.GetLeader()
-			if leader.IsSilent() || entry.IsPaced() || !c.allowsAttempt(leader, op.Deadline) {
+			if leader.IsSilent() || c.isPaced(entry) || !c.allowsAttempt(leader, op.Deadline) {
 				replies <- indexedReply{index, reply{err: transport.ErrNotSent}}
 				continue
 			}

@@ -16,7 +16,7 @@ const maxLeaderWait = (busyStoreTimeout - AttemptTimeout) / 2
 func (e *exchange) newLeaderWait(store *partitionmap.Store, remaining time.Duration) *protocol.LeaderWait {
 	leader, _ := e.entry.GetLeader()
 	isPendingThere := slices.Contains(e.pending[:e.pendingCount], leader)
-	if store == leader && !e.wasRedirected || e.isLargeWrite || e.client.GetClusterVersion() < clusterversion.V5 {
+	if store == leader && !e.wasRedirected || e.isLargeWrite || e.quorumRound == probeRound || e.client.GetClusterVersion() < clusterversion.V5 {
 		return nil
 	}
 	// A write that is still waiting at the deadline would end in error 1180.

@@ -111,7 +111,7 @@ func (p *PendingCall) FindLeader(key []byte) *partitionmap.Entry {
 	if p.entry = p.client.Routes.Find(key); p.entry == nil {
 		return nil
 	}
-	if p.leader, p.leaderTerm = p.entry.GetLeader(); p.leader.IsSilent() || p.leader.Limiter.IsCongested() || p.entry.IsPaced() {
+	if p.leader, p.leaderTerm = p.entry.GetLeader(); p.leader.IsSilent() || p.leader.Limiter.IsCongested() || p.client.isPaced(p.entry) {
 		return nil
 	}
 	return p.entry

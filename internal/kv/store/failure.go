@@ -1,6 +1,9 @@
 package store
 
-import "github.com/hotsplit/hotsplit/internal/base/protocol"
+import (
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+)
 
 // findLeader returns the local replica that owns key, if it leads.
 func (s *Store) findLeader(key []byte) (*replica, *protocol.Failure) {
@@ -46,7 +49,11 @@ func (r *replica) newRefusal(wasProposed bool) *protocol.Failure {
 	if wasProposed {
 		return protocol.NewFailure(protocol.FailureCode_OUTCOME_UNKNOWN, "store %d stopped leading partition %d after it proposed the request", storeID, r.id)
 	}
-	return protocol.NewFailure(protocol.FailureCode_NOT_LEADER, "store %d does not lead partition %d", storeID, r.id)
+	failure := protocol.NewFailure(protocol.FailureCode_NOT_LEADER, "store %d does not lead partition %d", storeID, r.id)
+	if failure.LacksQuorum = r.group.LacksQuorum() && r.store.GetClusterVersion() >= clusterversion.V5; failure.LacksQuorum {
+		failure.Message += ", and hears no quorum of its replicas"
+	}
+	return failure
 }
 
 func newInvalidFailure(err error) *protocol.Failure {
