@@ -83,6 +83,9 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Reads during moves, flushes and compactions](background-work.md)
 - [Overload](overload.md)
 - [Retries that keep a link saturated](retry-congestion.md)
+- [Requests for replica sets without a quorum](quorum-loss.md)
+- [Overload by bulk writes, wide commits and a router's CPU](overload-by-cost.md)
+- [The recovery test for every limit and trigger](recovery-test.md)
 
 ## Measurements
 

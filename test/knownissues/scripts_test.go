@@ -45,6 +45,16 @@ func TestScriptsAtTheLimits(t *testing.T) {
 	}
 }
 
+// The scripts of testdata/overload must pass.
+func TestOverloadAndRecovery(t *testing.T) {
+	if os.Getenv("HOTSPLIT_KNOWN_ISSUES") == "" || os.Getenv("HOTSPLIT_FULL_SIZE") == "" {
+		t.Skip("run HOTSPLIT_FULL_SIZE=1 make test-known-issues, on five idle CPUs")
+	}
+	for _, path := range listScripts(t, "testdata/overload") {
+		t.Run(getScriptName(path), func(t *testing.T) { require.NoError(t, executeScript(t, path, firstPort)) })
+	}
+}
+
 func listScripts(t *testing.T, directory string) []string {
 	paths, err := filepath.Glob(filepath.Join(directory, "*.py"))
 	require.NoError(t, err)
@@ -56,6 +66,12 @@ func getScriptName(path string) string {
 }
 
 func runScript(t *testing.T, path string, port int) {
+	err := executeScript(t, path, port)
+	knownissue.Expect(t, getScriptName(path), func() error { return err })
+}
+
+// executeScript returns the script's finding as a violation.
+func executeScript(t *testing.T, path string, port int) error {
 	supportDirectory, err := filepath.Abs("testdata/support")
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
@@ -66,16 +82,14 @@ func runScript(t *testing.T, path string, port int) {
 	command.Env = append(os.Environ(), "PYTHONPATH="+supportDirectory, "PYTHONDONTWRITEBYTECODE=1",
 		"PATH="+os.Getenv("PATH")+":/usr/sbin", fmt.Sprintf("REPRO_PORTS=%d-%d", port, port+portsPerScript-1))
 	output, err := command.CombinedOutput()
-	knownissue.Expect(t, getScriptName(path), func() error {
-		_, finding, hasFinding := bytes.Cut(output, []byte("BUG: "))
-		switch {
-		case hasFinding:
-			return knownissue.NewViolation("%s", bytes.TrimSpace(finding))
-		case command.ProcessState.ExitCode() == 2: // For example on a busy machine.
-			t.Skipf("the script could not measure: %s", output)
-		case err != nil:
-			return fmt.Errorf("%w: %s", err, output)
-		}
-		return nil
-	})
+	_, finding, hasFinding := bytes.Cut(output, []byte("BUG: "))
+	switch {
+	case hasFinding:
+		return knownissue.NewViolation("%s", bytes.TrimSpace(finding))
+	case command.ProcessState.ExitCode() == 2: // For example on a busy machine.
+		t.Skipf("the script could not measure: %s", output)
+	case err != nil:
+		return fmt.Errorf("%w: %s", err, output)
+	}
+	return nil
 }

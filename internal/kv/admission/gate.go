@@ -46,6 +46,8 @@ type Limits struct {
 	UnshedCount int
 	// ExpectsBacklog, if set, keeps queues from starting to shed while it returns true. It must not block.
 	ExpectsBacklog func() bool
+	// ActiveQueueCount, if positive, makes the limit on bytes follow the throughput; see throughput.go.
+	ActiveQueueCount int
 }
 
 // Owner is a request that waits for admission. Exactly one method is called, by
@@ -96,6 +98,8 @@ type Gate struct {
 	released         recentCount   // Over targetDelay.
 	sheddingUntil    time.Duration // The latest of its queues'.
 	limitFraction    float64
+	releasedBytes    recentCount // Over throughputPeriod.
+	activeQueueCount int         // The queues with running requests.
 }
 
 // NewGate returns a Gate. The caller must call Run.
@@ -141,7 +145,12 @@ func (g *Gate) Release(queue *Queue, byteCount int) {
 	defer g.mu.Unlock()
 	wasFull := !g.running.isBelow(g.limits.Running)
 	g.addRunning(queue, -1, -byteCount)
-	g.released.increment(time.Since(g.start), targetDelay)
+	now := time.Since(g.start)
+	g.released.add(now, targetDelay, 1)
+	if g.followsThroughput() {
+		g.releasedBytes.add(now, throughputPeriod, byteCount)
+		wasFull = true
+	}
 	if len(queue.waiters) > 0 || wasFull && len(g.queues) > 0 {
 		wait.Notify(g.wakeup)
 	}
@@ -208,6 +217,9 @@ func (g *Gate) Run(ctx context.Context) {
 }
 
 func (g *Gate) hasCapacity(queue *Queue) bool {
+	if g.followsThroughput() {
+		return g.hasSpareThroughput(queue)
+	}
 	if queue.heldUntil != 0 {
 		if time.Since(g.start) < queue.heldUntil {
 			return false
@@ -222,6 +234,7 @@ func (g *Gate) hasCapacity(queue *Queue) bool {
 }
 
 func (g *Gate) addRunning(queue *Queue, count, byteCount int) {
+	g.activeQueueCount += min(queue.running.Count+count, 1) - min(queue.running.Count, 1)
 	queue.running.Add(count, byteCount)
 	g.running.Add(count, byteCount)
 }
@@ -234,6 +247,9 @@ func (g *Gate) addWaiting(queue *Queue, count, byteCount int) {
 // checkShedding reports whether a new request is refused, which extends that state.
 func (g *Gate) checkShedding(queue *Queue, now time.Duration) bool {
 	isRefused := now < queue.sheddingUntil && g.waiting.Count >= g.limits.UnshedCount
+	if g.followsThroughput() {
+		isRefused = now < g.sheddingUntil && g.exceedsThroughput(queue, now)
+	}
 	if isRefused {
 		queue.sheddingUntil, g.sheddingUntil = now+sheddingPeriod, now+sheddingPeriod
 	}
@@ -292,8 +308,11 @@ func (g *Gate) shedWaiters() {
 	g.mu.Lock()
 	now := time.Since(g.start)
 	isBacklogged := g.waiting.Count > g.limits.UnshedCount && (g.limits.ExpectsBacklog == nil || now < g.sheddingUntil || !g.limits.ExpectsBacklog())
+	if g.followsThroughput() && isBacklogged {
+		excess = g.removeExcess(now)
+	}
 	g.queues = slices.DeleteFunc(g.queues, func(queue *Queue) bool {
-		isOverloaded := queue.heldUntil == 0 &&
+		isOverloaded := queue.heldUntil == 0 && !g.followsThroughput() &&
 			queue.standing.checkOverload(now, queue.waiters[0].arrival, len(queue.waiters)) && isBacklogged
 		if isOverloaded {
 			queue.sheddingUntil = now + sheddingPeriod

@@ -51,6 +51,8 @@ type Limiter struct {
 	nextSample  atomic.Int64
 	isShedding  atomic.Bool
 	isCongested atomic.Bool
+	// bulkWriteCount is the part of the unanswered requests that the store limits by their cost.
+	bulkWriteCount atomic.Int32
 
 	mu            sync.Mutex // Guards the fields below.
 	sampleTime    time.Duration
@@ -76,6 +78,9 @@ func NewLimiter() *Limiter { return &Limiter{start: time.Now()} }
 // IsShedding reports whether Admits may return false.
 func (l *Limiter) IsShedding() bool { return l.isShedding.Load() }
 
+// AddBulkWrites counts attempts for which protocol.WriteRequest.IsBulk holds. They are no reason to refuse other requests.
+func (l *Limiter) AddBulkWrites(count int32) { l.bulkWriteCount.Add(count) }
+
 // IsSampleDue reports whether Admits must be called although l is not shedding.
 func (l *Limiter) IsSampleDue() bool { return int64(time.Since(l.start)) >= l.nextSample.Load() }
 
@@ -87,7 +92,7 @@ func (l *Limiter) Admits(store LimitedStore, window *Window) bool {
 	defer l.mu.Unlock()
 	now := time.Since(l.start)
 	l.sampleIfDue(now, store, counts)
-	if !l.isShedding.Load() || float64(counts.UnansweredCount+1)+float64(window.unansweredCount.Load())/2 <= l.limit {
+	if !l.isShedding.Load() || float64(l.countSmallRequests(counts)+1)+float64(window.unansweredCount.Load())/2 <= l.limit {
 		return true
 	}
 	l.refusalTime = now
@@ -147,8 +152,13 @@ func (l *Limiter) takeSample(now time.Duration, counts transport.CallCounts) {
 		isNeeded := l.standingSince != 0 || now-l.refusalTime < standingPeriod
 		l.isShedding.Store(isNeeded && l.load.GetCpuUtilization() >= minShedUtilization)
 	} else if l.standingSince != 0 && now-l.standingSince >= standingPeriod {
-		l.isShedding.Store(float64(counts.UnansweredCount) > l.limit && l.isStoreOverloaded(counts.UnansweredCount))
+		smallCount := l.countSmallRequests(counts)
+		l.isShedding.Store(float64(smallCount) > l.limit && l.isStoreOverloaded(smallCount))
 	}
+}
+
+func (l *Limiter) countSmallRequests(counts transport.CallCounts) int {
+	return max(counts.UnansweredCount-int(l.bulkWriteCount.Load()), 0)
 }
 
 // isStoreOverloaded estimates the requests of all routers from this one's share of them. The store's rate may

@@ -210,3 +210,13 @@ func TestLimiterRefusesNoneOfAFailoversBacklog(t *testing.T) {
 		require.Equal(t, expectsBacklog, m.refusalCount == 0, "%d refusals", m.refusalCount)
 	}
 }
+
+func TestUnansweredBulkWritesRefuseNoSmallRequest(t *testing.T) {
+	router := &modelRouter{store: &storeModel{}, limiter: NewLimiter(), counts: transport.CallCounts{UnansweredCount: 100}}
+	router.limiter.isShedding.Store(true)
+	router.limiter.nextSample.Store(int64(time.Hour))
+	router.limiter.limit = 2
+	require.False(t, router.limiter.Admits(router, &Window{}))
+	router.limiter.AddBulkWrites(100)
+	require.True(t, router.limiter.Admits(router, &Window{}))
+}

@@ -9,14 +9,14 @@ type recentCount struct {
 	current, previous int
 }
 
-func (c *recentCount) increment(now, period time.Duration) {
+func (c *recentCount) add(now, period time.Duration, count int) {
 	c.advance(now, period)
-	c.current++
+	c.current += count
 }
 
 func (c *recentCount) get(now, period time.Duration) int {
 	c.advance(now, period)
-	return c.current + int(time.Duration(c.previous)*(period-now%period)/period)
+	return c.current + int(float64(c.previous)*float64(period-now%period)/float64(period))
 }
 
 func (c *recentCount) advance(now, period time.Duration) {

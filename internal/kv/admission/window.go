@@ -144,7 +144,7 @@ func (w *Window) Leave(outcome Outcome) {
 	defer b.mu.Unlock()
 	switch outcome {
 	case Answered:
-		b.answers.increment(now, windowPeriod)
+		b.answers.add(now, windowPeriod, 1)
 		if b.sheddingLimit += 1.0 / answersPerProbe; now >= b.nextProbe {
 			b.sheddingLimit++ // The store has stopped refusing, so the limit doubles with each round trip.
 		}

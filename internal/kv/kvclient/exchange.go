@@ -87,6 +87,7 @@ type exchange struct {
 	leaderWaits          [maxPendingAttempts]time.Duration // How long each pending attempt may wait for one.
 	isWaitingStoreActive bool                              // The store of the latest attempt has since answered another request.
 	isLargeWrite         bool
+	isBulkWrite          bool
 	quorumRound          quorumRound
 	isWaitingForQuorum   bool      // The request counts in quorumLosses.waitingCount.
 	activityTime         time.Time // When the store of a large write was last seen to send.
@@ -103,6 +104,8 @@ func (e *exchange) run(op *Operation) error {
 	if err := e.enterWindow(op); err != nil {
 		return err
 	}
+	write, _ := e.request.(*protocol.WriteRequest)
+	e.isBulkWrite = op.Started == nil && write.IsBulk()
 	e.isLargeWrite = e.method == protocol.MethodWrite && op.Started == nil && e.request.SizeVT() >= largeWriteBytes
 	err := e.sendUntilAnswered(op)
 	e.slot.timer.Stop()
@@ -118,6 +121,7 @@ func (e *exchange) run(op *Operation) error {
 	}
 	if e.pendingCount > 0 {
 		for index := range e.pendingCount {
+			e.countBulkAttempt(e.pending[index], -1)
 			if sqlerror.HasCode(err, sqlerror.Retryable) {
 				e.pending[index].Limiter.RecordTimeout()
 			}
@@ -288,6 +292,13 @@ func (e *exchange) sendAttempt(op *Operation, store *partitionmap.Store, now tim
 		e.pendingCalls[e.pendingCount] = e.client.Config.Pool.CallSmall(target, e.method, e.request, callback)
 	}
 	e.pendingCount++
+	e.countBulkAttempt(store, 1)
+}
+
+func (e *exchange) countBulkAttempt(store *partitionmap.Store, count int32) {
+	if e.isBulkWrite {
+		store.Limiter.AddBulkWrites(count)
+	}
 }
 
 // markAttempt tells the store how long the request may wait, and whether it has already counted as load.
@@ -329,6 +340,7 @@ func (e *exchange) handleReply(op *Operation, received reply) bool {
 		store = e.firstStore
 	}
 	e.pendingCount--
+	e.countBulkAttempt(store, -1)
 	e.isLeaderLive, e.hasWaited = false, false
 	index := slices.Index(e.pending[:], store)
 	roundTrip, waitDuration := time.Since(e.sendTimes[index]), e.leaderWaits[index]

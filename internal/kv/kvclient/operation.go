@@ -56,6 +56,9 @@ func (o *Operation) ExtendDeadline(timeout time.Duration) {
 	o.Deadline, o.extension, o.IsSheddable = o.Deadline.Add(added), o.extension+added, false
 }
 
+// GetRemainingExtension returns what ExtendDeadline can still add.
+func (o *Operation) GetRemainingExtension() time.Duration { return MaxExtension - o.extension }
+
 // deductQueueTime extends the deadline by duration, as far as QueueAllowance lasts.
 func (o *Operation) deductQueueTime(duration time.Duration) {
 	added := min(duration, o.QueueAllowance)

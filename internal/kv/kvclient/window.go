@@ -86,7 +86,7 @@ func (c *Client) refreshFromLeader(entry *partitionmap.Entry, key []byte) {
 func (e *exchange) leaveWindow(err error) {
 	switch {
 	case e.window == nil:
-	case err != nil:
+	case err != nil || e.isBulkWrite && e.response.GetFailure().GetIsSustained(): // The store still admits the partition's small writes.
 		e.window.Leave(admission.Unanswered)
 	case e.response.GetFailure().GetIsSustained():
 		e.window.Leave(admission.Refused)

@@ -22,9 +22,9 @@ var (
 // gates admit a store's requests. A read that scans the tables passes reads, and
 // then scans once its leadership is confirmed. A bulk read passes only bulkReads or oldestReads, where it holds no iterator.
 type gates struct {
-	writes, reads, scans, bulkReads, oldestReads, locks *admission.Gate
-	oldestReader                                        *oldestReader
-	partitionScanLimit                                  admission.Usage
+	writes, bulkWrites, reads, scans, bulkReads, oldestReads, locks *admission.Gate
+	oldestReader                                                    *oldestReader
+	partitionScanLimit                                              admission.Usage
 	// demotedCount counts the running scans that have left scans, because they became bulk work.
 	demotedCount    *atomic.Int64
 	maxDemotedCount int64
@@ -32,7 +32,7 @@ type gates struct {
 
 // queues holds a replica's state in the gates.
 type queues struct {
-	writes, reads, scans, bulkReads, oldestReads, locks admission.Queue
+	writes, bulkWrites, reads, scans, bulkReads, oldestReads, locks admission.Queue
 	// holdTime is when the last hold began; see holdIfCongested. Both are owned by the goroutine that set replica.isBusy.
 	holdTime, congestionStart time.Time
 	largeReply                replyEstimate
@@ -54,12 +54,13 @@ func newGates(cpuCount int, memoryBytes int64, expectsBacklog func() bool) gates
 		writes: admission.NewGate(limits), reads: admission.NewGate(limits), partitionScanLimit: admission.Usage{Count: scanCount},
 		scans:     admission.NewGate(admission.Limits{Running: admission.Usage{Count: 2 * scanCount}, Waiting: limits.Waiting, UnshedCount: 16 * scanCount, ExpectsBacklog: expectsBacklog}),
 		bulkReads: admission.NewGate(bulkLimits), oldestReads: admission.NewGate(bulkLimits), oldestReader: &oldestReader{},
-		locks: newLockGate(limits.Waiting), demotedCount: new(atomic.Int64), maxDemotedCount: memoryBytes / (8 << 20),
+		bulkWrites: newBulkWriteGate(cpuCount, limits),
+		locks:      newLockGate(limits.Waiting), demotedCount: new(atomic.Int64), maxDemotedCount: memoryBytes / (8 << 20),
 	}
 }
 
 func (g *gates) list() []*admission.Gate {
-	return []*admission.Gate{g.writes, g.reads, g.scans, g.bulkReads, g.oldestReads, g.locks}
+	return []*admission.Gate{g.writes, g.bulkWrites, g.reads, g.scans, g.bulkReads, g.oldestReads, g.locks}
 }
 
 func (g *gates) countRequests() (runningCount, waitingCount uint64) {
@@ -67,7 +68,8 @@ func (g *gates) countRequests() (runningCount, waitingCount uint64) {
 	runningReads, waitingReads := g.reads.CountRequests()
 	_, waitingScans := g.scans.CountRequests()
 	_, waitingLocks := g.locks.CountRequests()
-	return uint64(runningWrites + runningReads), uint64(waitingWrites + waitingReads + waitingScans + waitingLocks)
+	_, waitingBulkWrites := g.bulkWrites.CountRequests()
+	return uint64(runningWrites + runningReads), uint64(waitingWrites + waitingBulkWrites + waitingReads + waitingScans + waitingLocks)
 }
 
 // countBulkReads includes those that wait.
@@ -87,13 +89,18 @@ func (s *Store) countOverload(isSustained bool) *protocol.Failure {
 }
 
 func (w *write) submit() {
+	if timeout := time.Duration(w.request.QueueTimeoutMs) * time.Millisecond; !w.submitBulk(timeout) {
+		w.enterWriteGate(timeout)
+	}
+}
+
+func (w *write) enterWriteGate(timeout time.Duration) {
 	r, limit := w.replica, partitionLimit
 	if until := r.throttledUntil.Load(); until != 0 && int64(time.Since(w.store.start)) < until {
 		percent := int(r.throttlePercent.Load())
 		limit = admission.Usage{Count: limit.Count * percent / 100, ByteCount: limit.ByteCount * percent / 100}
 	}
 	w.enterLockGate()
-	timeout := time.Duration(w.request.QueueTimeoutMs) * time.Millisecond
 	w.store.gates.writes.Submit(&r.queues.writes, limit, admission.Request{
 		Owner: w, ByteCount: len(w.proposal.Write), Timeout: timeout, IsContinuation: w.request.LockOwner != 0,
 	})
@@ -111,11 +118,13 @@ func (w *write) Admit() {
 // Shed implements admission.Owner.
 func (w *write) Shed(isSustained bool) {
 	w.leaveLockGate()
+	w.leaveBulkGate()
 	w.reply(&protocol.WriteResponse{Failure: w.store.countOverload(isSustained)})
 }
 
 func (w *write) release() {
 	w.leaveLockGate()
+	w.leaveBulkGate()
 	if w.isAdmitted {
 		w.store.gates.writes.Release(&w.replica.queues.writes, len(w.proposal.Write))
 	}

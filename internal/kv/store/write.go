@@ -14,6 +14,7 @@ import (
 // write is a WriteRequest in progress.
 type write struct {
 	lockGateBytes int // What it counts in gates.locks.
+	bulkGateBytes int // Likewise, in gates.bulkWrites.
 
 	store      *Store
 	replica    *replica

@@ -17,6 +17,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/admission"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/scan"
 )
@@ -48,6 +49,7 @@ type Client struct {
 
 	commitCount atomic.Uint64 // Numbers the attempts at two-phase commits.
 	wideCommits commitThrottle
+	commitQueue admission.CommitQueue
 	// preparedBytes has maxPreparedBytes; see prepareBudget.
 	preparedBytes *semaphore.Weighted
 	childTables   childTables

@@ -250,6 +250,11 @@ func (a *commitAttempt) prepareSecondaries(op *kvclient.Operation, work *workloa
 		if isBulk {
 			a.bulkPartCount = len(parts)
 			defer a.client.wideCommits.bulkCommits.leave()
+			queued, err := a.enterCommitQueue(op, len(parts))
+			if err != nil {
+				return nil, err
+			}
+			defer a.client.commitQueue.Leave(queued)
 		}
 	}
 	// The first stage is the secondaries, and the second runs only to explain an error.
@@ -313,7 +318,7 @@ func (a *commitAttempt) prepareParts(op *kvclient.Operation, parts []*workload) 
 		Action: protocol.TransactionStep_PREPARE, Transaction: a.transaction, OnlyLocksRanges: a.onlyLocksRanges,
 		ChecksReservations: a.checksReservations,
 	}
-	tableLocks := a.tableLocks
+	tableLocks, isQueued := a.tableLocks, a.bulkPartCount > 0
 	responses, errs := make([]*protocol.WriteResponse, len(parts)), make([]error, len(parts))
 	start, latencies := time.Now(), make([]time.Duration, len(parts))
 	firstErr := kvclient.RunUntilError(len(parts), func(index int) error {
@@ -326,7 +331,9 @@ func (a *commitAttempt) prepareParts(op *kvclient.Operation, parts []*workload) 
 		tableLocks.markRequest(request)
 		responses[index], errs[index] = client.WriteOnce(&own, request, &protocol.WriteResponse{}, schemas)
 		if errs[index] == nil {
-			latencies[index] = time.Since(sendTime)
+			if latencies[index] = time.Since(sendTime); isQueued {
+				client.commitQueue.RecordAnswer(latencies[index])
+			}
 		}
 		return errs[index]
 	})
@@ -362,14 +369,11 @@ func (a *commitAttempt) prepareParts(op *kvclient.Operation, parts []*workload) 
 // scaleLatencies divides the latencies of a large commit by the factor by which its work lengthens the timeout, so that
 // they are no sign of congestion. Only the reads that responses report count: the deadline also covers those that were possible.
 func (a *commitAttempt) scaleLatencies(latencies []time.Duration, responses []*protocol.WriteResponse) {
-	if a.buffers == nil {
-		return
-	}
 	var cost protocol.WriteCost
 	for _, response := range responses {
 		cost.Add(response.GetCost())
 	}
-	timeoutFactor := 1 + float64(a.buffers.getExtraTimeout(int(cost.ReadBytes)))/float64(a.client.Config.Timeout)
+	timeoutFactor := a.getTimeoutFactor(int(cost.ReadBytes))
 	for index, latency := range latencies {
 		latencies[index] = time.Duration(float64(latency) / timeoutFactor)
 	}

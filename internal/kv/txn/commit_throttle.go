@@ -54,7 +54,7 @@ func (t *commitThrottle) waitForTurn(op *kvclient.Operation, isBulk bool, timeou
 		waiting.Deadline = limit
 	}
 	for !tryStart() {
-		if err := waiting.WaitToRetry("the stores are too busy for further commits over many partitions"); err != nil {
+		if err := waiting.WaitToRetry(tooManyWideCommits); err != nil {
 			return err
 		}
 	}

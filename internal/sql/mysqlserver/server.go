@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/memorybudget"
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
 	"github.com/hotsplit/hotsplit/internal/sql/poller"
 )
 
@@ -73,7 +74,8 @@ type Server struct {
 	// done is closed when the accept loop and all connections have ended.
 	done    chan struct{}
 	running sync.WaitGroup // Counts the connections.
-	poller  *poller.Poller // Nil if the system has none. Used only by the accept loop.
+	poller  *poller.Poller // Nil if the system has none. Set before the first connection is accepted.
+	yield   func()
 
 	mu          sync.Mutex
 	connections map[uint32]*connection // Guarded by mu. By id.
@@ -90,7 +92,7 @@ func Start(listener net.Listener, config Config) *Server {
 	if lastID := new(atomic.Uint32); config.NewConnectionID == nil {
 		config.NewConnectionID = func() uint32 { return lastID.Add(1) }
 	}
-	server := &Server{config: config, listener: listener, startTime: time.Now(), done: make(chan struct{})}
+	server := &Server{config: config, listener: listener, startTime: time.Now(), done: make(chan struct{}), yield: osutil.NewNetworkYield()}
 	server.connections = map[uint32]*connection{}
 	go server.acceptConnections()
 	go server.closeAbandonedConnections()

@@ -21,11 +21,15 @@ type statementKind int
 // A statement's kind is its first keyword, or "other".
 var statementKindNames = [...]string{"other", "select", "insert", "update", "delete", "commit"}
 
+const kindOther, kindSelect, kindCommit statementKind = 0, 1, 5
+
+func (k statementKind) accessesRows() bool { return k != kindOther && k != kindCommit }
+
 // statementKeywords are in the order of their frequency. REPLACE counts as INSERT.
 var statementKeywords = [...]struct {
 	text string
 	kind statementKind
-}{{"SELECT", 1}, {"INSERT", 2}, {"UPDATE", 3}, {"COMMIT", 5}, {"DELETE", 4}, {"REPLACE", 2}}
+}{{"SELECT", kindSelect}, {"INSERT", 2}, {"UPDATE", 3}, {"COMMIT", kindCommit}, {"DELETE", 4}, {"REPLACE", 2}}
 
 // classifyStatement skips comments, opening parentheses and a WITH clause. It does not retain text.
 func classifyStatement(text []byte) statementKind {
@@ -115,7 +119,11 @@ func (m *metrics) register(
 func (m *metrics) recordStatement(kind statementKind, path executionPath, duration time.Duration, err error) {
 	m.histograms[kind][path].Observe(duration.Seconds())
 	if err != nil {
-		m.errorCount.Add(1)
-		m.errors.WithLabelValues(strconv.Itoa(int(sqlerror.From(err).Code))).Inc()
+		m.recordError(err)
 	}
+}
+
+func (m *metrics) recordError(err error) {
+	m.errorCount.Add(1)
+	m.errors.WithLabelValues(strconv.Itoa(int(sqlerror.From(err).Code))).Inc()
 }

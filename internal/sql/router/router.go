@@ -23,6 +23,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/spill"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/kv/admission"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
 	"github.com/hotsplit/hotsplit/internal/kv/txn"
 	"github.com/hotsplit/hotsplit/internal/sql/fastpath"
@@ -139,8 +140,14 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	r.metrics = newMetrics()
 	r.closers = append(r.closers, startControllerReports(r.metrics, engine.CountRunningStatements, getReportedAddress(config.Listener), r.NewControlClient(), kv.Client))
 	stopRefusing()
+	started := make(chan struct{})
+	defer close(started)
+	shedder := admission.NewShedder(func() {
+		<-started
+		r.server.WaitForReadyWork()
+	})
 	r.server = mysqlserver.Start(config.Listener, mysqlserver.Config{
-		Handler:        &handler{engine: engine, plans: plans, metrics: r.metrics},
+		Handler:        &handler{engine: engine, plans: plans, metrics: r.metrics, shedder: shedder},
 		ServerVersion:  sqlengine.ServerVersion,
 		Logger:         logger,
 		TLS:            config.TLS,

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/kv/admission"
 	"github.com/hotsplit/hotsplit/internal/sql/fastpath"
 	"github.com/hotsplit/hotsplit/internal/sql/mysqlserver"
 	"github.com/hotsplit/hotsplit/internal/sql/resolve"
@@ -18,6 +19,7 @@ type handler struct {
 	engine  *sqlengine.Engine
 	plans   *fastpath.Cache
 	metrics *metrics
+	shedder *admission.Shedder
 }
 
 func (h *handler) GetPasswordHash(user, host string) (hash []byte, found bool) {
@@ -45,7 +47,7 @@ func (h *handler) OpenSession(_ context.Context, client mysqlserver.Client) (mys
 	if err != nil {
 		return nil, err
 	}
-	s := &session{engine: engineSession, metrics: h.metrics}
+	s := &session{engine: engineSession, metrics: h.metrics, shedder: h.shedder}
 	s.fastPath.Initialize(h.plans, engineSession, client)
 	return s, nil
 }
@@ -54,6 +56,9 @@ func (h *handler) OpenSession(_ context.Context, client mysqlserver.Client) (mys
 type session struct {
 	engine  *sqlengine.Session
 	metrics *metrics
+	shedder *admission.Shedder
+	// hasAdmittedTransaction is set from an admitted statement until the end of its transaction.
+	hasAdmittedTransaction bool
 	// Of the running statement.
 	kind      statementKind
 	startTime time.Time
@@ -79,6 +84,7 @@ func (s *session) GetIdleTimeout() time.Duration { return s.engine.GetIdleTimeou
 
 func (s *session) Reset(ctx context.Context) error {
 	s.engine.Reset(ctx)
+	s.hasAdmittedTransaction = false
 	return nil
 }
 
@@ -96,6 +102,9 @@ func (s *session) Query(ctx context.Context, text []byte, writer *mysqlserver.Re
 		return mysqlserver.Result{}, err
 	}
 	ctx = s.startStatement(ctx, classifyStatement(text))
+	if err := s.admitStatement(rowcodec.NewText(text).Text()); err != nil {
+		return mysqlserver.Result{}, err
+	}
 	result, isTemplate, err := s.fastPath.Query(ctx, text, writer)
 	return result, s.finishStatement(isTemplate, &result, err)
 }
@@ -121,6 +130,7 @@ func (s *session) finishStatement(isTemplate bool, result *mysqlserver.Result, e
 	if refusal := s.engine.ChargeTransaction(); refusal != nil {
 		err = refusal
 	}
+	s.hasAdmittedTransaction = s.hasAdmittedTransaction && s.engine.InTransaction()
 	path := pathEngine
 	if isTemplate {
 		path = pathCached
@@ -135,6 +145,7 @@ func (s *session) finishStatement(isTemplate bool, result *mysqlserver.Result, e
 type statement struct {
 	session        *session
 	fastPath       fastpath.Statement
+	text           string
 	kind           statementKind
 	parameterKinds []rowcodec.Kind
 	columns        []mysqlserver.Column
@@ -144,7 +155,7 @@ func (s *session) Prepare(ctx context.Context, text string) (_ mysqlserver.State
 	if err := s.engine.CheckClientText([]byte(text)); err != nil {
 		return nil, err
 	}
-	prepared := &statement{session: s, fastPath: s.fastPath.Prepare(text), kind: classifyStatement([]byte(text))}
+	prepared := &statement{session: s, fastPath: s.fastPath.Prepare(text), text: text, kind: classifyStatement([]byte(text))}
 	defer s.engine.EndStatement()
 	prepared.parameterKinds, prepared.columns, err = prepared.fastPath.Describe(s.startStatement(ctx, prepared.kind))
 	return prepared, err
@@ -167,6 +178,9 @@ func (s *statement) Execute(ctx context.Context, parameters []rowcodec.Value, wr
 		}
 	}
 	ctx = s.session.startStatement(ctx, s.kind)
+	if err := s.session.admitStatement(s.text); err != nil {
+		return mysqlserver.Result{}, err
+	}
 	result, isTemplate, err := s.fastPath.Execute(ctx, parameters, writer)
 	return result, s.session.finishStatement(isTemplate, &result, err)
 }
