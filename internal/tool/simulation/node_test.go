@@ -48,6 +48,7 @@ type node struct {
 	earlyDisk      *simdisk.Disk
 	diskFaults     simdisk.Faults
 	saturatedSince time.Time // From when the process reports a fully used CPU. Zero for never.
+	cpu            *resource // If not nil, the process reports its use instead.
 	clockOffset    time.Duration
 	onLog          func(message string) // Runs on the goroutine that logs.
 
@@ -96,6 +97,9 @@ func (n *node) getTime() time.Time {
 }
 
 func (n *node) getCPUTime() time.Duration {
+	if n.cpu != nil {
+		return n.cpu.busyTime
+	}
 	if n.saturatedSince.IsZero() {
 		return time.Duration(n.cluster.options.usedCoreCount * float64(time.Since(time.Unix(0, 0))))
 	}
@@ -298,7 +302,12 @@ func runStore(i *instance) (err error) {
 		}
 	}
 	if config.GetCPUUtilization == nil {
-		config.GetCPUUtilization = func() float64 { return min(float64(i.getCPUTime()), 1) }
+		config.GetCPUUtilization = func() float64 {
+			if i.cpu != nil {
+				return i.cpu.sampleUtilization()
+			}
+			return min(float64(i.getCPUTime()), 1)
+		}
 	}
 	if i.store, err = store.Open(config); err != nil {
 		return err

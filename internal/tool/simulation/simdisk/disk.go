@@ -37,7 +37,8 @@ type Disk struct {
 	root   *inode
 	faults Faults
 	// idleTime is when the throttled writes so far will have ended.
-	idleTime time.Time
+	idleTime     time.Time
+	writtenBytes int
 }
 
 // New returns an empty disk.
@@ -95,4 +96,11 @@ func (d *Disk) GetUsedBytes(isCounted func(path string) bool) (usedBytes uint64)
 		}
 	})
 	return usedBytes
+}
+
+// GetWrittenBytes returns the total of all writes to d.
+func (d *Disk) GetWrittenBytes() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.writtenBytes
 }

@@ -71,6 +71,7 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 // waitForBandwidth queues a write behind the earlier ones.
 func (d *Disk) waitForBandwidth(byteCount int) {
 	d.mu.Lock()
+	d.writtenBytes += byteCount
 	var delay time.Duration
 	if rate := d.faults.BytesPerSecond; rate > 0 {
 		delay = max(time.Until(d.idleTime), 0) + time.Duration(byteCount)*time.Second/time.Duration(rate)
