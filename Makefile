@@ -31,10 +31,12 @@ compare: build
 PARALLEL_PACKAGE_COUNT := $(shell echo $$((2 + $$(nproc) / 6)))
 # On two cores the simulation takes about 25 minutes.
 TEST_TIMEOUT := $(shell [ $$(nproc) -lt 4 ] && echo 60m || echo 30m)
+# These take longest, so they start first.
+SLOW_PACKAGES := ./test/operations ./internal/sql/sqlengine ./test/clients
 test:
 	scripts/install-test-dependencies.sh
 	go build ./...
-	go test -p $(PARALLEL_PACKAGE_COUNT) -timeout $(TEST_TIMEOUT) ./...
+	go test -p $(PARALLEL_PACKAGE_COUNT) -timeout $(TEST_TIMEOUT) $(SLOW_PACKAGES) ./...
 	go -C peers test ./...
 
 # The unit tests that need only Go. The omitted packages take over 20 s each.
