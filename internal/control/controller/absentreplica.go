@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/control/placement"
 )
 
 // demoteAbsentVoter makes the voter that has not created a new partition of replication factor 3 its learner.
@@ -29,9 +30,13 @@ func (j *schemaJob) demoteAbsentVoter(ctx context.Context, partition *protocol.D
 	}
 }
 
-// addAbsentStore extends the two stores of a new partition by one that may return and supply a third
-// replica. That is a down store, or else a dead one, which is less likely to return. The caller holds mu.
-func (s *clusterState) addAbsentStore(storeIDs []uint64, partitionID uint64) []uint64 {
+// addAbsentStore extends the voters of a new partition by the store of a zone that is down, or two voters by one that may
+// return and supply a third replica. That is a down store, or else a dead one, which is less likely to return. The caller holds mu.
+func (s *clusterState) addAbsentStore(initial placement.InitialPartition, partitionID uint64) []uint64 {
+	storeIDs := initial.StoreIDs
+	if initial.AbsentStoreID != 0 {
+		return append(storeIDs, initial.AbsentStoreID)
+	}
 	if len(storeIDs) != 2 {
 		return storeIDs
 	}

@@ -189,7 +189,7 @@ func (u *update) placeGroup(group *protocol.TableGroup, partitionCount int) erro
 	routes := make([]*protocol.Route, len(placed))
 	for index, initial := range placed {
 		partition := &protocol.Descriptor{PartitionId: firstID + uint64(index), Generation: 1, Start: initial.Start, End: initial.End, Layout: group.Layout, NextReplicaId: 1}
-		for position, storeID := range s.addAbsentStore(initial.StoreIDs, partition.PartitionId) {
+		for position, storeID := range s.addAbsentStore(initial, partition.PartitionId) {
 			replica := &protocol.Replica{ReplicaId: partition.NextReplicaId, StoreId: storeID, Address: s.stores.byID[storeID].record.Address}
 			// If the absent store voted, a store that restarts during the creation would wait for its report.
 			if position >= len(initial.StoreIDs) {

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -43,6 +44,12 @@ func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, gr
 		p := &partition{Partition: &Partition{}, history: &partitionHistory{}, group: group}
 		p.history.averageLoad = load{write: minBalancedLoad}
 		target := r.selectInitialPlacement(p, len(partitions))
+		var absentStoreID uint64
+		if absent := r.listAwaitedStores(target.voters, group); len(absent) > 0 {
+			p.awaitedLearners = absent[:1]
+			target = r.selectInitialPlacement(p, len(partitions))
+			absentStoreID = chooseLearner(absent, target.voters).ID
+		}
 		if len(target.voters) <= group.ReplicaCount/2 {
 			return nil, fmt.Errorf(
 				"place table group %d: replication factor is %d, but only %d stores are up and have disk space",
@@ -51,7 +58,7 @@ func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, gr
 		target.leader = nil
 		r.applyPlacement(p, target)
 		placements = append(placements, target)
-		partitions = append(partitions, InitialPartition{Start: start, End: end})
+		partitions = append(partitions, InitialPartition{Start: start, End: end, AbsentStoreID: absentStoreID})
 		start = end
 	}
 	assignLeaders(placements)
@@ -60,6 +67,34 @@ func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, gr
 		partitions[index].StoreIDs = append([]uint64{target.leader.ID}, followerIDs...)
 	}
 	return partitions, nil
+}
+
+// listAwaitedStores returns nothing unless one zone has a majority of voters. Otherwise it returns the stores that are expected back
+// in the zones without a voter. As for an existing partition, one of those replaces a voter, so that no write is in only one zone.
+func (r *round) listAwaitedStores(voters []*store, group Group) (awaited []*store) {
+	zoneCounts, hasZoneMajority := map[int]int{}, false
+	for _, s := range voters {
+		zoneCounts[s.zoneNumber]++
+		hasZoneMajority = hasZoneMajority || 2*zoneCounts[s.zoneNumber] > len(voters)
+	}
+	if !hasZoneMajority || len(voters) < max(group.ReplicaCount, 3) {
+		return nil
+	}
+	for _, s := range r.stores {
+		if s.State != StoreUp && s.canKeepReplicas() && zoneCounts[s.zoneNumber] == 0 {
+			awaited = append(awaited, s)
+		}
+	}
+	return awaited
+}
+
+// chooseLearner returns the same candidate for the same voters, which keeps the number of peers low.
+func chooseLearner(candidates, voters []*store) *store {
+	hash := uint64(0)
+	for _, s := range voters {
+		hash += rand.NewPCG(s.ID, 0).Uint64() >> 8
+	}
+	return candidates[hash%uint64(len(candidates))]
 }
 
 // selectInitialPlacement keeps each store within initialCopysetCount sets of voters,

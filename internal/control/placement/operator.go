@@ -97,6 +97,8 @@ type InitialPartition struct {
 	Start, End []byte
 	// StoreIDs lists the voters, the leader first.
 	StoreIDs []uint64
+	// AbsentStoreID, unless zero, is to be a learner. It is in a zone that is down.
+	AbsentStoreID uint64
 }
 
 // isSlow reports whether the operator may copy or scan the partition's rows.

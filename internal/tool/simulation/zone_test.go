@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -272,5 +273,39 @@ func TestReadsFollowATransferBesideASilentVoter(t *testing.T) {
 		}
 		stop()
 		reads.Wait()
+	})
+}
+
+func TestTableCreatedInAZoneOutageHasNoMajorityInOneZone(t *testing.T) {
+	runWithControllers(t, 2, func(o *clusterOptions) {
+		useThreeZones(o)
+		o.settings.ReplicationFactor = chooseOne[uint32](3, 5)
+		o.storeCount = 9
+	}, func(s *scenario) {
+		s.workloads.stop()
+		restore := s.cutZonePower("zone0")
+		time.Sleep(chooseOne(4*time.Second, 13*time.Second))
+		startTime := time.Now()
+		ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+		defer cancel()
+		requireSuccess("create a table", s.control.ChangeSchema(ctx, &protocol.ChangeSchemaRequest{
+			Operation: &protocol.ChangeSchemaRequest_CreateTable{CreateTable: &protocol.CreateTable{Table: newTable("late"), PartitionCount: 6}},
+		}))
+		s.counts["creation-ms"] = int(time.Since(startTime).Milliseconds())
+		time.Sleep(2 * time.Second)
+		partitions, err := s.control.ListPartitions(ctx, s.router.getSchema("late").Table.GroupId)
+		if err != nil || len(partitions) != 6 {
+			failf("got %d partitions and error %v, expected 6", len(partitions), err)
+		}
+		for _, status := range partitions {
+			partition, zoneCounts := status.Route.Partition, map[string]int{}
+			for _, storeID := range partition.ListVoterStoreIDs() {
+				zone := s.getStore(storeID).zone
+				if zoneCounts[zone]++; 2*zoneCounts[zone] > len(partition.ListVoterStoreIDs()) {
+					failf("%s has a majority of the replicas %v", zone, partition.Replicas)
+				}
+			}
+		}
+		restore()
 	})
 }
