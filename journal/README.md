@@ -144,6 +144,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [The loss and return of a zone under load](zone-loss.md)
 - [The controller while requests time out in all routers](controller-overload.md)
 - [Elections on slow links](slow-elections.md)
+- [A starved voter beside a lost zone](late-peers.md)
 - [Lists at an apply timestamp](list-snapshots.md)
 - [Lists from a view of the newest rows](list-views.md)
 - [Lists beside slow pieces and changing leaders](lists-during-moves.md)

@@ -38,6 +38,16 @@ Real processes on a shared machine, one run each. Of three stores one is killed,
 | Before | 18,116 | 18 | 1.9 |
 | After | 2,842 | 0 | 1.43 |
 
+Three stores behind proxies that limit both directions, beside 100 small writes a second to another table. Three inserts each, in one run:
+
+| Links and insert | Inserts with 1180, before | After | Failed small writes, before | After | Longest small write after, s |
+|---|---|---|---|---|---|
+| 40 Mbit/s, 14 MB | 2 | 0 | 319 | 0 | 0.18 |
+| 8 Mbit/s, 900 KB | 1 | 0 | 34 | 0 | 0.07 |
+| 4 Mbit/s, 900 KB | 3 | 3 | 295 | 0 | 0.18 |
+
+The last insert needs longer than its timeout on those links. At 8 Mbit/s the second connection alone left one 1180 and small writes of 1.4 s, because the router still sent copies to the followers.
+
 Nothing has run on 300 stores since. The demotions at that size have run only in the planner's model.
 
 ## Cost
