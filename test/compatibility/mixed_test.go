@@ -86,6 +86,8 @@ func TestStatementsAcrossRoutersOfBothReleases(t *testing.T) {
 		c.Execute(db, "REVOKE SELECT ON shop.* FROM reader")
 		otherRouter.Resume()
 		_, err := reader.Exec("SELECT * FROM shop.t WHERE id = 1")
+		require.Error(t, err, otherRouter.Name) // A router that learns of it late also ends that account's connections.
+		_, err = testmysql.Open(t, "reader:example@tcp("+otherRouter.Address+")/").Exec("SELECT * FROM shop.t WHERE id = 1")
 		require.ErrorContains(t, err, "Error 1142", otherRouter.Name)
 
 		c.Execute(db, "CREATE TABLE mixed (id INT AUTO_INCREMENT PRIMARY KEY, n INT)", "INSERT INTO mixed (n) VALUES (1)")
