@@ -29,7 +29,7 @@ const (
 	bulkAttemptTimeout = 1100 * time.Millisecond
 	// From largeWriteBytes, a write has a connection of its own, and goes to the followers only after bulkAttemptTimeout
 	// without a byte from the leader. Its copies would fill the links over which the leader replicates it.
-	largeWriteBytes = 1 << 20
+	largeWriteBytes = 256 << 10
 	// minOverloadRetryTime keeps a last retry from being unanswered at the deadline, which is error 1180.
 	minOverloadRetryTime = 3 * MaxBackoff
 	// refreshDelay is how long replicas may answer "not leader", as they do
