@@ -21,7 +21,7 @@ type listSnapshot struct {
 	timestampCount            int
 	// isWriterShown has the two-phase commits that the pieces have reported at timestamp.
 	isWriterShown map[uint64]bool
-	// hasPartialWriter says that two pieces disagree on one of those. A deposed leader can report a late apply timestamp.
+	// hasPartialWriter says that two pieces disagree on one of those. With lease reads, a deposed leader can serve a late apply timestamp.
 	hasPartialWriter bool
 }
 

@@ -132,7 +132,7 @@ func (q *viewQueue) applyChanges(rows *viewRows, timestamp hlc.Timestamp) (uncer
 	})
 	for index := range q.changes {
 		if change := &q.changes[index]; change.earliest <= timestamp {
-			// A deposed leader can report a late apply timestamp for a commit of which rows has a part.
+			// With lease reads, a deposed leader can serve a late apply timestamp for a commit of which rows has a part.
 			change.isExact = change.isExact && !shownWriters[change.writerID] && change.earliest > loadTimestamp
 			uncertain = append(uncertain, *change)
 		}
