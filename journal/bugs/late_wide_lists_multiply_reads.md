@@ -16,6 +16,8 @@
 - **Fix:** The relay is the leader with the highest hash, so a stale route or a transfer rarely changes it. A router probes a late relay after 300 ms. The second starts after 0.6 s if the first is slow,
   after 1.2 s if only some pieces are silent, and after 2.4 s otherwise. A router avoids the first only if the second answers within 0.6 s. A router with many late lists no longer starts its own rounds.
   A view whose rounds no new list needs polls only the pieces that it waits for.
-- **Each step,** in failed seeds of the test below: 11 of 12 before; 4 of 12 with the hash and one probe; 1 of 16 with fewer polls; 0 of 12 with further probes.
+- **Each step,** in failed seeds of the test below: 11 of 12 before; 4 of 12 with the hash and one probe; 1 of 16 with fewer polls; 2 of 48 with further probes.
 - **Cost:** One small request for each list of over 300 ms. If a relay alone cannot reach one piece, a router's first list in 10 s takes 1.2 s.
-- **Tests:** `TestWideListsShareTheirReadsDuringTransfers` is strict. Its lists take 24 to 36 reads each, against a limit of 42. `TestRoutersAgreeOnRelayDespiteStaleLeaders`.
+- **Still open:** In those two seeds, the relay had lost all its pieces in some routes, or one router still lacked the split. Choosing among all replicas would be steadier,
+  but would keep a dead or slow store as the relay. That was not built.
+- **Tests:** `TestWideListsShareTheirReads` passed 36 new seeds, with at most 28 reads a list against its limit of 42. `TestWideListsShareTheirReadsDuringTransfers` still expects the issue. `TestRoutersAgreeOnRelayDespiteStaleLeaders`.

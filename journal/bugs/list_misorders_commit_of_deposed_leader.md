@@ -7,6 +7,8 @@
   A commit asks for that only if one of its prepares has met a partition with lists.
 - **The same mistake elsewhere:** A deposed leader that was elected again served its own late timestamps, also of single-partition writes. Those of earlier terms are now bounds, from the proposal to the apply.
 - **Rejected:** Deriving the timestamp from the proposal and the last read needs no round trip, but a read that its router confirms raises no follower's clock.
-- **Cost:** One round trip to a follower, without a sync, in each two-phase commit of a partition that has had lists in the last 10 s or so.
+- **Cost:** One round trip to a follower, without a sync, in each two-phase commit of a partition that has had lists lately. That round trip was not timed by itself.
+  With it and the [changes to views](wide_list_fails_beside_slow_store_and_transfers.md), `step 40000` with 10% lists on 8 pieces took 318, 344 and 340 µs of CPU a request, against 315, 343 and 341.
+  The lists' p99 was 20, 21 and 22 ms, against 60 (on a busy host), 22 and 20. That load has few two-phase commits, if any.
 - **Tests:** `TestDeposedLeaderReportsNoApplyTimestamp` pauses the leader and steps its clock back. `TestCommitsBesideListsHaveApplyTimestamps`, `TestApplyTimestampsOfFormerTermAreBounds`.
   `TestListKeepsOrderOfCommitOfDeposedLeader` replaces a test whose model store reported the late timestamp.

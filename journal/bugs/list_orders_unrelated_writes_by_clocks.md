@@ -15,3 +15,18 @@ without writes, or the writes must wait for a message. This is the SNOW theorem'
 | Validate the range, and hold the writes after two conflicts | Built, and now used [below cluster version 5](list_omits_commit_in_upgrade.md) |
 | Each round of a view delays acknowledgements until all pieces have answered | Not built. Every write of the seller would wait for its slowest store, for most of the time |
 | Each write asks the relays for its position | Not built. It adds two messages for each view to every hot write, and reads must wait for writes in flight |
+
+## The attempt
+
+A build used the first design for all lists. It needs no clock, and is correct. It also lacks views, so these figures overstate what a hold alone would cost.
+
+| Load | With timestamps | Without |
+|---|---|---|
+| `step 40000` with 10% lists on 32 cores: failed requests (three runs; one) | 0 | 180 |
+| The same: p99 of point reads and of lists | 5 ms, 21 ms | 2.0 s, 3.0 s |
+| 2,500 requests/s on a shared machine, three runs each: p99 of lists, ms | 21, 71, 250 | 92, 172, 942 |
+| Simulation, one store answers after up to 0.4 s: longest list | 1.1 to 1.2 s | 3.5 s |
+| Simulation, one store answers after 0.9 s | 1.2 s | Lists fail |
+| Simulation, 64 pieces and 48 routers: reads for a list | 15 to 28 | 176, 212 |
+
+So it fails the sale and four fault tests, and was not kept for cluster version 5.

@@ -26,3 +26,5 @@ That ruled out two rules before they were built:
 - **One deadline for the whole list.** In run 2, 249 lists went to a snapshot at their timeout, and none failed. They would get 1213 because their rows changed, which breaks another guarantee.
 
 **Test.** `TestListEndsAtItsTimeout` in `kvclient` is expected to fail.
+
+**Second look.** Starting the snapshot before the timeout would pass that test, but its search could still take 10 s, so it was not built. A list can now also wait [8 s for new leaders](wide_list_fails_beside_slow_store_and_transfers.md).

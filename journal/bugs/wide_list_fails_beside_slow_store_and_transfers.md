@@ -10,4 +10,4 @@
 - **Failed attempts:** With only 4 and the polls of 5, 11 of 12 seeds with 60 transfers failed. The longer timeout left 6 of 12, together with asking a follower for the new leader of a late piece.
   That did not shorten the gaps, and was dropped. With 1 to 3, none failed, and the longest list took 2.7 to 3.9 s.
 - **Cost:** While leaders keep changing, a list can take 8 s to fail, instead of 4 s.
-- **Tests:** `TestWideListsOutlastSlowPiecesAndManyTransfers` is strict.
+- **Tests:** `TestWideListsOutlastSlowPiecesAndManyTransfers` is strict. Both tests passed 36 new seeds, with longest lists of 3.4 and 4.3 s.

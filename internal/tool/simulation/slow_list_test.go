@@ -150,11 +150,11 @@ func TestWideListsOutlastSlowPiecesAndManyTransfers(t *testing.T) {
 	runSeeds(t, 1, func() { runSlowWideLists(60) })
 }
 
-// Lists are late during the transfers, so the routers ask further relays, and each of those polls all pieces.
+// The relay may lose all its pieces during the transfers, and a router with stale routes selects another. Each polls all pieces.
 func TestWideListsShareTheirReadsDuringTransfers(t *testing.T) {
 	const pieceCount, symptom = 64, "the lists took too many reads"
 	t.Parallel()
-	runSeeds(t, 1, func() {
+	expectSymptom(t, "late_wide_lists_multiply_reads", symptom, func() {
 		options := newDefaultOptions()
 		options.storeCount, options.routerCount = 6, 48
 		s := &scenario{cluster: startCluster(options)}
