@@ -10,9 +10,10 @@
 | A view with a hint for a missing index | 1176 | The feed omits hints |
 | A datetime with `Z` in a `CHECK` or a generated column | 1292 | The suffix is omitted in a comparison with a date column, and in a difference of times |
 | A generated column before its `TEXT` input with a literal default | 3107 | Refused like other expression defaults; from a dump, the feed omits the default |
+| An `ENUM` label of 256 characters | 3505 | Refused like a name that MySQL cannot store |
 
 **Failed attempt.** Removing a hint joined the tokens around it, as in `t USE INDEX (i)WHERE`. The parser's fuzz test found that.
 
-**Not fixed, for lack of time.** `Z` in other functions of a rule, an `ENUM` label of 256 characters, foreign keys named `e` and `é`, and a rename that makes a generated key name too long.
+**Open** as `replica_stops_at_rare_definitions`, without an attempt: `Z` in other functions of a rule, foreign keys named `e` and `é`, and a rename that makes a generated key name too long.
 
 **Test.** `TestReplicaFollowsDefinitionsThatMySQLRefusesAsWritten` in `test/changefeed`.

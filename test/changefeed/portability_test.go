@@ -378,7 +378,13 @@ func TestReplicaFollowsDefinitionsThatMySQLRefusesAsWritten(t *testing.T) {
 	_, err := f.db.Exec(addColumn)
 	require.ErrorContains(t, err, "3107")
 	f.Execute(f.db, "SET unique_checks = 0", addColumn, "INSERT INTO notes (id) VALUES (1)")
+	_, err = f.db.Exec("ALTER TABLE notes ADD kind ENUM('" + strings.Repeat("é", 256) + "')")
+	require.ErrorContains(t, err, "ENUM label")
+	f.Execute(f.db, "ALTER TABLE notes ADD kind ENUM('"+strings.Repeat("é", 255)+"')")
 	r.requireReplicated(f)
+
+	f.Execute(f.db, "CREATE TABLE links (a INT, b INT, CONSTRAINT e FOREIGN KEY (a) REFERENCES notes (id), CONSTRAINT é FOREIGN KEY (b) REFERENCES notes (id))")
+	knownissue.Expect(t, "replica_stops_at_rare_definitions", func() error { return r.findViolation(f) })
 }
 
 func TestDumpOfKeyBesideUniquePrefixLoads(t *testing.T) {

@@ -57,9 +57,10 @@ type ScanAttempt struct {
 	mark        scanMark
 }
 
-// StartScanAttempt precedes the scans. ok is false if a ReadSet records them too, because that would retain them.
+// StartScanAttempt precedes the scans. ok is false if a ReadSet records them too, because that would retain them,
+// and in a snapshot that may lack the keys of another index.
 func (t *Transaction) StartScanAttempt(ctx context.Context) (attempt ScanAttempt, ok bool) {
-	return ScanAttempt{t, t.markScans()}, scan.FindReadSet(ctx) == nil
+	return ScanAttempt{t, t.markScans()}, scan.FindReadSet(ctx) == nil || t.isInSnapshotQuery && t.snapshot.IsFixed()
 }
 
 // HasExceededLimit reports whether the scans of a are the reason that Commit would return error 1197.

@@ -2,7 +2,6 @@ package sqlengine
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,30 +69,28 @@ func testOrderedScanFallback(t *testing.T, f *fixture, c *client) {
 	other.mustRun("UPDATE fallback.orders SET status = 2 WHERE seller = 1 AND id = 6")
 	c.expect("COMMIT", "error 1213")
 
+	// The first range has a row, and the second exceeds the limit.
+	expectCommitted(openOrders+"AND (id < 10 OR id > 20) ORDER BY id LIMIT 2 FOR UPDATE", "6\n260001")
+	for begin, lastStatement := range map[string]string{"READ ONLY": "DO 0", "WITH CONSISTENT SNAPSHOT": "DELETE FROM numbers WHERE id = 101"} {
+		c.mustRunAll("START TRANSACTION "+begin, "SELECT id FROM numbers WHERE id = 100")
+		c.expect(openOrders+"ORDER BY id LIMIT 2", "6\n260001")
+		c.mustRunAll(lastStatement, "COMMIT")
+	}
+
+	// The other index is read at the snapshot too.
+	c.mustRun("START TRANSACTION WITH CONSISTENT SNAPSHOT")
+	other.mustRunAll("UPDATE fallback.orders SET status = 2 WHERE seller = 1 AND id = 7", "RENAME TABLE fallback.orders TO fallback.renamed")
+	c.expect(openOrders+"ORDER BY id LIMIT 2", "6\n260001")
+	c.mustRunAll("COMMIT", "RENAME TABLE renamed TO orders")
+
 	knownissue.Expect(t, "ordered_scan_without_fallback", func() error {
-		refusalCount := 0
-		for begin, query := range map[string]string{
-			"BEGIN":                       openOrders + "AND (id < 10 OR id > 20) ORDER BY id LIMIT 2 FOR UPDATE",
-			"START TRANSACTION READ ONLY": openOrders + "ORDER BY id LIMIT 2",
-			"START TRANSACTION WITH CONSISTENT SNAPSHOT": openOrders + "ORDER BY id LIMIT 2",
-		} {
-			c.mustRun(begin)
-			c.mustRun("SELECT id FROM numbers WHERE id = 100")
-			c.mustRun(query)
-			lastStatement := "COMMIT"
-			if strings.HasSuffix(begin, "SNAPSHOT") {
-				lastStatement = "DELETE FROM numbers WHERE id = 101" // A write enforces the limit at once.
-			}
-			_, err := c.run(lastStatement)
-			if c.mustRun("ROLLBACK"); sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {
-				refusalCount++
-			} else if err != nil {
-				return err
-			}
+		// The router filters the rows, so they are delivered at once.
+		c.mustRunAll("BEGIN", openOrders+"AND RAND() < 2 AND (id < 10 OR id > 20) ORDER BY id LIMIT 3")
+		defer c.mustRun("ROLLBACK")
+		_, err := c.run("DELETE FROM numbers WHERE id = 102")
+		if sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {
+			return knownissue.NewViolation("a transaction whose query has 4 matching rows got %v", err)
 		}
-		if t.Logf("%d refusals", refusalCount); refusalCount > 0 {
-			return knownissue.NewViolation("%d queries with 3 matching rows got error 1197", refusalCount)
-		}
-		return nil
+		return err
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -19,7 +20,7 @@ import (
 func listNameErrors(table *protocol.Table) []error {
 	errs := []error{CheckPortableName(table.Name)}
 	for _, column := range table.Columns[:table.CountVisibleColumns()] {
-		errs = append(errs, checkColumnName(column))
+		errs = append(errs, checkColumnName(column), checkEnumLabels(column))
 	}
 	for _, index := range table.Indexes {
 		if errs = append(errs, CheckPortableName(index.Name)); strings.EqualFold(index.Name, "GEN_CLUST_INDEX") {
@@ -132,6 +133,14 @@ func CheckPortableViewColumns(names []string) error {
 			return sqlerror.New(sqlerror.DuplicateColumn, "Duplicate column name '%s'", converted)
 		}
 		isUsed[converted] = true
+	}
+	return nil
+}
+
+func checkEnumLabels(column *protocol.Column) error {
+	const maxCharacterCount = 255
+	if slices.ContainsFunc(column.Type.EnumValues, func(label string) bool { return utf8.RuneCountInString(label) > maxCharacterCount }) {
+		return syntax.NewUnsupportedError("an ENUM label of more than %d characters in column '%s'", maxCharacterCount, column.Name)
 	}
 	return nil
 }

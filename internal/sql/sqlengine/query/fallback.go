@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -20,7 +21,7 @@ func (t *table) mayFallBack(path *accessPath) bool {
 }
 
 // scanWithFallback is scanRanges, unless the scan exceeds the transaction's limit before it delivers a row and
-// another index does not. It then reads that index. An ordered scan fetches up to its limit before it delivers any row.
+// another index does not. It then reads that index. If the stores apply the limit, no row is delivered before the last, or before smallBatchBytes.
 //
 // Invariant: the scan is discarded only before the first call of consume. Otherwise a row could be
 // emitted twice, or a result could depend on a row that the commit does not validate.
@@ -43,16 +44,28 @@ func (t *table) scanWithFallback(path *accessPath, scan scan.Scan, consume func(
 		canDiscard = false
 		return err
 	}
+	var heldRows [][]byte
+	heldBytes := 0
+	deliverHeldRows := func() error {
+		if err := checkLimit(); err != nil {
+			return err
+		}
+		defer func() { heldRows = nil }()
+		return consumeRows(heldRows, consume)
+	}
 	if fallback == nil {
 		err = t.scanRanges(path, scan, func(encoded []byte) error {
-			if err := checkLimit(); err != nil {
+			if heldBytes += len(encoded); canDiscard && len(heldRows)+1 < scan.Limit && heldBytes < smallBatchBytes {
+				heldRows = append(heldRows, bytes.Clone(encoded))
+				return nil
+			} else if err := deliverHeldRows(); err != nil {
 				return err
 			}
 			return consume(encoded)
 		})
 	}
 	if err == nil {
-		err = checkLimit()
+		err = deliverHeldRows()
 	}
 	if fallback == nil {
 		return err
@@ -93,7 +106,11 @@ func (t *table) findFallbackForUnordered(path *accessPath, attempt txn.ScanAttem
 }
 
 func (t *table) canScanWhole(path *accessPath, attempt txn.ScanAttempt) (bool, error) {
-	return attempt.CanScanInstead(t.Context, t.schema, path.index, path.listRanges())
+	canScan, err := attempt.CanScanInstead(t.Context, t.schema, path.index, path.listRanges())
+	if t.HasSnapshotCatalog { // The table may no longer exist. The query needs no count unless the transaction later writes.
+		return canScan, nil
+	}
+	return canScan, err
 }
 
 func (p *accessPath) listRanges() []rowcodec.Range {
