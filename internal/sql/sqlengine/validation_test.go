@@ -212,8 +212,15 @@ func testSmallStatements(t *testing.T, c *client) {
 	c.mustRun("DELETE FROM picks WHERE seller_id = 2")
 	c.expect("COMMIT", "affected 0")
 
+	// Each of these visits the hash vectors of all orders.
+	c.expect("DELETE FROM details WHERE seller_id = 1 AND order_id < 10", "affected 10")
+	c.expect("UPDATE details SET line = 1 WHERE seller_id = 1 AND order_id > 259997", "affected 2")
+	c.expect("DELETE FROM details WHERE seller_id = 1 AND order_id + 0 < 20", "error 1197")
+
 	knownissue.Expect(t, "acceptance_depends_on_partitioning", func() error {
-		_, err := c.run("DELETE FROM details WHERE seller_id = 1 AND order_id < 10")
+		c.mustRun("BEGIN")
+		defer c.mustRun("ROLLBACK")
+		_, err := c.run("DELETE FROM details WHERE seller_id = 1 AND order_id < 20")
 		if sqlerror.HasCode(err, sqlerror.TransactionTooLarge) {
 			return knownissue.NewViolation("a DELETE of 10 rows returned %v", err)
 		}

@@ -54,6 +54,8 @@ type accessPath struct {
 	hasMovingEntries bool
 	// hasFewBuckets says that each range covers few hash vectors.
 	hasFewBuckets bool
+	// hasScatteredRange says that a range has bounds, and still visits many hash vectors, however few keys are within those.
+	hasScatteredRange bool
 	// isOrdered says that the rows come in the order of the table's hint.
 	isOrdered, isDescending bool
 	limit                   int
@@ -230,6 +232,8 @@ func (t *table) buildPath(index *rowcodec.Index, alternatives []alternative, hel
 		if index.Global == nil {
 			added.Prefix = t.schema.AppendHashPrefix(added.Prefix[:0], partitionValues)
 			path.hasFewBuckets = path.hasFewBuckets && t.hasFewBuckets(len(partitionValues))
+			hasBounds := len(equalValues) > len(partitionValues) || !span.lower.Value.IsNull() || !span.upper.Value.IsNull()
+			path.hasScatteredRange = path.hasScatteredRange || hasBounds && !t.hasFewBuckets(len(partitionValues))
 		}
 		if path.isLookup = path.isLookup && len(equalValues) == len(index.KeyColumns); path.isLookup {
 			if row == nil {

@@ -174,6 +174,7 @@ func (c *change) buildBlindMutations() (mutations []kvclient.Mutation, ok bool, 
 		return nil, false, nil
 	}
 	path, err := only.planAccess(only.localConditions, false)
+	only.hasScatteredRange = err == nil && path.hasScatteredRange
 	if err != nil || !path.isLookup || len(path.ranges) > c.matches.limit || len(path.ranges) > 1 && c.listDetachingKeys() != nil {
 		return nil, false, err
 	}

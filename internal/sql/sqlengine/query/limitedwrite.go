@@ -23,14 +23,15 @@ var (
 		"other transactions kept changing the matching rows; not applied, retry")
 )
 
-// findMatches returns the matching rows. A write of one table with a LIMIT may search any number of keys. If the commit
-// cannot validate that search, it validates the chosen rows, and in autocommit a watch proves the absence of others.
+// findMatches returns the matching rows. A write of one table with a LIMIT may search any number of keys. So may one in autocommit
+// whose range is scattered, since it would visit fewer keys under another partitioning. If the commit cannot validate
+// that search, it validates the chosen rows, and in autocommit a watch proves the absence of others.
 func (c *change) findMatches() (rows [][]rowcodec.Value, err error) {
 	reservation := c.NewReservation("UPDATE or DELETE")
 	for _, changed := range c.targets {
 		changed.isReadWhole = c.matches.limit == noLimit
 	}
-	if c.matches.limit == noLimit || len(c.storedTables) != 1 {
+	if c.matches.limit == noLimit && (!c.IsAutocommit || !c.targets[0].hasScatteredRange) || len(c.storedTables) != 1 {
 		return c.collectRows(c.matches, reservation)
 	}
 	c.targets[0].maySearchUnvalidated = c.IsAutocommit || c.Transaction.IsReadCommitted()

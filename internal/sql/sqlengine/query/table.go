@@ -79,6 +79,8 @@ type tableState struct {
 	rangeTransaction     *txn.Transaction
 	// maySearchUnvalidated says that the statement succeeds however many keys it scans; see findMatches.
 	maySearchUnvalidated bool
+	// hasScatteredRange is that of the path of the only table of a write; buildBlindMutations sets it.
+	hasScatteredRange bool
 	// isReadWhole says that the statement needs all matching rows.
 	isReadWhole bool
 
