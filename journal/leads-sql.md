@@ -15,6 +15,7 @@ Models that did not write the code raised these at 088bac11, by reading it or af
 | Spilled hash joins exhaust the descriptors | Each keeps a file until its statement ends: 320 descriptors for 300 joins with `hotsplit_operator_memory = 1`. Not changed, and not run up to the limit |
 | `markForReplay` takes the check of a unique entry that is being built | Cannot happen, by reading. An update reads an entry only if it changes that entry. `changesIndexEntries` then prevents the replay, and it includes unfinished indexes |
 | A leader transfer on a slow disk loses row locks | Not run. By reading, `exportLocks` does give up. The commit validates locked reads, so the holder gets 1213, as after a crash |
+| A fill that waits for a row lock stalls all other jobs | No longer, by reading: a step leaves its slot after `maxSlotTime` |
 | New versions of a parent restart the validation of `ADD FOREIGN KEY` | No longer, by reading: `passCursor` outlasts the retries. A failover restarts it once |
 | A panic in a rule crashes the controllers for good | No longer, by reading: a job's step recovers from a panic and reports it |
 | A session's reset crashes the router | [Fixed earlier](bugs/drop_temporary_table_without_controllers_crashes_router.md) |
@@ -29,5 +30,5 @@ Models that did not write the code raised these at 088bac11, by reading it or af
 | Definitions that MySQL refuses stop a replica | [Fixed earlier](bugs/released-dump-no-longer-loads.md), with [some left](bugs/replica_stops_at_valid_definitions.md) |
 | `@@gtid_executed` misses a commit; mydumper lacks its position; updates with equal images | Fixed earlier: [GTIDs](bugs/gtid_executed_misses_commit.md), [position](bugs/mydumper_lacks_position.md), [images](bugs/generated_column_fill_sends_unchanged_rows.md) |
 
-Not examined: a fill that keeps its slot while it waits for a row lock or for disk space, a dropped table's lost partitions under `--history-retention`,
+Not examined: a `TRUNCATE` behind a fill on full disks, a dropped table's lost partitions under `--history-retention`,
 and one lost connection in 100,000 statements under `MAX_STATEMENT_TIME`.
