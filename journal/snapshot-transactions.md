@@ -46,6 +46,10 @@ existed, and here the commit would fail whenever the two differ.
 One run each, on three local stores. At the peak of a sale of 5,000 requests/s, `mariadb-dump` and `mysqldump` with `--single-transaction` each wrote 51 MB in about 1 s.
 The worst window had a write p99 of 12 ms, and no request failed. All 15 two-query reports and 5 dumps beside a steady writer had equal sums.
 
+One `WITH CONSISTENT SNAPSHOT` transaction stayed open for 61 minutes on four local stores (commit fcb15350), beside 351,610 updates of its 40,000 rows, none of which failed.
+Meanwhile all controllers and stores were restarted in turn three times, and other sessions dropped one of its tables, added a column and an index, granted a privilege and created temporary tables.
+It read all rows every two minutes and after each restart, always with the first result, and then committed.
+
 Once, `AS OF TIMESTAMP` showed a delete from 5 ms after its time, in the first half second of a cluster's first table. A store
 ignored its wall clock until a peer had reported one; see commit-timestamps.md.
 
