@@ -12,13 +12,16 @@ const (
 	// Rounds start with one of statementsPerProbe statements, at most once in probePause, and continue while they are long.
 	statementsPerProbe = 64
 	probePause         = 50 * time.Millisecond
-	// Shedding starts once three rounds have taken over longRoundDuration for minBacklogDuration, do not
-	// shrink by a tenth, and have minBacklogCount statements. It ends after sheddingPeriod without a refusal.
+	// Shedding starts once three rounds have taken over longRoundDuration for minBacklogDuration and do not shrink
+	// by a tenth, or one after the first lasts minBacklogDuration. It also needs minBacklogCount statements in a round.
 	longRoundDuration  = 150 * time.Millisecond
 	minBacklogDuration = time.Second
 	minBacklogCount    = 256
 	// The quota then follows targetRoundDuration.
 	targetRoundDuration = 30 * time.Millisecond
+	// Shedding ends after a quotaPeriod in which at most one of statementsPerRefusal was refused.
+	quotaPeriod          = 500 * time.Millisecond
+	statementsPerRefusal = 16
 )
 
 // Shedder refuses the statements for which its process has no CPU time. It measures rounds, in each of which everything that is
@@ -67,25 +70,29 @@ func (s *Shedder) startRound() <-chan struct{} {
 	return ended
 }
 
-// detectOverload returns false after the first round that is not long. A pause of the process
-// or a burst makes long rounds too, but the next ones are shorter.
+// detectOverload returns false once the rounds are not long. A pause of the process or a burst makes long
+// rounds too, but the next ones are shorter. A statement takes two rounds, so odd and even ones can differ.
 func (s *Shedder) detectOverload() bool {
-	var previousDuration, earlierDuration time.Duration // A statement takes two rounds, so odd and even ones can differ.
+	var durations [2]time.Duration // Of the previous two rounds.
 	var previousCount uint32
-	for backlogStart := time.Now(); ; {
+	for backlogStart, index := time.Now(), 0; ; index++ {
 		startTime, initialCount, ended := time.Now(), s.statementCount.Load(), s.startRound()
-		if earlierDuration > 0 {
+		if index > 0 {
+			timeout := minBacklogDuration
+			if index > 1 {
+				timeout = min(max(max(durations[0], durations[1])*9/10, minBacklogDuration-time.Since(backlogStart)), timeout)
+			}
 			select {
 			case <-ended:
-			case <-time.After(max(max(previousDuration, earlierDuration)*9/10, minBacklogDuration-time.Since(backlogStart))):
+			case <-time.After(timeout):
 				if max(previousCount, s.statementCount.Load()-initialCount) >= minBacklogCount {
 					return true
 				}
 			}
 		}
 		<-ended
-		earlierDuration = previousDuration
-		if previousDuration, previousCount = time.Since(startTime), s.statementCount.Load()-initialCount; previousDuration < longRoundDuration {
+		durations[index%2], previousCount = time.Since(startTime), s.statementCount.Load()-initialCount
+		if max(durations[0], durations[1]) < longRoundDuration {
 			return false
 		}
 	}
@@ -94,19 +101,22 @@ func (s *Shedder) detectOverload() bool {
 // adaptQuota sheds until the overload has ended.
 func (s *Shedder) adaptQuota() {
 	defer s.quota.Store(0)
-	for quota, refusalTime := 1.0, time.Now(); time.Since(refusalTime) < sheddingPeriod; {
-		s.quota.Store(int32(quota))
-		startTime := time.Now()
-		<-s.startRound()
-		maxCount := 0.0
-		for class := range s.classCounts {
-			maxCount = max(maxCount, float64(s.classCounts[class].Swap(0)))
+	for quota := 1.0; ; {
+		var totalCount, refusalCount int32
+		for periodStart := time.Now(); time.Since(periodStart) < quotaPeriod; {
+			s.quota.Store(int32(quota))
+			startTime, maxCount := time.Now(), int32(0)
+			<-s.startRound()
+			for class := range s.classCounts {
+				count := s.classCounts[class].Swap(0)
+				maxCount, totalCount, refusalCount = max(maxCount, count), totalCount+count, refusalCount+max(count-int32(quota), 0)
+			}
+			// The root damps the oscillation, since most of a statement's cost arises in the next rounds. An unused quota does not grow.
+			factor := math.Cbrt(float64(targetRoundDuration) / float64(time.Since(startTime)))
+			quota = max(min(quota*factor, max(quota, 2*float64(maxCount))), 1)
 		}
-		if maxCount > quota {
-			refusalTime = time.Now()
+		if refusalCount*statementsPerRefusal <= totalCount {
+			return
 		}
-		// The root damps the oscillation, since most of a statement's cost arises in the next rounds.
-		factor := math.Cbrt(float64(targetRoundDuration) / float64(time.Since(startTime)))
-		quota = max(min(quota, 2*maxCount)*factor, 1)
 	}
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 type processModel struct {
 	shedder *Shedder
 	tasks   chan func()
+	random  *rand.Rand
 	// By class, for the statements that have arrived since measuredTime.
 	measuredTime  time.Time
 	servedCounts  [2]int
@@ -23,18 +25,18 @@ const modelStatementCost, modelRefusalCost = time.Millisecond, 20 * time.Microse
 
 func runProcessModel(t *testing.T, body func(*testing.T, *processModel)) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &processModel{tasks: make(chan func(), 1<<16)}
+		p := &processModel{tasks: make(chan func(), 1<<16), random: rand.New(rand.NewPCG(1, 1))}
 		p.shedder = NewShedder(func() {
 			ended := make(chan struct{})
 			p.tasks <- func() { close(ended) }
 			<-ended
 		})
 		go func() {
-			for task := range p.tasks {
+			for task := <-p.tasks; task != nil; task = <-p.tasks {
 				task()
 			}
 		}()
-		defer close(p.tasks)
+		defer func() { p.tasks <- nil }()
 		defer time.Sleep(time.Minute)
 		body(t, p)
 	})
@@ -47,7 +49,7 @@ func (p *processModel) offerLoad(load float64, duration time.Duration) {
 		if p.submitStatement(0); elapsed%(20*time.Millisecond) < interval {
 			p.submitStatement(1)
 		}
-		time.Sleep(interval)
+		time.Sleep(time.Duration(p.random.ExpFloat64() * float64(interval)))
 	}
 }
 
@@ -81,14 +83,14 @@ func TestShedderRefusesTheFrequentClassAtOnce(t *testing.T) {
 		require.Greater(t, p.servedCounts[0]+p.servedCounts[1], 2700)
 		require.Less(t, slices.Max(p.refusalDelays[0]), 100*time.Millisecond)
 		require.Empty(t, p.refusalDelays[1])
-		p.offerLoad(0.7, time.Second)
+		p.offerLoad(0.7, 1500*time.Millisecond)
 		require.False(t, p.shedder.RecordStatement())
 	})
 }
 
 func TestShedderAdmitsTheBacklogOfABurstOrAPause(t *testing.T) {
 	for _, startBacklog := range []func(*processModel){
-		func(p *processModel) { p.offerLoad(4, 300*time.Millisecond) },
+		func(p *processModel) { p.offerLoad(4, 200*time.Millisecond) }, // Its work takes less than minBacklogDuration.
 		func(p *processModel) { p.tasks <- func() { time.Sleep(800 * time.Millisecond) } },
 	} {
 		runProcessModel(t, func(t *testing.T, p *processModel) {
