@@ -57,12 +57,16 @@ func (r releaseCheck) checkDirectory(ctx context.Context, directory, listenAddre
 	case !controller.IsController(identity):
 		return r.waitForSupportedSeed(ctx)
 	}
-	if err := r.checkSeeds(ctx); err != nil {
+	minClientVersion := clusterversion.Oldest
+	if err := r.querySeeds(ctx); errors.Is(err, clusterversion.ErrUnsupported) {
 		return err
+	} else if err != nil && (identity.FormatVersion < oldest || identity.ClusterVersion != 0) {
+		// The directory says that the cluster is below Oldest, where nodes of release Oldest also run.
+		minClientVersion = clusterversion.Oldest + 1
 	}
 	listenContext, cancel := context.WithTimeout(ctx, oldClientTimeout)
 	defer cancel()
-	return errors.Join(transport.DetectOldClients(listenContext, r.network, listenAddress), ctx.Err())
+	return errors.Join(transport.DetectOldClients(listenContext, r.network, listenAddress, minClientVersion), ctx.Err())
 }
 
 func (r releaseCheck) waitForSupportedSeed(ctx context.Context) error {

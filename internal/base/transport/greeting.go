@@ -101,18 +101,19 @@ func greetServer(stream io.ReadWriter, cluster Cluster, greeting Bytes, version 
 	if err := exchangeHandshake(stream, greeting, version); err != nil || cluster.ID == 0 {
 		return err
 	}
-	return receiveGreeting(stream)
+	return receiveGreeting(stream, clusterversion.Oldest)
 }
 
-// receiveGreeting follows the handshake. It returns errOldRelease unless the peer's next frames are a greeting and a binary version.
-func receiveGreeting(stream io.Reader) error {
+// receiveGreeting follows the handshake. It returns errOldRelease unless the peer's next frames are a greeting and
+// a binary version of at least minVersion.
+func receiveGreeting(stream io.Reader, minVersion clusterversion.Version) error {
 	received := make([]byte, HeaderBytes)
 	for _, kind := range []Kind{KindGreeting, KindBinaryVersion} {
 		if _, err := io.ReadFull(stream, received); err != nil {
 			return fmt.Errorf("receive greeting: %w", err)
 		}
 		header := DecodeHeader(received)
-		if header.Kind != kind {
+		if header.Kind != kind || kind == KindBinaryVersion && clusterversion.Version(header.CallID) < minVersion {
 			return errOldRelease
 		}
 		if _, err := io.CopyN(io.Discard, stream, int64(header.PayloadBytes)); err != nil {

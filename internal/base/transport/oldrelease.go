@@ -9,8 +9,8 @@ import (
 )
 
 // DetectOldClients listens on address until ctx ends, and serves no request. It returns
-// clusterversion.ErrUnsupported as soon as a client is of a release below clusterversion.Oldest.
-func DetectOldClients(ctx context.Context, network Network, address string) error {
+// clusterversion.ErrUnsupported as soon as a client is of a release below minVersion.
+func DetectOldClients(ctx context.Context, network Network, address string, minVersion clusterversion.Version) error {
 	listener, err := network.Listen(address)
 	if err != nil {
 		return err
@@ -27,7 +27,7 @@ func DetectOldClients(ctx context.Context, network Network, address string) erro
 			context.AfterFunc(ctx, func() { socket.Close() })
 			go func() {
 				defer socket.Close()
-				if exchangeHandshake(socket, nil, clusterversion.Latest) == nil && errors.Is(receiveGreeting(socket), errOldRelease) {
+				if exchangeHandshake(socket, nil, clusterversion.Latest) == nil && errors.Is(receiveGreeting(socket, minVersion), errOldRelease) {
 					cancel(fmt.Errorf("connection from %s: %w", socket.RemoteAddr(), clusterversion.ErrUnsupported))
 				}
 			}()
