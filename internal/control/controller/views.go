@@ -2,7 +2,6 @@ package controller
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
@@ -16,7 +15,7 @@ func (u *update) changeViews(record *protocol.JobRecord, change *protocol.Change
 		view := s.catalog.GetView(name.Database, name.Name)
 		if view == nil {
 			return sqlerror.New(sqlerror.UnknownTable, "Table '%s.%s' doesn't exist", name.Database, name.Name)
-		} else if expected := getExpectedView(change, view.Name); expected != nil && !expected.EqualVT(view) {
+		} else if expected := s.getExpectedView(change, view); expected != nil && !expected.EqualVT(view) {
 			return sqlerror.New(sqlerror.TableDefinitionChanged, "view '%s.%s' was changed concurrently; not applied, retry", name.Database, name.Name)
 		}
 		database := u.editDatabase(name.Database)
@@ -43,12 +42,12 @@ func (u *update) changeViews(record *protocol.JobRecord, change *protocol.Change
 
 // getExpectedView returns the definition that change requires of its dropped view, or nil.
 // A router of cluster version 4 names none, but its rename creates that definition under another name.
-func getExpectedView(change *protocol.ChangeViews, droppedName string) *protocol.View {
-	if change.Expected != nil || change.Created == nil || strings.EqualFold(change.Created.Name, droppedName) {
+func (s *clusterState) getExpectedView(change *protocol.ChangeViews, dropped *protocol.View) *protocol.View {
+	if change.Expected != nil || change.Created == nil || s.catalog.GetView(change.Database, change.Created.Name) == dropped {
 		return change.Expected
 	}
 	expected := change.Created.CloneVT()
-	expected.Name = droppedName
+	expected.Name = dropped.Name
 	return expected
 }
 

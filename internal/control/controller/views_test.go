@@ -23,5 +23,9 @@ func TestRenameByOldRouterLosesNoReplacement(t *testing.T) {
 		err := changeViews("renamed", "select 1", report)
 		require.True(c.t, sqlerror.HasCode(err, sqlerror.TableDefinitionChanged), "error %v", err)
 		require.NoError(c.t, changeViews("renamed", "select 2", report))
+
+		// strings.EqualFold separates these names, and the catalog does not.
+		require.NoError(c.t, changeViews("items", "select 1"))
+		require.NoError(c.t, changeViews("İtems", "select 2", &protocol.RenameTable{Database: "shop", Name: "İtems"}))
 	})
 }
