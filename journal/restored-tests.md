@@ -21,3 +21,9 @@ A weaker test hides its bug from every later change. So each got its earlier for
 | `TestLongCopyNeedsOneSnapshot` | It counted granted snapshots, not requests | Both limits |
 | `testBatchedChangeIsKilled`; the S3 server | Any count passed; a first upload warmed the server up | The count must match the deleted rows; no warm-up |
 | The sweeps; the mixed-version tests | See [value conversions](value-conversions.md) and [old cluster versions](old-cluster-versions.md) | |
+
+## Check
+
+A model that wrote none of these changes compared each test with its earlier form, and found the replacements as strict.
+It restored one case that had gone with cluster version 3 without depending on it, `TestStatementRestart/first_read_only_query`,
+and added the missing test of a client that meets a server of version 3.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -97,6 +98,15 @@ func TestClientWithoutGreetingIsRefusedAfterARevocation(t *testing.T) {
 }
 
 func TestServerWithoutGreetingGetsRequestsOnlyFromPoolOfNoCluster(t *testing.T) {
+	testOldServer(t, handshakeWithoutGreeting)
+}
+
+// A release of cluster version 3 sends a greeting, but no binary version.
+func TestServerOfVersion3GetsRequestsOnlyFromPoolOfNoCluster(t *testing.T) {
+	testOldServer(t, appendPayload(slices.Clone(handshakeWithoutGreeting), Header{Kind: KindGreeting}, nil))
+}
+
+func testOldServer(t *testing.T, handshake []byte) {
 	for clusterID, isSent := range map[uint64]bool{0: true, 7: false} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
@@ -107,7 +117,7 @@ func TestServerWithoutGreetingGetsRequestsOnlyFromPoolOfNoCluster(t *testing.T) 
 		socket, err := listener.Accept()
 		require.NoError(t, err)
 		defer socket.Close()
-		_, err = socket.Write(handshakeWithoutGreeting)
+		_, err = socket.Write(handshake)
 		require.NoError(t, err)
 		_, err = io.ReadFull(socket, make([]byte, HandshakeBytes+2*HeaderBytes+clientGreetingBytes))
 		require.NoError(t, err)

@@ -48,7 +48,17 @@ func TestStatementRestart(t *testing.T) {
 	const (
 		addColumn = "ALTER TABLE b ADD COLUMN added INT"
 		readBoth  = "SELECT (SELECT n FROM a WHERE id = 1), (SELECT n FROM b WHERE id = 1)"
+		writeBoth = "UPDATE a, b SET a.n = a.n + 1, b.n = b.n + 1"
 	)
+	runCase("first_read_only_query", func(t *testing.T, c, other *client) {
+		c.mustRun("START TRANSACTION READ ONLY")
+		lines, err := c.runAcrossDDL(readBoth, other, addColumn)
+		require.NoError(t, err)
+		require.Equal(t, []string{"0 | 0"}, lines)
+		other.runUntilApplied(writeBoth)
+		c.expect(readBoth, "0 | 0")
+		c.expect("COMMIT", "affected 0")
+	})
 	runCase("select_into", func(t *testing.T, c, other *client) {
 		c.mustRun("SET @total = 0")
 		c.mustRun("BEGIN")
