@@ -15,6 +15,13 @@ The triggers are the delay, the loss for 3 s, and a power cut of 12 s, each of a
 
 `test/knownissues/testdata/overload/recovery.py` is the short form on processes.
 
+## Results
+
+Seven fresh seeds of all 27 pairs recovered in 186 of 189 runs, and 20 more of `cpu/store-loss` all did. The three failures were a zone's return, with at most 17 failed requests: the known issue `zone_return_recovers_late`, which had no attempt at a fix.
+The one that we examined was `link/zone-return` with seed 3003. Without the zone the links need 105%, so the returning stores' copies took 6 s, their leaderships returned after 8 s, and the last two requests failed after 10 s.
+
+On processes, at 855 writes of 50 rows a second, one run failed no request at any trigger. Its closed loop underestimates the capacity, since even the burst was served.
+
 ## Wrong guesses
 
 Seven of nine CPU pairs failed in the first model, in a cascade of handovers. We changed the model twice, not the product:
