@@ -75,6 +75,9 @@ func FormatCatalogChange(previous, next *catalog.Snapshot, hasConflict ViewConfl
 	}
 	for _, key := range listChangedForeignKeys(next, previousKeys) {
 		if table := key.Child.Table; previous.GetTableByID(table.Id) != nil {
+			if index := key.ChildIndex; index != nil && len(index.Columns) == len(key.Columns) && mayBeGenerated(key.Child, index) {
+				statements.addAlter(table, formatRenameIndex(index, index))
+			}
 			statements.addAlter(table, "ADD "+catalog.FormatForeignKey(table, key.Definition))
 		}
 	}
@@ -221,6 +224,8 @@ func (l *statementList) addTableChanges(old, schema *rowcodec.Schema, location *
 	table := schema.Table
 	oldPartitioning, partitioning := formatPortablePartitioning(old), formatPortablePartitioning(schema)
 	if oldPartitioning != partitioning && oldPartitioning != "" {
+		// The source of an import has no partitioning, and would refuse its removal.
+		l.addAlter(old.Table, strings.TrimSpace(oldPartitioning))
 		l.addAlter(old.Table, "REMOVE PARTITIONING")
 	}
 	droppedChecks, addedChecks := listCheckClauses(old.Table, table)
@@ -255,13 +260,23 @@ func listCheckClauses(old, table *protocol.Table) (drops, additions []string) {
 		if index := slices.Index(added, renamed); index >= 0 && isPredictable && !readsDroppedColumn(old, table, check.Name) {
 			added = slices.Delete(added, index, index+1)
 		} else {
-			drops = append(drops, "DROP CHECK "+ast.QuoteName(check.Name))
+			drops = append(drops, formatDropCheck(old, check.Name))
 		}
 	}
 	for _, check := range added {
 		additions = append(additions, "ADD "+check.format())
 	}
 	return drops, additions
+}
+
+// formatDropCheck returns a clause that MariaDB accepts too, unless a key of table also has name. There, the CHECK of a column has no name.
+func formatDropCheck(table *protocol.Table, name string) string {
+	if strings.EqualFold(table.PromotedKeyName, name) || strings.EqualFold("PRIMARY", name) ||
+		slices.ContainsFunc(table.Indexes, func(index *protocol.Index) bool { return index.Unique && strings.EqualFold(index.Name, name) }) ||
+		slices.ContainsFunc(table.ForeignKeys, func(key *protocol.ForeignKey) bool { return strings.EqualFold(key.Name, name) }) {
+		return "DROP CHECK " + ast.QuoteName(name)
+	}
+	return "DROP CONSTRAINT /*M! IF EXISTS */ " + ast.QuoteName(name)
 }
 
 // readsDroppedColumn reports whether table lacks a column of the CHECK of old with name. Another column may have that column's name.
@@ -368,8 +383,9 @@ func listIndexClauses(old, schema *rowcodec.Schema) (clauses []string) {
 				replacement = cmp.Or(replacement, formatIndex(schema, position))
 			}
 			clauses = append(clauses, "DROP INDEX "+ast.QuoteName(oldIndex.Name), "ADD "+replacement)
-		} else if index.Name != oldIndex.Name && (index != schema.Primary || old.Table.PromotedKeyName != "" && schema.Table.PromotedKeyName != "") {
-			clauses = append(clauses, "RENAME INDEX "+ast.QuoteName(oldIndex.Name)+" TO "+ast.QuoteName(index.Name))
+		} else if index.Name != oldIndex.Name && (index != schema.Primary || old.Table.PromotedKeyName != "" && schema.Table.PromotedKeyName != "") ||
+			mayBeGenerated(old, oldIndex) && !mayBeGenerated(schema, index) {
+			clauses = append(clauses, formatRenameIndex(oldIndex, index))
 		}
 	}
 	for position, index := range schema.AllIndexes {
@@ -378,6 +394,20 @@ func listIndexClauses(old, schema *rowcodec.Schema) (clauses []string) {
 		}
 	}
 	return clauses
+}
+
+func formatRenameIndex(old, index *rowcodec.Index) string {
+	return "RENAME INDEX " + ast.QuoteName(old.Name) + " TO " + ast.QuoteName(index.Name)
+}
+
+// mayBeGenerated reports whether the source of an import may have generated index for a foreign key. It would then drop index by itself
+// once another index or foreign key covers its columns, unless index has been renamed, if only to its own name.
+func mayBeGenerated(schema *rowcodec.Schema, index *rowcodec.Index) bool {
+	coversIndex := func(other *rowcodec.Index) bool {
+		return other != index && slices.Equal(other.Columns[:min(len(other.Columns), len(index.Columns))], index.Columns) &&
+			(other == schema.Primary || len(schema.Table.FindIndexByID(other.ID).Prefixes) == 0)
+	}
+	return index != schema.Primary && !index.Unique && !coversIndex(schema.Primary) && !slices.ContainsFunc(schema.AllIndexes, coversIndex)
 }
 
 // formatPortablePartitioning returns the clause of FormatCreateTable that MySQL does not skip, if any.
