@@ -217,6 +217,25 @@ func TestReplicaFollowsDumpOfEarlierRelease(t *testing.T) {
 	}
 }
 
+// ALTER TABLE of earlier releases produced these definitions, and single precision raises 99999999.99 to the last value.
+func TestDumpOfAlteredTablesAndFloatLimitLoads(t *testing.T) {
+	t.Parallel()
+	f, r := startFollowedFixture(t)
+	f.Execute(f.db, "SET foreign_key_checks = 0", "SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'",
+		"CREATE TABLE keyed (a INT, b INT AS (a + 1) VIRTUAL NOT NULL, PRIMARY KEY (b))", "INSERT INTO keyed (a) VALUES (1)",
+		"CREATE TABLE counted (id INT AUTO_INCREMENT PRIMARY KEY, price FLOAT(10,2), CHECK (id < 9))", "INSERT INTO counted VALUES (1, -100000000.00), (2, 100000000.00)",
+		"SET foreign_key_checks = 1", "SET sql_mode = DEFAULT", "ALTER TABLE counted ADD note INT", "RENAME TABLE counted TO renamed", "ALTER TABLE keyed ADD note INT")
+	for statement, code := range map[string]string{
+		"INSERT INTO keyed (a) VALUES (1)": "1062", "INSERT INTO renamed (id) VALUES (9)": "3819", "INSERT INTO renamed (id, price) VALUES (3, 100000000.00)": "1264",
+	} {
+		_, err := f.db.Exec(statement)
+		require.ErrorContains(t, err, code, statement)
+	}
+	f.Execute(f.db, "ALTER TABLE renamed DROP CHECK renamed_chk_1")
+	require.NoError(t, r.findViolation(f, "SELECT * FROM shop.keyed"))
+	require.NoError(t, r.findViolation(f, "SELECT * FROM shop.renamed"))
+}
+
 func TestReplicaFollowsDumpOfDatabaseNamedSys(t *testing.T) {
 	t.Parallel()
 	f, r := startFollowedFixture(t)

@@ -30,10 +30,7 @@ func RoundToScale(number float64, scale int) float64 {
 
 func (t *Type) convertFixedFloating(number float64, kind Kind) (Value, sqlerror.Code) {
 	number = RoundToScale(number, t.Scale)
-	limit := math.MaxFloat64
-	if t.Length > 0 { // The type of an expression has no length.
-		limit = math.Pow10(int(t.Length)-t.Scale) - float64(1/math.Pow10(t.Scale))
-	}
+	limit := t.getFixedLimit()
 	if t.ValueKind == KindDouble {
 		return requireRange(NewFixedDouble(number, t.Scale), math.Abs(number) <= limit)
 	}
@@ -41,4 +38,29 @@ func (t *Type) convertFixedFloating(number float64, kind Kind) (Value, sqlerror.
 		limit = max(limit, float64(float32(limit)))
 	}
 	return requireRange(NewFixedFloat(float32(number), t.Scale), math.Abs(number) <= limit)
+}
+
+// RestoreFloatLimit returns value, unless that is the limit of a FLOAT(M,D) as a query prints it. Single precision
+// can raise the limit to a number that ConvertInput refuses, such as 100000000.00 in FLOAT(10,2), and accepts as a FLOAT.
+func (t *Type) RestoreFloatLimit(value Value) Value {
+	if t.ValueKind != KindFloat || !t.IsFixedFloating() {
+		return value
+	}
+	number := value
+	if value.kind.IsString() {
+		number, _ = ParseNumber(value.text)
+	}
+	if !number.kind.IsNumber() || math.Abs(number.ToDouble()) <= t.getFixedLimit() {
+		return value
+	} else if rounded := float32(number.ToDouble()); max(rounded, -rounded) == float32(t.getFixedLimit()) {
+		return NewFloat(rounded)
+	}
+	return value
+}
+
+func (t *Type) getFixedLimit() float64 {
+	if t.Length == 0 { // The type of an expression has no length.
+		return math.MaxFloat64
+	}
+	return math.Pow10(int(t.Length)-t.Scale) - float64(1/math.Pow10(t.Scale))
 }

@@ -375,7 +375,7 @@ func (x *execution) newStatement() *query.Statement {
 		},
 		Tables: x, AutoIncrement: x.engine, Client: x.engine.kv, Transaction: x.transaction,
 		HasSnapshotCatalog:   x.hasFixedCatalog() && x.isSnapshotCatalogConfirmed,
-		RequiresFullGrouping: x.settings.requiresFullGrouping, IgnoresGeneratedValues: x.settings.ignoresGeneratedValues,
+		RequiresFullGrouping: x.settings.requiresFullGrouping, IsNonStrict: x.settings.isNonStrict,
 		KeepsZeroID: x.settings.keepsZeroID, MaxRecursionDepth: int(x.getNumericVariable("cte_max_recursion_depth")),
 	}
 	x.statements = append(x.statements, statement)

@@ -41,8 +41,8 @@ type settings struct {
 	collation   *rowcodec.Collation
 	// requiresFullGrouping is the ONLY_FULL_GROUP_BY mode.
 	requiresFullGrouping bool
-	// ignoresGeneratedValues is set while sql_mode has no strict mode.
-	ignoresGeneratedValues bool
+	// isNonStrict is set while sql_mode has no strict mode.
+	isNonStrict bool
 	// defersInsertChecks, from hotsplit_check_inserts = OFF, reports the duplicate key of an INSERT
 	// in a transaction at COMMIT. It saves an order one round trip to a store. It is off because
 	// MySQL reports it at the INSERT; turn it on if keys are unique by construction. See journal/row-locks.md.
@@ -155,7 +155,7 @@ func (s *settings) setSQLMode(text string) (rowcodec.Value, error) {
 	s.mode = syntax.Mode{ANSIQuotes: isANSI || slices.Contains(modes, "ANSI_QUOTES"), PipesAsConcat: isANSI || slices.Contains(modes, "PIPES_AS_CONCAT")}
 	s.mode.RealAsFloat = isANSI
 	s.requiresFullGrouping = isANSI || slices.Contains(modes, "ONLY_FULL_GROUP_BY")
-	s.ignoresGeneratedValues = !slices.ContainsFunc(modes, func(mode string) bool { return strings.HasPrefix(mode, "STRICT_") || mode == "TRADITIONAL" })
+	s.isNonStrict = !slices.ContainsFunc(modes, func(mode string) bool { return strings.HasPrefix(mode, "STRICT_") || mode == "TRADITIONAL" })
 	s.keepsZeroID = slices.Contains(modes, "NO_AUTO_VALUE_ON_ZERO")
 	return rowcodec.NewString(strings.Join(modes, ",")), nil
 }

@@ -35,7 +35,7 @@ func convertValue(column *rowcodec.Column, value rowcodec.Value) (rowcodec.Value
 	default:
 		value = rowcodec.NewText(value.Bytes())
 	}
-	return column.ConvertInput(value, time.UTC, 1)
+	return column.ConvertInput(column.RestoreFloatLimit(value), time.UTC, 1)
 }
 
 // describeRow names a row by its primary key.

@@ -80,6 +80,9 @@ func isPortableForeignKey(table *protocol.Table, key *protocol.ForeignKey) bool 
 func withPortableDefinition(schema *rowcodec.Schema) *rowcodec.Schema {
 	return editSchema(withPortableAutoIncrement(schema), func(table *protocol.Table) {
 		table.ForeignKeys = slices.DeleteFunc(table.ForeignKeys, func(key *protocol.ForeignKey) bool { return !isPortableForeignKey(table, key) })
+		table.Checks = slices.DeleteFunc(table.Checks, func(check *protocol.ColumnCheck) bool {
+			return slices.ContainsFunc(check.ColumnIds, func(id uint32) bool { return schema.Table.FindColumnByID(id).GetAutoIncrement() })
+		})
 		for _, column := range table.Columns {
 			column.Checks = slices.DeleteFunc(column.Checks, func(check *protocol.ColumnCheck) bool { return checkTypeConstraint(table, column, check) != nil })
 			for _, input := range listLaterDefaults(table, column) {

@@ -45,7 +45,7 @@ func NewTable(statement *syntax.CreateTable, database *protocol.Database, evalua
 		}
 		appendColumn(table, column)
 	}
-	if err := addChecks(table, statement.Checks); err != nil {
+	if err := addTableChecks(table, statement); err != nil {
 		return nil, err
 	}
 	if err := checkPrimaryKeyNullability(statement); err != nil {
@@ -58,6 +58,15 @@ func NewTable(statement *syntax.CreateTable, database *protocol.Database, evalua
 		return nil, err
 	}
 	return request, cmp.Or(catalog.ValidateTable(table), checkReferentialActions(table))
+}
+
+// addTableChecks lets a dump have a CHECK on the AUTO_INCREMENT column. Earlier releases let ALTER TABLE add that attribute afterwards.
+func addTableChecks(table *protocol.Table, statement *syntax.CreateTable) error {
+	if index := slices.IndexFunc(table.Columns, (*protocol.Column).GetAutoIncrement); index >= 0 && statement.IsFromDump {
+		table.Columns[index].AutoIncrement = false
+		defer func() { table.Columns[index].AutoIncrement = true }()
+	}
+	return addChecks(table, statement.Checks)
 }
 
 // setAutoIDCache applies the table option, if it is present. The sizes 0 and 1 mean no cache.
@@ -110,6 +119,11 @@ func checkPrimaryKeyNullability(statement *syntax.CreateTable) error {
 func defineKeys(table *protocol.Table, statement *syntax.CreateTable) error {
 	definitions := map[*protocol.Index]*syntax.IndexDefinition{}
 	for _, node := range statement.Indexes {
+		if node.IsPrimary && statement.IsFromDump && hasVirtualPart(table, node) { // Earlier releases let ALTER TABLE add such a key.
+			unique := *node
+			unique.Name, unique.IsPrimary, unique.IsUnique = "", false, true
+			node = &unique
+		}
 		if err := addIndexDefinition(table, node); err != nil {
 			return err
 		} else if !node.IsPrimary {
@@ -139,6 +153,10 @@ func defineKeys(table *protocol.Table, statement *syntax.CreateTable) error {
 		}
 	}
 	return nil
+}
+
+func hasVirtualPart(table *protocol.Table, node *syntax.IndexDefinition) bool {
+	return slices.ContainsFunc(node.Parts, func(part syntax.KeyPart) bool { return findColumn(table, part.Column).GetGeneration().GetIsVirtual() })
 }
 
 // hasPrefixOf reports whether an index of table stores a prefix of one of columnIDs, which then cannot be in the key of its rows.

@@ -89,12 +89,13 @@ func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples [
 		}
 		for itemIndex, node := range tuple {
 			column := builder.schema.Columns[columnIndexes[itemIndex]]
-			if s.IgnoresGeneratedValues && column.Definition.Generation != nil {
+			if s.IsNonStrict && column.Definition.Generation != nil {
 				s.IsReusable = false // Another session can be strict.
 			} else if !isDefaultKeyword(node) {
 				s.refuseGeneratedValue(builder.schema, columnIndexes[itemIndex])
 			}
 			if isTypedLiteral(node) {
+				s.IsReusable = s.IsReusable && (column.ValueKind != rowcodec.KindFloat || !column.IsFixedFloating()) // See IsNonStrict.
 				s.getTypePass().ResolveAssignment(node, column)
 			} else if !isDefaultKeyword(node) {
 				expressions[position{rowIndex, itemIndex}] = s.compileForColumn(node, column)
@@ -117,6 +118,8 @@ func (s *scope) compileValues(builder *rowBuilder, columnIndexes []int, tuples [
 				}
 				if err != nil {
 					return err
+				} else if isSet[index] && s.IsNonStrict {
+					values[index] = builder.schema.Columns[index].RestoreFloatLimit(values[index])
 				}
 			}
 			if err := builder.addRow(values, isSet); err != nil {

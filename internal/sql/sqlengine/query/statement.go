@@ -85,8 +85,8 @@ type Statement struct {
 	IsAutocommit bool
 	// KeepsZeroID is the NO_AUTO_VALUE_ON_ZERO mode.
 	KeepsZeroID bool
-	// IgnoresGeneratedValues accepts a value for a generated column in VALUES, as MariaDB does without a strict mode. mariadb-dump relies on that.
-	IgnoresGeneratedValues bool
+	// IsNonStrict accepts in VALUES what dumps have: a value for a generated column, as MariaDB does, and the printed limit of a FLOAT(M,D).
+	IsNonStrict bool
 	// RequiresFullGrouping is the ONLY_FULL_GROUP_BY mode.
 	RequiresFullGrouping bool
 	// MaxRecursionDepth limits the iterations of a recursive common table.

@@ -65,7 +65,7 @@ func (t sourceTable) visitRows(ctx context.Context, columnIndexes []int, clauses
 				value = DecodeJSON(value.Text())
 			}
 			var err error
-			if row.values[index], err = column.ConvertInput(value, time.UTC, 1); err != nil {
+			if row.values[index], err = column.ConvertInput(column.RestoreFloatLimit(value), time.UTC, 1); err != nil {
 				row.err = err
 			}
 		}
