@@ -71,7 +71,7 @@ type job struct {
 func Run(ctx context.Context, config Config) error {
 	j := &job{Config: config, owner: rand.Text()}
 	for _, source := range config.Sources {
-		follower := &sourceFollower{job: j, source: source, partBytes: map[string]int{}}
+		follower := &sourceFollower{job: j, source: source, partBytes: map[string]int{}, checkedVersions: map[uint32]uint64{}}
 		follower.batchBytes.Store(maxBatchBytes)
 		for _, id := range config.SplitTransactions {
 			follower.partBytes[id] = maxWholeTransactionBytes

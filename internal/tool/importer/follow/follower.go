@@ -24,6 +24,8 @@ type sourceFollower struct {
 	batchBytes atomic.Int64
 	// partBytes limits the parts of each transaction that may be split, by its id. It falls while the cluster refuses a part as too large.
 	partBytes map[string]int
+	// checkedVersions is that of each reader in turn.
+	checkedVersions map[uint32]uint64
 
 	mu     sync.Mutex
 	status followerStatus // Guarded by mu.
@@ -99,7 +101,7 @@ func (f *sourceFollower) followFromCheckpoint(ctx context.Context) error {
 		f.partBytes[start.PartialTransaction] = maxWholeTransactionBytes
 	}
 	r := &reader{
-		source: f.source, start: start, skippedIDs: f.SkippedTransactions, partBytes: maps.Clone(f.partBytes),
+		source: f.source, start: start, skippedIDs: f.SkippedTransactions, partBytes: maps.Clone(f.partBytes), checkedVersions: f.checkedVersions,
 		ownership: &ownership{tables: start.Tables, snapshot: catalog, database: f.Target.Database},
 		getSchema: func(table string) *rowcodec.Schema { return catalog.GetTable(f.Target.Database, table) },
 		visit:     func(t *transaction) error { return queue.addTransaction(ctx, t, int(f.batchBytes.Load())) },

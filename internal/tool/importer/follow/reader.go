@@ -51,6 +51,10 @@ type reader struct {
 	// partBytes has, for the id of each transaction that may be applied in parts, the size above which it is.
 	partBytes map[string]int
 	visit     func(*transaction) error
+	// visitStatement, if set, receives the schema changes, and all transactions are skipped.
+	visitStatement func(*schemaChange) error
+	// checkedVersions has, by id, the version of each table that has passed checkColumnOrder. If it is nil, none is checked.
+	checkedVersions map[uint32]uint64
 	// report receives a line for each statement that is left out.
 	report func(format string, arguments ...any)
 
@@ -109,6 +113,11 @@ func readChangesAfter(
 		return nil
 	}
 	r := &reader{source: source, getSchema: getSchema, start: from, dropsInvalidRows: true, report: func(string, ...any) {}}
+	return r.readUntil(ctx, to, visit)
+}
+
+// readUntil calls visit for the row changes before to.
+func (r *reader) readUntil(ctx context.Context, to Position, visit func(Change) error) error {
 	r.visit = func(t *transaction) error {
 		for _, change := range t.changes {
 			if err := visit(change); err != nil {
@@ -122,7 +131,7 @@ func readChangesAfter(
 		if position.Server != to.Server {
 			position = r.tracker.completePosition(position)
 		}
-		if position.hasReached(source, to) {
+		if position.hasReached(r.source, to) {
 			return errEndOfRange
 		}
 		if t.isIdle && position.Server == to.Server {
@@ -193,7 +202,7 @@ func (r *reader) handleEvent(ctx context.Context, event *replication.BinlogEvent
 	case *replication.TransactionPayloadEvent:
 		return body.DecodeEvents(func(inner *replication.BinlogEvent) error { return r.handleEvent(ctx, inner) })
 	case *replication.RowsEvent:
-		return r.addRows(body)
+		return r.addRows(ctx, body)
 	case *replication.QueryEvent:
 		return r.handleQuery(ctx, header, body)
 	case *replication.ExecuteLoadQueryEvent:
@@ -225,7 +234,7 @@ func (r *reader) handleEvent(ctx context.Context, event *replication.BinlogEvent
 
 func (r *reader) beginTransaction(id *transactionID, isStandalone bool) error {
 	id.source, id.file, id.offset = r.source.Name, r.position.File, r.position.Offset
-	r.open = openTransaction{id: id, isStandalone: isStandalone, isSkipped: len(r.skippedIDs) > 0 && slices.Contains(r.skippedIDs, id.String())}
+	r.open = openTransaction{id: id, isStandalone: isStandalone, isSkipped: r.visitStatement != nil || len(r.skippedIDs) > 0 && slices.Contains(r.skippedIDs, id.String())}
 	if r.open.maxPartBytes, r.open.maySplit = maxBatchBytes, true; r.ownership != nil {
 		r.open.maxPartBytes, r.open.maySplit = r.findPartLimit(id)
 	}
@@ -255,7 +264,7 @@ func (r *reader) refuseEvent(cause error) error {
 	return newTransactionError(r.open.id, cause)
 }
 
-func (r *reader) addRows(event *replication.RowsEvent) (err error) {
+func (r *reader) addRows(ctx context.Context, event *replication.RowsEvent) (err error) {
 	open := &r.open
 	if open.isSkipped || !r.stream.isImported(event.Table) {
 		return nil
@@ -272,6 +281,9 @@ func (r *reader) addRows(event *replication.RowsEvent) (err error) {
 	schema := r.getSchema(name)
 	if schema == nil {
 		return newPermanentError("the binlog has rows of table %s, which the cluster lacks; create it there if its CREATE TABLE was skipped, or leave it out with --exclude", name)
+	}
+	if err := r.checkColumnOrder(ctx, name, schema); err != nil {
+		return err
 	}
 	first := len(open.changes)
 	if open.changes, err = appendChanges(open.changes, schema, event, r.dropsInvalidRows); err != nil {
@@ -384,6 +396,8 @@ func (r *reader) handleStatement(event *replication.QueryEvent) error {
 		return r.refuseEvent(fmt.Errorf("the binlog has %s as a statement; set binlog_format = ROW for all sessions", change.summarize()))
 	case kind == programStatement:
 		r.report("left out %s: the cluster has no stored programs, and the binlog has the rows that they write", change.summarize())
+	case kind == schemaStatement && r.visitStatement != nil:
+		return r.visitStatement(change)
 	case kind == schemaStatement && open.id == nil:
 		return newLostBinlogError(r.start.Position, "that position is inside a transaction")
 	case kind == schemaStatement && open.id.String() != r.start.AppliedStatement:
@@ -394,6 +408,7 @@ func (r *reader) handleStatement(event *replication.QueryEvent) error {
 			return change
 		} else if r.ownership != nil {
 			r.ownership.recordSkippedStatement(change)
+			clear(r.checkedVersions)
 		}
 	}
 	return nil
@@ -421,12 +436,17 @@ func (r *reader) handleXA(ctx context.Context, command string) error {
 	return nil
 }
 
+// getResumePosition returns the position at which another reader starts with the open transaction.
+func (r *reader) getResumePosition() Position {
+	return r.tracker.completePosition(Position{Server: r.stream.server, File: r.position.File, Offset: r.position.Offset, FileTime: r.position.FileTime})
+}
+
 // prepareXA retains the rows until XA COMMIT. The checkpoint has their position, for a reader that starts between the two.
 func (r *reader) prepareXA(header *replication.EventHeader, isOnePhase bool) error {
 	if open := &r.open; !isOnePhase {
 		prepared := map[string]Position{}
 		maps.Copy(prepared, r.preparedXA)
-		prepared[open.xid] = r.tracker.completePosition(Position{Server: r.stream.server, File: r.position.File, Offset: r.position.Offset, FileTime: r.position.FileTime})
+		prepared[open.xid] = r.getResumePosition()
 		r.preparedXA, r.preparedChanges[open.xid] = prepared, open.changes
 		open.changes = nil
 	}

@@ -107,6 +107,7 @@ func (j *job) translateSchemaChanges(ctx context.Context, changes []*schemaChang
 		if copied, _ := rowcodec.LookupCollation(j.Target.Watcher.Get().GetDatabase(j.Target.Database).GetCollation()); copied != sourceCollation {
 			current.databaseCollation = ""
 		}
+		current.cascadingNames = listCascadingNames(j.Target.Watcher.Get().ListTables(j.Target.Database))
 		translated, err := change.translate(j.Target.Database, current)
 		if err != nil {
 			return "", newSchemaChangeError(changes, err)
@@ -117,6 +118,17 @@ func (j *job) translateSchemaChanges(ctx context.Context, changes []*schemaChang
 		statement = translated
 	}
 	return statement, nil
+}
+
+func listCascadingNames(tables []*rowcodec.Schema) (names []string) {
+	for _, schema := range tables {
+		for _, key := range schema.Table.ForeignKeys {
+			if changesChildren(key.OnDelete) || changesChildren(key.OnUpdate) {
+				names = append(names, schema.Table.Name, key.ParentTable)
+			}
+		}
+	}
+	return names
 }
 
 func (c *schemaChange) readSourceSchema(ctx context.Context) (sourceSchema, error) {

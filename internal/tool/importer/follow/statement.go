@@ -208,6 +208,8 @@ type sourceSchema struct {
 	databaseCollation, clientCharacterSet, systemTimeZone string
 	// engines has the storage engine of each table, and "" for a view.
 	engines map[string]string
+	// cascadingNames has the parents and children of the foreign keys with actions, as the cluster has them before the statement.
+	cascadingNames []string
 }
 
 // translate returns a statement with the same effect in targetDatabase, or the reason why there is none.
@@ -238,7 +240,7 @@ func (c *schemaChange) translate(targetDatabase string, current sourceSchema) (s
 			suffix = "\nCOLLATE = " + current.databaseCollation
 		}
 	}
-	if err := cmp.Or(c.checkColumns(statement.Node, current), c.checkForeignKeyNames(statement.Node), c.checkTables(names, current)); err != nil {
+	if err := cmp.Or(c.checkColumns(statement.Node, current), c.checkForeignKeyNames(statement.Node), c.checkTables(names, current), c.checkCopyingRename(statement.Node, current)); err != nil {
 		return "", err
 	}
 	if slices.ContainsFunc(names, func(name ast.TableName) bool { return !c.isSourceTable(name) }) {
@@ -266,6 +268,19 @@ func (c *schemaChange) checkTables(names []ast.TableName, current sourceSchema) 
 	}
 	if hasKeyword("REFERENCES") && hasKeyword("ENGINE") && !strings.Contains(strings.ToLower(c.text), "innodb") {
 		return errors.New("the source's engine ignores foreign keys")
+	}
+	return nil
+}
+
+// checkCopyingRename refuses an ALTER TABLE that may both copy and rename a table with referential actions. InnoDB can then stop
+// applying those, which the binlog does not show. MariaDB also copies for a sole RENAME, under alter_algorithm = COPY.
+func (c *schemaChange) checkCopyingRename(node any, current sourceSchema) error {
+	_, isAlter := node.(*syntax.AlterTable)
+	names := listChangedTables(node)
+	mayCopy := c.source.IsMariaDB || slices.ContainsFunc(listTokens(c.text), func(token lexer.Lexer) bool { return token.Is(",") })
+	if isAlter && len(names) > 1 && mayCopy && slices.ContainsFunc(current.cascadingNames, func(name string) bool { return strings.EqualFold(name, names[0].Name) }) {
+		return fmt.Errorf("if the source has copied table %s, it may no longer apply the actions of its foreign keys; "+
+			"omit those keys in the cluster, and drop and add them in the source", names[0].Name)
 	}
 	return nil
 }

@@ -1,0 +1,105 @@
+package follow
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
+	"github.com/hotsplit/hotsplit/internal/sql/lexer"
+)
+
+// The binlog identifies columns by position, and the operator may have given a table another order for a skipped statement.
+// A source has only its present definition, from which the statements that the reader has yet to reach are discounted.
+
+// checkColumnOrder returns an error if the source's table name has, in the open transaction, its columns in another order than schema.
+func (r *reader) checkColumnOrder(ctx context.Context, name string, schema *rowcodec.Schema) error {
+	if version, isChecked := r.checkedVersions[schema.Table.Id]; r.checkedVersions == nil || isChecked && version == schema.Table.Version {
+		return nil
+	}
+	rows, err := queryStrings(ctx, r.source.DB, "SELECT table_name, LOWER(column_name) FROM information_schema.columns "+
+		"WHERE table_schema = ? AND table_name = ? ORDER BY ordinal_position", r.source.Database, name)
+	if err != nil {
+		return err
+	}
+	order := columnOrder{table: name}
+	for _, row := range rows {
+		if r.stream.areNamesEqual(row[0], name) {
+			order.sourceNames = append(order.sourceNames, row[1])
+		}
+	}
+	for _, column := range schema.Columns {
+		order.clusterNames = append(order.clusterNames, strings.ToLower(column.Name))
+	}
+	if order.findMisplacedColumn() != "" {
+		err = r.visitLaterStatements(ctx, func(change *schemaChange) error {
+			if order.discountStatement(change.text); order.findMisplacedColumn() == "" {
+				return errEndOfRange
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		return err
+	} else if column := order.findMisplacedColumn(); column != "" {
+		return newPermanentError("column %s of table %s has another position in the cluster than in the source, and the binlog identifies columns by position; "+
+			"alter the cluster's table to match, and run the command again with the same flags", column, name)
+	}
+	r.checkedVersions[schema.Table.Id] = schema.Table.Version
+	return nil
+}
+
+// visitLaterStatements calls visit for the schema changes from the open transaction to the present end of the binlog.
+func (r *reader) visitLaterStatements(ctx context.Context, visit func(*schemaChange) error) error {
+	end, err := ReadPosition(ctx, r.source, r.source.DB)
+	if err != nil {
+		return err
+	}
+	later := &reader{source: r.source, start: checkpoint{Position: r.getResumePosition()}, visitStatement: visit, report: func(string, ...any) {}}
+	return later.readUntil(ctx, end, func(Change) error { return nil })
+}
+
+// columnOrder has the names of a table's columns in lower case.
+type columnOrder struct {
+	table                     string
+	sourceNames, clusterNames []string
+	// isAltered says that the source has since run a statement that may have shifted columns that it does not name.
+	isAltered bool
+}
+
+// findMisplacedColumn returns a column that both tables have, at different positions, or "".
+func (o *columnOrder) findMisplacedColumn() string {
+	sourceNames, clusterNames := o.sourceNames, o.clusterNames
+	if o.isAltered {
+		sourceNames = slices.DeleteFunc(slices.Clone(sourceNames), func(name string) bool { return !slices.Contains(o.clusterNames, name) })
+		clusterNames = slices.DeleteFunc(slices.Clone(clusterNames), func(name string) bool { return !slices.Contains(o.sourceNames, name) })
+	}
+	for index, name := range clusterNames {
+		if sourceIndex := slices.Index(sourceNames, name); sourceIndex >= 0 && sourceIndex != index {
+			return name
+		}
+	}
+	return ""
+}
+
+// discountStatement removes from sourceNames the columns that a later statement may have moved. The cluster may be unable to parse it.
+func (o *columnOrder) discountStatement(text string) {
+	tokens := listTokens(mariaDBComment.ReplaceAllString(text, "/*!"))
+	var names []string
+	for _, token := range tokens {
+		if token.Kind == lexer.Word || token.Kind == lexer.QuotedName || token.Kind == lexer.String { // A string is a name under ANSI_QUOTES.
+			names = append(names, strings.ToLower(lexer.DecodeName(token.GetToken())))
+		}
+	}
+	hasKeyword := func(keywords ...string) bool {
+		return slices.ContainsFunc(tokens, func(token lexer.Lexer) bool { return isAnyKeyword(&token, keywords...) })
+	}
+	isAlter := len(tokens) > 0 && tokens[0].Is("ALTER")
+	switch {
+	case !slices.Contains(names, strings.ToLower(o.table)) || !isAlter && hasKeyword("TRUNCATE", "VIEW") || !isAlter && !hasKeyword("TABLE", "TABLES"):
+	case !isAlter || hasKeyword("RENAME") && !hasKeyword("COLUMN", "INDEX", "KEY"): // Another table may have the name now.
+		o.sourceNames = nil
+	case hasKeyword("FIRST", "AFTER", "DROP", "CHANGE", "RENAME"):
+		o.sourceNames, o.isAltered = slices.DeleteFunc(o.sourceNames, func(name string) bool { return slices.Contains(names, name) }), true
+	}
+}

@@ -1,0 +1,35 @@
+package migration
+
+import (
+	"database/sql"
+
+	"github.com/stretchr/testify/require"
+)
+
+// checkColumnOrder has an operator who puts the column of a skipped statement at another position.
+func checkColumnOrder(m *migration, _ bool) {
+	m.execute("CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, price INT)")
+	follower := m.startFollowing()
+	m.execute("ALTER TABLE stock ADD reserved INT DEFAULT (id / 2) AFTER id", "INSERT INTO stock VALUES (1, 2, 3, 4)", "ALTER TABLE stock ADD rank1 INT FIRST")
+	flags := follower.requireFailure("--skip-transaction")
+	m.cluster.Execute(m.target, "ALTER TABLE stock ADD reserved INT")
+	m.startImporter(append(flags, "--follow")...).requireFailure("another position")
+	require.ErrorIs(m.t, m.target.QueryRow("SELECT id FROM stock").Scan(new(int)), sql.ErrNoRows)
+
+	// Now the orders differ only by the statements that the importer has yet to reach.
+	m.cluster.Execute(m.target, "ALTER TABLE stock DROP reserved", "ALTER TABLE stock ADD reserved INT AFTER id")
+	m.execute("ALTER TABLE stock RENAME COLUMN quantity TO price, RENAME COLUMN price TO quantity", "INSERT INTO stock VALUES (5, 6, 7, 8, 9)")
+	m.requireApplied(m.startFollowing(flags...))
+}
+
+// checkCopyingRename has a statement after which the source no longer cascades.
+func checkCopyingRename(m *migration, _ bool) {
+	m.execute("CREATE TABLE parents (id INT PRIMARY KEY)", "INSERT INTO parents VALUES (1), (2), (3)",
+		"CREATE TABLE children (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parents (id) ON DELETE CASCADE)", "INSERT INTO children VALUES (1), (2), (3)")
+	follower := m.startFollowing()
+	m.requireApplied(follower, "RENAME TABLE parents TO owners", "DELETE FROM owners WHERE id = 1", "ALTER TABLE notes RENAME remarks, ALGORITHM = COPY")
+	m.execute("ALTER TABLE owners RENAME retired, ALGORITHM = COPY", "DELETE FROM retired WHERE id = 2")
+	flags := follower.requireFailure("may no longer apply the actions")
+	m.cluster.Execute(m.target, "ALTER TABLE children DROP FOREIGN KEY children_ibfk_1", "RENAME TABLE owners TO retired")
+	m.requireApplied(m.startFollowing(flags...))
+}
