@@ -55,6 +55,8 @@ type Config struct {
 	OnProgress func(rowCount, sourceCount uint64)
 	// OnSent, if set, is called concurrently with the number of keys that were sent since its last call.
 	OnSent func(keyCount uint64)
+	// OnWait, if set, gets the reason for which a request is being repeated, at most once in waitReportInterval.
+	OnWait func(message string)
 }
 
 // Source is a part of the input.
@@ -88,6 +90,8 @@ type Loader struct {
 	pacer  backfill.Pacer
 	// schemas has the tables that are being loaded, and their entry tables, by table id and by local index id.
 	schemas map[uint32]*rowcodec.Schema
+	// lastReportTime is the Unix time, in nanoseconds, of the last call of OnWait.
+	lastReportTime atomic.Int64
 }
 
 // NewLoader returns a Loader.

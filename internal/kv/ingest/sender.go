@@ -41,6 +41,8 @@ const (
 	// retryTimeout is how long a load waits for an unavailable partition.
 	retryTimeout  = 2 * time.Minute
 	retryInterval = 100 * time.Millisecond
+	// waitReportInterval is also how long a request fails before that is reported.
+	waitReportInterval = 5 * time.Second
 )
 
 // sender builds table files, and sends a limited number of them at a time. It is safe for concurrent use.
@@ -115,7 +117,7 @@ func (s *sender) sendRequest(request *protocol.WriteRequest) error {
 		}
 		return err
 	}
-	err := retryWhileUnavailable(s.ctx, func() error { return s.pacer.RunStep(s.ctx, attempt) })
+	err := s.retryWhileUnavailable(s.ctx, func() error { return s.pacer.RunStep(s.ctx, attempt) })
 	if err != nil {
 		return describeFailure(table, err)
 	} else if !isSplit {
@@ -156,13 +158,17 @@ func describeFailure(table *protocol.Table, err error) error {
 }
 
 // retryWhileUnavailable repeats attempt, which must be idempotent.
-func retryWhileUnavailable(ctx context.Context, attempt func() error) error {
+func (l *Loader) retryWhileUnavailable(ctx context.Context, attempt func() error) error {
 	for start := time.Now(); ; {
 		err := attempt()
 		// A leader with a full disk refuses writes until it has handed over.
 		mayPass := sqlerror.HasCode(err, sqlerror.Retryable) || sqlerror.HasCode(err, sqlerror.OutcomeUnknown) || sqlerror.HasCode(err, sqlerror.DiskFull)
 		if !mayPass || time.Since(start) > retryTimeout {
 			return err
+		}
+		now, last := time.Now().UnixNano(), l.lastReportTime.Load()
+		if l.config.OnWait != nil && time.Duration(now-max(last, start.UnixNano())) >= waitReportInterval && l.lastReportTime.CompareAndSwap(last, now) {
+			l.config.OnWait("waiting for the cluster: " + err.Error())
 		}
 		if err := wait.Sleep(ctx, retryInterval); err != nil {
 			return err
@@ -209,7 +215,7 @@ func (b *fileBuilder) add(key, value []byte) error {
 func (b *fileBuilder) startFile(key []byte) error {
 	client, snapshot := b.config.Client, b.config.Catalog
 	tables := snapshot.ListGroupTables(hashvector.GetGroupID(key))
-	err := retryWhileUnavailable(b.ctx, func() error {
+	err := b.retryWhileUnavailable(b.ctx, func() error {
 		route, err := client.FindRoute(new(client.NewOperation(b.ctx)), key)
 		if err == nil {
 			b.end = route.End

@@ -59,7 +59,7 @@ func (l *Loader) countKeys(ctx context.Context, tables []*rowcodec.Schema) (Coun
 	}
 	var spans []*protocol.KeySpan
 	for _, groupID := range slices.Sorted(maps.Keys(holders)) {
-		err := retryWhileUnavailable(ctx, func() error {
+		err := l.retryWhileUnavailable(ctx, func() error {
 			start, end := hashvector.GetGroupSpan(groupID)
 			added, err := l.config.Client.DivideSpan(ctx, start, end)
 			if err == nil {
@@ -78,7 +78,7 @@ func (l *Loader) countKeys(ctx context.Context, tables []*rowcodec.Schema) (Coun
 		for key, end := spans[index].Start, spans[index].End; bytes.Compare(key, end) < 0; {
 			scan := &protocol.ScanRequest{Selection: kvclient.SelectRows(schema, key, end), IsSample: true, CountsKeys: true}
 			request, response := &protocol.ReadRequest{Key: key, Scan: scan, IsBulk: true}, &protocol.ReadResponse{}
-			err := retryWhileUnavailable(ctx, func() error {
+			err := l.retryWhileUnavailable(ctx, func() error {
 				return l.config.Client.SendRead(kvclient.Operation{Ctx: ctx, Deadline: time.Now().Add(attemptTimeout)}, schema, request, response)
 			})
 			if err == nil {

@@ -50,7 +50,7 @@ type Config struct {
 	Parallelism int
 	// OnProgress, if set, is called at the start and the end of each phase, and about once a second.
 	OnProgress func(Progress)
-	// OnWait, if set, is called every few seconds while a restore waits for a schema change.
+	// OnWait, if set, is called every few seconds while a restore waits for the cluster.
 	OnWait func(message string)
 }
 

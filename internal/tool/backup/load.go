@@ -77,7 +77,7 @@ func (j *restoreJob) findRestoredTable(target *catalog.Snapshot, table *protocol
 
 // newTableLoad fails unless target has every table of job with its load id. It omits those that were being loaded at the time of the backup.
 func (s *session) newTableLoad(job *restoreJob, target *catalog.Snapshot) (_ *tableLoad, err error) {
-	l := &tableLoad{session: s, job: job, tables: restoredTables{}, config: ingest.Config{Client: s.rows.Reader, Catalog: target, Parallelism: s.Parallelism}}
+	l := &tableLoad{session: s, job: job, tables: restoredTables{}, config: ingest.Config{Client: s.rows.Reader, Catalog: target, Parallelism: s.Parallelism, OnWait: s.OnWait}}
 	for _, table := range job.catalog.Tables {
 		if l.tables[table.Id] = nil; table.LoadId != 0 {
 			continue

@@ -159,7 +159,9 @@ func (j *job) findOwnedTables(ctx context.Context, state *copyState) (loadingTab
 }
 
 func (j *job) newLoaderConfig(tables loadingTables) ingest.Config {
-	return ingest.Config{Client: j.target.kv.Reader, Catalog: tables.snapshot, Parallelism: j.Parallelism, FileBytes: tableFileBytes, SpillDirectory: j.SpillDirectory}
+	return ingest.Config{
+		Client: j.target.kv.Reader, Catalog: tables.snapshot, Parallelism: j.Parallelism, FileBytes: tableFileBytes, SpillDirectory: j.SpillDirectory, OnWait: j.OnMessage,
+	}
 }
 
 func (j *job) newSources(opened *openInput, tables loadingTables, chunks []*chunk, read chunkReader) (sources []ingest.Source, _ error) {
