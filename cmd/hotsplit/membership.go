@@ -134,7 +134,7 @@ func newControllerAdminCommands() []*cobra.Command {
 		Example: "  hotsplit controller remove 10.0.0.3:7000 --controllers 10.0.0.1:7000 --cert-dir certs/admin",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, session *adminSession, arguments []string) error {
-		return session.removeController(ctx, arguments[0])
+		return session.removeController(ctx, arguments[0], nil)
 	})
 	forget := newAdminCommand(&cobra.Command{
 		Use:   "forget ADDRESS",
@@ -142,14 +142,14 @@ func newControllerAdminCommands() []*cobra.Command {
 		Long:  "Tell every running controller that a stopped one is gone for good, then remove it.\nIf a controller with an empty disk runs at ADDRESS, it replaces the forgotten one.\n" + forgetWarning,
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, session *adminSession, arguments []string) error {
-		hasSuccessor, err := session.forgetController(ctx, arguments[0])
+		memberIDs, hasSuccessor, err := session.forgetController(ctx, arguments[0])
 		if err != nil {
 			return err
 		}
 		if hasSuccessor {
 			return session.printMessage("the earlier disk of controller %s is gone for good; the running controller replaces it", arguments[0])
 		}
-		if err := session.removeController(ctx, arguments[0]); err != nil {
+		if err := session.removeController(ctx, arguments[0], memberIDs); err != nil {
 			return fmt.Errorf("%w; the removal of controller %s is not confirmed, and without it its peers ignore it only until it returns", err, arguments[0])
 		}
 		return nil
@@ -157,32 +157,37 @@ func newControllerAdminCommands() []*cobra.Command {
 	return []*cobra.Command{remove, forget}
 }
 
-func (s *adminSession) removeController(ctx context.Context, address string) error {
+// removeController removes the member at address if memberIDs has its id. Nil means the present member.
+func (s *adminSession) removeController(ctx context.Context, address string, memberIDs []uint64) error {
 	ctx, cancel := s.limitTime(ctx)
 	defer cancel()
 	status, err := s.getStatus(ctx)
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(status.Controllers, func(member *protocol.ControllerStatus) bool { return member.Address == address }) {
+	index := slices.IndexFunc(status.Controllers, func(member *protocol.ControllerStatus) bool { return member.Address == address })
+	if index < 0 {
 		return fmt.Errorf("unknown controller %q: expected an address from \"hotsplit status\"", address)
 	}
-	if err := s.controller.RemoveController(ctx, address); err != nil {
+	controllerID := status.Controllers[index].ControllerId
+	if memberIDs != nil && !slices.Contains(memberIDs, controllerID) {
+		return s.printMessage("the earlier disk of controller %s is gone for good; another controller has replaced it", address)
+	}
+	if err := s.controller.RemoveController(ctx, address, controllerID); err != nil {
 		return err
 	}
 	return s.printMessage("controller %s was removed; stop it and delete its data directory", address)
 }
 
 // forgetController tells each member that it can reach, since a group that
-// waits for the missing one has no leader to pass the message on. It reports
-// whether a successor with another disk runs at address.
-func (s *adminSession) forgetController(ctx context.Context, address string) (hasSuccessor bool, err error) {
+// waits for the missing one has no leader to pass the message on. It returns
+// the members at address, and whether a successor with another disk runs there.
+func (s *adminSession) forgetController(ctx context.Context, address string) (memberIDs []uint64, hasSuccessor bool, err error) {
 	if err := s.controller.DiscoverCluster(ctx); err != nil {
-		return false, fmt.Errorf("forget controller %s: %w", address, err)
+		return nil, false, fmt.Errorf("forget controller %s: %w", address, err)
 	}
 	addresses, request := s.controller.GetAddresses(), &protocol.ProbeControllerRequest{ForgetAddresses: []string{address}}
 	var recipients []string
-	var memberIDs []uint64 // At address.
 	var group *protocol.Descriptor
 	isUp := map[uint64]bool{}
 	for index := 0; index < len(addresses); index++ {
@@ -207,20 +212,21 @@ func (s *adminSession) forgetController(ctx context.Context, address string) (ha
 		}
 	}
 	if len(memberIDs) == 0 {
-		return false, fmt.Errorf("none of the %d controllers that answered has a member at %q", len(recipients), address)
+		return nil, false, fmt.Errorf("none of the %d controllers that answered has a member at %q", len(recipients), address)
 	}
 	if !slices.ContainsFunc(memberIDs, func(memberID uint64) bool { return memberID != request.SuccessorId }) {
-		return false, fmt.Errorf("controller %s is running; use \"hotsplit controller remove\"", address)
+		return nil, false, fmt.Errorf("controller %s is running; use \"hotsplit controller remove\"", address)
 	}
 	isForgotten := func(memberID uint64) bool { return !isUp[memberID] && slices.Contains(memberIDs, memberID) }
 	if !group.HasQuorumWithProxies(func(memberID uint64) bool { return isUp[memberID] }, isForgotten) {
-		return false, fmt.Errorf("forget controller %s: the running voters would be no majority; not forgotten. %s",
+		return nil, false, fmt.Errorf("forget controller %s: the running voters would be no majority; not forgotten. %s",
 			address, "Start another controller, or restore a backup")
 	}
+	request.ForgetIds = memberIDs
 	var errs []error
 	for _, recipient := range recipients {
 		_, err := s.controller.ProbeController(ctx, recipient, request)
 		errs = append(errs, err)
 	}
-	return hasSuccessor, errors.Join(errs...)
+	return memberIDs, hasSuccessor, errors.Join(errs...)
 }

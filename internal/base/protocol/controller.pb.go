@@ -4134,6 +4134,8 @@ type ProbeControllerRequest struct {
 	SuccessorId uint64 `protobuf:"varint,2,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
 	// The running stores, from a leader that cannot call a majority of them.
 	SurveyedStores []*NodeAddress `protobuf:"bytes,3,rep,name=surveyed_stores,json=surveyedStores,proto3" json:"surveyed_stores,omitempty"`
+	// If set, only these controllers are forgotten, so a delayed request spares a later one at their address.
+	ForgetIds []uint64 `protobuf:"varint,4,rep,packed,name=forget_ids,json=forgetIds,proto3" json:"forget_ids,omitempty"`
 	// The sender's cluster and its version.
 	ClusterId      uint64 `protobuf:"fixed64,14,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
@@ -4188,6 +4190,13 @@ func (x *ProbeControllerRequest) GetSuccessorId() uint64 {
 func (x *ProbeControllerRequest) GetSurveyedStores() []*NodeAddress {
 	if x != nil {
 		return x.SurveyedStores
+	}
+	return nil
+}
+
+func (x *ProbeControllerRequest) GetForgetIds() []uint64 {
+	if x != nil {
+		return x.ForgetIds
 	}
 	return nil
 }
@@ -4342,8 +4351,10 @@ func (x *JoinControllerRequest) GetIdentity() *StoreIdentity {
 }
 
 type RemoveControllerRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// If set, a controller at address with another id stays.
+	ControllerIds []uint64 `protobuf:"varint,2,rep,packed,name=controller_ids,json=controllerIds,proto3" json:"controller_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4383,6 +4394,13 @@ func (x *RemoveControllerRequest) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *RemoveControllerRequest) GetControllerIds() []uint64 {
+	if x != nil {
+		return x.ControllerIds
+	}
+	return nil
 }
 
 var File_controller_proto protoreflect.FileDescriptor
@@ -4715,11 +4733,13 @@ const file_controller_proto_rawDesc = "" +
 	"\x06latest\x18\x03 \x01(\bR\x06latest\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\"D\n" +
 	"\x12ListEventsResponse\x12.\n" +
-	"\x06events\x18\x01 \x03(\v2\x16.hotsplit.ClusterEventR\x06events\"\xee\x01\n" +
+	"\x06events\x18\x01 \x03(\v2\x16.hotsplit.ClusterEventR\x06events\"\x8d\x02\n" +
 	"\x16ProbeControllerRequest\x12)\n" +
 	"\x10forget_addresses\x18\x01 \x03(\tR\x0fforgetAddresses\x12!\n" +
 	"\fsuccessor_id\x18\x02 \x01(\x04R\vsuccessorId\x12>\n" +
 	"\x0fsurveyed_stores\x18\x03 \x03(\v2\x15.hotsplit.NodeAddressR\x0esurveyedStores\x12\x1d\n" +
+	"\n" +
+	"forget_ids\x18\x04 \x03(\x04R\tforgetIds\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x0e \x01(\x06R\tclusterId\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\xb8\x02\n" +
@@ -4731,9 +4751,10 @@ const file_controller_proto_rawDesc = "" +
 	"\x14router_request_count\x18\x05 \x01(\x04R\x12routerRequestCount\x122\n" +
 	"\x15reachable_store_count\x18\x06 \x01(\rR\x13reachableStoreCount\"L\n" +
 	"\x15JoinControllerRequest\x123\n" +
-	"\bidentity\x18\x01 \x01(\v2\x17.hotsplit.StoreIdentityR\bidentity\"3\n" +
+	"\bidentity\x18\x01 \x01(\v2\x17.hotsplit.StoreIdentityR\bidentity\"Z\n" +
 	"\x17RemoveControllerRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress*^\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
+	"\x0econtroller_ids\x18\x02 \x03(\x04R\rcontrollerIds*^\n" +
 	"\n" +
 	"StoreState\x12\f\n" +
 	"\bSTORE_UP\x10\x00\x12\x0e\n" +

@@ -157,9 +157,9 @@ func (c *Client) JoinController(ctx context.Context, identity *protocol.StoreIde
 	return c.waitForJob(ctx, protocol.MethodJoinController, c.leaderTimeout, &protocol.JoinControllerRequest{Identity: identity})
 }
 
-// RemoveController removes the controller at address from the group.
-func (c *Client) RemoveController(ctx context.Context, address string) error {
-	return c.waitForJob(ctx, protocol.MethodRemoveController, c.leaderTimeout, &protocol.RemoveControllerRequest{Address: address})
+// RemoveController removes the controller at address from the group, unless controllerIDs are given and lack its id.
+func (c *Client) RemoveController(ctx context.Context, address string, controllerIDs ...uint64) error {
+	return c.waitForJob(ctx, protocol.MethodRemoveController, c.leaderTimeout, &protocol.RemoveControllerRequest{Address: address, ControllerIds: controllerIDs})
 }
 
 // ProbeController asks the controller at address, once, about itself. It needs

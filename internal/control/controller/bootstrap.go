@@ -161,7 +161,8 @@ func (c *Controller) joinGroup(ctx context.Context) error {
 func (c *Controller) answerProbe(request *protocol.ProbeControllerRequest) *protocol.ProbeControllerResponse {
 	route, _ := c.getLeadership()
 	for _, replica := range route.GetPartition().GetReplicas() {
-		if replica.Address != c.config.Address && replica.StoreId != request.SuccessorId && slices.Contains(request.ForgetAddresses, replica.Address) {
+		if replica.Address != c.config.Address && replica.StoreId != request.SuccessorId && slices.Contains(request.ForgetAddresses, replica.Address) &&
+			isRequestedController(request.ForgetIds, replica.StoreId) {
 			c.config.Logger.Warn("forgetting a controller at the operator's request", "address", replica.Address)
 			c.store.Load().ForgetStores([]uint64{replica.StoreId})
 		}

@@ -192,3 +192,21 @@ func TestForgetEndsTheCreationOfATableBesideADownStore(t *testing.T) {
 		require.Equal(c.t, sellerCount*ordersPerSeller, c.countRows(orders, orders.Primary))
 	})
 }
+
+// The requests were built for an earlier controller at the address of a present one.
+func TestDelayedForgetSparesTheSuccessor(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		const earlierID = 7
+		first, second, third := c.controllers[0], c.controllers[1], c.controllers[2]
+		require.NoError(c.t, c.client.RemoveController(c.ctx, third.address, earlierID))
+		require.Len(c.t, c.getStatus().Controllers, 3)
+
+		require.NoError(c.t, c.client.RemoveController(c.ctx, third.address))
+		third.kill()
+		time.Sleep(time.Second)
+		first.kill()
+		_, err := c.client.ProbeController(c.ctx, second.address, &protocol.ProbeControllerRequest{ForgetAddresses: []string{first.address}, ForgetIds: []uint64{earlierID}})
+		require.NoError(c.t, err)
+		c.assertUnavailable()
+	})
+}

@@ -90,7 +90,9 @@ func (m *membership) removeController(ctx context.Context, request *protocol.Rem
 	defer m.lock.release()
 	route, _ := m.state.controller.getLeadership()
 	members := route.GetPartition().GetReplicas()
-	index := slices.IndexFunc(members, func(member *protocol.Replica) bool { return member.Address == request.Address })
+	index := slices.IndexFunc(members, func(member *protocol.Replica) bool {
+		return member.Address == request.Address && isRequestedController(request.ControllerIds, member.StoreId)
+	})
 	if index < 0 {
 		return &protocol.JobResponse{Done: true}, m.state.confirmLeadership(ctx)
 	}
@@ -102,6 +104,11 @@ func (m *membership) removeController(ctx context.Context, request *protocol.Rem
 		return nil, err
 	}
 	return m.reconfigureGroup(holdContext, request.Address, nil, "was removed")
+}
+
+// isRequestedController reports whether a request for an address means controllerID. Empty requestedIDs mean any controller there.
+func isRequestedController(requestedIDs []uint64, controllerID uint64) bool {
+	return len(requestedIDs) == 0 || slices.Contains(requestedIDs, controllerID)
 }
 
 func (m *membership) hasSavedRemoval(controllerID uint64) bool {
