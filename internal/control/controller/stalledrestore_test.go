@@ -91,3 +91,34 @@ func (c *testCluster) holdChangesFrom(host string, passedCount int) (isHolding f
 		}
 	}
 }
+
+// The rerun's tables are in use, and one is dropped, when the first run continues to create them.
+func TestStalledRestoreCreatesNoTableAfterItsRerun(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		orders, items, config := c.createTable("orders", "", 1), c.createTable("items", "", 1), c.newBackupConfig()
+		_, err := backup.Create(c.ctx, config)
+		require.NoError(c.t, err)
+		require.NoError(c.t, c.changeSchema(newDropTable(orders.Table.Id)))
+		require.NoError(c.t, c.changeSchema(newDropTable(items.Table.Id)))
+
+		stalledConfig, result := config, make(chan error, 1)
+		stalledConfig.Pool = transport.NewPool(c.network.NewHost("stalled"))
+		defer stalledConfig.Pool.Close()
+		stalledConfig.Controller = controlclient.New(stalledConfig.Pool, c.addresses)
+		const namespaceChangeCount = 2
+		isHolding, release := c.holdChangesFrom("stalled", namespaceChangeCount)
+		go func() {
+			_, err := backup.Restore(c.ctx, stalledConfig)
+			result <- err
+		}()
+		c.waitUntil("the first run stalls", isHolding)
+		_, err = backup.Restore(c.ctx, config)
+		require.NoError(c.t, err)
+		require.NoError(c.t, c.changeSchema(newDropTable(c.getTable("orders").Table.Id)))
+		release()
+		require.ErrorContains(c.t, <-result, "this run has stopped")
+		current, err := c.watcher.Refresh(c.ctx)
+		require.NoError(c.t, err)
+		require.Len(c.t, current.Catalog.Tables, 1)
+	})
+}

@@ -196,7 +196,7 @@ func (s *session) changeSchema(ctx context.Context, subject string, request *pro
 func (s *session) changeSchemaIf(ctx context.Context, subject string, request *protocol.ChangeSchemaRequest, check func(*catalog.Snapshot) error) (err error) {
 	for {
 		current, loadErr := s.loadSnapshot(ctx)
-		if loadErr != nil || current.GetVersion() == request.ExpectedCatalogVersion {
+		if loadErr != nil || err != nil && current.GetVersion() == request.ExpectedCatalogVersion {
 			return cmp.Or(loadErr, err)
 		} else if err := check(current); err != nil {
 			return err
@@ -213,6 +213,20 @@ func checkNoTables(current *catalog.Snapshot) error {
 		return fmt.Errorf("table %s %w", tables[0].FormatName(), errTableInUse)
 	}
 	return nil
+}
+
+// createObject is changeSchema that fails once a whole restore has been completed by another process. A partial one has only its name as a fence.
+func (s *session) createObject(ctx context.Context, job *restoreJob, subject string, request *protocol.ChangeSchemaRequest) error {
+	if job.isPartial {
+		return s.changeSchema(ctx, subject, request)
+	}
+	return s.changeSchemaIf(ctx, subject, request, func(current *catalog.Snapshot) error {
+		tables := current.Permanent.Tables
+		if index := slices.IndexFunc(tables, func(table *protocol.Table) bool { return table.LoadId == 0 }); index >= 0 {
+			return fmt.Errorf("table %s %w", tables[index].FormatName(), errTableInUse)
+		}
+		return nil
+	})
 }
 
 // createNamespaces creates the databases and the named table groups, replacing empty ones. A partial job creates only a missing database.
@@ -244,7 +258,7 @@ func (s *session) createNamespaces(ctx context.Context, job *restoreJob, current
 		if request.GetDropDatabase() != "" || request.GetDropTableGroup() != "" {
 			err = s.changeSchemaIf(ctx, subject, request, checkNoTables)
 		} else {
-			err = s.changeSchema(ctx, subject, request)
+			err = s.createObject(ctx, job, subject, request)
 		}
 		if err != nil {
 			return fmt.Errorf("create databases and table groups: %w", err)
@@ -280,7 +294,7 @@ func (s *session) createTables(ctx context.Context, job *restoreJob, source, exi
 		}
 		request.PartitionCount = ingest.ChoosePartitionCount(job.groupBytes[table.GroupId], status)
 		change := &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_CreateTable{CreateTable: request}}
-		if err := s.changeSchema(ctx, "table "+table.FormatName(), change); err != nil {
+		if err := s.createObject(ctx, job, "table "+table.FormatName(), change); err != nil {
 			return fmt.Errorf("create table %s: %w", table.FormatName(), err)
 		}
 	}
