@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -10,6 +11,9 @@ import (
 
 // maxHeldProbeCount drops the further probes, which their sender repeats.
 const maxHeldProbeCount = 4096
+
+// The clock rates of two machines may differ by one part in clockRateDivisor. A larger difference can only cause a needless exit.
+const clockRateDivisor = 100
 
 // ErrSuperseded stops a process whose address has meanwhile belonged to a copy of its disk.
 var ErrSuperseded = errors.New("another process has run at this address with a copy of this data directory; " +
@@ -22,12 +26,14 @@ var ErrSuperseded = errors.New("another process has run at this address with a c
 //
 // Invariant: a store reports to a new process of a peer only once that has proved to be at the address, and
 // ignores the earlier ones from then on. The new one needs reports that intersect every quorum, so an earlier one
-// completes none. The restart marker keeps that knowledge, and a store that has lost it recovers itself.
+// completes none. The restart marker keeps that knowledge. A store that has never verified the earlier one uses its uptime.
 // See journal/bugs/displaced_store_returns_without_recovery.md.
 type succession struct {
 	// isVerified is set once the process of peer.bootID has answered challenge, which changes with peer.bootID.
 	isVerified bool
 	challenge  uint64
+	// verifiedTime is a challengeTime after which the process of verifiedBootID was at the address. It is zero after a restart.
+	challengeTime, verifiedTime time.Time
 	// answeredChallenge is the peer's last challenge.
 	answeredChallenge uint64
 	verifiedBootID    uint64 // The last process that was verified.
@@ -41,6 +47,16 @@ func (s *succession) setBootIDs(bootIDs []uint64) {
 	}
 }
 
+// predatesVerifiedProcess reports whether the sender of batch was running when another process answered at its address.
+// A successor starts later, and a delay of batch only lowers the uptime that it reports.
+func (s *succession) predatesVerifiedProcess(batch *protocol.RaftBatch) bool {
+	if batch.FromBootId == s.verifiedBootID || s.verifiedTime.IsZero() {
+		return false
+	}
+	elapsed := max(time.Since(s.verifiedTime), time.Since(s.verifiedTime.Round(0))) // The monotonic clock stops during a suspension.
+	return time.Duration(batch.Timestamp) > elapsed+elapsed/clockRateDivisor
+}
+
 // admitProcess reports whether batch may be read, and handles its address challenge and response. It must precede the update of p.bootID.
 func (n *Node) admitProcess(p *peer, batch *protocol.RaftBatch) bool {
 	s := &p.succession
@@ -48,17 +64,18 @@ func (n *Node) admitProcess(p *peer, batch *protocol.RaftBatch) bool {
 		n.fail(ErrSuperseded)
 		return false
 	}
-	if slices.Contains(s.supersededBootIDs, batch.FromBootId) {
+	if slices.Contains(s.supersededBootIDs, batch.FromBootId) || s.predatesVerifiedProcess(batch) {
 		p.output.SupersededBootId = batch.FromBootId
 		return false
 	}
 	if p.bootID != batch.FromBootId || s.challenge == 0 {
 		n.challengeCount++
-		s.isVerified, s.challenge, s.heldProbes = false, n.bootID+n.challengeCount, nil
+		s.isVerified, s.challenge, s.challengeTime, s.heldProbes = false, n.bootID+n.challengeCount, time.Now(), nil
 	} else if batch.AddressResponse == s.challenge {
 		if s.isVerified = true; s.verifiedBootID != p.bootID {
 			n.config.Marker.AddPeerBoot(p.storeID, p.bootID)
 			s.setBootIDs(n.config.Marker.ListPeerBoots(p.storeID))
+			s.verifiedTime = s.challengeTime
 		}
 	}
 	if batch.AddressChallenge != 0 {

@@ -65,7 +65,7 @@ func TestOriginalReceivesNoRaftMessagesAfterItsAddressMoves(t *testing.T) {
 
 // moveAddressBack leaves the last write on only store 3 and a copy of another store. The original
 // has not restarted, and would form a quorum with the lagging store.
-func (s *scenario) moveAddressBack(restartsLaggingStore bool) {
+func (s *scenario) moveAddressBack(rebootsLaggingStore, restartsLaggingStore bool) {
 	s.workloads.stop()
 	s.move(s.parentID, 3, 1, 2)
 	displacedID := chooseOne[uint64](1, 2)
@@ -79,6 +79,10 @@ func (s *scenario) moveAddressBack(restartsLaggingStore bool) {
 	s.network.ResetConnections(original.name)
 	clone.start()
 	time.Sleep(2 * time.Second)
+	if rebootsLaggingStore { // It then knows only the copy.
+		lagging.cutPower()()
+		time.Sleep(4 * time.Second)
+	}
 	s.move(s.parentID, 3, 1, 2)
 	heal := s.cut([]*node{lagging}, []*node{s.getStore(3), clone})
 	s.writeWatchedRow()
@@ -97,9 +101,13 @@ func (s *scenario) moveAddressBack(restartsLaggingStore bool) {
 }
 
 func TestOriginalRecoversWhenItsAddressMovesBack(t *testing.T) {
-	runScenario(t, 2, nil, func(s *scenario) { s.moveAddressBack(false) })
+	runScenario(t, 2, nil, func(s *scenario) { s.moveAddressBack(false, false) })
 }
 
 func TestOriginalRecoversBesideARestartedPeer(t *testing.T) {
-	runScenario(t, 2, nil, func(s *scenario) { s.moveAddressBack(true) })
+	runScenario(t, 2, nil, func(s *scenario) { s.moveAddressBack(false, true) })
+}
+
+func TestOriginalRecoversBesideARebootedPeer(t *testing.T) {
+	runScenario(t, 2, nil, func(s *scenario) { s.moveAddressBack(true, false) })
 }
