@@ -275,7 +275,7 @@ func (j *manualJob) planMoveStep(record *protocol.JobRecord) (next *protocol.Ope
 			voters := partition.ListVoterStoreIDs()
 			switch {
 			case slices.Contains(voters, targetID):
-			case len(listSubstitutes(partition, voters)) > 0: // The target replaces the demoted store.
+			case j.state.stores.canReplaceSubstitute(partition, targetID):
 				voters = append(voters, targetID)
 			default:
 				voters[j.state.stores.selectReplacedVoter(voters, entry.route.LeaderStoreId, targetID)] = targetID
@@ -284,6 +284,17 @@ func (j *manualJob) planMoveStep(record *protocol.JobRecord) (next *protocol.Ope
 		}
 	}
 	return nil, true
+}
+
+// canReplaceSubstitute reports whether the target can take the place of a demoted store. Beside a voter
+// of its own zone it would form a majority there, so it replaces that voter unless the demoted store is in that zone too.
+func (t *storeTable) canReplaceSubstitute(partition *protocol.Descriptor, targetID uint64) bool {
+	isInTargetZone := func(storeID uint64) bool {
+		return t.byID[storeID].getRecord().GetZone() == t.byID[targetID].getRecord().GetZone()
+	}
+	voters := partition.ListVoterStoreIDs()
+	substitutes := listSubstitutes(partition, voters)
+	return len(substitutes) > 0 && (!slices.ContainsFunc(voters, isInTargetZone) || slices.ContainsFunc(substitutes, isInTargetZone))
 }
 
 // selectReplacedVoter returns the index of the voter that gives way to the

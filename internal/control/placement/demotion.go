@@ -29,6 +29,14 @@ func (p *partition) listDemotableVoters() []*store {
 	if len(p.voters)-len(demotable) != len(p.voters)/2+1 || p.descriptor.IsJoint() {
 		return nil
 	}
+	remaining := slices.DeleteFunc(slices.Clone(p.voters), (*store).isDemotable)
+	if hasZoneMajority(remaining) && !hasZoneMajority(p.voters) {
+		// One stays, so that each quorum spans two zones. Four voters need no report from it after a reboot.
+		keptIndex := slices.IndexFunc(demotable, func(s *store) bool { return s.State != StoreLost && !hasZoneMajority(append(remaining, s)) })
+		if keptIndex >= 0 {
+			return slices.Delete(demotable, keptIndex, keptIndex+1)
+		}
+	}
 	return demotable
 }
 
@@ -109,7 +117,7 @@ func (r *round) setAwaitedLearners(p *partition) {
 	p.isStable = len(p.history.replicas) == p.group.ReplicaCount && !p.descriptor.IsJoint()
 	for _, replica := range p.history.replicas {
 		s := r.getStore(replica.storeID)
-		if !replica.isNewVoter && s.State != StoreUp && s.canKeepReplicas() && len(p.voters) < p.getVoterCount() {
+		if !replica.isNewVoter && s.isAwaited() && len(p.voters) < p.getVoterCount() {
 			p.awaitedLearners = append(p.awaitedLearners, s)
 		} else if !replica.isNewVoter || !s.isActive() {
 			p.isStable = false

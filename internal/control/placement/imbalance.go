@@ -101,7 +101,7 @@ func (r *round) listSources() []*store {
 }
 
 // isJustified reports whether a move from source to target serves a store that is
-// out of balance, and adds nothing to a slow one.
+// out of balance, adds nothing to a slow one, and copies nothing to a disrupted one.
 func (r *round) isJustified(source *store, p *partition, target placement) bool {
 	isOutOfBalance := func(s *store, sign float64) bool {
 		return r.needsBalancing(s, loadDimension, sign) || r.needsBalancing(s, sizeDimension, sign) ||
@@ -110,7 +110,7 @@ func (r *round) isJustified(source *store, p *partition, target placement) bool 
 	isNeeded := isOutOfBalance(source, 1)
 	for _, s := range target.voters {
 		if !slices.Contains(p.voters, s) || (s == target.leader && s != p.leader) {
-			if s.isSlow() {
+			if s.isSlow() || r.isDisrupted(s) && !slices.Contains(p.voters, s) {
 				return false
 			}
 			isNeeded = isNeeded || isOutOfBalance(s, -1)

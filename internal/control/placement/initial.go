@@ -72,16 +72,11 @@ func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, gr
 // listAwaitedStores returns nothing unless one zone has a majority of voters. Otherwise it returns the stores that are expected back
 // in the zones without a voter. As for an existing partition, one of those replaces a voter, so that no write is in only one zone.
 func (r *round) listAwaitedStores(voters []*store, group Group) (awaited []*store) {
-	zoneCounts, hasZoneMajority := map[int]int{}, false
-	for _, s := range voters {
-		zoneCounts[s.zoneNumber]++
-		hasZoneMajority = hasZoneMajority || 2*zoneCounts[s.zoneNumber] > len(voters)
-	}
-	if !hasZoneMajority || len(voters) < max(group.ReplicaCount, 3) {
+	if !hasZoneMajority(voters) || len(voters) < max(group.ReplicaCount, 3) {
 		return nil
 	}
 	for _, s := range r.stores {
-		if s.State != StoreUp && s.canKeepReplicas() && zoneCounts[s.zoneNumber] == 0 {
+		if s.isAwaited() && countZoneVoters(voters, s.zoneNumber) == 0 {
 			awaited = append(awaited, s)
 		}
 	}

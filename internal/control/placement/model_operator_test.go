@@ -2,6 +2,7 @@ package placement
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -73,7 +74,7 @@ func (m *model) findProblem(p Partition, operator Operator) string {
 		if operator.LeaderStoreID != 0 && !slices.Contains(operator.Voters, operator.LeaderStoreID) {
 			return "the leader is not a voter"
 		}
-		if len(operator.Voters) <= m.cluster.Groups[modelGroupID].ReplicaCount/2 {
+		if len(operator.Voters) <= cmp.Or(m.minReplicaCount, m.cluster.Groups[modelGroupID].ReplicaCount)/2 {
 			return "fewer voters than a majority of the replication factor"
 		}
 		for _, storeID := range members {

@@ -47,6 +47,8 @@ type model struct {
 	backgroundLoad *protocol.PartitionLoad
 	// sellerBytes, if not nil, is indexed by seller and determines all sizes.
 	sellerBytes []uint64
+	// minReplicaCount, unless zero, is the lowest replication factor that setReplicaCount has replaced or set.
+	minReplicaCount int
 	// shouldFail makes an operator end without effect. It may be nil.
 	shouldFail func(Operator) bool
 

@@ -137,19 +137,14 @@ func (r *round) repairMembership(p *partition) {
 	p.awaitedLearners = p.awaitedLearners[:min(len(p.awaitedLearners), p.group.ReplicaCount-len(kept))]
 	selector := r.newSelector(p)
 	selector.avoidsStalledTargets = true
-	target := selector.selectPlacement(kept)
-	if len(target.voters) < p.getVoterCount() {
-		selector.ignoresFullHold = true // A missing replica is worse than another move for space.
-		target = selector.selectPlacement(kept)
-	}
-	if slices.Contains(target.voters, p.leader) && !p.leader.isSlow() {
-		target.leader = p.leader
+	target := selector.selectRepairTarget(kept, draining)
+	if len(r.zoneNumbers) > 2 && hasZoneMajority(target.voters) {
+		if separated, isFound := selector.selectAcrossZones(kept, draining); isFound {
+			target = separated
+		}
 	}
 
-	// Without a spare store, a draining voter stays, and a dead one becomes a
-	// learner: a restarted replica waits for reports from voters only.
-	missingCount := p.getVoterCount() - len(target.voters)
-	target.voters = append(target.voters, draining[:min(missingCount, len(draining))]...)
+	// Without a spare store, a dead voter becomes a learner: a restarted replica waits for reports from voters only.
 	slices.SortStableFunc(absent, func(a, b *store) int {
 		return slices.Index(p.awaitedLearners, b) - slices.Index(p.awaitedLearners, a)
 	})
@@ -163,6 +158,25 @@ func (r *round) repairMembership(p *partition) {
 		reason := r.describeDamage(p, len(target.voters) < p.getVoterCount())
 		r.addRepair(p, target, Operator{Learners: listStoreIDs(absent), Reason: reason})
 	}
+}
+
+// selectRepairTarget extends kept, and keeps a leader that is neither slow nor draining.
+func (s selector) selectRepairTarget(kept, draining []*store) placement {
+	p := s.partition
+	target := s.selectPlacement(kept)
+	if len(target.voters) < p.getVoterCount() && !s.ignoresFullHold {
+		s.ignoresFullHold = true // A missing replica is worse than another move for space.
+		target = s.selectPlacement(kept)
+	}
+	if slices.Contains(target.voters, p.leader) && !p.leader.isSlow() {
+		target.leader = p.leader
+	}
+	for _, voter := range draining { // It stays if there is no spare store.
+		if len(target.voters) < p.getVoterCount() && s.hasZoneCapacity(voter, target.voters) {
+			target.voters = append(target.voters, voter)
+		}
+	}
+	return target
 }
 
 // findWorstVoter returns the voter whose removal loses least: an inactive one,

@@ -95,6 +95,8 @@ type selector struct {
 	ignoresFullHold bool
 	// avoidsStalledTargets ranks the stores to which a repair has stalled below the slow ones.
 	avoidsStalledTargets bool
+	// maxZoneVoterCount, unless zero, limits the voters of each zone.
+	maxZoneVoterCount int
 }
 
 func (r *round) newSelector(p *partition) selector {
@@ -192,7 +194,7 @@ func (s selector) selectStore(voters []*store, added *usage) *store {
 		candidateRank.excessPeerCount = s.countExcessPeers(candidate, voters)
 		candidateRank.siblingCount, candidateRank.cost = int(p.set.getCounts(candidate).replicaCount), math.Inf(-1)
 		if (best != nil && bestRank.isBetter(candidateRank)) ||
-			!s.isEligible(candidate) || slices.Contains(voters, candidate) {
+			!s.isEligible(candidate) || slices.Contains(voters, candidate) || !s.hasZoneCapacity(candidate, voters) {
 			continue
 		}
 		isMember := slices.Contains(p.voters, candidate)

@@ -41,7 +41,9 @@ func TestAbsentZoneIsNotCopied(t *testing.T) {
 		for _, p := range m.cluster.Partitions {
 			voters := listVoters(p.Route.Partition)
 			running := slices.DeleteFunc(slices.Clone(voters), func(storeID uint64) bool { return m.getStore(storeID).State != StoreUp })
-			require.True(t, len(running) == len(voters) || len(running) == 4, "replicas %v", p.Route.Partition.Replicas)
+			// Five replicas keep one absent voter: beside four running ones, or beside three of which a zone has two.
+			require.Len(t, voters, len(running)+replicaCount/5, "replicas %v", p.Route.Partition.Replicas)
+			require.False(t, m.hasZoneMajority(voters), "replicas %v", p.Route.Partition.Replicas)
 			require.Len(t, p.Route.Partition.Replicas, replicaCount)
 		}
 		m.setZoneState("zone0", StoreUp)
