@@ -68,6 +68,7 @@ type storeView struct {
 	ReplicaCount       uint32  `json:"replicas"`
 	LeaderCount        uint32  `json:"leaders"`
 	RecoveringCount    uint32  `json:"recovering"`
+	HaltedCount        uint32  `json:"halted"`
 	LaggingCount       uint32  `json:"catching_up"`
 	SizeBytes          uint64  `json:"size_bytes"`
 	DiskUsedBytes      uint64  `json:"disk_used_bytes"`
@@ -184,7 +185,7 @@ func newStatusView(status *protocol.ClusterStatus) *statusView {
 			ReplicaCount: store.ReplicaCount, LeaderCount: store.LeaderCount, RecoveringCount: statistics.GetRecoveringCount(), SizeBytes: store.SizeBytes,
 			DiskUsedBytes: statistics.GetDiskUsedBytes(), DiskAvailableBytes: statistics.GetDiskAvailableBytes(), IsDiskFull: statistics.GetDiskFull(),
 			WritesPerSecond: store.WritesPerSecond, ReadsPerSecond: store.ReadsPerSecond, CoresUsed: statistics.GetCpuCoresUsed(), LaggingCount: store.LaggingCount,
-			SlowReason: statistics.GetSlowReason(), Fault: store.Fault, CriticalCount: store.CriticalCount,
+			SlowReason: statistics.GetSlowReason(), Fault: store.Fault, CriticalCount: store.CriticalCount, HaltedCount: statistics.GetHaltedCount(),
 		})
 		if added := &view.Stores[len(view.Stores)-1]; !added.isRunning() {
 			added.LeaderCount, added.CoresUsed = 0, 0
@@ -233,6 +234,9 @@ func (v *statusView) printTables(output io.Writer) error {
 		if store.SlowReason != "" && store.State == "up" {
 			fmt.Fprintf(output, "store %d gives up its leaderships: %s\n", store.ID, store.SlowReason)
 		}
+		if store.HaltedCount > 0 && store.isRunning() {
+			fmt.Fprintf(output, "store %d has applied writes that its peers have lost; keep its directory if you need them, and start it with an empty one\n", store.ID)
+		}
 		if store.Fault != "" {
 			fmt.Fprintf(output, "store %d %s, so its replicas are replaced\n", store.ID, store.Fault)
 		}
@@ -270,6 +274,8 @@ func (v storeView) formatState() string {
 	switch {
 	case v.State != "up":
 		return v.State
+	case v.HaltedCount > 0:
+		return fmt.Sprintf("up, %d halted", v.HaltedCount)
 	case v.IsDiskFull:
 		return "up, disk full"
 	case v.SlowReason != "":

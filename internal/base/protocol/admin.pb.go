@@ -34,6 +34,8 @@ const (
 	// The replica is past the entry and will have no result: it has restarted, installed a
 	// snapshot, or discarded the result for later ones.
 	ChecksumProgress_MISSED ChecksumProgress_State = 5
+	// The replica takes no entries, because it has committed some that its leader lacks.
+	ChecksumProgress_HALTED ChecksumProgress_State = 6
 )
 
 // Enum value maps for ChecksumProgress_State.
@@ -45,6 +47,7 @@ var (
 		3: "DONE",
 		4: "FAILED",
 		5: "MISSED",
+		6: "HALTED",
 	}
 	ChecksumProgress_State_value = map[string]int32{
 		"UNREPORTED":  0,
@@ -53,6 +56,7 @@ var (
 		"DONE":        3,
 		"FAILED":      4,
 		"MISSED":      5,
+		"HALTED":      6,
 	}
 )
 
@@ -1233,14 +1237,14 @@ const file_admin_proto_rawDesc = "" +
 	"\tkey_count\x18\x02 \x01(\x04R\bkeyCount\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12'\n" +
-	"\x0fportable_digest\x18\x04 \x01(\fR\x0eportableDigest\"\xad\x02\n" +
+	"\x0fportable_digest\x18\x04 \x01(\fR\x0eportableDigest\"\xb9\x02\n" +
 	"\x10ChecksumProgress\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .hotsplit.ChecksumProgress.StateR\x05state\x12\x1f\n" +
 	"\ventry_index\x18\x02 \x01(\x04R\n" +
 	"entryIndex\x12#\n" +
 	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12*\n" +
 	"\x11scanned_key_count\x18\x04 \x01(\x04R\x0fscannedKeyCount\x12\x14\n" +
-	"\x05error\x18\x05 \x01(\tR\x05error\"Y\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\"e\n" +
 	"\x05State\x12\x0e\n" +
 	"\n" +
 	"UNREPORTED\x10\x00\x12\x0f\n" +
@@ -1250,7 +1254,9 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\n" +
 	"\n" +
-	"\x06MISSED\x10\x05\"\x8e\x01\n" +
+	"\x06MISSED\x10\x05\x12\n" +
+	"\n" +
+	"\x06HALTED\x10\x06\"\x8e\x01\n" +
 	"\fCopyProgress\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12!\n" +
 	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\x12\x1f\n" +

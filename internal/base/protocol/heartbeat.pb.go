@@ -593,8 +593,10 @@ type StoreStatistics struct {
 	LeaderCount  uint32  `protobuf:"varint,7,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	// Replicas that wait for their peers' reports after a restart.
 	RecoveringCount uint32 `protobuf:"varint,8,opt,name=recovering_count,json=recoveringCount,proto3" json:"recovering_count,omitempty"`
-	LogBytes        uint64 `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	DiskFull        bool   `protobuf:"varint,10,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// Replicas that take no entries, because they have applied some that their leader lacks.
+	HaltedCount uint32 `protobuf:"varint,26,opt,name=halted_count,json=haltedCount,proto3" json:"halted_count,omitempty"`
+	LogBytes    uint64 `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	DiskFull    bool   `protobuf:"varint,10,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// The store is handing over its leaderships before it stops.
 	Stopping bool `protobuf:"varint,11,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// The busy fraction of the CPUs that the store may use, whichever process kept
@@ -706,6 +708,13 @@ func (x *StoreStatistics) GetRecoveringCount() uint32 {
 	return 0
 }
 
+func (x *StoreStatistics) GetHaltedCount() uint32 {
+	if x != nil {
+		return x.HaltedCount
+	}
+	return 0
+}
+
 func (x *StoreStatistics) GetLogBytes() uint64 {
 	if x != nil {
 		return x.LogBytes
@@ -809,7 +818,7 @@ type StoreHeartbeatRequest struct {
 	// The descriptors of the replicas that do not lead. Unless full is set, only
 	// of those that led at the previous heartbeat.
 	Followers []*Descriptor `protobuf:"bytes,8,rep,name=followers,proto3" json:"followers,omitempty"`
-	// The partitions of statistics.recovering_count, whose replicas cannot vote yet.
+	// The partitions of statistics.recovering_count and halted_count, whose replicas acknowledge no entry.
 	RecoveringPartitionIds []uint64 `protobuf:"varint,9,rep,packed,name=recovering_partition_ids,json=recoveringPartitionIds,proto3" json:"recovering_partition_ids,omitempty"`
 	// In a full report, and after a failed heartbeat. The controller compares it with the change feed's mark.
 	BootHistory   *BootHistory `protobuf:"bytes,40,opt,name=boot_history,json=bootHistory,proto3" json:"boot_history,omitempty"`
@@ -1106,7 +1115,7 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x04load\x18\x03 \x01(\v2\x17.hotsplit.PartitionLoadR\x04load\x127\n" +
 	"\flarge_values\x18\n" +
 	" \x03(\v2\x14.hotsplit.LargeValueR\vlargeValues\x12*\n" +
-	"\x11lagging_store_ids\x18\x0f \x03(\x04R\x0flaggingStoreIds\"\x9b\x06\n" +
+	"\x11lagging_store_ids\x18\x0f \x03(\x04R\x0flaggingStoreIds\"\xbe\x06\n" +
 	"\x0fStoreStatistics\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x01 \x01(\x04R\x11diskCapacityBytes\x120\n" +
 	"\x14disk_available_bytes\x18\x02 \x01(\x04R\x12diskAvailableBytes\x12&\n" +
@@ -1115,7 +1124,8 @@ const file_heartbeat_proto_rawDesc = "" +
 	"\x0ecpu_cores_used\x18\x05 \x01(\x01R\fcpuCoresUsed\x12#\n" +
 	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\a \x01(\rR\vleaderCount\x12)\n" +
-	"\x10recovering_count\x18\b \x01(\rR\x0frecoveringCount\x12\x1b\n" +
+	"\x10recovering_count\x18\b \x01(\rR\x0frecoveringCount\x12!\n" +
+	"\fhalted_count\x18\x1a \x01(\rR\vhaltedCount\x12\x1b\n" +
 	"\tlog_bytes\x18\t \x01(\x04R\blogBytes\x12\x1b\n" +
 	"\tdisk_full\x18\n" +
 	" \x01(\bR\bdiskFull\x12\x1a\n" +

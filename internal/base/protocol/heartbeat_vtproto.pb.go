@@ -210,6 +210,7 @@ func (m *StoreStatistics) CloneVT() *StoreStatistics {
 	r.ReplicaCount = m.ReplicaCount
 	r.LeaderCount = m.LeaderCount
 	r.RecoveringCount = m.RecoveringCount
+	r.HaltedCount = m.HaltedCount
 	r.LogBytes = m.LogBytes
 	r.DiskFull = m.DiskFull
 	r.Stopping = m.Stopping
@@ -639,6 +640,9 @@ func (this *StoreStatistics) EqualVT(that *StoreStatistics) bool {
 		return false
 	}
 	if this.UnreportedLoad != that.UnreportedLoad {
+		return false
+	}
+	if this.HaltedCount != that.HaltedCount {
 		return false
 	}
 	if this.Congested != that.Congested {
@@ -1344,6 +1348,13 @@ func (m *StoreStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.HaltedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HaltedCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.UnreportedLoad != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.UnreportedLoad))))
@@ -2038,6 +2049,9 @@ func (m *StoreStatistics) SizeVT() (n int) {
 	}
 	if m.UnreportedLoad != 0 {
 		n += 10
+	}
+	if m.HaltedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HaltedCount))
 	}
 	if m.Congested {
 		n += 3
@@ -3675,6 +3689,25 @@ func (m *StoreStatistics) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.UnreportedLoad = float64(math.Float64frombits(v))
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HaltedCount", wireType)
+			}
+			m.HaltedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HaltedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Congested", wireType)
@@ -6082,6 +6115,25 @@ func (m *StoreStatistics) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.UnreportedLoad = float64(math.Float64frombits(v))
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HaltedCount", wireType)
+			}
+			m.HaltedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HaltedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Congested", wireType)

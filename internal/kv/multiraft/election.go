@@ -180,7 +180,7 @@ func (g *Group) resolveConcurrentPreVote(request *protocol.RaftMessage) {
 func (g *Group) canCampaign() bool {
 	self := g.findMember(g.replicaID)
 	return self != nil && self.Role != protocol.ReplicaRole_ROLE_LEARNER && g.logVoterMode != protocol.LogVoterMode_LOG_VOTER_LAZY &&
-		!g.node.draining && !g.node.stalled.Load() && g.recovery.admitsLog(g.storage.lastTerm, g.storage.lastIndex)
+		!g.node.draining && !g.node.stalled.Load() && !g.isDiverged && g.recovery.admitsLog(g.storage.lastTerm, g.storage.lastIndex)
 }
 
 // isPreferredTo reports whether this replica should lead instead of the candidate of a pre-vote, which is slow.

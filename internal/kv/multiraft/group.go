@@ -59,6 +59,8 @@ type Status struct {
 	// Leading is true on a leader that has rows, and a quorum of live voters which are not recovering.
 	Leading    bool
 	Recovering bool
+	// IsDiverged is set if the replica has halted; see checkDivergence.
+	IsDiverged bool
 	// ReadIndex is the applied index that a leader needs before it serves reads:
 	// its first entry, or its last control command other than a membership change.
 	// The applied membership is at most one change behind, so its quorums still
@@ -157,6 +159,8 @@ type Group struct {
 	termStart        termStart
 	lastQueued       entryID // The last entry of the log, written or not.
 	applied          uint64
+	startCommitIndex uint64
+	isDiverged       bool // See checkDivergence.
 	applyQueue       groupApplyQueue
 	release          release
 	leaderHint       LeaderHint
@@ -216,7 +220,7 @@ func (n *Node) AddGroup(config GroupConfig) (*Group, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load log of partition %d: %w", g.id, err)
 	}
-	g.lastQueued = entryID{g.storage.lastTerm, g.storage.lastIndex}
+	g.lastQueued, g.startCommitIndex = entryID{g.storage.lastTerm, g.storage.lastIndex}, g.hardState.Commit
 
 	n.mu.Lock()
 	defer n.unlock()
@@ -355,7 +359,7 @@ func (g *Group) step(m *raftpb.Message) {
 // publishStatus updates the lock-free views of the group.
 func (g *Group) publishStatus() {
 	status := Status{Term: g.hardState.Term, Recovering: g.recovery.waiting, ReadIndex: g.readIndex, ControlIndex: g.announceIndex, members: g.members}
-	status.SubstituteID = g.substitution.learnerID
+	status.SubstituteID, status.IsDiverged = g.substitution.learnerID, g.isDiverged
 	if !status.Recovering {
 		g.term.Store(status.Term)
 	}
@@ -371,7 +375,7 @@ func (g *Group) publishStatus() {
 	status.canElect = status.LeaderStoreID == 0 && !status.Recovering && g.state != raft.StateLeader && !g.node.stalled.Load() && g.canCompleteElection()
 	previous := g.status.Load()
 	if previous.Term == status.Term && previous.LeaderStoreID == status.LeaderStoreID && previous.Recovering == status.Recovering &&
-		previous.SubstituteID == status.SubstituteID && previous.canElect == status.canElect &&
+		previous.SubstituteID == status.SubstituteID && previous.canElect == status.canElect && previous.IsDiverged == status.IsDiverged &&
 		previous.ControlIndex == status.ControlIndex && len(previous.members) > 0 && &previous.members[0] == &g.members[0] {
 		return
 	}

@@ -166,6 +166,9 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 	}
 	switch messageType {
 	case raftpb.MsgApp:
+		if g.checkDivergence(wire) {
+			return false
+		}
 		if g.leaderHint = (LeaderHint{wire.Applied, wire.Hint}); wire.IsUrgent {
 			g.node.skipPacing()
 		}
@@ -336,7 +339,7 @@ func (g *Group) receiveMemberNotice(p *peer, notice *protocol.RaftNotice) {
 func (n *Node) receivePull(p *peer, g *Group, notice *protocol.RaftNotice) {
 	if g != nil && g.hardState.Commit >= notice.Index {
 		// Applied entries are committed, so they match the log of any leader.
-		if !g.recovery.waiting && notice.Term == g.hardState.Term && notice.From == g.leaderID {
+		if !g.recovery.waiting && !g.isDiverged && notice.Term == g.hardState.Term && notice.From == g.leaderID {
 			g.sendMessage(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: &notice.From, From: &notice.To, Term: &notice.Term, Index: new(g.applied)})
 		}
 		return

@@ -124,6 +124,8 @@ func (r *replica) getChecksum(request *protocol.GetChecksum) (*protocol.ReplicaC
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	switch task, appliedIndex := r.findChecksumLocked(request.ChecksumId), r.appliedIndex.Load(); {
+	case task == nil && r.group.GetStatus().IsDiverged:
+		return nil, &protocol.ChecksumProgress{State: protocol.ChecksumProgress_HALTED}
 	case task == nil && request.EntryIndex != 0 && appliedIndex >= request.EntryIndex:
 		return nil, &protocol.ChecksumProgress{State: protocol.ChecksumProgress_MISSED}
 	case task == nil:

@@ -94,6 +94,10 @@ func (h *heartbeater) buildRequest() *protocol.StoreHeartbeatRequest {
 		status, partition := r.group.GetStatus(), r.getPartition()
 		if status.Recovering {
 			statistics.RecoveringCount++
+		} else if status.IsDiverged {
+			statistics.HaltedCount++
+		}
+		if status.Recovering || status.IsDiverged {
 			request.RecoveringPartitionIds = append(request.RecoveringPartitionIds, r.id)
 		}
 		if !status.Leading {

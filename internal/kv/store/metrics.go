@@ -69,5 +69,6 @@ func (s *Store) registerMetrics() {
 	addGauge("requests_waiting", "Reads and writes that wait for admission.", func() uint64 { _, count := s.gates.countRequests(); return count })
 	addGauge("replicas", "Partition replicas.", countReplicas(func(*replica) bool { return true }))
 	addGauge("leaders", "Replicas that lead.", countReplicas(func(r *replica) bool { return r.group.GetStatus().Leading }))
+	addGauge("halted_replicas", "Replicas that have applied entries which their leader lacks.", countReplicas(func(r *replica) bool { return r.group.GetStatus().IsDiverged }))
 	addGauge("recovering_replicas", "Replicas that wait for their peers' reports.", countReplicas(func(r *replica) bool { return r.group.GetStatus().Recovering }))
 }

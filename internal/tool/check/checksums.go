@@ -136,6 +136,8 @@ func (c *checker) fetchChecksum(
 		switch state := progress.GetState(); {
 		case response.Checksum != nil:
 			return response.Checksum, nil
+		case state == protocol.ChecksumProgress_HALTED:
+			return nil, fmt.Errorf("%w: store %d has halted, because it has committed entries that its leader lacks", errMismatch, replica.StoreId)
 		case state == protocol.ChecksumProgress_FAILED || state == protocol.ChecksumProgress_MISSED:
 			return nil, fmt.Errorf("not compared: %s", describeReplica())
 		case state == protocol.ChecksumProgress_UNREPORTED || request.EntryIndex == 0:
