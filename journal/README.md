@@ -113,6 +113,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 - [Suspected wrong answers](leads-answers.md)
 - [Suspected faults in upgrades, limits and the operator's commands](leads-operations.md)
 - [Suspected faults in SQL, snapshots, schema changes and dumps](leads-sql.md)
+- [Suspected faults in archives, restores and the runtime](leads-archive.md)
 - [Limits without a fix](limits-without-a-fix.md)
 - [Documents that promised different things](disagreeing-documents.md)
 - [One owner for each piece of state](type-split.md)

@@ -19,6 +19,13 @@ func SyncDirectory(fileSystem vfs.FS, path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
+// GetOpenFileLimit returns the number of descriptors that this process may have.
+func GetOpenFileLimit() uint64 {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // Fails only for an invalid argument.
+	return limit.Cur
+}
+
 var pollTime atomic.Int64
 
 // RecordPollTime notes CPU time in which this process only waited for the network.

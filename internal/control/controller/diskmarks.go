@@ -32,6 +32,9 @@ func (s *clusterState) checkBootHistory(ctx context.Context, request *protocol.S
 	}
 	s.mu.Lock()
 	isNew := isNewRollback()
+	if state := s.stores.byID[storeID]; state != nil {
+		state.checkedBootID = request.BootId
+	}
 	s.mu.Unlock()
 	if !isNew || !s.isProcessAtAddress(ctx, &protocol.NodeAddress{StoreId: storeID, Address: request.Identity.Address}, request.BootId) {
 		return nil // The next full report, and each request of a collector, repeat the comparison.
@@ -42,6 +45,13 @@ func (s *clusterState) checkBootHistory(ctx context.Context, request *protocol.S
 		}
 		return nil
 	})
+}
+
+func (t *storeTable) getCheckedBootID(storeID uint64) uint64 {
+	if state := t.byID[storeID]; state != nil {
+		return state.checkedBootID
+	}
+	return 0
 }
 
 // renewDiskMarks adds reported to record. It returns false, and begins an epoch, if the cluster may have lost archived commits.
@@ -81,6 +91,8 @@ func (s *clusterState) mergeDiskMarks(known, reported []*protocol.DiskMark) (_ [
 	}
 	for _, report := range reported {
 		mark := cmp.Or(marks[report.StoreId], &protocol.DiskMark{StoreId: report.StoreId})
+		// A collector reads ahead, so its report can precede the start that a heartbeat has shown to be rolled back.
+		isOutdated := mark.IsRolledBack && report.BootId != 0 && report.BootId != s.stores.getCheckedBootID(mark.StoreId)
 		if report.BootId != 0 {
 			mark.BootId, mark.RecordNumber = report.BootId, report.RecordNumber
 		}
@@ -88,7 +100,7 @@ func (s *clusterState) mergeDiskMarks(known, reported []*protocol.DiskMark) (_ [
 			mark.PeerStoreIds = s.listMajorityPeers(mark.StoreId)
 		}
 		mark.IsRolledBack = mark.IsRolledBack || report.IsRolledBack
-		marks[mark.StoreId], isUnconfirmed[mark.StoreId] = mark, report.IsRolledBack || report.IsRecovering
+		marks[mark.StoreId], isUnconfirmed[mark.StoreId] = mark, report.IsRolledBack || report.IsRecovering || isOutdated
 	}
 	sorted := slices.SortedFunc(maps.Values(marks), func(left, right *protocol.DiskMark) int { return cmp.Compare(left.StoreId, right.StoreId) })
 	return sorted, !slices.Contains(slices.Collect(maps.Values(isUnconfirmed)), true)

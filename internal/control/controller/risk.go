@@ -45,6 +45,15 @@ func hasQuorumWithout(partition *protocol.Descriptor, stores []*storeState, isRe
 	return partition.HasQuorumWithProxies(isRemaining, func(uint64) bool { return false })
 }
 
+// canElectWithout reports whether one of the stores that isStopped leaves reaches a quorum of them.
+func canElectWithout(partition *protocol.Descriptor, stores []*storeState, isStopped func(storeID uint64) bool) bool {
+	return slices.ContainsFunc(stores, func(candidate *storeState) bool {
+		return !isStopped(candidate.record.StoreId) && hasQuorumWithout(partition, stores, func(record *protocol.StoreRecord) bool {
+			return isStopped(record.StoreId) || slices.Contains(candidate.statistics.GetUnreachableStoreIds(), record.StoreId)
+		})
+	})
+}
+
 // addRisks counts an available partition for each store and zone whose loss it would not survive.
 func (t *storeTable) addRisks(status *protocol.ClusterStatus, stores map[uint64]*protocol.StoreStatus, entry *directoryEntry, now time.Time) {
 	partition, reliable := entry.route.Partition, t.appendReliableStores(make([]*storeState, 0, 8), entry, now)
@@ -121,7 +130,7 @@ func (s *clusterState) checkStop(request *protocol.GetStatusRequest) (*protocol.
 		partition := entry.route.Partition
 		reliable = s.stores.appendReliableStores(reliable[:0], entry, now)
 		isBlocking := slices.ContainsFunc(partition.Replicas, func(replica *protocol.Replica) bool { return isStopped(replica.StoreId) }) &&
-			!hasQuorumWithout(partition, reliable, func(record *protocol.StoreRecord) bool { return isStopped(record.StoreId) })
+			!canElectWithout(partition, reliable, isStopped)
 		if running := operators[partitionID]; running != nil && !isBlocking { // The move may end before the stores stop.
 			voters := running.record.Voters
 			remaining := slices.DeleteFunc(subtractIDs(voters, storeIDs), func(storeID uint64) bool { return !s.stores.isRunning(storeID) })

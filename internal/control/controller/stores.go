@@ -25,6 +25,7 @@ const (
 type storeState struct {
 	record           *protocol.StoreRecord
 	bootID           uint64
+	checkedBootID    uint64                 // Of the last call of checkBootHistory, which precedes the update of bootID.
 	version          clusterversion.Version // Of its binary. Zero before the first heartbeat.
 	statistics       *protocol.StoreStatistics
 	recoveringIDs    []uint64 // Sorted partition ids.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -106,7 +107,11 @@ func (b directoryBucket) Open(_ context.Context, name string, offset int64) (io.
 	}
 	_, err = file.Seek(offset, io.SeekStart)
 	// The link is visible before its writer has synced it.
-	if err := errors.Join(err, osutil.SyncDirectory(releasingFS, filepath.Dir(path))); err != nil {
+	syncErr := osutil.SyncDirectory(releasingFS, filepath.Dir(path))
+	if errors.Is(syncErr, syscall.EINVAL) { // The file system has no fsync, like squashfs, so Create fails there.
+		syncErr = nil
+	}
+	if err := errors.Join(err, syncErr); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil

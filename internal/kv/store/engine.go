@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hotsplit/hotsplit/internal/base/cpushare"
+	"github.com/hotsplit/hotsplit/internal/base/osutil"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -46,6 +47,9 @@ func (c *Config) getMemTableBytes() int64 {
 
 func (c *Config) getBlockCacheBytes() int64 { return c.MemoryBytes * cachePercent / 100 }
 
+// getMaxOpenTableCount leaves half of the process's descriptors to its connections, log segments and compactions.
+func getMaxOpenTableCount(openFileLimit uint64) int { return int(min(openFileLimit/2, 16384)) }
+
 func (s *Store) buildPebbleOptions() *pebble.Options {
 	memTableBytes := s.config.getMemTableBytes()
 	diskFullLog := &rate.Sometimes{Interval: 10 * time.Second}
@@ -58,7 +62,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 		L0CompactionThreshold:       level0CompactionThreshold,
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               8 * memTableBytes,
-		MaxOpenFiles:                16384,
+		MaxOpenFiles:                getMaxOpenTableCount(osutil.GetOpenFileLimit()),
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(s.config.CPUCount/2, 4)) },
 		Logger:                      pebbleLogger{s},
 		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{s.newPacedCollector},

@@ -45,14 +45,32 @@ func (s *Session) DumpBinlog(ctx context.Context, usesGTIDs bool, payload []byte
 	defer s.memory.Release(&charge)
 	s.SetRunningText(new(binlogDumpText))
 	defer s.SetRunningText(nil)
+	proveAccounts := newStickyFallback(
+		func() bool { return s.engine.kv.ConfirmAccounts(ctx, s.engine.watcher.Get()) == nil },
+		func() bool { _, isCurrent := s.engine.tryRefresh(ctx); return isCurrent })
 	return convertError(s.engine.feed.Dump(ctx, request, binlog.Consumer{
 		EventSink: pacedSink{sink, cpushare.FindStatement(ctx)}, ExpectsChecksum: strings.EqualFold(checksum.Text(), "CRC32"),
 		HeartbeatPeriod: time.Duration(s.getReplicationVariable("heartbeat_period").ToDouble()),
 		CheckAccess:     s.CheckReplicationAccess, StreamNumber: s.getStreamNumber(),
 		ConfirmAccess: func() error {
-			return cmp.Or((&execution{Session: s, ctx: ctx}).confirmRevocations(), s.CheckReplicationAccess())
+			if !proveAccounts() {
+				return cmp.Or[error](ctx.Err(), errUnconfirmedAccess)
+			}
+			return cmp.Or((&execution{Session: s, ctx: ctx}).finishConfirmation(), s.CheckReplicationAccess())
 		},
 	}))
+}
+
+// newStickyFallback returns a function that reports whether first or second succeeds. It begins with
+// the one that has last succeeded, because a failure takes a timeout.
+func newStickyFallback(first, second func() bool) func() bool {
+	return func() bool {
+		if first() {
+			return true
+		}
+		first, second = second, first
+		return first()
+	}
 }
 
 // pacedSink makes a consumer that catches up yield to the router's requests.
