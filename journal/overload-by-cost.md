@@ -37,7 +37,7 @@ Failed attempts:
 
 ## A router's CPU
 
-The queue can be in the sockets, the poller or Go's scheduler, so the router times a probe through all three. After 1 s of rounds over 150 ms that do not shrink, or a second round of 1 s, and with 256 statements in one, each statement shape gets the same quota for a round, which follows a round of 30 ms.
+The queue can be in the sockets, the poller or Go's scheduler, so the router times a probe through all three. After 1 s of rounds over 150 ms that do not shrink, or a second round of 1 s, and with 256 statements in one, each statement shape gets the same quota for a round, which follows a round of 30 ms [plus what no refusal removes](bugs/router_sheds_nearly_everything.md).
 The refusal precedes parsing. A `SELECT` without a table is exempt, since a client may take a failed `SELECT LAST_INSERT_ID()` for a failed `INSERT`.
 
 | Reads of 1 ms at three times the capacity | Median; p99 | Share of the capacity served | Plain reads failed |

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -17,8 +18,15 @@ const (
 	longRoundDuration  = 150 * time.Millisecond
 	minBacklogDuration = time.Second
 	minBacklogCount    = 256
-	// The quota then follows targetRoundDuration.
+	// The quota then follows targetRoundDuration, plus refusalAllowance of one CPU for each refusal. That is
+	// over twice its cost, so clients that retry at once leave most of the time to the admitted statements.
 	targetRoundDuration = 30 * time.Millisecond
+	refusalAllowance    = 50 * time.Microsecond
+	// If overheadRoundCount rounds miss that target at a quota of one, the shortest is overhead, such as running queries,
+	// which no refusal removes. Shedding ends, and for overheadLifetime a round may take twice the overhead longer.
+	overheadRoundCount = 6
+	overheadLifetime   = 30 * time.Second
+	maxOverhead        = longRoundDuration
 	// Shedding ends after a quotaPeriod in which at most one of statementsPerRefusal was refused.
 	quotaPeriod          = 500 * time.Millisecond
 	statementsPerRefusal = 16
@@ -29,15 +37,19 @@ const (
 // It is safe for concurrent use. See journal/overload-by-cost.md.
 type Shedder struct {
 	waitForReadyWork func()
+	getCPUCount      func() int
 	statementCount   atomic.Uint32
 	isProbing        atomic.Bool
 	quota            atomic.Int32 // Zero unless it sheds.
 	classCounts      [math.MaxUint8 + 1]atomic.Int32
+	// Owned by the goroutine that has set isProbing.
+	overhead     time.Duration
+	overheadTime time.Time
 }
 
-// NewShedder takes a function that returns once all work that was ready at its call has had its turn.
-func NewShedder(waitForReadyWork func()) *Shedder {
-	return &Shedder{waitForReadyWork: waitForReadyWork}
+// NewShedder returns a Shedder. waitForReadyWork returns once all work that was ready at its call has had its turn.
+func NewShedder(getCPUCount func() int, waitForReadyWork func()) *Shedder {
+	return &Shedder{waitForReadyWork: waitForReadyWork, getCPUCount: getCPUCount}
 }
 
 // RecordStatement counts the start of any statement, and reports whether one that can be refused must pass Admits.
@@ -92,30 +104,47 @@ func (s *Shedder) detectOverload() bool {
 		}
 		<-ended
 		durations[index%2], previousCount = time.Since(startTime), s.statementCount.Load()-initialCount
-		if max(durations[0], durations[1]) < longRoundDuration {
+		if max(durations[0], durations[1]) < longRoundDuration+s.getOverheadAllowance() {
 			return false
 		}
 	}
 }
 
-// adaptQuota sheds until the overload has ended.
+func (s *Shedder) getOverheadAllowance() time.Duration {
+	if time.Since(s.overheadTime) > overheadLifetime {
+		return 0
+	}
+	return 2 * s.overhead
+}
+
+// adaptQuota sheds until the overload has ended, or has turned out to be overhead.
 func (s *Shedder) adaptQuota() {
 	defer s.quota.Store(0)
+	var lateDurations []time.Duration // Of the latest rounds, if their quota was one.
 	for quota := 1.0; ; {
-		var totalCount, refusalCount int32
+		var totalCount, totalRefusalCount int32
 		for periodStart := time.Now(); time.Since(periodStart) < quotaPeriod; {
 			s.quota.Store(int32(quota))
-			startTime, maxCount := time.Now(), int32(0)
+			startTime, maxCount, refusalCount := time.Now(), int32(0), int32(0)
 			<-s.startRound()
 			for class := range s.classCounts {
 				count := s.classCounts[class].Swap(0)
 				maxCount, totalCount, refusalCount = max(maxCount, count), totalCount+count, refusalCount+max(count-int32(quota), 0)
 			}
+			totalRefusalCount += refusalCount
+			duration := time.Since(startTime)
+			target := targetRoundDuration + s.getOverheadAllowance() + time.Duration(refusalCount)*refusalAllowance/time.Duration(s.getCPUCount())
+			if quota >= 2 || duration <= target {
+				lateDurations = lateDurations[:0]
+			} else if lateDurations = append(lateDurations, duration); len(lateDurations) == overheadRoundCount {
+				s.overhead, s.overheadTime = min(slices.Min(lateDurations), maxOverhead), time.Now()
+				return
+			}
 			// The root damps the oscillation, since most of a statement's cost arises in the next rounds. An unused quota does not grow.
-			factor := math.Cbrt(float64(targetRoundDuration) / float64(time.Since(startTime)))
+			factor := math.Cbrt(float64(target) / float64(duration))
 			quota = max(min(quota*factor, max(quota, 2*float64(maxCount))), 1)
 		}
-		if refusalCount*statementsPerRefusal <= totalCount {
+		if totalRefusalCount*statementsPerRefusal <= totalCount {
 			return
 		}
 	}

@@ -26,7 +26,7 @@ const modelStatementCost, modelRefusalCost = time.Millisecond, 20 * time.Microse
 func runProcessModel(t *testing.T, body func(*testing.T, *processModel)) {
 	synctest.Test(t, func(t *testing.T) {
 		p := &processModel{tasks: make(chan func(), 1<<16), random: rand.New(rand.NewPCG(1, 1))}
-		p.shedder = NewShedder(func() {
+		p.shedder = NewShedder(func() int { return 1 }, func() {
 			ended := make(chan struct{})
 			p.tasks <- func() { close(ended) }
 			<-ended
@@ -101,4 +101,56 @@ func TestShedderAdmitsTheBacklogOfABurstOrAPause(t *testing.T) {
 			require.Zero(t, len(p.refusalDelays[0]))
 		})
 	}
+}
+
+// startClosedLoop runs statement on the model's CPU again and again, each time at the end of the queue, until duration has passed.
+func (p *processModel) startClosedLoop(duration time.Duration, statement func(repeat func())) {
+	endTime := time.Now().Add(duration)
+	var repeat func()
+	repeat = func() {
+		if time.Now().Before(endTime) {
+			p.tasks <- func() { statement(repeat) }
+		}
+	}
+	repeat()
+}
+
+func TestShedderServesClientsThatRetryAtOnce(t *testing.T) {
+	runProcessModel(t, func(t *testing.T, p *processModel) {
+		measuredTime, servedCount := time.Now().Add(8*time.Second), 0
+		for range 2000 {
+			p.startClosedLoop(10*time.Second, func(repeat func()) {
+				if time.Sleep(modelRefusalCost); p.shedder.RecordStatement() && !p.shedder.Admits(0) {
+					repeat()
+					return
+				}
+				p.tasks <- func() {
+					if time.Sleep(modelStatementCost); time.Now().After(measuredTime) {
+						servedCount++
+					}
+					repeat()
+				}
+			})
+		}
+		time.Sleep(10 * time.Second)
+		p.drainQueue()
+		require.Greater(t, servedCount, 1000, "half of the capacity")
+	})
+}
+
+// Five queries take time slices of 20 ms, so no round is short.
+func TestSheddingEndsAfterOverloadBesideLongQueries(t *testing.T) {
+	runProcessModel(t, func(t *testing.T, p *processModel) {
+		p.measuredTime = time.Now().Add(9 * time.Second)
+		for range 5 {
+			p.startClosedLoop(12*time.Second, func(repeat func()) {
+				time.Sleep(20 * time.Millisecond)
+				repeat()
+			})
+		}
+		p.offerLoad(3, 5*time.Second)
+		p.offerLoad(0.2, 7*time.Second)
+		p.drainQueue()
+		require.Zero(t, len(p.refusalDelays[0])+len(p.refusalDelays[1]))
+	})
 }

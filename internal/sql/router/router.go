@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -142,7 +143,7 @@ func Open(ctx context.Context, config Config) (_ *Router, err error) {
 	stopRefusing()
 	started := make(chan struct{})
 	defer close(started)
-	shedder := admission.NewShedder(func() {
+	shedder := admission.NewShedder(func() int { return runtime.GOMAXPROCS(0) }, func() {
 		<-started
 		r.server.WaitForReadyWork()
 	})
