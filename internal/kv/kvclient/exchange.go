@@ -435,7 +435,7 @@ func (e *exchange) handleTimeout(store *partitionmap.Store, elapsed time.Duratio
 		e.isWaitingStoreActive = e.isWaitingStoreActive || e.pendingCalls[last].CheckPeerActivity()
 		return e.isWaitingStoreActive
 	}
-	if e.isLargeWrite {
+	if e.isLargeWrite && !e.hasNewLeader(store) {
 		if e.pendingCalls[e.pendingCount-1].CheckPeerActivity() {
 			e.activityTime = time.Now()
 		}
@@ -456,6 +456,13 @@ func (e *exchange) handleTimeout(store *partitionmap.Store, elapsed time.Duratio
 	e.reason = fmt.Sprintf("store %s did not answer", store.Address)
 	e.client.retries.WithLabelValues("TIMEOUT").Inc()
 	return false
+}
+
+// hasNewLeader reports whether a leader other than store has become known since the round began.
+// A leader that counts on a late voter answers pings for seconds after it is deposed.
+func (e *exchange) hasNewLeader(store *partitionmap.Store) bool {
+	leader, term := e.entry.GetLeader()
+	return term != e.leaderTerm && leader != store
 }
 
 // skipFollowers leaves only the presumed leader in this round if the follower that sent
