@@ -96,10 +96,10 @@ func TestTimeColumnInListOfInvalidBoundNumbers(t *testing.T) {
 	}
 }
 
-func TestConditionalOfNumberAndBoundText(t *testing.T) {
+func TestNestedPlaceholdersInLeast(t *testing.T) {
 	c := startFixture(t).startComparison(t, "boundtext", "CREATE DATABASE ~; USE ~; CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (3)")
 	knownissue.Expect(t, "residual_sweep_differences", func() error {
-		return c.checkRows(t, "SELECT CASE WHEN id = 3 THEN ? ELSE 19.99 END FROM t", "abc")
+		return c.checkRows(t, "SELECT LEAST(? + ?, FLOOR(?), GREATEST(?, ?)) FROM t", 9007199254740993, "9007199254740993", 9007199254740993, "7", "1e1")
 	})
 }
 

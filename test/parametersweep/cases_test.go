@@ -74,6 +74,9 @@ func TestNestedMixedParametersAreRefused(t *testing.T) {
 		"SELECT CAST(COALESCE(?, ?) AS JSON) <- 7; '1.5'",
 		"SELECT JSON_ARRAY(UPPER(SUBSTRING(?, ?))) <- 1.5e0; 2",
 		"SELECT LEAD(g, 1, CONCAT(?)) OVER (ORDER BY id) FROM t <- 'b'",
+		"SELECT CASE WHEN id = 3 THEN ? ELSE 19.99 END FROM t <- 'abc'",
+		"DELETE FROM t WHERE tm BETWEEN ? AND TIMESTAMP '2040-06-01 12:00:00' <- '1.5'",
+		"SELECT ? IN (?, tm) FROM t <- 9007199254740993; 9007199254740993",
 	} {
 		for _, server := range []*client{c.cached, c.uncached} {
 			if err := server.runCase(parseCase(t, line))[0].err; assert.NotNil(t, err, line) {

@@ -32,6 +32,8 @@ import (
 var (
 	seed      = flag.Uint64("seed", 1, "seed of the choice of samples")
 	caseCount = flag.Int("cases", 20, "cases for each template")
+
+	checksOnlyExclusions = flag.Bool("only-exclusions", false, "skip the cases that no pattern of testdata/excluded.txt matches")
 )
 
 // timeZones are the session time zones. Half of the cases use the first.
@@ -239,6 +241,9 @@ func (c testCase) matches(actual, expected outcome) bool {
 var refusalCodes = []uint16{1235, 1267, 1292, 1300, 1301, 1406, 1525, 1690, 3156}
 
 func (w *worker) check(c testCase) {
+	if *checksOnlyExclusions && len(w.listExclusions(c)) == 0 {
+		return
+	}
 	w.checkedCount.Add(1)
 	c.addEquivalents(w.respellISODateTimes)
 	// Whether MySQL keeps the time of a bound string with "Z" depends on its earlier executions; test/parametersweep shows that.

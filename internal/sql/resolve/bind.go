@@ -32,9 +32,14 @@ func (b *Binder) IsCurrent(catalogVersion uint64) bool {
 // SetDerivedTypes records the result of a Pass. It keeps the changes by earlier executions if derived is unchanged.
 func (b *Binder) SetDerivedTypes(derived Parameters, catalogVersion uint64) {
 	if b.derived == nil || !slices.Equal(derived, b.derived) {
-		*b = Binder{derived: derived, current: derived, hasStaticTypes: slices.ContainsFunc(derived, Parameter.HasStaticType)}
+		*b = Binder{derived: derived, current: derived, hasStaticTypes: slices.ContainsFunc(derived, dependsOnOtherValues)}
 	}
 	b.catalogVersion = catalogVersion
+}
+
+// dependsOnOtherValues reports whether another placeholder's value can change the type of parameter.
+func dependsOnOtherValues(parameter Parameter) bool {
+	return parameter.HasStaticType() || parameter.origin == originCast && parameter.Kind.IsString()
 }
 
 // GetTypes returns the current types, which the caller must not modify.
@@ -64,7 +69,7 @@ func (b *Binder) Bind(values []rowcodec.Value, location *time.Location) (actsAsL
 	for index, parameter := range b.current {
 		if parameter.origin != originAssignment {
 			values[index] = parameter.parseValue(values[index], location)
-			areAccepted = areAccepted && (!parameter.HasStaticType() || parameter.acceptsKind(values[index].Kind()))
+			areAccepted = areAccepted && (!parameter.HasStaticType() || parameter.acceptsValue(values[index]))
 		}
 	}
 	if !areAccepted || !b.acceptsAssignedValues(values, location) {
@@ -109,7 +114,7 @@ func (b *Binder) acceptsAssignedValues(values []rowcodec.Value, location *time.L
 			// Of the types for which a string is parsed, DATETIME and DOUBLE accept each result.
 			checked := parameter.getCheckedType()
 			if checked.Kind != rowcodec.KindDateTime && checked.Kind != rowcodec.KindDouble &&
-				!checked.acceptsKind(checked.parseValue(values[index], location).Kind()) {
+				!checked.acceptsValue(checked.parseValue(values[index], location)) {
 				return false
 			}
 		}
@@ -135,15 +140,17 @@ func (b *Binder) adoptValueTypes(values []rowcodec.Value, location *time.Locatio
 	}
 }
 
-// acceptsKind reports whether a value of kind leaves the statement's types as they are.
-func (t Type) acceptsKind(kind rowcodec.Kind) bool {
-	switch {
+// acceptsValue reports whether value, a result of parseValue, leaves the statement's types as they are.
+func (t Type) acceptsValue(value rowcodec.Value) bool {
+	switch kind := value.Kind(); {
 	case kind == t.Kind || kind == rowcodec.KindNull || kind.IsString():
 		return true
 	case t.Kind == rowcodec.KindDecimal:
 		return kind.IsInteger()
 	case t.Kind == rowcodec.KindDouble:
 		return kind.IsNumber()
+	case t.Kind == rowcodec.KindDate: // Zero is MySQL's zero date, which has no value here and compares as the number does.
+		return kind.IsNumber() && value.IsTrue()
 	case t.Kind == rowcodec.KindTime:
 		return kind != rowcodec.KindDate || t.acceptsDate
 	}

@@ -118,7 +118,7 @@ func newCollationMixError(collation *rowcodec.Collation) error {
 
 // convertCharacterSet returns operand itself if getText of its values needs no change to be of type target.
 func convertCharacterSet(operand *Expression, target Type) *Expression {
-	if operand = operand.getBoundValue(); operand.IsBit() {
+	if operand = cmp.Or(operand.selectedText, operand.getBoundValue()); operand.IsBit() {
 		operand = toBitString(operand)
 	}
 	if operand.Kind == rowcodec.KindDouble && operand.isColumn() {

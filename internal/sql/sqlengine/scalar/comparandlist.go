@@ -52,6 +52,9 @@ func (c Compiler) isValidComparand(column, constant *Expression) bool {
 // checkListTypes fails unless operands[0] can be compared with all other operands of IN or CASE.
 func (c Compiler) checkListTypes(operands []*Expression) {
 	subject, candidates := operands[0], newTypeSet(operands[1:])
+	if subject.isInvalidTemporal() && subject.boundValue.Kind.IsNumber() && subject.Kind == rowcodec.KindTime {
+		c.Fail(syntax.NewUnsupportedError("a number that is no time before a list of times in IN or CASE; CAST the parameter"))
+	}
 	if candidates.hasNumber && (candidates.hasTemporal() || candidates.hasString && subject.isTemporal()) {
 		c.refuseMixedList(operands)
 	}
@@ -209,6 +212,7 @@ func (c Compiler) convertRangeOperands(operands []*Expression) {
 	for index, operand := range operands {
 		operands[index] = operand.GetUnrounded()
 	}
+	c.refuseTimeParametersBesideDates(operands)
 	subject, types := operands[0], newTypeSet(operands)
 	hasInexact := slices.ContainsFunc(operands, func(operand *Expression) bool {
 		return !operand.Kind.IsExact() && operand.Kind != rowcodec.KindNull

@@ -78,7 +78,11 @@ func keepsColumnCollations(collation *rowcodec.Collation, operands []*Expression
 // NewComparison returns a comparison of two values.
 func (c Compiler) NewComparison(operator expression.Operator, left, right *Expression) *Expression {
 	if operator == expression.NullSafeEqual && cmp.Or(left.boundValue, right.boundValue) != nil {
-		return c.newIs(c.NewComparison(expression.Equal, left, right), "true") // An invalid value is not NULL.
+		// An invalid value is not NULL. It comes first, so that its warning does not depend on the other operand.
+		if left.boundValue == nil && right.isInvalidNumber() {
+			left, right = right, left
+		}
+		return c.newIs(c.NewComparison(expression.Equal, left, right), "true")
 	}
 	if isEquality(operator) && equatesInstants(left.Type, right.Type) && (left.Source == nil || left.Source != right.Source) {
 		left, right = c.toStoredTimestamp(left), c.toStoredTimestamp(right)

@@ -118,10 +118,12 @@ func (c Compiler) newBranch(conditions, branches []*Expression, findBranch func(
 		}
 		result.integer = newOperation(result.Type, result.Operands, func() (Value, error) { return choose(integers) })
 	}
+	result.selectedText = c.newSelectedText(result, branches, choose)
 	if result.Kind == rowcodec.KindDecimal {
 		result.showsBranchScale = true
+		numbers := refuseInvalidNumbers(branches)
 		result.Evaluate = func() (Value, error) {
-			value, err := choose(branches)
+			value, err := choose(numbers)
 			if value.Kind().IsInteger() {
 				value = value.Rescale(0)
 			}

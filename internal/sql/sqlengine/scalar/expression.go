@@ -101,6 +101,8 @@ type Expression struct {
 	isBlobForText bool
 	// selectsBoundTime and selectsInvalidTemporal are set by markTemporalParameters.
 	selectsBoundTime, selectsInvalidTemporal bool
+	// selectedText is set for a numeric IF or CASE that can select a bound string that is no number. It is the text of the selected branch.
+	selectedText *Expression
 	// keepsBinaryText marks text that MySQL treats as binary in JSON, because a function has computed it from such a number.
 	keepsBinaryText bool
 	// boundValue is set for the cast of a bound value to the type of its placeholder.

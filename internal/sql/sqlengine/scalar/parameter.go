@@ -138,6 +138,41 @@ func (e *Expression) markTemporalParameters(branches []*Expression) {
 	}
 }
 
+// newSelectedText returns Expression.selectedText for choice, which is IF or CASE.
+func (c Compiler) newSelectedText(choice *Expression, branches []*Expression, choose func([]*Expression) (Value, error)) *Expression {
+	if !choice.Kind.IsNumber() ||
+		!slices.ContainsFunc(branches, func(branch *Expression) bool { return branch.isInvalidNumber() || branch.selectedText != nil }) {
+		return nil
+	}
+	texts := make([]*Expression, len(branches))
+	for index, branch := range branches {
+		texts[index] = c.toText(branch)
+	}
+	return newOperation(c.getResultType(choice), choice.Operands, func() (Value, error) { return choose(texts) })
+}
+
+// refuseInvalidNumbers returns the branches of a decimal IF or CASE, with an error in place of each bound string
+// that is no number. MySQL returns that text in a DECIMAL column.
+func refuseInvalidNumbers(branches []*Expression) []*Expression {
+	numbers := slices.Clone(branches)
+	for index, branch := range branches {
+		if branch.isInvalidNumber() {
+			numbers[index] = newRefusal(branch, "a string parameter that is no number in IF or CASE of decimals; CAST the parameter")
+		}
+	}
+	return numbers
+}
+
+// refuseTimeParametersBesideDates refuses BETWEEN on a TIME with a placeholder for a time and a date, of which MySQL compares unrelated integers.
+func (c Compiler) refuseTimeParametersBesideDates(operands []*Expression) {
+	isTimeParameter := func(bound *Expression) bool {
+		return bound.Kind == rowcodec.KindTime && bound.getBoundValue().isParameter
+	}
+	if operands[0].Kind == rowcodec.KindTime && newTypeSet(operands).hasDate && slices.ContainsFunc(operands[1:], isTimeParameter) {
+		c.Fail(syntax.NewUnsupportedError("a time parameter beside a date in BETWEEN; CAST the parameter"))
+	}
+}
+
 // refuseBoundTimeAsDate refuses to read operand as a date if it selects a bound time, which has a zero date in MySQL.
 func (c Compiler) refuseBoundTimeAsDate(operand *Expression) {
 	if operand.selectsBoundTime {
@@ -189,6 +224,9 @@ func (c Compiler) newParameterCast(input *Expression, target resolve.Type) *Expr
 		return c.newTemporalCast(c.toDateTime(c.refuseIncompleteDate(input)), Type{Kind: target.Kind, Scale: target.GetScale()})
 	}
 	return newUnaryFunction(fullTimeType, input, func(value Value) (_ Value, err error) {
+		if err := checkTimeSign(value); err != nil {
+			return Value{}, err
+		}
 		duration, status := target.ReadTime(value, c.Location)
 		if status != temporal.Valid {
 			err = c.warnTruncated("time", value)

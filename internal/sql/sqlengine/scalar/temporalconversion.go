@@ -27,12 +27,19 @@ func (e *Environment) readDateTime(value Value) (Value, error) {
 	return converted, nil
 }
 
+// checkTimeSign refuses as a time an unsigned integer that MySQL would take for negative.
+func checkTimeSign(value Value) error {
+	if value.Kind() == rowcodec.KindUint && value.Int() < 0 {
+		return sqlerror.New(sqlerror.IncorrectTemporalValue, "Incorrect time value: '%s'", value)
+	}
+	return nil
+}
+
 // readTime returns KindTime, or NULL with a warning.
 func (e *Environment) readTime(value Value) (Value, error) {
 	converted, status := value.ReadTime(e.Location)
-	if value.Kind() == rowcodec.KindUint && value.Int() < 0 {
-		// MySQL would wrap around.
-		return Value{}, sqlerror.New(sqlerror.IncorrectTemporalValue, "Incorrect time value: '%s'", value)
+	if err := checkTimeSign(value); err != nil {
+		return Value{}, err
 	}
 	if status != temporal.Valid {
 		return converted, e.warnTruncated("time", value)

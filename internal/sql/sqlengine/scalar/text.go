@@ -321,15 +321,18 @@ func newReverse(c Compiler, arguments []*Expression) *Expression {
 
 // newElement builds ELT.
 func newElement(c Compiler, arguments []*Expression) *Expression {
-	selectElement := func(values []Value) (Value, error) {
-		if index := values[0].Int(); index >= 1 && index < int64(len(values)) {
-			return values[index], nil
-		}
-		return Value{}, nil
-	}
 	elements := slices.Clone(arguments)
 	resultType := c.unifyStrings(arguments[1:])
-	result := newUnaryFunction(resultType, newFunction(resultType, arguments, selectElement), resultType.Cast)
-	result.uncast = newFunction(resultType, elements, selectElement)
+	newSelector := func(operands []*Expression) *Expression {
+		return newOperation(resultType, operands, func() (Value, error) {
+			index, err := operands[0].Evaluate()
+			if err != nil || index.Int() < 1 || index.Int() >= int64(len(operands)) {
+				return Value{}, err
+			}
+			return operands[index.Int()].Evaluate()
+		})
+	}
+	result := newUnaryFunction(resultType, newSelector(arguments), resultType.Cast)
+	result.uncast = newSelector(elements)
 	return result
 }
