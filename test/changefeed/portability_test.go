@@ -400,9 +400,26 @@ func TestReplicaFollowsDefinitionsThatMySQLRefusesAsWritten(t *testing.T) {
 	_, err = f.db.Exec("ALTER TABLE notes ADD kind ENUM('" + strings.Repeat("é", 256) + "')")
 	require.ErrorContains(t, err, "ENUM label")
 	f.Execute(f.db, "ALTER TABLE notes ADD kind ENUM('"+strings.Repeat("é", 255)+"')")
+	f.Execute(f.db, strings.ReplaceAll(`CREATE TABLE visits (id INT PRIMARY KEY, at DATETIME, year_count INT AS (YEAR(at) - YEAR(@)) STORED,
+		latest DATETIME AS (GREATEST(at, @)) STORED, CHECK (at > CAST(@ AS DATETIME) AND DATE(at) > @ AND at - INTERVAL 1 DAY > @ + INTERVAL 1 HOUR),
+		CHECK (at > IF(id > 1, @, '2019-01-01') AND at > TIMESTAMPADD(DAY, 1, @) AND TO_DAYS(COALESCE(NULL, @)) > id))`, "@", "'2020-01-01T00:00:00Z'"),
+		"INSERT INTO visits (id, at) VALUES (2, '2024-01-01')",
+		"CREATE TABLE links (a INT, b INT, CONSTRAINT e FOREIGN KEY (a) REFERENCES notes (id), FOREIGN KEY (b) REFERENCES notes (id))")
+	for statement, code := range map[string]string{
+		"CREATE TABLE pairs (a INT, CONSTRAINT a FOREIGN KEY (a) REFERENCES notes (id), CONSTRAINT á FOREIGN KEY (a) REFERENCES orders (id))": "1826",
+		"CREATE TABLE pairs (a INT, CONSTRAINT é FOREIGN KEY (a) REFERENCES notes (id))":                                                      "1826",
+		"ALTER TABLE links ADD CONSTRAINT É FOREIGN KEY (a) REFERENCES orders (id)":                                                           "1826",
+		"RENAME TABLE links TO " + strings.Repeat("l", 58):                                                                                    "1059",
+		"ALTER TABLE links RENAME TO " + strings.Repeat("l", 58):                                                                              "1059",
+		"ALTER TABLE links ADD c INT, RENAME TO " + strings.Repeat("l", 58):                                                                   "1059",
+	} {
+		_, err = f.db.Exec(statement)
+		require.ErrorContains(t, err, code, statement)
+	}
+	f.Execute(f.db, "RENAME TABLE links TO "+strings.Repeat("l", 57))
 	r.requireReplicated(f)
 
-	f.Execute(f.db, "CREATE TABLE links (a INT, b INT, CONSTRAINT e FOREIGN KEY (a) REFERENCES notes (id), CONSTRAINT é FOREIGN KEY (b) REFERENCES notes (id))")
+	f.Execute(f.db, "CREATE TABLE spans (id INT PRIMARY KEY, at DATETIME, CHECK (at > CONCAT('2020-01-01T00:00:00', 'Z')))")
 	knownissue.Expect(t, "replica_stops_at_rare_definitions", func() error { return r.findViolation(f) })
 }
 

@@ -98,7 +98,7 @@ func (x *execution) planAlter(current *protocol.Table, references []*rowcodec.Fo
 	if !strings.EqualFold(database, current.Database) || !strings.EqualFold(name, current.Name) {
 		catalog.RenameTable(final, database, name)
 	}
-	return request, nil
+	return request, x.checkForeignKeyNames(current, final)
 }
 
 func (x *execution) applyAlter(stored *protocol.Table, request *protocol.AlterTable) (err error) {

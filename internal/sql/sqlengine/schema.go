@@ -233,7 +233,7 @@ func (x *execution) defineTable(node *syntax.CreateTable) (*protocol.CreateTable
 		if err != nil {
 			return nil, err
 		}
-		return request, x.checkPortability(nil, request.Table)
+		return request, cmp.Or(x.checkPortability(nil, request.Table), x.checkForeignKeyNames(nil, request.Table))
 	}
 	if node.GroupName != "" || len(node.PartitionColumns) > 0 || node.LastHashBits != 0 {
 		return nil, syntax.NewUnsupportedError("partition clauses in CREATE TABLE ... LIKE")
@@ -252,6 +252,14 @@ func (x *execution) checkPortability(current, final *protocol.Table) error {
 		return x.refuseNameInFeed(ddl.CheckPortableNames(current, final))
 	}
 	return ddl.CheckPortability(current, final)
+}
+
+// checkForeignKeyNames is checkPortability for the names that must be unique in the database of final.
+func (x *execution) checkForeignKeyNames(current, final *protocol.Table) error {
+	if len(final.ForeignKeys) == 0 {
+		return nil
+	}
+	return x.tolerateNameInDump(ddl.CheckForeignKeyNames(current, final, x.snapshot.ListTables(final.Database)))
 }
 
 // tolerateNameInDump is checkPortability for the result of ddl.CheckPortableName.
@@ -365,6 +373,14 @@ func (x *execution) renameTable(from, to ast.TableName) error {
 	}
 	if err := x.checkRenamePrivileges(from, to); err != nil {
 		return err
+	}
+	if schema := x.snapshot.GetTable(x.qualifyName(from)); schema != nil {
+		renamed := schema.Table.CloneVT()
+		database, name := x.qualifyName(to)
+		catalog.RenameTable(renamed, database, name)
+		if err := x.checkForeignKeyNames(schema.Table, renamed); err != nil {
+			return err
+		}
 	}
 	return x.sendRename(from, to)
 }

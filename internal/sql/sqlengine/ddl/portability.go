@@ -112,6 +112,36 @@ func findAddedError(current, final *protocol.Table, listErrors func(*protocol.Ta
 	return cmp.Or(slices.DeleteFunc(listErrors(final), func(err error) bool { return isTolerated[fmt.Sprint(err)] })...)
 }
 
+// CheckForeignKeyNames refuses a name of a foreign key that final adds to its database, if it is too long for MySQL or equals another
+// in MySQL's dictionary, which ignores accents. current is nil for a new table. tables are those in the database of final.
+func CheckForeignKeyNames(current, final *protocol.Table, tables []*rowcodec.Schema) error {
+	collation, err := rowcodec.LookupCollation("utf8mb3_general_ci")
+	if err != nil {
+		return err
+	}
+	keys := slices.Clone(final.ForeignKeys)
+	for _, other := range tables {
+		if current == nil || other.Table.Id != current.Id {
+			keys = append(keys, other.Table.ForeignKeys...)
+		}
+	}
+	for _, key := range final.ForeignKeys {
+		if strings.EqualFold(current.GetDatabase(), final.Database) &&
+			slices.ContainsFunc(current.GetForeignKeys(), func(existing *protocol.ForeignKey) bool { return existing.Name == key.Name }) {
+			continue
+		} else if utf8.RuneCountInString(key.Name) > catalog.MaxNameLength {
+			return sqlerror.New(sqlerror.IdentifierTooLong, "Identifier name '%.100s' is too long; the maximum is %d characters", key.Name, catalog.MaxNameLength)
+		}
+		for _, other := range keys {
+			// The controller refuses the names that differ only by case.
+			if order, _ := rowcodec.Compare(rowcodec.NewString(key.Name), rowcodec.NewString(other.Name), collation); order == 0 && !strings.EqualFold(key.Name, other.Name) {
+				return sqlerror.New(sqlerror.DuplicateForeignKeyName, "Duplicate foreign key constraint name '%s'", key.Name)
+			}
+		}
+	}
+	return nil
+}
+
 // CheckPortableName refuses an identifier that MySQL, which stores them as utf8mb3, would change or refuse.
 func CheckPortableName(name string) error {
 	if strings.ContainsFunc(name, isOutsideUTF8MB3) {

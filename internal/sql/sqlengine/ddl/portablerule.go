@@ -88,37 +88,109 @@ func collateLiterals(table *protocol.Table, node ast.Expr, collations map[*ast.U
 // utcLiteralPattern matches a datetime with the suffix Z, which MySQL ignores in a query and refuses in a rule.
 var utcLiteralPattern = regexp.MustCompile(`^'[\d-]+[T ][\d:.]+[Zz]'$`)
 
-// findTimeOperands returns the operands in root of the differences of times, and of the comparisons with a column that has a date.
+// findTimeOperands returns the operands in root that are read as dates: by a function or cast, or in a comparison with a date.
 func findTimeOperands(table *protocol.Table, root ast.Expr) map[ast.Expr]bool {
 	isReadAsTime := map[ast.Expr]bool{}
-	hasDate := func(operand ast.Expr) bool {
-		column, isColumn := ast.StripParentheses(operand).(*ast.Column)
-		if !isColumn {
-			return false
-		}
-		columnType, err := rowcodec.NewType(findColumn(table, column.Name).GetType())
-		return err == nil && columnType.ValueKind.HasDate()
-	}
-	ast.Walk(root, func(node ast.Expr) {
-		operands, readsTimes := ast.ListOperands(node), false
-		switch node := node.(type) {
-		case *ast.Call:
-			readsTimes = slices.Contains([]string{"datediff", "timediff", "timestampdiff"}, node.Name)
-		case *ast.Between:
-			readsTimes = slices.ContainsFunc(operands, hasDate)
-		case *ast.Comparison:
-			readsTimes = node.Operator != "like" && node.Operator != "regexp" && slices.ContainsFunc(operands, hasDate)
-			if list, isList := node.Right.(ast.Tuple); isList {
-				operands = slices.Concat(operands, list)
-			}
-		}
+	var markOperands func(operands ...ast.Expr)
+	markOperands = func(operands ...ast.Expr) {
 		for _, operand := range operands {
-			if literal, isUnary := ast.StripParentheses(operand).(*ast.Unary); isUnary && readsTimes {
+			if literal, isUnary := ast.StripParentheses(operand).(*ast.Unary); isUnary {
 				isReadAsTime[literal] = true
 			}
+			markOperands(listBranches(operand)...)
+		}
+	}
+	ast.Walk(root, func(node ast.Expr) {
+		markOperands(listDateArguments(node)...)
+		var comparands []ast.Expr
+		switch node := node.(type) {
+		case *ast.Call:
+			if node.Name == "greatest" || node.Name == "least" {
+				comparands = node.Arguments
+			}
+		case *ast.Between:
+			comparands = ast.ListOperands(node)
+		case *ast.Comparison:
+			if node.Operator != "like" && node.Operator != "regexp" {
+				list, _ := node.Right.(ast.Tuple)
+				comparands = slices.Concat(ast.ListOperands(node), list)
+			}
+		}
+		if slices.ContainsFunc(comparands, func(comparand ast.Expr) bool { return hasDate(table, comparand) }) {
+			markOperands(comparands...)
 		}
 	})
 	return isReadAsTime
+}
+
+// dateArgumentCounts holds the number of leading arguments that each function reads as dates.
+var dateArgumentCounts = func() map[string]int {
+	counts := map[string]int{"datediff": 2, "timediff": 2, "timestampdiff": 2}
+	for name := range strings.FieldsSeq(`adddate addtime convert_tz date date_add date_format date_sub day dayname dayofmonth dayofweek dayofyear
+		last_day month monthname quarter subdate subtime timestamp to_days to_seconds week weekday weekofyear year yearweek`) {
+		counts[name] = 1
+	}
+	return counts
+}()
+
+// listDateArguments returns the operands that node converts to dates.
+func listDateArguments(node ast.Expr) []ast.Expr {
+	switch node := node.(type) {
+	case *ast.Call:
+		if node.Name == "timestampadd" {
+			return node.Arguments[min(1, len(node.Arguments)):]
+		}
+		return node.Arguments[:min(dateArgumentCounts[node.Name], len(node.Arguments))]
+	case *ast.Cast:
+		if node.Type.Name == "date" || node.Type.Name == "datetime" {
+			return []ast.Expr{node.Operand}
+		}
+	case *ast.Binary:
+		if _, isInterval := node.Right.(*ast.Interval); isInterval {
+			return []ast.Expr{node.Left}
+		} else if _, isInterval := node.Left.(*ast.Interval); isInterval {
+			return []ast.Expr{node.Right}
+		}
+	}
+	return nil
+}
+
+// listBranches returns the operands of which a conditional selects one.
+func listBranches(node ast.Expr) []ast.Expr {
+	switch node := ast.StripParentheses(node).(type) {
+	case *ast.Call:
+		if node.Name == "coalesce" || node.Name == "ifnull" {
+			return node.Arguments
+		} else if node.Name == "if" {
+			return node.Arguments[min(1, len(node.Arguments)):]
+		}
+	case *ast.Case:
+		if node.Else != nil {
+			return append(slices.Clip(node.Results), node.Else)
+		}
+		return node.Results
+	}
+	return nil
+}
+
+// hasDate reports whether node is a column of table that has a date, or is computed as a date whatever its values.
+func hasDate(table *protocol.Table, node ast.Expr) bool {
+	node = ast.StripParentheses(node)
+	isDate := func(operand ast.Expr) bool { return hasDate(table, operand) }
+	switch node := node.(type) {
+	case *ast.Column:
+		columnType, err := rowcodec.NewType(findColumn(table, node.Name).GetType())
+		return err == nil && columnType.ValueKind.HasDate()
+	case *ast.Cast:
+		return listDateArguments(node) != nil
+	case *ast.Call:
+		if slices.Contains([]string{"convert_tz", "date", "last_day", "timestamp"}, node.Name) {
+			return true
+		} else if !slices.Contains([]string{"adddate", "addtime", "date_add", "date_sub", "subdate", "subtime", "timestampadd"}, node.Name) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(listDateArguments(node), isDate)
 }
 
 // formatPortableRule returns the stored text of a rule of table in a form that means the same to MySQL and MariaDB.
