@@ -35,7 +35,7 @@ At that point, patterns in `excluded.txt` accepted any answer, on the strength o
 that several covered rules that MySQL follows consistently: `IFNULL(16777217, float_column) + 0` lost a digit, and a `BIGINT` column
 never equalled the JSON string `"10"`. Those were fixed or refused, and so were the collation errors that the harness had accepted wholesale.
 Each remaining exclusion has two equivalent statements that MySQL answers differently, and the test runs them. Three of the first
-pairs proved nothing and had to be corrected. A pattern still accepts any answer for the statements that it matches.
+pairs proved nothing and had to be corrected. A pattern accepted any answer until [each got a respelling or a mask](bugs/residual_sweep_differences.md).
 
 | Seed, each after the fixes for the one before | Cases | Differences | Refused | Excluded |
 |---|---|---|---|---|

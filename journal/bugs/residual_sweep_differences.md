@@ -1,9 +1,24 @@
 # The sweeps still find differences from MySQL
 
 - **Found by:** The project's own sweeps, on fresh seeds.
-- **Exclusions:** Of the parameter sweep's ten patterns, nine accepted any answer, as did its rules for `latin1` and JSON. Each now requires MySQL's result for an equivalent statement: the same with literals, or
-  with the form respelled. Its grammar has `CONVERT(... USING utf8mb4)` again. MySQL ignores the default collation there, so its result for utf8mb3 counts too. Seven of the value sweep's exclusions gained respellings.
-- **The earlier example:** `('abc', 3) IN ((?, 1), ('abc', 2))` with a bound `NULL` is `NULL` in MySQL, and 0 with the literal. It is now a checked exclusion.
-- **Open:** With those checks, 32 of 60,000 statements on 120 seeds differ. Six have MySQL's result for literals, and about half are an error on one side only. None was fixed.
-  Of the value sweep's exclusions, 25, among them that of `FORMAT`, still accept any answer; each has a pair of statements on which MySQL contradicts itself.
-- **Test:** `TestConditionalOfNumberAndBoundText` in `test/conformance` is expected to fail.
+- **Exclusions:** Of the parameter sweep's ten patterns, nine accepted any answer, and so did 25 of the value sweep's. Each now requires MySQL's result for an equivalent statement: the same with literals, or
+  with the form respelled. Where the fault changes only the notation, as in `FORMAT`, the results must be equal after a mask. An exclusion with neither fails the test. `-only-exclusions` runs just the cases that
+  a pattern matches; two such runs had 22 differences in 14,000 cases. Four came from the last row of the table, and the others needed further respellings. Respellings of forms that no run has hit are untested.
+
+| Statement | Before | Cause | Now |
+|---|---|---|---|
+| `DELETE ... WHERE DATE(dt) < ?` with 1714536000 | Deleted all rows; MySQL fails | Wrong guess: a number that is no date makes MySQL prepare again | The placeholder stays a date, so the write fails |
+| `COALESCE(?, date_column)` with such a number | The number | The same | The column, as in MySQL |
+| `CONCAT(IF(c, ?, 1))` with `'abc'` | `0` | MySQL reads the text of the selected branch | `abc` |
+| `IF(c, ?, 19.99)` with `'abc'` | 0 | MySQL sends that text as a `DECIMAL` | 1235 if the branch is selected |
+| `DELETE ... WHERE i <=> ?` with `'abc'`, on a NULL | No error | The NULL ended the comparison | 1292 |
+| `ELT(2, 1 / 0, 'b')` in a write | 1365 | All elements were evaluated | `b` |
+| `CAST(? AS CHAR)` of a datetime, after an assigned value of another type | No fraction | Types were checked only beside a placeholder with a static type | MySQL's text |
+| `time_column BETWEEN ? AND TIMESTAMP '...'` | Other rows | MySQL's result follows neither bound | 1235 |
+| A bound number beyond the range of `TIME` in a row or before `IN` | NULL | MySQL wraps or clips it | 1292 or 1235 |
+
+- **Failed attempt:** Keeping the number and adding the warning fixed the write, but the query still differed: MySQL's result is NULL. A bound 0 keeps the old rule, because it is MySQL's zero date and `day >= ?` must stay true.
+- **Cost:** The refusals. A query that compares a computed date with a bound number that is no date gets 1525, as it does for a column. All changes are in the router's compiler; no log entry is applied differently.
+- **Open:** Most remaining differences are an error on one side only, trailing zeros, or a value that MySQL loses only when it is bound. Not tried: `LEAST` over nested placeholders, which MySQL compares as text;
+  `NULLIF` of a date in a list of rows, where a `DELETE` removed a row that MySQL keeps; and a `TIME` column between two bound datetimes or invalid times.
+- **Tests:** `testdata/cases.txt` and `TestNestedMixedParametersAreRefused` in `test/parametersweep`. `TestNestedPlaceholdersInLeast` in `test/conformance` is expected to fail.
