@@ -3,7 +3,7 @@
 - **Found by:** The project's own sweeps, on fresh seeds.
 - **Exclusions:** Of the parameter sweep's ten patterns, nine accepted any answer, and so did 25 of the value sweep's. Each now requires MySQL's result for an equivalent statement: the same with literals, or
   with the form respelled. Where the fault changes only the notation, as in `FORMAT`, the results must be equal after a mask. An exclusion with neither fails the test. `-only-exclusions` runs just the cases that
-  a pattern matches; two such runs had 22 differences in 14,000 cases. Four came from the last row of the table, and the others needed further respellings. Respellings of forms that no run has hit are untested.
+  a pattern matches; two such runs had 22 differences in 14,000 cases. Five came from the last row of the table, and the others needed further respellings. Respellings of forms that no run has hit are untested.
 
 | Statement | Before | Cause | Now |
 |---|---|---|---|
