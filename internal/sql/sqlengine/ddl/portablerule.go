@@ -159,9 +159,10 @@ func listDateArguments(node ast.Expr) []ast.Expr {
 func listBranches(node ast.Expr) []ast.Expr {
 	switch node := ast.StripParentheses(node).(type) {
 	case *ast.Call:
-		if node.Name == "coalesce" || node.Name == "ifnull" {
+		switch node.Name {
+		case "coalesce", "ifnull":
 			return node.Arguments
-		} else if node.Name == "if" {
+		case "if":
 			return node.Arguments[min(1, len(node.Arguments)):]
 		}
 	case *ast.Case:
