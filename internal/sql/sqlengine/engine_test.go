@@ -45,6 +45,7 @@ func TestEngine(t *testing.T) {
 		{"BatchedChangeSpills", testBatchedChangeSpills},
 		{"BatchedChangeIsKilled", testBatchedChangeIsKilled},
 		{"Explain", testExplain},
+		{"IndexedVirtualColumnLimits", testIndexedVirtualColumnLimits},
 		{"Kill", testKill},
 		{"LoadData", testLoadData},
 		{"MemoryLimit", testMemoryLimit},

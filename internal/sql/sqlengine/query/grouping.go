@@ -139,9 +139,9 @@ func (g *grouping) pushHints(only *table) {
 	}
 	operand, isMaximum := g.aggregates[0].ExtremeOperand, g.aggregates[0].IsMaximum
 	// An index has NULLs first, and enums in the order of their ordinals.
-	if operand != nil && operand.IsStoredColumnOf(only.source) && operand.Kind != rowcodec.KindEnum &&
+	if operand != nil && operand.IsIndexableColumnOf(only.source) && operand.Kind != rowcodec.KindEnum &&
 		(isMaximum || !only.schema.Columns[operand.ColumnIndex].Nullable) {
-		only.order, only.limit = []sortKey{{Expression: operand, isDescending: isMaximum}}, 1
+		only.order, only.limit, only.extremeOperand = []sortKey{{Expression: operand, isDescending: isMaximum}}, 1, operand
 	}
 }
 

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hotsplit/hotsplit/internal/data/expression"
@@ -106,6 +107,13 @@ func (t *table) readStoredRows(path *accessPath, emit func() error) error {
 	}
 	if path.isLookup {
 		return t.getRows(path, t.newConsumer(path.conditions, emit))
+	}
+	if t.extremeOperand != nil && path.isOrdered && t.isComputedColumnOf(t.extremeOperand, path.index) {
+		defer func(previous bool) { t.readsStoredExtreme = previous }(t.readsStoredExtreme)
+		t.readsStoredExtreme = true
+	}
+	if rows, isComplete, err := t.lockFirstRows(path); isComplete || err != nil {
+		return cmp.Or(err, consumeRows(rows, t.newConsumer(nil, emit)))
 	}
 	scan, residual, err := t.newScan(path)
 	if err != nil {

@@ -55,6 +55,8 @@ type table struct {
 	// if the rows come in that order. Zero means no limit.
 	order []sortKey
 	limit int
+	// extremeOperand is the column of a lone MIN or MAX that has set those hints, or nil.
+	extremeOperand *scalar.Expression
 	// isFilteredLater says that a join drops some of the rows, so that a scan cannot end at the limit.
 	isFilteredLater bool
 	// isSorted says that the table is the first of a block with ORDER BY.
@@ -71,6 +73,8 @@ type table struct {
 type tableState struct {
 	// isOrdered says that the current run produces rows in order.
 	isOrdered bool
+	// readsStoredExtreme says that the current run reads a computed extremeOperand as its index has it; see isStoredExtreme.
+	readsStoredExtreme bool
 	// isExplained makes the planner assume some key for each value of another table.
 	isExplained   bool
 	isUnvalidated bool // The table is read outside the statement's transaction.
