@@ -111,6 +111,8 @@ func (x *execution) defineView(node *syntax.CreateView, database string, previou
 	names := scalar.ListFieldNames(fields)
 	if err := fixViewColumns(view, names); err != nil {
 		return nil, err
+	} else if len(view.ColumnNames) == 0 {
+		names = syntax.OmitGeneratedNames(view.Sql, names)
 	}
 	return view, x.tolerateNameInDump(ddl.CheckPortableViewColumns(names))
 }

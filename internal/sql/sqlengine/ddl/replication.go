@@ -238,11 +238,15 @@ func (l *statementList) addTableChanges(old, schema *rowcodec.Schema, location *
 	}
 	l.addAlter(old.Table, clauses...)
 	l.addAlter(old.Table, laterClauses...)
-	if oldPartitioning != partitioning && partitioning != "" {
+	addsPartitioning := oldPartitioning != partitioning && partitioning != ""
+	if addsPartitioning && fitsPartitionFileName(old.Table.Name) {
 		l.addAlter(old.Table, strings.TrimSpace(partitioning))
 	}
 	if quoteTableName(old.Table) != quoteTableName(table) {
 		l.add(table.Database, "RENAME TABLE "+quoteTableName(old.Table)+" TO "+quoteTableName(table))
+	}
+	if addsPartitioning && !fitsPartitionFileName(old.Table.Name) {
+		l.addAlter(table, strings.TrimSpace(partitioning))
 	}
 	l.addAlter(table, addedChecks...)
 }

@@ -30,6 +30,8 @@ type parser struct {
 	tableReferences []tableReference
 	// portableEdits is nil outside FormatPortableQuery.
 	portableEdits []textEdit
+	// unaliasedItems has, in both functions, the select items without an alias, with their names as the replacements.
+	unaliasedItems []textEdit
 	// searchAssignsInsertID and readsInsertID are explained at refuseOrderDependentInsertID.
 	searchAssignsInsertID, readsInsertID bool
 	// insertIDCallCount counts the calls of LAST_INSERT_ID, with or without an argument.

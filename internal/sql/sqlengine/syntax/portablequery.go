@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
-	"github.com/hotsplit/hotsplit/internal/sql/lexer"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
@@ -25,21 +25,37 @@ func FormatPortableQuery(query string) (string, error) {
 	if err := p.expectEnd(); err != nil {
 		return "", err
 	}
-	slices.SortStableFunc(p.portableEdits, func(left, right textEdit) int { return cmp.Compare(left.start, right.start) })
+	return p.applyEdits(query, p.portableEdits), nil
+}
+
+// applyEdits gives each edited select item its former text as an alias, because other views select it by that name.
+// MySQL replaces a generated name that is too long or outside utf8mb3, but can refuse such an alias.
+func (p *parser) applyEdits(query string, edits []textEdit) string {
+	const maxColumnNameLength, maxUTF8MB3 = 64, 0xFFFF
+	var aliases []textEdit
+	for _, item := range p.unaliasedItems {
+		name := item.replacement
+		if utf8.RuneCountInString(name) <= maxColumnNameLength && !strings.ContainsFunc(name, func(character rune) bool { return character > maxUTF8MB3 }) &&
+			slices.ContainsFunc(edits, func(edit textEdit) bool { return item.start <= edit.start && edit.end <= item.end }) {
+			aliases = append(aliases, textEdit{item.end, item.end, " AS " + ast.QuoteName(name) + " "})
+		}
+	}
+	edits = append(edits, aliases...)
+	slices.SortStableFunc(edits, func(left, right textEdit) int { return cmp.Compare(left.start, right.start) })
 	var result strings.Builder
 	offset := 0
-	for _, edit := range p.portableEdits {
+	for _, edit := range edits {
 		result.WriteString(query[offset:edit.start] + edit.replacement)
 		offset = edit.end
 	}
-	return result.String() + query[offset:], nil
+	return result.String() + query[offset:]
 }
 
 // wrapLimitedSubquery follows the right operand of comparison, which begins at start. MySQL accepts a LIMIT in a derived table.
 func (p *parser) wrapLimitedSubquery(comparison *ast.Comparison, start int) {
 	if p.portableEdits == nil || p.err != nil {
 		return
-	} else if _, isSubquery := ast.StripParentheses(comparison.Right).(*ast.Subquery); !isSubquery || !hasLimit(p.Text[start:p.PreviousEnd]) {
+	} else if subquery, isSubquery := ast.StripParentheses(comparison.Right).(*ast.Subquery); !isSubquery || !hasLimit(subquery.Query) {
 		return
 	}
 	columns, _ := ast.StripParentheses(comparison.Left).(ast.Tuple)
@@ -51,12 +67,29 @@ func (p *parser) wrapLimitedSubquery(comparison *ast.Comparison, start int) {
 		textEdit{start, start, "(select * from "}, textEdit{p.PreviousEnd, p.PreviousEnd, " limited (" + strings.Join(names, ", ") + "))"})
 }
 
-func hasLimit(query string) bool {
-	tokens := lexer.Lexer{Text: query}
-	for tokens.ScanToken(); tokens.Kind != lexer.End; tokens.ScanToken() {
-		if tokens.Is("LIMIT") {
-			return true
+// hasLimit reports whether query or one of its set operands has a LIMIT. MySQL accepts one in their derived tables and subqueries.
+func hasLimit(query ast.Query) bool {
+	if operation, isOperation := query.(*ast.SetOperation); isOperation && (hasLimit(operation.Left) || operation.Right != nil && hasLimit(operation.Right)) {
+		return true
+	}
+	return query.GetClauses().Limit != nil
+}
+
+// OmitGeneratedNames returns those of names, the columns of query, that are not the text of an expression. MySQL makes the others unique.
+func OmitGeneratedNames(query string, names []string) (explicitNames []string) {
+	p := newParser(query, Options{IsStored: true})
+	first := p.readQuery(p.readWith())
+	for operation, isOperation := first.(*ast.SetOperation); isOperation; operation, isOperation = first.(*ast.SetOperation) {
+		first = operation.Left
+	}
+	block, isBlock := first.(*ast.Select)
+	if p.expectEnd() != nil || !isBlock || len(block.Items) != len(names) {
+		return names
+	}
+	for index, item := range block.Items {
+		if _, isColumn := ast.StripParentheses(item.Expr).(*ast.Column); item.Expr == nil || item.HasAlias || isColumn {
+			explicitNames = append(explicitNames, names[index])
 		}
 	}
-	return false
+	return explicitNames
 }

@@ -203,6 +203,8 @@ func (p *parser) readSelectItem() (item ast.SelectItem) {
 		item.Name, item.HasAlias = p.readString(), true
 	} else if hasKeyword || p.isAtAlias() {
 		item.Name, item.HasAlias = p.readIdentifier(), true
+	} else if p.portableEdits != nil || p.tableReferences != nil {
+		p.unaliasedItems = append(p.unaliasedItems, textEdit{start, p.PreviousEnd, item.Name})
 	}
 	const maxNameLength = 255
 	if len(item.Name) > maxNameLength {

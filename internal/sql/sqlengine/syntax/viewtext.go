@@ -39,7 +39,8 @@ func RestrictTableColumns(query string, listColumns func(ast.TableName) (visible
 	if err := p.expectEnd(); err != nil {
 		return "", err
 	}
-	for _, reference := range slices.Backward(p.tableReferences) {
+	var edits []textEdit
+	for _, reference := range p.tableReferences {
 		visible, current := listColumns(reference.table.Name)
 		observesChange := slices.ContainsFunc(current, func(name string) bool {
 			return !containsName(visible, name) && containsName(p.statement.ColumnNames, name)
@@ -52,10 +53,10 @@ func RestrictTableColumns(query string, listColumns func(ast.TableName) (visible
 		}
 		if observesChange && columns != nil {
 			derived := "(select " + strings.Join(columns, ", ") + " from " + query[reference.start:reference.end] + ") " + ast.QuoteName(reference.table.Alias)
-			query = query[:reference.start] + derived + query[reference.end:]
+			edits = append(edits, textEdit{reference.start, reference.end, derived})
 		}
 	}
-	return query, nil
+	return p.applyEdits(query, edits), nil
 }
 
 func containsName(names []string, name string) bool {

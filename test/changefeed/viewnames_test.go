@@ -1,0 +1,30 @@
+package changefeed
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReplicaKeepsNamesOfRewrittenDefinitions(t *testing.T) {
+	t.Parallel()
+	f, r := startFollowedFixture(t)
+	longName := strings.Repeat("表", 50)
+	f.Execute(f.db, "CREATE TABLE votes (id INT PRIMARY KEY, mark VARCHAR(4), KEY i (mark))", "INSERT INTO votes VALUES (1, '👍'), (2, '👎')",
+		"CREATE VIEW named AS SELECT (SELECT MAX(id) FROM votes USE INDEX (i)), id IN (SELECT 1 LIMIT 1), id IN (SELECT 2 LIMIT 1) AS aliased FROM votes",
+		"CREATE VIEW starred AS SELECT * FROM named",
+		"CREATE VIEW derived AS SELECT * FROM (SELECT (SELECT MIN(id) FROM votes USE INDEX (i))) d",
+		"CREATE VIEW pairs AS SELECT id FROM votes WHERE (SELECT 1, 1) IN (SELECT id, id FROM (SELECT id FROM votes ORDER BY id LIMIT 1) d)",
+		"CREATE VIEW counted AS SELECT SUM(mark LIKE '👍'), SUM(mark LIKE '👎') FROM votes",
+		"CREATE TABLE "+longName+" (id INT PRIMARY KEY)", "RENAME TABLE "+longName+" TO short")
+	for _, definition := range []string{"(`👍`, `👎`) AS SELECT 1, 2", "AS SELECT '👍', '👎', ' '", "AS SELECT '👍', '👎', votes.* FROM votes"} {
+		_, err := f.db.Exec("CREATE VIEW refused " + definition)
+		require.ErrorContains(t, err, "1060", definition)
+	}
+	r.requireReplicated(f)
+
+	// The dump restricts votes to its former columns.
+	f.Execute(f.db, "CREATE VIEW shadowed AS SELECT (SELECT MAX(id) FROM votes), extra FROM (SELECT 1 AS extra) d", "ALTER TABLE votes ADD extra INT")
+	require.Contains(t, listRows(t, f.db, "SHOW CREATE VIEW shadowed")[0], " AS `(SELECT MAX(id) FROM votes)`")
+}
