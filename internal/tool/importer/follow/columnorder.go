@@ -97,9 +97,19 @@ func (o *columnOrder) discountStatement(text string) {
 	isAlter := len(tokens) > 0 && tokens[0].Is("ALTER")
 	switch {
 	case !slices.Contains(names, strings.ToLower(o.table)) || !isAlter && hasKeyword("TRUNCATE", "VIEW") || !isAlter && !hasKeyword("TABLE", "TABLES"):
-	case !isAlter || hasKeyword("RENAME") && !hasKeyword("COLUMN", "INDEX", "KEY"): // Another table may have the name now.
+	case !isAlter || hasTableRename(tokens): // Another table may have the name now.
 		o.sourceNames = nil
 	case hasKeyword("FIRST", "AFTER", "DROP", "CHANGE", "RENAME"):
 		o.sourceNames, o.isAltered = slices.DeleteFunc(o.sourceNames, func(name string) bool { return slices.Contains(names, name) }), true
 	}
+}
+
+// hasTableRename reports whether any clause in the tokens of an ALTER TABLE renames the table.
+func hasTableRename(tokens []lexer.Lexer) bool {
+	for index := 1; index < len(tokens); index++ {
+		if tokens[index-1].Is("RENAME") && !isAnyKeyword(&tokens[index], "COLUMN", "INDEX", "KEY") {
+			return true
+		}
+	}
+	return false
 }

@@ -24,6 +24,8 @@ func TestLaterStatementsExplainAnotherColumnOrder(t *testing.T) {
 		{"id b a", "TRUNCATE TABLE t", true},
 		{"id b a", "RENAME TABLE t TO old, new TO t", false},
 		{"id b a", "ALTER TABLE new RENAME t", false},
+		{"id b a", "ALTER TABLE new ADD COLUMN x INT, RENAME TO t", false},
+		{"id b a", "ALTER TABLE t RENAME INDEX i TO j", true},
 		{"id b a", "CREATE OR REPLACE TABLE t LIKE new", false},
 	} {
 		order := columnOrder{table: "t", sourceNames: strings.Fields(testCase.sourceNames), clusterNames: []string{"id", "a", "b"}}
