@@ -21,8 +21,7 @@ since each partition would wait again. A controller that joins, a router that st
 
 **Cost.** A long `ALTER TABLE` used to outlast any outage of the controllers, and its client now gets 1180. `restore` and `check` need a larger `--timeout` for an outage of over 15 s.
 
-**Open.** `full_controllers_lose_leader`: a controller without a free byte cannot extend its log, and truncating it needs a flush, which needs space too. A larger preallocation
-would only postpone that, so none was tried. Freeing space ends it without a restart.
+The loss of the leader itself is [another bug](full_controllers_lose_leader.md).
 
 **Tests.** In `controller`: `TestChangesEndWithoutALeader`, `TestRestoreEndsWithoutALeader`, `TestCheckEndsWithoutALeader`, `TestRestoreNamesTheStoresThatItWaitsFor`,
-`TestSchemaChangeOutlastsTheLeaderTimeoutWhileALeaderAnswers`, and `TestSchemaChangeEndsWhenTwoControllersCannotExtendTheirLogs`, which has the marker.
+`TestSchemaChangeOutlastsTheLeaderTimeoutWhileALeaderAnswers`.

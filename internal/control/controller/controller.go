@@ -50,7 +50,7 @@ type Config struct {
 	// InitialAddresses lists the founding controllers, in the same order on
 	// each of them. A controller that is not listed joins their group.
 	InitialAddresses []string
-	// MarkerLocation and KeepsBallast are as in store.Config.
+	// MarkerLocation and KeepsBallast are as in store.Config. KeepsBallast implies KeepsSpareFiles.
 	MarkerLocation restartmarker.Location
 	KeepsBallast   bool
 	// Settings apply when the cluster is created. Zero fields take defaults.
@@ -143,7 +143,7 @@ func (c *Controller) openStore(identity *protocol.StoreIdentity) error {
 	localStore, err := store.Open(store.Config{
 		FS: c.config.FS, Directory: c.config.Directory, Network: c.config.Network, Server: c.config.Server,
 		Identity: identity, MemoryBytes: storeMemoryBytes, GetWitnesses: c.getOwnWitness,
-		MarkerLocation: c.config.MarkerLocation, KeepsBallast: c.config.KeepsBallast, WritesBelowReserve: true,
+		MarkerLocation: c.config.MarkerLocation, KeepsBallast: c.config.KeepsBallast, KeepsSpareFiles: c.config.KeepsBallast, WritesBelowReserve: true,
 		Now: c.config.Now, Logger: c.config.Logger, Metrics: c.config.Metrics, IgnoresPhysicalTime: true,
 	})
 	if err != nil {

@@ -1,15 +1,13 @@
 package controller_test
 
 import (
-	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
-	"github.com/hotsplit/hotsplit/internal/control/controlclient"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
 )
 
@@ -48,8 +46,16 @@ func TestTruncateWorksWhenTwoControllersCannotExtendFiles(t *testing.T) {
 	})
 }
 
-func TestSchemaChangeEndsWhenTwoControllersCannotExtendTheirLogs(t *testing.T) {
-	runCluster(t, 3, func(c *testCluster) {
+func TestSchemaChangesContinueWhenTwoControllersCannotExtendFiles(t *testing.T) {
+	runEmptyCluster(t, func(c *testCluster) {
+		c.keepsBallast = true
+		for _, node := range c.controllers {
+			c.startController(node)
+		}
+		for range 3 {
+			c.addStore()
+		}
+		c.connectRouter()
 		c.waitForVoters(c.controllers...)
 		time.Sleep(10 * time.Second) // The nodes save the cluster version.
 		leader := c.findLeader()
@@ -58,22 +64,23 @@ func TestSchemaChangeEndsWhenTwoControllersCannotExtendTheirLogs(t *testing.T) {
 		}
 		drop := &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_DropDatabase{DropDatabase: "scratch"}}
 		requests := []*protocol.ChangeSchemaRequest{newCreateDatabase("scratch"), drop} // The catalog does not grow.
-		knownissue.Expect(c.t, "full_controllers_lose_leader", func() error {
-			for index := range 2000 {
-				startTime := time.Now()
-				err := c.changeSchema(requests[index%2])
-				require.Less(c.t, time.Since(startTime), 35*time.Second)
-				if errors.Is(err, controlclient.ErrUnavailable) {
-					return knownissue.NewViolation("schema change %d failed: %v", index, err)
-				} else if err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+		for index := range 2000 {
+			startTime := time.Now()
+			require.NoError(c.t, c.changeSchema(requests[index%2]), "schema change %d", index)
+			require.Less(c.t, time.Since(startTime), 35*time.Second)
+		}
+		require.NoError(c.t, c.changeSchema(newCreateDatabase("saved")))
+		for _, node := range c.controllers {
+			node.kill()
+		}
 		for _, node := range c.controllers {
 			node.disk.SetFaults(simdisk.Faults{})
+			c.startController(node)
 		}
+		require.ErrorContains(c.t, c.changeSchema(newCreateDatabase("saved")), "exists")
 		require.NoError(c.t, c.changeSchema(newCreateDatabase("later")))
+		for _, node := range c.controllers {
+			require.Zero(c.t, node.disk.GetUsedBytes(func(path string) bool { return strings.Contains(path, "corrupt") }))
+		}
 	})
 }

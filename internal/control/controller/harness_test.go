@@ -46,17 +46,18 @@ type testNode struct {
 
 // testCluster runs real controllers and stores in virtual time, with one client.
 type testCluster struct {
-	t           *testing.T
-	ctx         context.Context
-	network     *simnet.Network
-	addresses   []string
-	settings    *protocol.ClusterSettings
-	controllers []*testNode
-	stores      []*testNode
-	pool        *transport.Pool
-	client      *controlclient.Client
-	watcher     *controlclient.Watcher
-	rows        *txn.Client
+	keepsBallast bool // For the controllers. It takes 40 MiB of memory for each.
+	t            *testing.T
+	ctx          context.Context
+	network      *simnet.Network
+	addresses    []string
+	settings     *protocol.ClusterSettings
+	controllers  []*testNode
+	stores       []*testNode
+	pool         *transport.Pool
+	client       *controlclient.Client
+	watcher      *controlclient.Watcher
+	rows         *txn.Client
 }
 
 // runCluster runs body on a cluster of 3 controllers and storeCount stores.
@@ -123,7 +124,7 @@ func (c *testCluster) startController(node *testNode) {
 	server, logger := c.startServer(node)
 	member, err := controller.Open(controller.Config{
 		FS: fillableDisk{node.disk, &node.isDiskFull}, Directory: dataDirectory, Network: node.host, Server: server,
-		Address: node.address, InitialAddresses: c.addresses, Settings: c.settings, Logger: logger,
+		Address: node.address, InitialAddresses: c.addresses, Settings: c.settings, Logger: logger, KeepsBallast: c.keepsBallast,
 	})
 	require.NoError(c.t, err)
 	node.controller = member

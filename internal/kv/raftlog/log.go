@@ -57,6 +57,8 @@ type Options struct {
 	Directory string // Created if it does not exist. Holds no other files.
 	// SegmentBytes is the size to which segments grow; 0 selects 16 MiB.
 	SegmentBytes int64
+	// PreparesEarly allocates the next segment with the first write to the current one. On a full disk, two segments can be recycled.
+	PreparesEarly bool
 	// OnSync, if set, receives the number of each record after its sync and before its Write returns.
 	OnSync func(recordNumber uint64)
 }

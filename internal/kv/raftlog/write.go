@@ -165,7 +165,8 @@ func (l *Log) writeRecord(changes []change, firstSequence uint32, class reserveC
 	l.mu.Unlock()
 	current.addRecords(w.lastRecordNumber, w.lastRecordNumber)
 	current.endOffset += int64(recordBytes)
-	if w.next == nil && w.preparedNext == nil && !w.isDiskFull && current.endOffset > blockBytes+current.size/8 {
+	isNextDue := l.directory.options.PreparesEarly || current.endOffset > blockBytes+current.size/8
+	if w.next == nil && w.preparedNext == nil && !w.isDiskFull && isNextDue {
 		l.startPreparingNextSegment()
 	}
 	return nil

@@ -105,6 +105,8 @@ type Config struct {
 	OpenBucket func(location string) (archive.Bucket, error)
 	// KeepsBallast allocates the space that the store needs to start and to delete data; see diskSpace.
 	KeepsBallast bool
+	// KeepsSpareFiles lets a store with a few megabytes of rows keep writing without free space; see spareFileFS.
+	KeepsSpareFiles bool
 }
 
 func (c Config) withDefaults() Config {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
@@ -38,6 +39,8 @@ const (
 type diskSpace struct {
 	lifecycle  *lifecycle
 	floorBytes uint64 // Zero without Config.KeepsBallast.
+
+	spareFiles *spareFileFS // Nil without Config.KeepsSpareFiles.
 
 	isExhausted atomic.Bool
 	// surplusBytes is what the store could write, at the last update, before it is exhausted.
@@ -103,6 +106,16 @@ func (d *diskSpace) initialize(l *lifecycle) {
 	if l.config.KeepsBallast {
 		d.floorBytes = uint64(l.config.getMemTableBytes()) + flushSlackBytes
 	}
+}
+
+// useSpareFiles replaces the store's file system. Cluster version 4 cannot read padded files.
+func (s *Store) useSpareFiles() {
+	fileSystem, directory := s.config.FS, s.getPath(tablesDirectoryName)
+	s.diskSpace.spareFiles = newSpareFileFS(fileSystem, directory, func() bool {
+		usage, err := fileSystem.GetDiskUsage(directory)
+		return s.GetClusterVersion() >= clusterversion.V5 && (err == nil && usage.AvailBytes < paddedFileBytes || s.diskSpace.hasFailedWrite())
+	})
+	s.config.FS = s.diskSpace.spareFiles
 }
 
 // releaseBallasts precedes the writes of a start.

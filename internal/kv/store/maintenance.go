@@ -84,6 +84,9 @@ func (m *maintainer) tick() error {
 		flushDelay, truncationDelay = fullDiskFlushInterval, 0
 		m.releaseSpareLogFiles()
 	}
+	if m.node.IsLogFull() && m.config.KeepsSpareFiles {
+		flushDelay = 0
+	}
 	growth := logBytes - m.flushedLogBytes
 	if growth > m.config.LogFlushBytes || (growth > 0 && time.Since(m.lastFlush) > flushDelay) {
 		m.lastFlush, m.flushedLogBytes = time.Now(), logBytes
@@ -117,6 +120,11 @@ func (m *maintainer) checkDiskSpace() {
 		m.ballastWarnings.Do(func() { m.logger.Warn("cannot keep disk space for deletions", "error", err) })
 	}
 	isFull := availableBytes < m.config.DiskReserveBytes || m.node.IsLogFull() || isExhausted
+	if m.config.KeepsSpareFiles && !isFull {
+		if err := m.diskSpace.spareFiles.allocateSpareFiles(); err != nil {
+			m.ballastWarnings.Do(func() { m.logger.Warn("cannot keep disk space for flushes", "error", err) })
+		}
+	}
 	m.node.SetDiskState(multiraft.DiskState{IsFull: isFull, IsExhausted: isExhausted})
 	if m.diskFull.Swap(isFull) != isFull {
 		m.logger.Warn("free disk space crossed the reserve", "refusing_writes", isFull, "available_bytes", availableBytes)

@@ -131,6 +131,9 @@ func (s *Store) openTables(damage error) (err error) {
 		return err
 	}
 	options := s.buildPebbleOptions()
+	if s.config.KeepsSpareFiles {
+		limitFileSizes(options)
+	}
 	if s.db, err = openPebble(s.getPath(tablesDirectoryName), options); err != nil {
 		s.markIfCorrupt(err)
 		return err

@@ -112,6 +112,9 @@ func Open(config Config) (*Store, error) {
 	s.engine = engine{lifecycle: s.lifecycle, flusher: flusher{wakeup: make(chan struct{}, 1)}, pager: memTablePager{wakeup: make(chan struct{}, 1)}}
 	s.raftFiles.engine, s.soleVoter = &s.engine, soleVoterFile{numberMu: wait.NewMutex(), mu: wait.NewMutex()}
 	s.diskSpace.initialize(s.lifecycle)
+	if config.KeepsSpareFiles {
+		s.useSpareFiles()
+	}
 	s.version.Raise(clusterversion.Decode(config.Identity.ClusterVersion))
 	s.pool = transport.NewClusterPool(config.Network, s.getCluster())
 	s.listRelay = scan.NewListRelay(s.pool, config.Now, config.getLargeRepliesBytes())

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -37,9 +36,9 @@ func (s *Store) verifyTableFiles(ctx context.Context, endNumber uint64, maxDurat
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
-		if errors.Is(err, fs.ErrNotExist) {
+		if err != nil {
 			if liveNumbers, listErr := s.listTableFileNumbers(); listErr == nil && !slices.Contains(liveNumbers, number) {
-				continue // A compaction has deleted the file.
+				continue // A compaction has deleted the file, or reused it; see spareFileFS.
 			}
 		}
 		if err != nil {

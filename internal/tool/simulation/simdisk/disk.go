@@ -27,7 +27,7 @@ type Faults struct {
 	SyncErrorRate float64
 	// ShouldFailSync, if not nil, selects further syncs that fail in that way.
 	ShouldFailSync func() bool
-	// IsFull makes every write that extends a file fail with ENOSPC.
+	// IsFull makes every write that extends a file beyond its preallocation fail with ENOSPC.
 	IsFull bool
 }
 

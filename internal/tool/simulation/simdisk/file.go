@@ -22,12 +22,21 @@ type file struct {
 	offset int64
 }
 
-func (f *file) Close() error                 { return nil }
-func (f *file) Fd() uintptr                  { return vfs.InvalidFd }
-func (f *file) Preallocate(_, _ int64) error { return nil }
-func (f *file) Prefetch(_, _ int64) error    { return nil }
-func (f *file) SyncTo(int64) (bool, error)   { return false, nil }
-func (f *file) SyncData() error              { return f.Sync() }
+func (f *file) Close() error               { return nil }
+func (f *file) Fd() uintptr                { return vfs.InvalidFd }
+func (f *file) Prefetch(_, _ int64) error  { return nil }
+func (f *file) SyncTo(int64) (bool, error) { return false, nil }
+func (f *file) SyncData() error            { return f.Sync() }
+
+// Preallocate has no effect on a full disk. A power loss undoes it.
+func (f *file) Preallocate(offset, length int64) error {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	if !f.disk.faults.IsFull {
+		f.inode.allocatedBytes = max(f.inode.allocatedBytes, int(offset+length))
+	}
+	return nil
+}
 
 func (f *file) Read(buffer []byte) (int, error) {
 	byteCount, err := f.ReadAt(buffer, f.offset)
@@ -56,7 +65,7 @@ func (f *file) Write(data []byte) (int, error) {
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	f.disk.waitForBandwidth(len(data))
 	f.disk.mu.Lock()
-	isRefused := f.disk.faults.IsFull && int(offset)+len(data) > len(f.inode.data)
+	isRefused := f.disk.faults.IsFull && int(offset)+len(data) > max(len(f.inode.data), f.inode.allocatedBytes)
 	if !isRefused {
 		f.inode.write(data, int(offset))
 	}

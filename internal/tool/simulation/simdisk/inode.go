@@ -10,6 +10,7 @@ const sectorBytes = 512
 
 // inode is a file or a directory, in the page cache and on the device.
 type inode struct {
+	allocatedBytes int // See file.Preallocate.
 	// Files.
 	data, durableData    []byte
 	dirtyStart, dirtyEnd int // Bounds the bytes written since the last sync.
