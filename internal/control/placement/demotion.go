@@ -130,7 +130,7 @@ func (p *partition) getVoterCount() int { return p.group.ReplicaCount - len(p.aw
 
 // canPromote reports whether s is a member of the partition that may become a voter beyond maxCopiesPerStore.
 func (p *partition) canPromote(s *store) bool {
-	return s.isActive() && !s.Statistics.GetIsCatchingUp() && s.copyCount < maxPromotionsPerStore &&
+	return s.isActive() && !s.awaitsCatchUp && s.copyCount < maxPromotionsPerStore &&
 		p.descriptor.FindDataReplicaOnStore(s.ID) != nil
 }
 

@@ -54,8 +54,9 @@ func (r *round) restoreLeaderCounts() {
 	hasDeficit := false
 	for _, s := range r.activeStores {
 		distance := math.Abs(s.getLeaderSurplus(0))
+		exceedsGoal := (s.history.hasUnevenLeaders || r.isLeaderReturnUrgent(s)) && distance > leaderShareGoal
 		s.history.hasUnevenLeaders = s.canLead() && s.leaderShare >= s.leaderWeight*minBalancedLeaderCount &&
-			(distance > leaderShareTolerance || (s.history.hasUnevenLeaders || r.isLeaderReturnUrgent(s)) && distance > leaderShareGoal)
+			(distance > leaderShareTolerance || exceedsGoal || s.HasRouterQueue && s.getLeaderSurplus(-1) >= 0)
 		hasDeficit = hasDeficit || s.lacksLeaders()
 	}
 	for _, source := range r.activeStores {
@@ -101,8 +102,10 @@ func (r *round) findLeaderReceiver(p *partition) (best *store) {
 	source, leadership := p.leader, getLeadershipUsage(r.getReplicaUsage(p))
 	maxLoad := source.usage[loadDimension] + r.objective.margins[loadDimension]/2 - leadership[loadDimension]
 	for _, s := range p.voters {
+		// The load of a store with a queue lacks the requests that routers hold.
+		hasLessLoad := s.usage[loadDimension] <= maxLoad || source.HasRouterQueue && !s.HasRouterQueue
 		isEligible := (source.history.hasUnevenLeaders || s.lacksLeaders()) && s.acceptsRoutineLeader() &&
-			s.getLeaderSurplus(1) <= source.getLeaderSurplus(-1) && s.usage[loadDimension] <= maxLoad
+			s.getLeaderSurplus(1) <= source.getLeaderSurplus(-1) && hasLessLoad
 		if isEligible && (best == nil || s.getLeaderSurplus(0) < best.getLeaderSurplus(0)) &&
 			r.keepsPiecesSpread(p, placement{p.voters, s}) {
 			best = s

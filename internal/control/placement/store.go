@@ -10,7 +10,10 @@ import (
 // store is a Store within one round.
 type store struct {
 	Store
-	history *storeHistory
+	// awaitsCatchUp keeps leaderships from a store that has returned, unless the others cannot carry the load.
+	// A leader hands over only a partition whose replica has caught up.
+	awaitsCatchUp bool
+	history       *storeHistory
 	// index is the position in round.stores. Equal zone or machine numbers mean
 	// equal names.
 	index, zoneNumber, machineNumber int
@@ -88,6 +91,7 @@ const (
 func (r *round) addStore(reported Store) *store {
 	s := &store{Store: reported, index: len(r.stores), availableBytes: math.Inf(1)}
 	s.IsDraining = s.IsDraining || s.Fault != ""
+	s.awaitsCatchUp = s.Statistics.GetIsCatchingUp() && !r.cluster.LacksCapacity
 	s.zoneNumber = internName(r.zoneNumbers, s.Zone)
 	if s.Machine == "" {
 		s.Machine = "store " + strconv.FormatUint(s.ID, 10)
@@ -147,7 +151,7 @@ func (s *store) isActive() bool {
 
 // canLead reports whether the store may receive leaderships.
 func (s *store) canLead() bool {
-	return s.isActive() && !s.refusesWrites() && !s.isSlow() && !s.Statistics.GetIsCatchingUp()
+	return s.isActive() && !s.refusesWrites() && !s.isSlow() && !s.awaitsCatchUp
 }
 
 func (s *store) isCutFrom(peer *store) bool {

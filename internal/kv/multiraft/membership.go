@@ -184,6 +184,16 @@ type MemberProgress struct {
 	IsSlow bool
 	// ResponseTime is when the member last answered a heartbeat. Live lasts for a timeout beyond a crash.
 	ResponseTime time.Time
+	// RoundTrip is the least time from a change of the commit index to the member's report of it.
+	RoundTrip time.Duration
+}
+
+// getRoundTrip returns zero unless the member is on a live peer.
+func (m *member) getRoundTrip() time.Duration {
+	if m.peer == nil || !m.peer.live {
+		return 0
+	}
+	return m.peer.performance.getBaseRoundTrip()
 }
 
 // A node answers at most maxPollRate calls of PollProgress a second with heartbeats of their own.
@@ -209,16 +219,18 @@ func (g *Group) PollProgress(urgent bool) (commitIndex uint64, members []MemberP
 	}
 	// No report can end the wait for a copy, and the rate is needed for the cutovers after it.
 	isCopying := slices.ContainsFunc(g.members, func(m *member) bool {
-		return m.Role == protocol.ReplicaRole_ROLE_LEARNER && m.applied == 0
+		return m.Role == protocol.ReplicaRole_ROLE_LEARNER && (m.applied == 0 || m.lag.needsSnapshot && m.isLive())
 	})
-	if !isCopying && g.node.polls.Allow() {
+	// Beside a longer round trip, a poll gains little over a tick. On a saturated link it also delays the commits.
+	isDelayed := slices.ContainsFunc(g.members, func(m *member) bool { return m.getRoundTrip() > tickInterval })
+	if !isCopying && !isDelayed && g.node.polls.Allow() {
 		g.sendHeartbeats()
 	} else {
 		g.wake() // Its ticks send heartbeats too, in one frame for all groups.
 	}
 	for _, m := range g.members {
 		isSlow := m.peer != nil && m.peer.live && m.peer.performance.IsSlow
-		progress := MemberProgress{m.Replica, m.isLive(), m.applied, m.copiedBytes, m.totalBytes, isSlow, m.responseTime}
+		progress := MemberProgress{m.Replica, m.isLive(), m.applied, m.copiedBytes, m.totalBytes, isSlow, m.responseTime, m.getRoundTrip()}
 		if m.peer == nil && m.ReplicaId != g.replicaID {
 			progress.Live = false
 		} else if m.peer == nil {

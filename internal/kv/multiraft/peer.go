@@ -290,8 +290,7 @@ func (n *Node) hearPeer(p *peer, batch *protocol.RaftBatch) {
 
 // getTimeout returns how long p may be silent.
 func (p *peer) getTimeout() time.Duration {
-	roundTrip := min(p.performance.standingRoundTrip, p.performance.latestRoundTrip)
-	return min(peerTimeout+queueTimeoutFactor*max(0, roundTrip-congestedRoundTrip), maxPeerTimeout)
+	return min(peerTimeout+queueTimeoutFactor*max(0, p.performance.getBaseRoundTrip()-congestedRoundTrip), maxPeerTimeout)
 }
 
 // isOverdue reports whether p has missed a heartbeat. It does not lock.

@@ -60,6 +60,11 @@ func (p *peerPerformance) getRecentRoundTrip() time.Duration {
 	return max(p.RoundTrip, p.previousRoundTrip, p.latestRoundTrip)
 }
 
+// getBaseRoundTrip returns the delay that all messages have. A single late one does not raise it.
+func (p *peerPerformance) getBaseRoundTrip() time.Duration {
+	return min(p.standingRoundTrip, p.latestRoundTrip)
+}
+
 // stampBatch lets every batch measure a round trip. Heartbeats alone would miss a
 // delay that recurs with their period, as that of a CPU quota does.
 func (n *Node) stampBatch(p *peer) {

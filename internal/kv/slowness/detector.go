@@ -86,6 +86,7 @@ type Observation struct {
 type Detector struct {
 	// One bit for each of the last periods is set if it had the symptom.
 	roundTripHistory, severeHistory, logWriteHistory, redirectHistory uint8
+	sharedRoundTrips                                                  [reliefTimeout / Period]time.Duration // Of the last periods, the newest first.
 
 	current, previous    Report
 	reason               string
@@ -132,6 +133,10 @@ func (d *Detector) Observe(o Observation) {
 	d.previous, d.current = d.current, Report{RoundTrip: roundTrip, LogWrite: o.LogWrite, CPUCores: o.CPUCores}
 	leadingPeers := slices.DeleteFunc(slices.Clone(o.Peers), func(p Peer) bool { return p.IsSlow })
 	peerRoundTrip := findPeerDelay(o.Peers, leadingPeers, func(p Peer) time.Duration { return p.Report.RoundTrip })
+	if peerRoundTrip > 0 {
+		commonRoundTrip, _ := findMedians(o.Peers, func(p Peer) time.Duration { return p.Report.RoundTrip })
+		peerRoundTrip = max(peerRoundTrip, d.recordSharedRoundTrip(min(roundTrip, commonRoundTrip)))
+	}
 	peerLogWrite := findPeerDelay(o.Peers, leadingPeers, func(p Peer) time.Duration { return p.Report.LogWrite })
 	_, peerCores := findMedians(o.Peers, func(p Peer) float64 { return p.Report.CPUCores })
 	// A saturated store that gets more CPU time than its peers is hot, not starved. Its load
@@ -174,6 +179,17 @@ func (d *Detector) Observe(o Observation) {
 	if quietTime := o.Now.Sub(d.symptomTime); quietTime > d.holdTime && (!d.awaitsRequest || quietTime > maxHoldTime) {
 		d.reason, d.awaitsRequest = "", false
 	}
+}
+
+// recordSharedRoundTrip returns the longest round trip that the store and most of its peers have sustained within reliefTimeout.
+// After their overload, the last store with a backlog is not faulty, and its handover would overload the others again.
+func (d *Detector) recordSharedRoundTrip(roundTrip time.Duration) (longest time.Duration) {
+	copy(d.sharedRoundTrips[1:], d.sharedRoundTrips[:])
+	d.sharedRoundTrips[0] = roundTrip
+	for start := range len(d.sharedRoundTrips) - minBadPeriods + 1 {
+		longest = max(longest, slices.Min(d.sharedRoundTrips[start:start+minBadPeriods]))
+	}
+	return longest
 }
 
 // countPeriods returns how many periods the observation at now covers.

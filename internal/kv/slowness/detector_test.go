@@ -154,3 +154,21 @@ func TestSparseRequestsOnStaleRoutesAreNoSymptom(t *testing.T) {
 		require.Empty(t, detector.GetReason())
 	}
 }
+
+func TestLastStoreWithABacklogKeepsLeadingUntilReliefTimeout(t *testing.T) {
+	setRoundTrips := func(own, peers time.Duration) func(*Observation) {
+		return func(o *Observation) {
+			for index := range o.Peers {
+				o.Peers[index].RoundTrip, o.Peers[index].MinRoundTrip, o.Peers[index].Report.RoundTrip = own, own, peers
+			}
+		}
+	}
+	for laterRoundTrip, expectsWait := range map[time.Duration]bool{longDelay: true, 3 * longDelay: false} {
+		var f fixture
+		f.observeFor(3*time.Second, setRoundTrips(longDelay, longDelay))
+		f.observeFor(reliefTimeout-2*time.Second, setRoundTrips(laterRoundTrip, time.Millisecond))
+		require.Equal(t, expectsWait, f.GetReason() == "", laterRoundTrip)
+		f.observeFor(3*time.Second, setRoundTrips(laterRoundTrip, time.Millisecond))
+		require.NotEmpty(t, f.GetReason(), laterRoundTrip)
+	}
+}

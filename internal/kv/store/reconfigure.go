@@ -344,9 +344,9 @@ func (s *reconfigureStep) hasCaughtUp(member multiraft.MemberProgress) bool {
 		state.lagBytes, state.lagTime, state.lagIndex = lagBytes, now, s.commitIndex
 		state.isLagComplete = s.hasEntriesAfter(member.AppliedIndex)
 	}
-	allowedLag := caughtUpLag
+	allowedLag := min(caughtUpLag+member.RoundTrip, maxUrgentLag)
 	if s.target.Urgent {
-		allowedLag = min(max(now.Sub(state.startTime)/urgentLagDivisor, caughtUpLag), maxUrgentLag)
+		allowedLag = min(max(now.Sub(state.startTime)/urgentLagDivisor, allowedLag), maxUrgentLag)
 	}
 	if elapsed := now.Sub(state.targetTime); elapsed > allowedLag {
 		if member.AppliedIndex < state.targetIndex {

@@ -51,3 +51,18 @@ func TestCaughtUpLearnerKeepsTheThrottleOfAnother(t *testing.T) {
 	require.True(t, step.hasCaughtUp(step.members[1]))
 	require.Zero(t, step.throttledUntil.Load())
 }
+
+func TestLearnerMayReportOneRoundTripLate(t *testing.T) {
+	c, key := startTestCluster(t, 3, 1, nil), makeKey(0)
+	c.put(key, "first")
+	leader, partition := c.findLeader(key)
+	for roundTrip, expectsCaughtUp := range map[time.Duration]bool{0: false, maxUrgentLag: true} {
+		step := reconfigureStep{replica: leader.replicas.get(partition.PartitionId), target: &protocol.Reconfigure{}, partition: partition}
+		step.commitIndex, step.catchUp = step.appliedIndex.Load(), nil
+		learner := multiraft.MemberProgress{Replica: &protocol.Replica{ReplicaId: 9}, Live: true, AppliedIndex: step.commitIndex - 1, RoundTrip: roundTrip}
+		require.False(t, step.hasCaughtUp(learner))
+		step.catchUp[9].targetTime = time.Now().Add(-2 * caughtUpLag)
+		learner.AppliedIndex, step.commitIndex = step.commitIndex, step.commitIndex+1
+		require.Equal(t, expectsCaughtUp, step.hasCaughtUp(learner), roundTrip)
+	}
+}
