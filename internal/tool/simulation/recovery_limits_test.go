@@ -40,14 +40,8 @@ type limitedRun struct {
 }
 
 var recoveryLimits = map[string]func(*limitedRun){
-	"cpu": func(r *limitedRun) {
-		r.statementRowCount = 1000
-		resources := r.limitResources(getCPUCost)
-		for _, n := range r.stores {
-			n.cpu = resources[n.name]
-			n.cpu.prefersRaft = true
-		}
-	},
+	"cpu":       func(r *limitedRun) { r.limitCPUs(true) },
+	"run-queue": func(r *limitedRun) { r.limitCPUs(false) },
 	"link": func(r *limitedRun) {
 		r.statementRowCount = 6000
 		r.limitResources(getLinkCost)
@@ -185,6 +179,15 @@ func (r *limitedRun) limitResources(getCost costFunction) map[string]*resource {
 		resources[n.name].unitDuration = limitedUtilization * limitedStoreCount * float64(calibrationDuration) / float64(totalCost)
 	}
 	return resources
+}
+
+func (r *limitedRun) limitCPUs(prefersRaft bool) {
+	r.statementRowCount = 1000
+	resources := r.limitResources(getCPUCost)
+	for _, n := range r.stores {
+		n.cpu = resources[n.name]
+		n.cpu.prefersRaft, n.cpu.drainsRaft = prefersRaft, !prefersRaft
+	}
 }
 
 func (r *limitedRun) limitDisks() {

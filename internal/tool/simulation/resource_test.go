@@ -18,9 +18,11 @@ type resource struct {
 	// unitDuration is the time for one unit of cost. While it is zero, the resource only adds up totalCost.
 	unitDuration float64
 	totalCost    int
-	// prefersRaft gives Raft's flows their turns first, as a store's CPU does.
+	// prefersRaft gives Raft's flows their turns first, as on a store whose run queue is short.
 	prefersRaft bool
-	flows       []*resourceFlow // Those with frames, in the order of their turns.
+	// drainsRaft lets Raft's flows pass all their frames in each turn, as on a store whose run queue is long.
+	drainsRaft bool
+	flows      []*resourceFlow // Those with frames, in the order of their turns.
 
 	busyTime, sampledBusyTime time.Duration
 	sampleTime                time.Time
@@ -52,11 +54,25 @@ func (r *resource) enqueueFrame(frame simnet.Frame, cost int, deliver func(simne
 	}
 }
 
+func (f *resourceFlow) getRemainingTime() (remaining time.Duration) {
+	for _, job := range f.jobs {
+		remaining += job.remaining
+	}
+	return remaining
+}
+
+func (r *resource) getTurnDuration(flow *resourceFlow) time.Duration {
+	if r.drainsRaft && flow.id.isRaft {
+		return max(flow.getRemainingTime(), maxResourceSlice)
+	}
+	return maxResourceSlice
+}
+
 func (r *resource) serveFlows(deliver func(simnet.Frame)) {
 	for len(r.flows) > 0 {
 		index := max(slices.IndexFunc(r.flows, func(flow *resourceFlow) bool { return r.prefersRaft && flow.id.isRaft }), 0)
 		flow := r.flows[index]
-		for budget := maxResourceSlice; budget > 0 && len(flow.jobs) > 0; {
+		for budget := r.getTurnDuration(flow); budget > 0 && len(flow.jobs) > 0; {
 			duration := min(flow.jobs[0].remaining, budget)
 			time.Sleep(duration)
 			r.busyTime, budget = r.busyTime+duration, budget-duration
