@@ -91,6 +91,7 @@ type exchange struct {
 	quorumRound          quorumRound
 	isWaitingForQuorum   bool      // The request counts in quorumLosses.waitingCount.
 	activityTime         time.Time // When the store of a large write was last seen to send.
+	presumedLeaderID     uint64    // At the last call of chooseStore.
 	refresh              *lookup
 	window               *admission.Window // Counts the request until the exchange ends. May be nil.
 	reason               string            // Why the last attempt failed.
@@ -222,6 +223,7 @@ func (e *exchange) getAttemptTimeout() time.Duration {
 // partition starts a new round at once.
 func (e *exchange) chooseStore(op *Operation, entry *partitionmap.Entry) *partitionmap.Store {
 	leader, term := entry.GetLeader()
+	e.presumedLeaderID = leader.ID
 	isFirstRound := e.entry == nil
 	if entry != e.entry || term != e.leaderTerm {
 		if !isFirstRound {
@@ -435,11 +437,17 @@ func (e *exchange) handleTimeout(store *partitionmap.Store, elapsed time.Duratio
 		e.isWaitingStoreActive = e.isWaitingStoreActive || e.pendingCalls[last].CheckPeerActivity()
 		return e.isWaitingStoreActive
 	}
-	if e.isLargeWrite && !e.hasNewLeader(store) {
+	if e.isLargeWrite {
+		if e.hasNewLeader(store) {
+			return false
+		}
 		if e.pendingCalls[e.pendingCount-1].CheckPeerActivity() {
 			e.activityTime = time.Now()
 		}
 		if time.Since(e.activityTime) < bulkAttemptTimeout {
+			if elapsed >= refreshDelay { // No follower is asked, so only the directory may name a new leader.
+				e.refresh = e.client.startRefresh(e.key, false)
+			}
 			return true
 		}
 	}
@@ -458,11 +466,15 @@ func (e *exchange) handleTimeout(store *partitionmap.Store, elapsed time.Duratio
 	return false
 }
 
-// hasNewLeader reports whether a leader other than store has become known since the round began.
+// hasNewLeader reports whether a leader other than store has become known since store was chosen.
 // A leader that counts on a late voter answers pings for seconds after it is deposed.
 func (e *exchange) hasNewLeader(store *partitionmap.Store) bool {
-	leader, term := e.entry.GetLeader()
-	return term != e.leaderTerm && leader != store
+	entry := e.client.Routes.Find(e.key)
+	if entry == nil {
+		return false
+	}
+	leader, _ := entry.GetLeader() // Another request's answer can change the leader without the term.
+	return leader.ID != e.presumedLeaderID && leader.ID != store.ID
 }
 
 // skipFollowers leaves only the presumed leader in this round if the follower that sent

@@ -182,20 +182,33 @@ func TestLargeEntryDelaysNoOtherPartition(t *testing.T) {
 	})
 }
 
-// Store 1 takes its second follower for late, so it keeps the write and answers the router's pings.
+// writeLargeRowAtDeposedLeader makes store 1 take its second follower for late, so it keeps the write and answers the router's pings.
+func (s *scenario) writeLargeRowAtDeposedLeader(hasSmallWrites bool) {
+	s.workloads.stop()
+	heal := s.cut(s.stores[:1], s.stores[1:])
+	time.Sleep(1200 * time.Millisecond)
+	heal()
+	time.Sleep(time.Second)
+	s.move(s.parentID, 1, 2, 3)
+	if hasSmallWrites {
+		defer s.probeWrites(20*time.Millisecond, func() rowID { return rowID{s.watchedID.table, s.watchedID.seller, s.watchedID.id, 1} })()
+	}
+	defer s.cut(s.stores[:1], s.stores[1:2])()
+	time.Sleep(700 * time.Millisecond)
+	defer s.cut(s.stores[:1], s.stores[2:])()
+	s.writeAndDeleteLargeRow(rowID{s.watchedID.table, s.watchedID.seller, s.watchedID.id, 2}, 300_000)
+}
+
 func TestLargeWriteLeavesADeposedLeader(t *testing.T) {
+	runScenario(t, 1, func(o *clusterOptions) { o.storeConfig.MemoryBytes = 256 << 20 }, func(s *scenario) { s.writeLargeRowAtDeposedLeader(true) })
+}
+
+func TestSoleLargeWriteLeavesADeposedLeader(t *testing.T) {
 	runScenario(t, 1, func(o *clusterOptions) { o.storeConfig.MemoryBytes = 256 << 20 }, func(s *scenario) {
-		s.workloads.stop()
-		heal := s.cut(s.stores[:1], s.stores[1:])
-		time.Sleep(1200 * time.Millisecond)
-		heal()
-		time.Sleep(time.Second)
-		s.move(s.parentID, 1, 2, 3)
-		stopWrites := s.probeWrites(20*time.Millisecond, func() rowID { return rowID{s.watchedID.table, s.watchedID.seller, s.watchedID.id, 1} })
-		defer s.cut(s.stores[:1], s.stores[1:2])()
-		time.Sleep(700 * time.Millisecond)
-		defer s.cut(s.stores[:1], s.stores[2:])()
-		s.writeAndDeleteLargeRow(rowID{s.watchedID.table, s.watchedID.seller, s.watchedID.id, 2}, 300_000)
-		stopWrites()
+		for _, controller := range s.controllers {
+			controller.start()
+		}
+		time.Sleep(3 * time.Second)
+		s.writeLargeRowAtDeposedLeader(false)
 	})
 }
