@@ -17,8 +17,15 @@
 | `time_column BETWEEN ? AND TIMESTAMP '...'` | Other rows | MySQL's result follows neither bound | 1235 |
 | A bound number beyond the range of `TIME` in a row or before `IN` | NULL | MySQL wraps or clips it | 1292 or 1235 |
 
+| Seeds that were not used for the fixes | Cases | Differences before | After |
+|---|---|---|---|
+| Prepared statements, 9001 to 9004 and 9101 to 9104 | 30,000 | 17 | 15 |
+| Filters and writes, 9001 and 9101 | 103,680 | 10 | 5, with 33 more refusals |
+
+Among prepared statements nearly each difference has a cause of its own, so fixing those of one sample hardly changes the next.
+
 - **Failed attempt:** Keeping the number and adding the warning fixed the write, but the query still differed: MySQL's result is NULL. A bound 0 keeps the old rule, because it is MySQL's zero date and `day >= ?` must stay true.
 - **Cost:** The refusals. A query that compares a computed date with a bound number that is no date gets 1525, as it does for a column. All changes are in the router's compiler; no log entry is applied differently.
-- **Open:** Most remaining differences are an error on one side only, trailing zeros, or a value that MySQL loses only when it is bound. Not tried: `LEAST` over nested placeholders, which MySQL compares as text;
+- **Open:** Of the 15, eight are an error on one side only. One `DELETE` with a list of rows kept a row that MySQL removes. Of the 5, four compare a `TIME` column with a malformed bound string. Not tried: `LEAST` over nested placeholders, which MySQL compares as text;
   `NULLIF` of a date in a list of rows, where a `DELETE` removed a row that MySQL keeps; and a `TIME` column between two bound datetimes or invalid times.
 - **Tests:** `testdata/cases.txt` and `TestNestedMixedParametersAreRefused` in `test/parametersweep`. `TestNestedPlaceholdersInLeast` in `test/conformance` is expected to fail.
