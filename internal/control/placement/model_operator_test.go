@@ -2,7 +2,6 @@ package placement
 
 import (
 	"bytes"
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -74,7 +73,11 @@ func (m *model) findProblem(p Partition, operator Operator) string {
 		if operator.LeaderStoreID != 0 && !slices.Contains(operator.Voters, operator.LeaderStoreID) {
 			return "the leader is not a voter"
 		}
-		if len(operator.Voters) <= cmp.Or(m.minReplicaCount, m.cluster.Groups[modelGroupID].ReplicaCount)/2 {
+		replicaCount := m.cluster.Groups[modelGroupID].ReplicaCount
+		if len(listVoters(descriptor)) <= m.minReplicaCount { // The partition may not have followed a higher factor yet.
+			replicaCount = m.minReplicaCount
+		}
+		if len(operator.Voters) <= replicaCount/2 {
 			return "fewer voters than a majority of the replication factor"
 		}
 		for _, storeID := range members {

@@ -141,6 +141,9 @@ func (r *round) repairMembership(p *partition) {
 	if len(r.zoneNumbers) > 2 && hasZoneMajority(target.voters) {
 		if separated, isFound := selector.selectAcrossZones(kept, draining); isFound {
 			target = separated
+		} else if selector.shouldKeepVoters() {
+			p.history.nextRepairTime = r.now + repairSearchInterval
+			return
 		}
 	}
 

@@ -140,3 +140,23 @@ func TestRandomEventsGiveNoZoneAMajority(t *testing.T) {
 		})
 	}
 }
+
+// Zone0 is down, and zone1 has one running store, so each further voter would be in zone2.
+func TestRepairWithoutASpareInTheSmallerZoneAwaitsTheAbsentZone(t *testing.T) {
+	for _, initialCount := range []int{3, 5} {
+		m := newModel(t, modelOptions{storeCount: 6, zoneCount: 3, replicaCount: initialCount})
+		if initialCount == 3 {
+			m.getStore(2).State = StoreDead
+			m.runFor(time.Minute)
+		}
+		m.setZoneState("zone0", StoreAbsent)
+		m.runFor(time.Minute)
+		m.getStore(2).State = StoreDead
+		m.setReplicaCount(5)
+		m.runFor(time.Minute)
+		m.requireNoZoneMajority()
+		m.setZoneState("zone0", StoreUp)
+		m.runFor(time.Minute)
+		m.checkMembership(5, 3)
+	}
+}
