@@ -6,14 +6,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/deterministic"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simdisk"
 )
@@ -83,22 +81,12 @@ func TestRecoveryAtTheLimits(t *testing.T) {
 	}
 }
 
-// About one seed in four shows it.
+// A late recovery shows in only some seeds. See journal/bugs/zone_return_recovers_late.md.
 func TestZoneReturnRecoversInTime(t *testing.T) {
 	if !deterministic.IsChild() && os.Getenv("HOTSPLIT_FULL_SIZE") == "" {
-		t.Skip("runs up to 30 seeds; set HOTSPLIT_FULL_SIZE=1")
+		t.Skip("runs 30 seeds; set HOTSPLIT_FULL_SIZE=1")
 	}
-	var output string
-	var err error
-	for seed := *firstSeed; seed < *firstSeed+30 && err == nil; seed++ {
-		output, err = runSeed(t, seed, func() { runLimitedRecovery(recoveryLimits["link"], recoveryTriggers["zone-return"]) })
-	}
-	knownissue.Expect(t, "zone_return_recovers_late", func() error {
-		if err != nil && strings.Contains(output, "after the trigger's end") {
-			return knownissue.NewViolation("%s", selectFailure(output))
-		}
-		return err
-	})
+	runSeeds(t, 30, func() { runLimitedRecovery(recoveryLimits["link"], recoveryTriggers["zone-return"]) })
 }
 
 func runLimitedRecovery(applyLimit, runTrigger func(*limitedRun)) {
