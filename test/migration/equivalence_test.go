@@ -4,6 +4,8 @@ import (
 	"database/sql"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // checkColumnOrder has an operator who puts the column of a skipped statement at another position.
@@ -20,6 +22,30 @@ func checkColumnOrder(m *migration, _ bool) {
 	m.cluster.Execute(m.target, "ALTER TABLE stock DROP reserved", "ALTER TABLE stock ADD reserved INT AFTER id")
 	m.execute("ALTER TABLE stock RENAME COLUMN quantity TO price, RENAME COLUMN price TO quantity", "INSERT INTO stock VALUES (5, 6, 7, 8, 9)")
 	m.requireApplied(m.startFollowing(flags...))
+}
+
+// checkMovedColumnOrder is checkColumnOrder with a backlog that moves the misplaced column.
+func checkMovedColumnOrder(m *migration, _ bool) {
+	m.execute("CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, price INT)")
+	follower := m.startFollowing()
+	m.execute("ALTER TABLE stock ADD reserved INT DEFAULT (id / 2) AFTER id", "INSERT INTO stock VALUES (1, 2, 3, 4)",
+		"ALTER TABLE stock MODIFY reserved INT FIRST", "INSERT INTO notes (id) VALUES (1)")
+	flags := follower.requireFailure("--skip-transaction")
+	m.cluster.Execute(m.target, "ALTER TABLE stock ADD reserved INT")
+	follower = m.startImporter(append(flags, "--follow")...)
+	knownissue.Expect(m.t, "import_misses_misplaced_column", func() error {
+		follower.waitUntil(func() error {
+			if follower.hasExited() {
+				return nil
+			}
+			return m.target.QueryRow("SELECT id FROM notes").Scan(new(int))
+		})
+		var quantity int
+		if err := m.target.QueryRow("SELECT COALESCE(MAX(quantity), 3) FROM stock").Scan(&quantity); err != nil || quantity == 3 {
+			return err
+		}
+		return knownissue.NewViolation("quantity is %d, expected 3", quantity)
+	})
 }
 
 // checkCopyingRename has a statement after which the source no longer cascades.

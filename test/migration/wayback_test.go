@@ -11,6 +11,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
@@ -70,4 +71,18 @@ func TestWayBackFollowsSchemaChanges(t *testing.T) {
 				"INSERT INTO items VALUES (1, NULL, 0)", "UPDATE customers SET email = 'a'"))
 		})
 	}
+}
+
+// The source drops the index that it had generated for a foreign key, and logs nothing about that.
+func TestWayBackDropsIndexThatTheSourceLacks(t *testing.T) {
+	t.Parallel()
+	m := startWayBack(t, true, "CREATE TABLE orders (id INT PRIMARY KEY)",
+		"CREATE TABLE items (id INT PRIMARY KEY, order_id INT, quantity INT, FOREIGN KEY (order_id) REFERENCES orders (id))")
+	m.execute("ALTER TABLE items ADD INDEX by_quantity (order_id, quantity)")
+	knownissue.Expect(t, "way_back_stops_at_missing_index", func() error {
+		if err := m.applyOnWayBack("ALTER TABLE items RENAME INDEX order_id TO by_order"); err != nil {
+			return knownissue.NewViolation("%v", err)
+		}
+		return nil
+	})
 }
