@@ -42,3 +42,20 @@ The same commands, on a host that withheld more. Only the new code ran `many-rou
 | CPU µs a request | 672, 401, 422 | 429, 433, 547 |
 
 The plain step costs 2% more in the median. With lists and about 2.3 CPUs withheld, the new code's reads are three to seven times slower at p99, so that load is now further past its limit.
+
+## The fixes of lists, elections and overload
+
+The same machine type ran both commits alternately, with `step 90000` and with `step 60000 --list-ratio 0.1 --surge 1 --hot-preload 50000`, and the other flags as above.
+
+| | fcb15350 | 7e3f3d6f |
+|---|---|---|
+| CPUs withheld, on average over both scenarios | 4.7, 4.0, 1.3 | 9.3, 0.1, 0.5 |
+| Step at 90,000/s: held | no, no, no | no, no, no |
+| Read p99, ms | 76, 82, 23 | **3,080**, 13, 20 |
+| CPU µs a request | 245, 222, 219 | 289, 208, 214 |
+| 10% lists at 60,000/s: held | no, yes, no | no, yes, yes |
+| Read p99, ms | 42, 6.5, 13 | **3,047**, 6.2, 7.6 |
+| CPU µs a request | 253, 279, 288 | 295, 279, 286 |
+
+The withheld CPUs order the results of both commits, so these runs show no cost, and cannot exclude a small one. With 9.3 CPUs withheld, both scenarios lost much of their load; the older commit had no such run.
+On the quiet host, 90,000/s missed the read gate by 3 ms.
