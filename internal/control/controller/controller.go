@@ -35,6 +35,8 @@ const (
 	storeMemoryBytes       = 128 << 20
 	leadershipPollInterval = 20 * time.Millisecond
 	retryInterval          = 100 * time.Millisecond
+	// Each schema change logs the whole catalog, and on a full disk no segment can grow.
+	defaultInitialLogSegmentBytes = 4 << 20
 )
 
 // Config configures one controller.
@@ -53,6 +55,8 @@ type Config struct {
 	// MarkerLocation and KeepsBallast are as in store.Config. KeepsBallast implies KeepsSpareFiles.
 	MarkerLocation restartmarker.Location
 	KeepsBallast   bool
+	// InitialLogSegmentBytes is as in store.Config. With KeepsBallast, 0 selects defaultInitialLogSegmentBytes.
+	InitialLogSegmentBytes int64
 	// Settings apply when the cluster is created. Zero fields take defaults.
 	Settings *protocol.ClusterSettings
 	Now      func() time.Time
@@ -140,9 +144,13 @@ func completeConfig(config *Config) (err error) {
 }
 
 func (c *Controller) openStore(identity *protocol.StoreIdentity) error {
+	initialLogSegmentBytes := c.config.InitialLogSegmentBytes
+	if c.config.KeepsBallast && initialLogSegmentBytes == 0 {
+		initialLogSegmentBytes = defaultInitialLogSegmentBytes
+	}
 	localStore, err := store.Open(store.Config{
 		FS: c.config.FS, Directory: c.config.Directory, Network: c.config.Network, Server: c.config.Server,
-		Identity: identity, MemoryBytes: storeMemoryBytes, GetWitnesses: c.getOwnWitness,
+		Identity: identity, MemoryBytes: storeMemoryBytes, GetWitnesses: c.getOwnWitness, InitialLogSegmentBytes: initialLogSegmentBytes,
 		MarkerLocation: c.config.MarkerLocation, KeepsBallast: c.config.KeepsBallast, KeepsSpareFiles: c.config.KeepsBallast, WritesBelowReserve: true,
 		Now: c.config.Now, Logger: c.config.Logger, Metrics: c.config.Metrics, IgnoresPhysicalTime: true,
 	})

@@ -58,6 +58,8 @@ type testCluster struct {
 	client       *controlclient.Client
 	watcher      *controlclient.Watcher
 	rows         *txn.Client
+
+	initialLogSegmentBytes int64 // For the controllers.
 }
 
 // runCluster runs body on a cluster of 3 controllers and storeCount stores.
@@ -125,6 +127,7 @@ func (c *testCluster) startController(node *testNode) {
 	member, err := controller.Open(controller.Config{
 		FS: fillableDisk{node.disk, &node.isDiskFull}, Directory: dataDirectory, Network: node.host, Server: server,
 		Address: node.address, InitialAddresses: c.addresses, Settings: c.settings, Logger: logger, KeepsBallast: c.keepsBallast,
+		InitialLogSegmentBytes: c.initialLogSegmentBytes,
 	})
 	require.NoError(c.t, err)
 	node.controller = member

@@ -103,7 +103,7 @@ func (d *segmentDirectory) createDirectory(path string) error {
 // prepareSegment durably creates an empty segment that is about twice
 // previousSize, up to SegmentBytes. On a full disk it accepts any spare file.
 func (d *segmentDirectory) prepareSegment(sequence uint32, previousSize int64) (*segment, error) {
-	size := min(max(2*previousSize, initialSegmentBytes), d.options.SegmentBytes)
+	size := min(max(2*previousSize, initialSegmentBytes, roundUpToBlock(d.options.InitialSegmentBytes)), d.options.SegmentBytes)
 	if spare, isFound := d.takeSpare(size); isFound {
 		return d.installSegment(spare, sequence)
 	}

@@ -57,6 +57,8 @@ type Options struct {
 	Directory string // Created if it does not exist. Holds no other files.
 	// SegmentBytes is the size to which segments grow; 0 selects 16 MiB.
 	SegmentBytes int64
+	// InitialSegmentBytes is the size from which segments double; 0 selects 256 KiB. On a full disk, a record must fit into half a segment.
+	InitialSegmentBytes int64
 	// PreparesEarly allocates the next segment with the first write to the current one. On a full disk, two segments can be recycled.
 	PreparesEarly bool
 	// OnSync, if set, receives the number of each record after its sync and before its Write returns.

@@ -57,6 +57,8 @@ type Config struct {
 
 	// LogSegmentBytes is the size of one file of the Raft log.
 	LogSegmentBytes int64
+	// InitialLogSegmentBytes is raftlog.Options.InitialSegmentBytes.
+	InitialLogSegmentBytes int64
 	// LogFlushBytes is the growth of the Raft log that forces a flush, which
 	// bounds the log and its replay after a crash.
 	LogFlushBytes uint64

@@ -22,7 +22,7 @@ func (f *raftFiles) openLog() (err error) {
 	fileSystem, directory := f.engine.config.FS, f.engine.config.Directory
 	options := raftlog.Options{
 		FS: fileSystem, Directory: fileSystem.PathJoin(directory, logDirectoryName), SegmentBytes: f.engine.config.LogSegmentBytes,
-		OnSync: f.marker.SetRecordNumber, PreparesEarly: f.engine.config.KeepsSpareFiles,
+		OnSync: f.marker.SetRecordNumber, PreparesEarly: f.engine.config.KeepsSpareFiles, InitialSegmentBytes: f.engine.config.InitialLogSegmentBytes,
 	}
 	if names, _ := fileSystem.List(options.Directory); len(names) == 0 {
 		if err := f.checkNoSoleVoter(errors.New("the Raft log is missing")); err != nil {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -85,7 +86,12 @@ func (m *maintainer) tick() error {
 		m.releaseSpareLogFiles()
 	}
 	if m.node.IsLogFull() && m.config.KeepsSpareFiles {
-		flushDelay = 0
+		// A full log has no growth, but the entries that were applied during the last flush still occupy it.
+		m.spawn(func() {
+			ctx, cancel := context.WithTimeout(m.ctx, maintenanceInterval)
+			defer cancel()
+			_ = m.flush(ctx) // The next tick repeats it.
+		})
 	}
 	growth := logBytes - m.flushedLogBytes
 	if growth > m.config.LogFlushBytes || (growth > 0 && time.Since(m.lastFlush) > flushDelay) {
