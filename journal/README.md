@@ -91,6 +91,7 @@ Each file gives a problem, the options that were tried, and the reason for the c
 
 - [Where the time goes](where-the-time-goes.md)
 - [The target's load on separate machines](full-load.md)
+- [The target's load again, after the fixes for 300 stores](full-load-repeated.md)
 - [The baseline](baseline.md)
 - [The load generator](load-generator.md)
 - [A benchmark that varies](varied-benchmark.md)
