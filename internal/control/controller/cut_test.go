@@ -126,6 +126,23 @@ func TestControllerLeadershipReachesTheMemberWithoutAFault(t *testing.T) {
 	})
 }
 
+// A service runs for up to 20 ms after its term has ended, so the status is read every millisecond.
+func TestDeposedControllerAnswersNoStatus(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		for range 3 {
+			first := c.findLeader()
+			firstNames, otherNames := listNodeNames(first), listNodeNames(c.listControllersExcept(first)...)
+			healOutbound, healInbound := c.network.Cut(firstNames, otherNames), c.network.Cut(otherNames, firstNames)
+			for c.findLeader() == first {
+				time.Sleep(time.Millisecond)
+			}
+			healOutbound()
+			healInbound()
+			time.Sleep(5 * time.Second)
+		}
+	})
+}
+
 func TestCreateTableEndsIfTheLeaderCannotCallAMinorityOfStores(t *testing.T) {
 	runCluster(t, 5, func(c *testCluster) {
 		c.waitForStatus("the cluster version has risen", func(status *protocol.ClusterStatus) bool { return status.ClusterVersion > 2 })

@@ -224,12 +224,11 @@ func (c *testCluster) assertUnavailable() {
 }
 
 func (c *testCluster) findLeader() *testNode {
-	for _, member := range c.getStatus().Controllers {
-		if member.Leader {
-			return c.controllers[slices.IndexFunc(c.controllers, func(node *testNode) bool { return node.address == member.Address })]
-		}
-	}
-	panic("the status names no leader")
+	c.t.Helper()
+	members := c.getStatus().Controllers
+	index := slices.IndexFunc(members, (*protocol.ControllerStatus).GetLeader)
+	require.GreaterOrEqual(c.t, index, 0, "the status names no leader: %v", members)
+	return c.controllers[slices.IndexFunc(c.controllers, func(node *testNode) bool { return node.address == members[index].Address })]
 }
 
 func (c *testCluster) changeSchema(request *protocol.ChangeSchemaRequest) error {

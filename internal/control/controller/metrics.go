@@ -66,12 +66,15 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	sendGauge := func(description *prometheus.Desc, value uint32, labels ...string) {
 		samples <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), labels...)
 	}
+	var status *protocol.ClusterStatus
 	s, err := m.controller.getService(protocol.MethodGetStatus)
+	if err == nil {
+		status, err = s.monitor.getStatus(context.Background(), nil)
+	}
 	if err != nil {
 		sendGauge(m.leader, 0)
 		return
 	}
-	status, _ := s.monitor.getStatus(context.Background(), nil)
 	sendGauge(m.leader, 1)
 	samples <- prometheus.MustNewConstMetric(m.feedLag, prometheus.GaugeValue, time.Duration(status.Feed.GetLagNanoseconds()).Seconds())
 	samples <- prometheus.MustNewConstMetric(m.feedBacklog, prometheus.GaugeValue, float64(status.Feed.GetBacklogBytes()))

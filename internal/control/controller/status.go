@@ -44,7 +44,11 @@ func (m *monitor) getStatus(ctx context.Context, request *protocol.GetStatusRequ
 			return nil, err
 		}
 	}
-	route, _ := m.state.controller.getLeadership()
+	// The service outlasts its term by up to leadershipPollInterval.
+	route, isLeader := m.state.getLeadership()
+	if !isLeader {
+		return nil, errNotLeader
+	}
 	slotCount := m.state.countBackgroundSlots()
 	m.state.mu.Lock()
 	status := m.newStatus(route)

@@ -89,9 +89,15 @@ func (t *leaderTerm) confirmLeadershipAt(ctx context.Context, timestamp hlc.Time
 	return nil
 }
 
+// getLeadership returns this member's view of the group, and whether the member still leads in this term.
+func (t *leaderTerm) getLeadership() (route *protocol.Route, isLeader bool) {
+	route, isLeader = t.controller.getLeadership()
+	return route, isLeader && route.LeaderTerm == t.term
+}
+
 func (t *leaderTerm) isLeader() bool {
-	route, isLeader := t.controller.getLeadership()
-	return isLeader && route.LeaderTerm == t.term
+	_, isLeader := t.getLeadership()
+	return isLeader
 }
 
 func (t *leaderTerm) getUnixNanoseconds() int64 {
