@@ -7,6 +7,11 @@
 // term and persists changes through writes that are valid only in that term,
 // so a deposed leader changes nothing. It is off the data path: routers and
 // stores keep serving without it.
+//
+// The main types, and what they own:
+//   - service, leaderTerm, clusterState: the parts of one term; its goroutines and record I/O; the shared memory, changed by commitUpdate.
+//   - scheduler, operatorRunner, jobRunner: planning rounds; splits, merges and moves; requested changes (schemaJob, manualJob).
+//   - storeHandler, membership, upgrader, monitor: heartbeats and store records; the controller group; the cluster version; status and load history.
 package controller
 
 import (

@@ -12,6 +12,11 @@
 // Partitions apply their writes in parallel. The set of replicas and their descriptors
 // change only "on the applier": in a control entry or in Node.RunOnApplier. Those exclude
 // each other, but only the writes of the replicas whose applyMu they hold.
+//
+// The main types, and what they own:
+//   - Store, lifecycle, engine, raftFiles: requests and replicas; tasks and failure; Pebble; the log and the restart marker.
+//   - snapshotSources, snapshotPulls, snapshotInstaller: serving, copying and installing snapshots.
+//   - destroyer, exports: obsolete replicas; the pins of backups, and the holds of snapshots.
 package store
 
 import (
