@@ -1,7 +1,7 @@
 # One owner for each piece of state
 
 `controller.service` had over 150 methods and `store.Store` about 90, and each method could reach every field. They are now split
-by the state that each part owns; [Architecture](../docs/architecture.md#inside-a-controller-and-a-store) lists the parts.
+by the state that each part owns; the comments of packages `controller` and `store` list the parts.
 
 | Option | Outcome |
 |---|---|
