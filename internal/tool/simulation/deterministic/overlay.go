@@ -14,7 +14,7 @@ import (
 
 var binaryPath = flag.String("save-binary", "", "absolute `path` at which to keep the child's test binary, for a debugger or a profiler")
 
-// patch replaces the only occurrence of before in a standard library file.
+// patch replaces the only occurrence of before in a source file.
 type patch struct{ file, before, after string }
 
 var patches = []patch{
@@ -61,6 +61,13 @@ var patches = []patch{
 	{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"},
 	{"context/context.go", "p.children[child] = struct{}{}", "p.childCount++\n\t\t\tp.children[child] = p.childCount"},
 	{"context/context.go", "for child := range c.children {", "for _, child := range sortChildren(c.children) {"},
+}
+
+// machinePatches hide the machine from package osutil. The limit sizes maps, which draw random numbers,
+// and the CPU time paces the background work of a store without Config.GetCPUTime.
+var machinePatches = []patch{
+	{"osutil.go", "_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)", "limit.Cur = 20000"},
+	{"osutil.go", "_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)", ""},
 }
 
 // additions are appended to standard library files.
@@ -134,11 +141,13 @@ func buildTestBinary(directory string) (string, error) {
 	if err := os.Symlink(filepath.Join(runtimeDirectory, "..", ".."), root); err != nil {
 		return "", err
 	}
-	sources, err := patchSources(filepath.Join(root, "src"))
-	if err != nil {
+	sources := map[string]string{filepath.Join(packageDirectory, "binding.go"): bindingSource}
+	if err := patchSources(sources, filepath.Join(root, "src"), patches); err != nil {
 		return "", err
 	}
-	sources[filepath.Join(packageDirectory, "binding.go")] = bindingSource
+	if err := patchSources(sources, filepath.Join(packageDirectory, "..", "..", "..", "base", "osutil"), machinePatches); err != nil {
+		return "", err
+	}
 	overlayPath, err := writeOverlay(directory, sources)
 	if err != nil {
 		return "", err
@@ -152,24 +161,23 @@ func buildTestBinary(directory string) (string, error) {
 	return binary, nil
 }
 
-// patchSources returns the new content of each changed file by its path.
-func patchSources(sourceRoot string) (map[string]string, error) {
-	sources := map[string]string{}
+// patchSources adds the new content of each changed file to sources, by its path.
+func patchSources(sources map[string]string, sourceRoot string, patches []patch) error {
 	for _, p := range patches {
 		path := filepath.Join(sourceRoot, p.file)
 		if sources[path] == "" {
 			content, err := os.ReadFile(path)
 			if err != nil {
-				return nil, err
+				return err
 			}
 			sources[path] = string(content) + additions[p.file]
 		}
 		if count := strings.Count(sources[path], p.before); count != 1 {
-			return nil, fmt.Errorf("%s has %d occurrences of %q, expected 1; update the patch for %s", p.file, count, p.before, runtime.Version())
+			return fmt.Errorf("%s has %d occurrences of %q, expected 1; update the patch for %s", p.file, count, p.before, runtime.Version())
 		}
 		sources[path] = strings.Replace(sources[path], p.before, p.after, 1)
 	}
-	return sources, nil
+	return nil
 }
 
 func writeOverlay(directory string, sources map[string]string) (string, error) {

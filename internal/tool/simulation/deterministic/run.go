@@ -89,6 +89,8 @@ func Run(t *testing.T, seed uint64, flags []string, body func(seed uint64)) (str
 	defer cancel()
 	child := exec.CommandContext(ctx, testBinary, append([]string{"-test.run=" + pattern}, flags...)...)
 	child.Env = append(os.Environ(), fmt.Sprintf("%s=%d", seedVariable, seed), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off", "GODEBUG=asyncpreemptoff=1")
+	// The seed also decides the names of temporary files, and a name that exists costs another random number.
+	child.Env = append(child.Env, "TMPDIR="+t.TempDir())
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGQUIT) } // Prints the stacks.
 	output, err := child.CombinedOutput()
 	if err == nil && strings.Contains(string(output), "testing: warning: no tests to run") {
