@@ -1206,7 +1206,7 @@ type ChangeSchemaRequest struct {
 	ExpectedName *RenameTable `protobuf:"bytes,30,opt,name=expected_name,json=expectedName,proto3" json:"expected_name,omitempty"`
 	// Permits a foreign key without a parent table, as @@foreign_key_checks = 0 does.
 	SkipsForeignKeyChecks bool `protobuf:"varint,61,opt,name=skips_foreign_key_checks,json=skipsForeignKeyChecks,proto3" json:"skips_foreign_key_checks,omitempty"`
-	// If set, the change is refused with error 1213 unless the catalog has this version. Requires cluster version 5.
+	// If set, the change is refused with error 1213 if anything but temporary tables has changed since this version. Requires cluster version 5.
 	ExpectedCatalogVersion uint64 `protobuf:"varint,170,opt,name=expected_catalog_version,json=expectedCatalogVersion,proto3" json:"expected_catalog_version,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache

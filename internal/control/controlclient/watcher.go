@@ -130,7 +130,7 @@ type preconditionKey struct{}
 
 // WithSchemaPrecondition returns a context under which Watcher.ChangeSchema sends a request only if check then succeeds.
 // A request names the ids and versions of its tables, so however late it arrives, it changes none that was created after check.
-// One that takes a free name has no such id, and gets error 1213 if the catalog has changed since check. That requires cluster version 5.
+// One that takes a free name has no such id, and gets error 1213 if the catalog's permanent part has changed since check. That requires cluster version 5.
 func WithSchemaPrecondition(ctx context.Context, check func() error) context.Context {
 	return context.WithValue(ctx, preconditionKey{}, check)
 }

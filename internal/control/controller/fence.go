@@ -23,7 +23,8 @@ import (
 
 // beginChange applies request, or records it as pending if it must follow a fence.
 func (u *update) beginChange(record *protocol.JobRecord, request *protocol.ChangeSchemaRequest) error {
-	if expected, version := request.ExpectedCatalogVersion, u.state.catalog.GetVersion(); expected != 0 && expected != version {
+	expected, version := request.ExpectedCatalogVersion, u.state.catalog.GetVersion()
+	if expected != 0 && (expected < u.state.catalog.GetPermanentVersion() || expected > version) {
 		return sqlerror.New(sqlerror.Retryable, "The catalog has version %d, and the change was planned for version %d; try again", version, expected)
 	}
 	expectedNames := request.GetDropTables().GetTables()

@@ -140,3 +140,14 @@ func TestCatalogPauseDelaysChangeOfAccounts(t *testing.T) {
 		require.GreaterOrEqual(c.t, time.Since(startTime), time.Second)
 	})
 }
+
+func TestTemporaryTablesOutdateNoExpectedCatalogVersion(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		orders, items := c.createTable("orders", "", 1), c.createTable("items", "", 1)
+		dropOrders, dropItems, version := newDropTable(orders.Table.Id), newDropTable(items.Table.Id), c.watcher.Get().GetVersion()
+		dropOrders.ExpectedCatalogVersion, dropItems.ExpectedCatalogVersion = version, version
+		c.createTemporaryTable()
+		require.NoError(c.t, c.changeSchema(dropOrders))
+		require.ErrorContains(c.t, c.changeSchema(dropItems), "was planned for version")
+	})
+}
