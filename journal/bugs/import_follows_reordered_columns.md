@@ -7,5 +7,5 @@
   discounts the columns that later statements may have moved, and stops if a difference remains.
 - **Rejected:** Comparing without reading ahead, which would stop a lagging importer for good. The binlog's column names, which neither server writes by default.
 - **Cost:** One query for each table and version, and a second read of the backlog up to a statement that has moved a column.
-- **Still open,** as `import_misses_misplaced_column` (`TestBinlogEvents/*/moved`): A wrong order is missed if a statement in the backlog moves, renames or replaces those same columns or their table. `--verify` names the rows.
+- **Gap:** A backlog that moved the same columns hid a wrong order; see [import_misses_misplaced_column](import_misses_misplaced_column.md).
 - **Test:** `TestBinlogEvents/*/order`.

@@ -4,8 +4,6 @@ import (
 	"database/sql"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 )
 
 // checkColumnOrder has an operator who puts the column of a skipped statement at another position.
@@ -32,20 +30,20 @@ func checkMovedColumnOrder(m *migration, _ bool) {
 		"ALTER TABLE stock MODIFY reserved INT FIRST", "INSERT INTO notes (id) VALUES (1)")
 	flags := follower.requireFailure("--skip-transaction")
 	m.cluster.Execute(m.target, "ALTER TABLE stock ADD reserved INT")
-	follower = m.startImporter(append(flags, "--follow")...)
-	knownissue.Expect(m.t, "import_misses_misplaced_column", func() error {
-		follower.waitUntil(func() error {
-			if follower.hasExited() {
-				return nil
-			}
-			return m.target.QueryRow("SELECT id FROM notes").Scan(new(int))
-		})
-		var quantity int
-		if err := m.target.QueryRow("SELECT COALESCE(MAX(quantity), 3) FROM stock").Scan(&quantity); err != nil || quantity == 3 {
-			return err
-		}
-		return knownissue.NewViolation("quantity is %d, expected 3", quantity)
-	})
+	m.startImporter(append(flags, "--follow")...).requireFailure("another position")
+	require.ErrorIs(m.t, m.target.QueryRow("SELECT id FROM stock").Scan(new(int)), sql.ErrNoRows)
+	m.cluster.Execute(m.target, "ALTER TABLE stock MODIFY reserved INT AFTER id")
+	follower = m.startFollowing(flags...)
+	m.requireApplied(follower)
+
+	// The order of a table from another database cannot be derived.
+	otherTable := m.database + "_other.stock"
+	m.execute("CREATE DATABASE "+m.database+"_other", "CREATE TABLE "+otherTable+" (id INT PRIMARY KEY, price INT, quantity INT)", "DROP TABLE stock",
+		"RENAME TABLE "+otherTable+" TO stock", "INSERT INTO stock VALUES (1, 2, 3)", "ALTER TABLE stock MODIFY price INT AFTER quantity")
+	flags = follower.requireFailure("--skip-transaction")
+	m.cluster.Execute(m.target, "CREATE TABLE stock (id INT PRIMARY KEY, price INT, quantity INT)")
+	flags = append(flags, m.startImporter(append(flags, "--follow")...).requireFailure("is unknown", "(id, price, quantity)")...)
+	m.requireApplied(m.startFollowing(flags...))
 }
 
 // checkCopyingRename has a statement after which the source no longer cascades.

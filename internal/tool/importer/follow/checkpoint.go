@@ -46,6 +46,8 @@ type checkpoint struct {
 	Position Position
 	// Tables are the owned ones at Position, or after AppliedStatement.
 	Tables OwnedTables
+	// TrackedTables has the source's orders of columns at Position.
+	TrackedTables trackedTables `json:",omitempty"`
 	// PreparedXA has the position of each XA transaction that is prepared at Position.
 	PreparedXA map[string]Position `json:",omitempty"`
 	// AppliedRowCount counts the applied rows of PartialTransaction, the one after Position.

@@ -10,11 +10,12 @@ import (
 )
 
 // The binlog identifies columns by position, and the operator may have given a table another order for a skipped statement.
-// A source has only its present definition, from which the statements that the reader has yet to reach are discounted.
+// The source's order is derived from that statement (trackedTables). It is also compared with the source's present
+// definition, from which the statements that the reader has yet to reach are discounted.
 
 // checkColumnOrder returns an error if the source's table name has, in the open transaction, its columns in another order than schema.
 func (r *reader) checkColumnOrder(ctx context.Context, name string, schema *rowcodec.Schema) error {
-	if version, isChecked := r.checkedVersions[schema.Table.Id]; r.checkedVersions == nil || isChecked && version == schema.Table.Version {
+	if version, isChecked := r.checkedVersions[schema.Table.Id]; r.checkedVersions == nil || isChecked && version == schema.Table.Version && !r.isTracked(name) {
 		return nil
 	}
 	rows, err := queryStrings(ctx, r.source.DB, "SELECT table_name, LOWER(column_name) FROM information_schema.columns "+
@@ -22,31 +23,60 @@ func (r *reader) checkColumnOrder(ctx context.Context, name string, schema *rowc
 	if err != nil {
 		return err
 	}
-	order := columnOrder{table: name}
+	order := columnOrder{table: name, clusterNames: listColumnNames(schema)}
 	for _, row := range rows {
 		if r.stream.areNamesEqual(row[0], name) {
 			order.sourceNames = append(order.sourceNames, row[1])
 		}
 	}
-	for _, column := range schema.Columns {
-		order.clusterNames = append(order.clusterNames, strings.ToLower(column.Name))
-	}
-	if order.findMisplacedColumn() != "" {
+	key := strings.ToLower(name)
+	tracked, isTracked := r.trackedTables[key]
+	derivedColumn := (&columnOrder{sourceNames: tracked.Names, clusterNames: order.clusterNames}).findMisplacedColumn()
+	confirmation := tracked.SkippedID + "/order"
+	// Then only the source's present definition can prove the order.
+	needsProof := derivedColumn != "" || isTracked && tracked.Names == nil && !slices.Contains(r.skippedIDs, confirmation)
+	if needsProof || order.findMisplacedColumn() != "" {
 		err = r.visitLaterStatements(ctx, func(change *schemaChange) error {
-			if order.discountStatement(change.text); order.findMisplacedColumn() == "" {
+			if order.discountStatement(change.text); !needsProof && order.findMisplacedColumn() == "" {
 				return errEndOfRange
 			}
 			return nil
 		})
 	}
-	if err != nil {
+	column := order.findMisplacedColumn()
+	if column == "" && order.isIncomplete {
+		column = derivedColumn
+	}
+	switch {
+	case err != nil:
 		return err
-	} else if column := order.findMisplacedColumn(); column != "" {
+	case column != "":
 		return newPermanentError("column %s of table %s has another position in the cluster than in the source, and the binlog identifies columns by position; "+
 			"alter the cluster's table to match, and run the command again with the same flags", column, name)
+	case needsProof && order.isIncomplete:
+		return newPermanentError("the order of the columns of table %s after the skipped transaction %s is unknown, because the source has changed that table again, "+
+			"and the binlog identifies columns by position. If it was (%s), as in the cluster, run the command again with --skip-transaction '%s'; else alter the cluster's table first",
+			name, tracked.SkippedID, strings.Join(order.clusterNames, ", "), confirmation)
+	case isTracked:
+		r.trackedTables = r.trackedTables.clone()
+		delete(r.trackedTables, key)
 	}
 	r.checkedVersions[schema.Table.Id] = schema.Table.Version
 	return nil
+}
+
+func (r *reader) isTracked(name string) bool {
+	return len(r.trackedTables) > 0 && r.trackedTables[strings.ToLower(name)].SkippedID != ""
+}
+
+// listColumnNames returns the names in lower case, or nil if schema is nil.
+func listColumnNames(schema *rowcodec.Schema) (names []string) {
+	if schema != nil {
+		for _, column := range schema.GetVisibleColumns() {
+			names = append(names, strings.ToLower(column.Name))
+		}
+	}
+	return names
 }
 
 // visitLaterStatements calls visit for the schema changes from the open transaction to the present end of the binlog.
@@ -65,6 +95,8 @@ type columnOrder struct {
 	sourceNames, clusterNames []string
 	// isAltered says that the source has since run a statement that may have shifted columns that it does not name.
 	isAltered bool
+	// isIncomplete says that a later statement may have moved, renamed or dropped one of clusterNames.
+	isIncomplete bool
 }
 
 // findMisplacedColumn returns a column that both tables have, at different positions, or "".
@@ -98,8 +130,9 @@ func (o *columnOrder) discountStatement(text string) {
 	switch {
 	case !slices.Contains(names, strings.ToLower(o.table)) || !isAlter && hasKeyword("TRUNCATE", "VIEW") || !isAlter && !hasKeyword("TABLE", "TABLES"):
 	case !isAlter || hasTableRename(tokens): // Another table may have the name now.
-		o.sourceNames = nil
+		o.sourceNames, o.isIncomplete = nil, true
 	case hasKeyword("FIRST", "AFTER", "DROP", "CHANGE", "RENAME"):
+		o.isIncomplete = o.isIncomplete || slices.ContainsFunc(o.clusterNames, func(name string) bool { return slices.Contains(names, name) })
 		o.sourceNames, o.isAltered = slices.DeleteFunc(o.sourceNames, func(name string) bool { return slices.Contains(names, name) }), true
 	}
 }

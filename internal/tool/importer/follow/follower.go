@@ -137,11 +137,12 @@ func (f *sourceFollower) applyBatch(ctx context.Context, b *batch, tracker posit
 	}
 	if b.last != nil {
 		next.Position, next.PreparedXA, next.Tables = tracker.completePosition(b.last.end), b.last.preparedXA, b.last.tables
+		next.TrackedTables = b.last.trackedTables
 	}
 	if b.part != nil {
 		next.PartialTransaction, next.AppliedRowCount = b.part.id.String(), b.part.appliedRowCount
 	}
-	if len(b.steps) == 0 && next.Position == previous.Position && maps.Equal(next.Tables, previous.Tables) {
+	if len(b.steps) == 0 && next.Position == previous.Position && maps.Equal(next.Tables, previous.Tables) && next.TrackedTables.isEqual(previous.TrackedTables) {
 		err := f.confirmOwnership(ctx, f.source)
 		if err == nil && b.last != nil && b.last.isIdle { // No statement is left that the operator could have applied ahead.
 			err = next.Tables.CheckAll(f.Target.Watcher.Get(), f.Target.Database)

@@ -208,14 +208,15 @@ func (o *ownership) recordSkippedStatement(change *schemaChange) {
 	}
 }
 
+func decodeName(token *lexer.Lexer) string {
+	if text := token.GetToken(); token.Kind == lexer.String && text[0] == '"' { // ANSI_QUOTES.
+		return text[1 : len(text)-1]
+	}
+	return lexer.DecodeName(token.GetToken())
+}
+
 // listMentionedTables returns the names at the positions where DDL has the tables that it changes.
 func listMentionedTables(tokens []lexer.Lexer) (names []ast.TableName) {
-	decodeName := func(token *lexer.Lexer) string {
-		if text := token.GetToken(); token.Kind == lexer.String && text[0] == '"' { // ANSI_QUOTES.
-			return text[1 : len(text)-1]
-		}
-		return lexer.DecodeName(token.GetToken())
-	}
 	for index := 1; index < len(tokens); index++ {
 		token, previous := &tokens[index], &tokens[index-1]
 		followsKeyword := isAnyKeyword(previous, "TABLE", "TABLES", "VIEW", "EXISTS", "TRUNCATE") || previous.Is(",") && isAnyKeyword(&tokens[0], "DROP", "RENAME") ||

@@ -27,9 +27,10 @@ type transaction struct {
 	// appliedRowCount is nonzero in each part but the last, and counts the rows of all parts so far.
 	appliedRowCount int
 	// end lacks the GTIDs, and the maps are never modified. None is set in a part that is not the last.
-	end        Position
-	tables     OwnedTables
-	preparedXA map[string]Position
+	end           Position
+	tables        OwnedTables
+	trackedTables trackedTables
+	preparedXA    map[string]Position
 	// time is the Unix time of the commit, or zero.
 	time uint32
 	// isIdle says that the source has nothing more to send.
@@ -67,6 +68,7 @@ type reader struct {
 	preparedXA map[string]Position
 	// preparedChanges lacks the members of preparedXA that an earlier reader has read.
 	preparedChanges map[string][]Change
+	trackedTables   trackedTables
 	open            openTransaction
 }
 
@@ -157,6 +159,7 @@ func (r *reader) readTransactions(ctx context.Context) (err error) {
 	if r.ownership != nil {
 		r.ownership.tableFilter = r.stream.tableFilter
 		r.ownership.recordExclusions()
+		r.trackedTables = r.start.TrackedTables
 	}
 	r.position, r.preparedXA, r.preparedChanges = r.start.Position, r.start.PreparedXA, map[string][]Change{}
 	for err == nil {
@@ -345,7 +348,7 @@ func (r *reader) visitEnd(t *transaction) error {
 		t.end = r.position
 	}
 	if r.ownership != nil {
-		t.tables = r.ownership.tables
+		t.tables, t.trackedTables = r.ownership.tables, r.trackedTables
 	}
 	return r.visit(t)
 }
@@ -400,18 +403,32 @@ func (r *reader) handleStatement(event *replication.QueryEvent) error {
 		return r.visitStatement(change)
 	case kind == schemaStatement && open.id == nil:
 		return newLostBinlogError(r.start.Position, "that position is inside a transaction")
-	case kind == schemaStatement && open.id.String() != r.start.AppliedStatement:
+	case kind == schemaStatement && open.id.String() == r.start.AppliedStatement:
+		r.trackedTables = r.trackedTables.applyStatement(change, "")
+	case kind == schemaStatement:
 		if change.skipID = open.id.String(); !open.isStandalone { // The rows of CREATE TABLE ... SELECT follow, and are skipped only with the whole transaction.
 			change.skipID += "/definition"
 		}
 		if !open.isSkipped && !slices.Contains(r.skippedIDs, change.skipID) {
-			return change
+			return r.stopAtSchemaChange(change)
 		} else if r.ownership != nil {
+			r.trackedTables = r.trackedTables.applyStatement(change, open.id.String())
 			r.ownership.recordSkippedStatement(change)
 			clear(r.checkedVersions)
 		}
 	}
 	return nil
+}
+
+// stopAtSchemaChange returns change, after an advance that saves the columns of its tables in case the operator has to apply it.
+func (r *reader) stopAtSchemaChange(change *schemaChange) error {
+	if r.ownership != nil {
+		r.trackedTables = r.trackedTables.addTables(change, func(table string) []string { return listColumnNames(r.getSchema(table)) })
+		if err := r.visitEnd(&transaction{}); err != nil {
+			return err
+		}
+	}
+	return change
 }
 
 func (r *reader) handleXA(ctx context.Context, command string) error {

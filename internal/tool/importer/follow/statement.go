@@ -62,15 +62,25 @@ func (c *schemaChange) isDatabaseName(token *lexer.Lexer) bool {
 	return false
 }
 
-func (c *schemaChange) classify() statementKind {
-	text := c.trimText()
+// getExecutedText makes MariaDB's executable comments known to the lexer.
+func (c *schemaChange) getExecutedText() string {
 	if c.source.IsMariaDB {
-		text = mariaDBComment.ReplaceAllString(text, "/*!")
+		return mariaDBComment.ReplaceAllString(c.trimText(), "/*!")
 	}
-	tokens := listTokens(text)
+	return c.trimText()
+}
+
+// listStatementTokens omits MariaDB's SET STATEMENT ... FOR.
+func (c *schemaChange) listStatementTokens() []lexer.Lexer {
+	tokens := listTokens(c.getExecutedText())
 	if len(tokens) > 1 && tokens[0].Is("SET") && tokens[1].Is("STATEMENT") {
 		tokens = tokens[slices.IndexFunc(tokens, func(token lexer.Lexer) bool { return token.Is("FOR") })+1:]
 	}
+	return tokens
+}
+
+func (c *schemaChange) classify() statementKind {
+	text, tokens := c.getExecutedText(), c.listStatementTokens()
 	if len(tokens) == 0 || isAnyKeyword(&tokens[0], "GRANT", "REVOKE", "FLUSH", "ANALYZE", "OPTIMIZE", "SET", "INSTALL", "UNINSTALL") {
 		return ignoredStatement
 	}
