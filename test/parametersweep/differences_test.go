@@ -95,12 +95,6 @@ var documentedDifferences = []struct {
 		"SELECT CAST(? AS CHAR) = s FROM t WHERE id = 1 <- 'abc'",
 		newReplacement("USING utf8mb4", "USING utf8mb3"),
 	},
-	{
-		regexp.MustCompile(`, id\) IN \(\(.*(NULL|DATE|TIMESTAMP)`),
-		"SELECT ('abc', id) IN ((?, 1), ('abc', 2)) FROM t WHERE id = 3 <- NULL",
-		"SELECT ('abc', id) IN ((NULL, 1), ('abc', 2)) FROM t WHERE id = 3",
-		expandLists,
-	},
 }
 
 // longJSONTimePattern matches a TIME of 32 hours or more in JSON, and jsonHoursPattern the hours of any.

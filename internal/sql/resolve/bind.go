@@ -59,7 +59,7 @@ func (b *Binder) CompleteTypes(runPass func(Parameters) error) error {
 }
 
 // Bind converts values, in place, to the types of their placeholders. It leaves a value unchanged if its conversion
-// needs a warning. actsAsLiterals is false if there is one, or a NULL whose type is not that of its context.
+// needs a warning. actsAsLiterals is false if there is one, or a NULL in a list of rows or with another type than its context.
 // A second call with the same input has the same result.
 func (b *Binder) Bind(values []rowcodec.Value, location *time.Location) (actsAsLiterals bool) {
 	if b.losesText(values, location) {
@@ -84,7 +84,7 @@ func (b *Binder) Bind(values []rowcodec.Value, location *time.Location) (actsAsL
 			*value = addFullFraction(*value)
 		case !parameter.HasStaticType():
 		case value.IsNull():
-			actsAsLiterals = actsAsLiterals && parameter.Type == b.derived[index].Type
+			actsAsLiterals = actsAsLiterals && parameter.Type == b.derived[index].Type && !b.derived[index].isInRowList
 		case value.Kind() != parameter.Kind || parameter.isTemporal():
 			*value = parameter.widenValue(*value)
 			actsAsLiterals = actsAsLiterals && (value.Kind() == parameter.Kind || value.Kind().HasDate() && parameter.Kind.HasDate())

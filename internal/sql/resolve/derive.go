@@ -287,11 +287,22 @@ func (p Pass) resolveComparison(node *ast.Comparison) {
 	case node.Operator == "in":
 		p.resolveTimeList(node.Left, candidates)
 		p.unifyRows(append([]ast.Expr{node.Left}, candidates...)...)
+		p.markRowList(node.Left, candidates)
 	default:
 		if !p.isResolved(node.Right) {
 			p.propagateType(node.Left, textType)
 		}
 		p.unifyRows(node.Left, node.Right)
+	}
+}
+
+func (p Pass) markRowList(subject ast.Expr, candidates ast.Tuple) {
+	if len(candidates) > 1 && len(listColumns(subject)) > 1 {
+		ast.Walk(candidates, func(node ast.Expr) {
+			if placeholder, ok := node.(*ast.Parameter); ok && placeholder.Index < len(p.Parameters) {
+				p.Parameters[placeholder.Index].isInRowList = true
+			}
+		})
 	}
 }
 

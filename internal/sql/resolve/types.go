@@ -96,6 +96,8 @@ type Parameter struct {
 	origin origin
 	// adoptedKind is the kind that an earlier execution has given to an assigned or cast placeholder. It does not change that value's kind.
 	adoptedKind rowcodec.Kind
+	// isInRowList marks a placeholder in a list of several rows after IN, where a bound NULL differs from a literal one.
+	isInRowList bool
 }
 
 // getCheckedType returns the type that an assigned or cast value must fit, or else the other placeholders' types change.

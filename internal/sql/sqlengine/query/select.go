@@ -133,7 +133,7 @@ func (s *scope) compileSelect(node *ast.Select) *scalar.Relation {
 // its rows each time. Without NULL on either side, the rows that differ from the left side do not matter.
 func (s *scope) restrictToSoughtValue() {
 	item := s.selectList[0].Expression
-	if isRequiredColumn(item) && isRequiredColumn(s.sought) && item.Kind == s.sought.Kind && item.Collation == s.sought.Collation &&
+	if item.IsRequiredColumn() && s.sought.IsRequiredColumn() && item.Kind == s.sought.Kind && item.Collation == s.sought.Collation &&
 		!s.grouping.isNeeded() && len(s.windows.functions) == 0 {
 		equality := s.getCompiler().NewComparison(expression.Equal, item, s.importFrom(s.parent, s.sought))
 		s.from.group.Conditions = append([]*scalar.Expression{equality}, s.from.group.Conditions...)

@@ -29,7 +29,7 @@ func (s *scope) convertSubquery(condition *scalar.Expression) *plan.SubqueryJoin
 	for index, left := range test.Left {
 		item := block.selectList[index].Expression
 		// "NOT IN" is also not true if either side is NULL.
-		if !canEquate(left, item) || kind == plan.AntiJoin && (!isRequiredColumn(left) || !isRequiredColumn(item)) {
+		if !canEquate(left, item) || kind == plan.AntiJoin && (!left.IsRequiredColumn() || !item.IsRequiredColumn()) {
 			return nil
 		}
 		group.Conditions = append(group.Conditions, s.getCompiler().NewComparison(expression.Equal, item, left))
@@ -78,9 +78,4 @@ func canEquate(left, item *scalar.Expression) bool {
 	return left.Kind.IsExact() && item.Kind.IsExact() ||
 		left.ComparesLike(item.Type) && !left.IsJSON && (left.Kind.IsString() || left.Kind.HasDate() || left.Kind == rowcodec.KindTime) &&
 			left.Source != nil && item.Source != nil
-}
-
-// isRequiredColumn reports whether term is a stored column that is never NULL.
-func isRequiredColumn(term *scalar.Expression) bool {
-	return term.Source != nil && term.Schema != nil && !term.Source.IsOptional && !term.IsNullable && !term.Schema.Columns[term.SchemaColumnIndex].Nullable
 }

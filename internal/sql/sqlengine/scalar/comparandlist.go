@@ -161,24 +161,48 @@ func (c Compiler) convertRowOperands(left, right []*Expression) (convertedLeft, 
 	return convertedLeft, convertedRight
 }
 
-// convertRowList converts the rows of an IN list in place. If there are several, MySQL compares a number
-// with a string of subject as text, and the strings of a constant list with a computed TIME as times.
+// convertRowList converts the rows of an IN list in place. If there are several, MySQL compares a number,
+// date or time with a string of subject as text, and the strings of a constant list with a computed TIME as times.
 func (c Compiler) convertRowList(subject []*Expression, candidates [][]*Expression) {
 	if len(candidates) == 1 {
 		return
 	}
 	isConstant := !slices.ContainsFunc(candidates, func(row []*Expression) bool { return !areConstant(row) })
+	if isConstant && c.Inputs == nil && !slices.ContainsFunc(subject, (*Expression).mayBeNull) {
+		c.spreadBoundNulls(candidates)
+	}
 	for _, row := range candidates {
 		for index, candidate := range row {
 			switch column := subject[index]; {
 			case column.IsJSON:
-			case (column.Kind == rowcodec.KindString || column.Kind == rowcodec.KindBytes) && candidate.getBoundValue().Kind.IsNumber():
+			case (column.Kind == rowcodec.KindString || column.Kind == rowcodec.KindBytes) &&
+				(candidate.getBoundValue().Kind.IsNumber() || candidate.getBoundValue().isTemporal()):
 				text := newStringType(column.Collation, coercibilityNumber)
 				row[index] = newUnaryFunction(text, convertCharacterSet(candidate, text), text.Cast)
 			case column.Kind == rowcodec.KindTime && !column.isColumn() && candidate.Kind.IsString() && isConstant &&
 				(candidate.isParameter || c.readFoldedTime(candidate, temporal.MaxScale) != candidate):
 				row[index] = newUnaryFunction(fullTimeType, candidate, c.readTimeCandidate)
 			}
+		}
+	}
+}
+
+// spreadBoundNulls makes each row with a bound NULL all NULL, so that a subject without a match gives NULL. MySQL
+// searches a constant list for a subject that is never NULL as it does a list of single values, unless it has a literal NULL.
+func (c Compiler) spreadBoundNulls(candidates [][]*Expression) {
+	isNull := func(candidate *Expression) bool { return candidate.isKnown() && inspectConstant(c, candidate, Value.IsNull) }
+	var nullRows [][]*Expression
+	for _, row := range candidates {
+		if slices.ContainsFunc(row, func(candidate *Expression) bool { return !candidate.isFolded && isNull(candidate) }) {
+			nullRows = append(nullRows, row)
+		}
+	}
+	if nullRows == nil || slices.ContainsFunc(slices.Concat(candidates...), func(candidate *Expression) bool { return candidate.isFolded && isNull(candidate) }) {
+		return
+	}
+	for _, row := range nullRows {
+		for index := range row {
+			row[index] = NewNull()
 		}
 	}
 }

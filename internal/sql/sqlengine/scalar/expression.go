@@ -132,6 +132,22 @@ type Expression struct {
 // HasSubquery reports whether evaluating e may run a subquery.
 func (e *Expression) HasSubquery() bool { return e.hasSubquery }
 
+// IsRequiredColumn reports whether e is a stored column that is never NULL.
+func (e *Expression) IsRequiredColumn() bool {
+	return e.Source != nil && e.Schema != nil && !e.Source.IsOptional && !e.IsNullable && !e.Schema.Columns[e.SchemaColumnIndex].Nullable
+}
+
+// mayBeNull is false for a required column, a literal other than NULL, and simple operations on those.
+func (e *Expression) mayBeNull() bool {
+	switch e.Operator {
+	case expression.Add, expression.Subtract, expression.Multiply, expression.Negate:
+		return slices.ContainsFunc(e.Operands, (*Expression).mayBeNull)
+	case expression.Coalesce:
+		return !slices.ContainsFunc(e.Operands, func(operand *Expression) bool { return !operand.mayBeNull() })
+	}
+	return !e.IsRequiredColumn() && (!e.isFolded || len(e.Operands) > 0 || e.Kind == rowcodec.KindNull)
+}
+
 // NewConstant returns a literal.
 func NewConstant(value Value) *Expression {
 	return &Expression{Type: getValueType(value), Evaluate: func() (Value, error) { return value, nil }}
