@@ -98,7 +98,8 @@ func (c *Collector) repeatWhileLeased(ctx context.Context, task func(*leasedFeed
 //
 // Invariant: the limit follows from a time before that confirmation. So what it deletes had expired by then, however long it pauses.
 func (c *Collector) deleteExpired(ctx context.Context, feed archive.Feed) error {
-	now := time.Now()
+	// The collector and the leading controller can share a wrong clock. The timestamps follow the clocks of most stores, and stand still without tables.
+	now := time.Unix(0, min(c.config.Stores.Config.Now().UnixNano(), int64(c.config.Stores.Config.Pool.GetClock().Get())))
 	// Without an id, the call renews no lease for a session that hangs.
 	statusCtx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
@@ -124,8 +125,9 @@ func (c *Collector) writeBackupIfDue(ctx context.Context, feed *leasedFeed) erro
 	if err != nil {
 		return err
 	}
-	if last.Completion != nil && (last.Start.Sequence >= feed.status.Record.Position.Sequence ||
-		time.Since(last.StartTime) < min(feed.getRetention()/2, maxBackupInterval)) {
+	// A clock that was ahead has dated a backup in the future.
+	isRecent := c.config.Stores.Config.Now().Sub(last.StartTime).Abs() < min(feed.getRetention()/2, maxBackupInterval)
+	if last.Completion != nil && (last.Start.Sequence >= feed.status.Record.Position.Sequence || isRecent) {
 		return nil
 	}
 	runner := &fullbackup.Runner{

@@ -210,7 +210,7 @@ func (r *Runner) startBackup(ctx context.Context, number uint64) error {
 		groupIDs = append(groupIDs, table.GroupId)
 	}
 	slices.Sort(groupIDs)
-	plan := &protocol.BackupPlan{Id: rand.Uint64(), Start: position, UnixNanoseconds: time.Now().UnixNano()}
+	plan := &protocol.BackupPlan{Id: rand.Uint64(), Start: position, UnixNanoseconds: r.Stores.Config.Now().UnixNano()}
 	for _, groupID := range slices.Compact(groupIDs) {
 		start, end := hashvector.GetGroupSpan(groupID)
 		spans, err := r.Stores.DivideSpan(ctx, start, end)

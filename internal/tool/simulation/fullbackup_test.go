@@ -166,6 +166,32 @@ func TestRetentionKeepsEveryTimestampRestorable(t *testing.T) {
 	})
 }
 
+// The collector and the controllers are a day ahead for a while, which exceeds the retention.
+func TestWrongClockOfCollectorNeitherExpiresNorStopsBackups(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, func() {
+		const retention, offset = 8 * time.Second, 24 * time.Hour
+		c := startCluster(newDefaultOptions())
+		c.hadWrongClock = true
+		c.workloads.start(time.Second)
+		f := c.startFeed(1)
+		f.changeArchiveSettings(func(settings *protocol.ClusterSettings) { settings.ArchiveRetentionNanoseconds = int64(retention) })
+		waitForLastBackup := func(description string, isExpected func(time.Time) bool) *protocol.BackupStatus {
+			return f.waitForFeed(description, func(status *protocol.FeedStatus) bool {
+				return status.Backups.GetLastUnixNanoseconds() != 0 && isExpected(time.Unix(0, status.Backups.LastUnixNanoseconds))
+			}).Backups
+		}
+		first := waitForLastBackup("complete the first backup", func(time.Time) bool { return true })
+		waitForLastBackup("complete the second backup", func(last time.Time) bool { return last.UnixNano() > first.LastUnixNanoseconds })
+		stepClocks(slices.Concat(f.collectors, c.controllers), offset)
+		waitForLastBackup("date a backup in the future", func(last time.Time) bool { return time.Until(last) > offset/2 })
+		time.Sleep(retention / 5)
+		stepClocks(slices.Concat(f.collectors, c.controllers), -offset)
+		requireSuccess("restore the time of the first backup", f.verifyRestore(hlc.Timestamp(first.LastUnixNanoseconds)))
+		waitForLastBackup("complete a later backup", func(last time.Time) bool { return time.Until(last) < offset/2 })
+	})
+}
+
 // The archive serves one file at a time, and all stores together could keep 3 s of work in its queue.
 func TestBackupYieldsToTheFeed(t *testing.T) {
 	t.Parallel()
