@@ -5,9 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster"
+	"github.com/hotsplit/hotsplit/internal/tool/importer"
 	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
@@ -153,7 +158,8 @@ func testDump(f *fixture) {
 	f.createTypeTables()
 	testmysql.Execute(f, f.source, "CREATE TABLE large (id INT PRIMARY KEY, body TEXT, KEY (body(8)))",
 		`INSERT INTO large SELECT n, CONCAT(MD5(n), REPEAT('\nINSERT INTO x', 120)) FROM `+numbersTable,
-		"CREATE TABLE `large.20240101` LIKE large", "INSERT INTO `large.20240101` VALUES (-1, 'its name ends like a chunk number')")
+		"CREATE TABLE `large.20240101` LIKE large", "INSERT INTO `large.20240101` VALUES (-1, 'its name ends like a chunk number')",
+		"CREATE TABLE `large.sql` LIKE large", "INSERT INTO `large.sql` VALUES (-2, 'its name ends like a file')")
 	plain := f.runMydumper("--statement-size", "70000")
 	flags := []string{"--from", plain, "--into", "plain", "--checkpoint-size", "1MiB"}
 	require.Contains(f, f.runImport(append(flags, "--share", "1/2")...), "this share is copied")
@@ -164,6 +170,7 @@ func testDump(f *fixture) {
 		f.compareTypeTables(database)
 		f.compareRows(database, "SELECT id, MD5(body) FROM $.large")
 		f.compareRows(database, "SELECT * FROM $.`large.20240101`")
+		f.compareRows(database, "SELECT * FROM $.`large.sql`")
 	}
 	path := filepath.Join(plain, f.database+".large.sql")
 	require.NoError(f, os.Truncate(path, 9<<20))
@@ -183,6 +190,21 @@ func testDump(f *fixture) {
 	f.expectFailure([]string{"--from", plain, "--into", "unread"}, "wc -c * > sizes")
 	require.NoError(f, os.Remove(filepath.Join(plain, "metadata")))
 	f.expectFailure([]string{"--from", plain}, "the dump is incomplete")
+}
+
+// testStalledCreation has an import that stalls before it creates its table. Its rerun completes, and the table is renamed.
+func testStalledCreation(f *fixture) {
+	testmysql.Execute(f, f.source, "CREATE TABLE orders (id INT PRIMARY KEY)", "INSERT INTO orders VALUES (1)")
+	pool := transport.NewPool(transport.TCP{})
+	defer pool.Close()
+	rerun := sync.OnceFunc(func() { // At the note about the source's sql_mode.
+		f.runImport("--from", f.getLocation())
+		f.cluster.Execute(f.target, "RENAME TABLE "+f.database+".orders TO "+f.database+".sales")
+	})
+	controller := controlclient.New(pool, f.cluster.ListAddresses(cluster.RoleController))
+	_, err := importer.Run(f.Context(), importer.Config{Pool: pool, Controller: controller, Locations: []string{f.getLocation()}, OnMessage: func(string) { rerun() }})
+	require.ErrorContains(f, err, "renamed or created again outside the import")
+	f.cluster.Execute(f.target, "CREATE TABLE "+f.database+".orders (id INT PRIMARY KEY)")
 }
 
 // SHOW CREATE TABLE prints '?' for an emoji.

@@ -40,7 +40,7 @@ func TestImport(t *testing.T) {
 	}{
 		{"types", "mysql", testTypes}, {"types", "mariadb", testTypes}, {"keys", "mysql", testKeyRanges}, {"keys", "mariadb", testKeyRanges},
 		{"check", "mysql", testCheck}, {"values", "mysql", testRefusedValues}, {"merge", "mysql", testMerge}, {"account", "mysql", testAccount},
-		{"dump", "mariadb", testDump}, {"emoji", "mysql", testReplacedCharacters}, {"emoji", "mariadb", testReplacedCharacters},
+		{"dump", "mariadb", testDump}, {"stalled", "mariadb", testStalledCreation}, {"emoji", "mysql", testReplacedCharacters}, {"emoji", "mariadb", testReplacedCharacters},
 		{"resume", "mysql", testResume}, {"resume", "mariadb", testResume},
 		{"exchange", "mysql", testExchangedTables}, {"exchange", "mariadb", testExchangedTables}, {"grants", "mysql", testTableGrants}, {"grants", "mariadb", testTableGrants},
 		{"reset", "mysql", testResetBinlog}, {"reset", "mariadb", testResetBinlog},

@@ -92,6 +92,36 @@ func (c *testCluster) holdChangesFrom(host string, passedCount int) (isHolding f
 	}
 }
 
+func TestRestoreContinuesBesideUnrelatedNewTable(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		orders, items, config := c.createTable("orders", "", 1), c.createTable("items", "", 1), c.newBackupConfig()
+		require.NoError(c.t, c.insertRows(items, 1, 0, 1))
+		_, err := backup.Create(c.ctx, config)
+		require.NoError(c.t, err)
+		require.NoError(c.t, c.changeSchema(newDropTable(orders.Table.Id)))
+		require.NoError(c.t, c.changeSchema(newDropTable(items.Table.Id)))
+
+		result := make(chan error, 1)
+		config.Pool = transport.NewPool(c.network.NewHost("stalled"))
+		defer config.Pool.Close()
+		config.Controller = controlclient.New(config.Pool, c.addresses)
+		const changeCountBeforeSecondTable = 3
+		isHolding, release := c.holdChangesFrom("stalled", changeCountBeforeSecondTable)
+		go func() {
+			_, err := backup.Restore(c.ctx, config)
+			result <- err
+		}()
+		c.waitUntil("the restore stalls", isHolding)
+		c.createTable("unrelated", "", 1)
+		release()
+		require.NoError(c.t, <-result)
+		_, err = c.watcher.Refresh(c.ctx)
+		require.NoError(c.t, err)
+		items = c.getTable("items")
+		require.Equal(c.t, 1, c.countRows(items, items.Primary))
+	})
+}
+
 // The rerun's tables are in use, and one is dropped, when the first run continues to create them.
 func TestStalledRestoreCreatesNoTableAfterItsRerun(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {

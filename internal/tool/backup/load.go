@@ -62,7 +62,7 @@ type tableLoad struct {
 }
 
 // errTableInUse ends a restore without the advice to drop its tables.
-var errTableInUse = errors.New("was created or completed by another process, such as a second run of this restore; this run has stopped")
+var errTableInUse = errors.New("was created or completed by another process, such as a client or a second run of this restore; this run has stopped")
 
 // findRestoredTable returns the table of target that j is loading for its own table.
 func (j *restoreJob) findRestoredTable(target *catalog.Snapshot, table *protocol.Table) (*rowcodec.Schema, error) {

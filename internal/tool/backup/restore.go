@@ -210,9 +210,13 @@ func (s *session) changeSchemaIf(ctx context.Context, subject string, request *p
 
 func checkNoTables(current *catalog.Snapshot) error {
 	if tables := current.Permanent.Tables; len(tables) > 0 {
-		return fmt.Errorf("table %s %w", tables[0].FormatName(), errTableInUse)
+		return newUsedClusterError(tables[0])
 	}
 	return nil
+}
+
+func newUsedClusterError(table *protocol.Table) error {
+	return fmt.Errorf("a whole restore needs a cluster without tables, but table %s %w", table.FormatName(), errTableInUse)
 }
 
 // createObject is changeSchema that fails once a whole restore has been completed by another process. A partial one has only its name as a fence.
@@ -222,8 +226,10 @@ func (s *session) createObject(ctx context.Context, job *restoreJob, subject str
 	}
 	return s.changeSchemaIf(ctx, subject, request, func(current *catalog.Snapshot) error {
 		tables := current.Permanent.Tables
-		if index := slices.IndexFunc(tables, func(table *protocol.Table) bool { return table.LoadId == 0 }); index >= 0 {
-			return fmt.Errorf("table %s %w", tables[index].FormatName(), errTableInUse)
+		// All tables are published at once, so one that is still being loaded shows that any usable one is unrelated.
+		isLoading := slices.ContainsFunc(tables, func(table *protocol.Table) bool { return table.LoadId == job.loadID })
+		if index := slices.IndexFunc(tables, func(table *protocol.Table) bool { return table.LoadId == 0 }); index >= 0 && !isLoading {
+			return newUsedClusterError(tables[index])
 		}
 		return nil
 	})

@@ -52,9 +52,10 @@ func (j *job) runCopy(ctx context.Context) (summary Summary, err error) {
 		}
 	}
 	if errors.Is(err, ingest.ErrTableChanged) { // Another process may have ended at the same time.
-		if summary.IsPublished, _ = j.isPublished(ctx); summary.IsPublished {
-			summary.WasPublished = true
-			return summary, nil
+		if published, _, _ := j.findPublishedTables(ctx); published != nil {
+			summary.WasPublished, err = j.isPublished(ctx)
+			summary.IsPublished = summary.WasPublished
+			return summary, err
 		}
 	}
 	if err != nil {

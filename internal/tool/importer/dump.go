@@ -30,13 +30,16 @@ const (
 	databaseSchemaSuffix = "-schema-create.sql"
 	// sizesFile has the output of "wc -c *".
 	sizesFile = "sizes"
+	// dataSuffix matches what follows the table in the name of a data file.
+	dataSuffix = `(?:\.\d{5,})*\.(?:sql|dat)(?:\.\w+)*$`
 )
 
 var (
 	compressedSuffixPattern = regexp.MustCompile(`\.(gz|zst)$`)
 	// A file is DATABASE.TABLE, followed by one of these.
 	schemaFilePattern = regexp.MustCompile(`^(.+)-schema(?:-(view|triggers|sequence))?\.sql$`)
-	dataFilePattern   = regexp.MustCompile(`^(.+?)((?:\.\d{5,})*)\.(?:sql|dat)(?:\.\w+)*$`)
+	dataFilePattern   = regexp.MustCompile(`^(.+?)` + dataSuffix)
+	dataSuffixPattern = regexp.MustCompile(`^` + dataSuffix)
 
 	createTablePattern = regexp.MustCompile("(?ms)^CREATE TABLE (?:IF NOT EXISTS )?`((?:[^`]|``)+)`(.*);\\s*\\z")
 	collationPattern   = regexp.MustCompile(`COLLATE (\w+)`)
@@ -156,8 +159,8 @@ func (d *dump) readDefinitions(context.Context) (*definitions, error) {
 		} else if isTableFile && match != nil && objects[match[1]] == nil { // A view's file sorts before that of its placeholder.
 			objects[match[1]] = d.readTable(fileName, match[1])
 		} else if data := dataFilePattern.FindStringSubmatch(rest); isTableFile && match == nil && data != nil {
-			stem := data[1] + data[2] // A table's name can end like a chunk number. Its schema file sorts before its data.
-			for stem != data[1] && objects[stem] == nil {
+			stem := strings.TrimSuffix(rest, filepath.Ext(rest)) // A table's name can end like a chunk number or a suffix. Its schema file sorts before its data.
+			for stem != data[1] && (objects[stem] == nil || !dataSuffixPattern.MatchString(rest[len(stem):])) {
 				stem = strings.TrimSuffix(stem, filepath.Ext(stem))
 			}
 			dataFiles[stem] = append(dataFiles[stem], fileName)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/ingest"
@@ -99,7 +100,15 @@ func (j *job) createTable(ctx context.Context, planned *PlannedTable, status *pr
 		planned.request.PartitionCount = max(planned.request.PartitionCount, uint32(busyCount))
 	}
 	operation := &protocol.ChangeSchemaRequest_CreateTable{CreateTable: planned.request}
-	return j.changeSchema(ctx, &protocol.ChangeSchemaRequest{Operation: operation}, sqlerror.TableExists)
+	// While this process stalled, another may have published the tables, and one may have been dropped or renamed since.
+	fencedCtx := controlclient.WithSchemaPrecondition(ctx, func() error {
+		published, _, err := j.findPublishedTables(ctx)
+		if published != nil {
+			return ingest.ErrTableChanged
+		}
+		return err
+	})
+	return j.changeSchema(fencedCtx, &protocol.ChangeSchemaRequest{Operation: operation}, sqlerror.TableExists)
 }
 
 // loadingTables are the planned tables in one version of the catalog.
