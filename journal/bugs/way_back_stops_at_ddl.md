@@ -13,5 +13,6 @@
   `DROP /*!80019 CHECK */`, because a consumer that skips comments would drop a column.
 - **Cost:** Every replica copies a table twice, instead of once, when it loses its partitioning. A source's table may gain `PARTITION BY KEY`.
 - **Still open:** MariaDB cannot read the row format of `JSON` (`mariadb_replica_stops_at_json`). Text for it alone would change the offsets of a file,
-  and other consumers announce MariaDB's capabilities too. A source still stops at DDL on an index that it lacks, such as one that it dropped by itself while it was followed (`way_back_stops_at_missing_index`).
+  and other consumers announce MariaDB's capabilities too.
+- **Fixed later:** [An index that the source had dropped by itself](way_back_stops_at_missing_index.md).
 - **Test:** `TestWayBackFollowsSchemaChanges` in `test/migration`.

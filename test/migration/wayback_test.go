@@ -11,30 +11,39 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
-	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
 // startWayBack imports the tables that statements create, cuts over, and makes the source a replica of the cluster.
 func startWayBack(t *testing.T, isMariaDB bool, statements ...string) *migration {
+	m := newMigrationWithArchive(t, isMariaDB, statements...)
+	m.cutOverAndReverse(isMariaDB)
+	return m
+}
+
+func newMigrationWithArchive(t *testing.T, isMariaDB bool, statements ...string) *migration {
 	var server *testmysql.Source
-	template := "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '%s', SOURCE_PORT = %s, SOURCE_USER = 'root', SOURCE_LOG_FILE = '%s', SOURCE_LOG_POS = %s"
 	if isMariaDB {
 		server = testmysql.StartMariaDBSource(t, "--relay-log=relay")
-		template = strings.NewReplacer("REPLICATION SOURCE", "MASTER", "SOURCE_", "MASTER_").Replace(template)
 	} else {
 		server = testmysql.StartMySQLSource(t, "--relay-log=relay")
 	}
 	c := clustertest.Start(t, cluster.Options{ControllerCount: 1, StoreCount: 1, ReplicationFactor: 1, Archive: new(filepath.Join(t.TempDir(), "archive"))})
-	m := newMigration(t, c, "shop", []*testmysql.Source{server}, statements...)
+	return newMigration(t, c, "shop", []*testmysql.Source{server}, statements...)
+}
+
+func (m *migration) cutOverAndReverse(isMariaDB bool) {
+	template := "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '%s', SOURCE_PORT = %s, SOURCE_USER = 'root', SOURCE_LOG_FILE = '%s', SOURCE_LOG_POS = %s"
+	if isMariaDB {
+		template = strings.NewReplacer("REPLICATION SOURCE", "MASTER", "SOURCE_", "MASTER_").Replace(template)
+	}
 	m.execute("SET GLOBAL /*!80000 super_read_only = ON, GLOBAL */ read_only = ON")
-	require.NoError(t, m.startImporter("--cutover").waitForExit())
+	require.NoError(m.t, m.startImporter("--cutover").waitForExit())
 	status, err := listRows("SHOW BINARY LOG STATUS", m.target)
-	require.NoError(t, err)
+	require.NoError(m.t, err)
 	fields := strings.Split(status[0], "|")
-	host, port, _ := net.SplitHostPort(c.Routers[0].Address)
+	host, port, _ := net.SplitHostPort(m.cluster.Routers[0].Address)
 	m.execute(fmt.Sprintf(template, host, port, fields[0], fields[1]), "START REPLICA")
-	return m
 }
 
 // applyOnWayBack runs statements in the cluster, and returns an error if the source's replication stops before their end.
@@ -73,16 +82,21 @@ func TestWayBackFollowsSchemaChanges(t *testing.T) {
 	}
 }
 
-// The source drops the index that it had generated for a foreign key, and logs nothing about that.
-func TestWayBackDropsIndexThatTheSourceLacks(t *testing.T) {
+// While it is followed, the source drops one index that it had generated for a foreign key, and replaces another. It logs neither.
+func TestWayBackHasTheIndexesOfTheSource(t *testing.T) {
 	t.Parallel()
-	m := startWayBack(t, true, "CREATE TABLE orders (id INT PRIMARY KEY)",
-		"CREATE TABLE items (id INT PRIMARY KEY, order_id INT, quantity INT, FOREIGN KEY (order_id) REFERENCES orders (id))")
-	m.execute("ALTER TABLE items ADD INDEX by_quantity (order_id, quantity)")
-	knownissue.Expect(t, "way_back_stops_at_missing_index", func() error {
-		if err := m.applyOnWayBack("ALTER TABLE items RENAME INDEX order_id TO by_order"); err != nil {
-			return knownissue.NewViolation("%v", err)
-		}
-		return nil
-	})
+	m := newMigrationWithArchive(t, true, "CREATE TABLE orders (id INT PRIMARY KEY)",
+		"CREATE TABLE items (id INT PRIMARY KEY, order_id INT, quantity INT, FOREIGN KEY (order_id) REFERENCES orders (id))",
+		"CREATE TABLE refunds (id INT PRIMARY KEY, order_id INT, CONSTRAINT old_key FOREIGN KEY (order_id) REFERENCES orders (id))")
+	require.NoError(t, m.startImporter().waitForExit())
+	m.execute("ALTER TABLE items ADD INDEX by_quantity (order_id, quantity)", "ALTER TABLE refunds DROP FOREIGN KEY old_key",
+		"ALTER TABLE refunds ADD CONSTRAINT new_key FOREIGN KEY (order_id) REFERENCES orders (id)")
+	m.cutOverAndReverse(true)
+	const listIndexes = "SELECT DISTINCT table_name, index_name FROM information_schema.statistics WHERE table_schema = DATABASE()"
+	expected, err := listRows(listIndexes, m.sources[0])
+	require.NoError(t, err)
+	actual, err := listRows(listIndexes, m.target)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	require.NoError(t, m.applyOnWayBack("ALTER TABLE items RENAME INDEX by_quantity TO order_id", "ALTER TABLE refunds RENAME INDEX new_key TO by_order"))
 }

@@ -190,7 +190,9 @@ func (c Compiler) convertRowList(subject []*Expression, candidates [][]*Expressi
 // spreadBoundNulls makes each row with a bound NULL all NULL, so that a subject without a match gives NULL. MySQL
 // searches a constant list for a subject that is never NULL as it does a list of single values, unless it has a literal NULL.
 func (c Compiler) spreadBoundNulls(candidates [][]*Expression) {
-	isNull := func(candidate *Expression) bool { return candidate.isKnown() && inspectConstant(c, candidate, Value.IsNull) }
+	isNull := func(candidate *Expression) bool {
+		return candidate.isKnown() && inspectConstant(c, candidate, Value.IsNull)
+	}
 	var nullRows [][]*Expression
 	for _, row := range candidates {
 		if slices.ContainsFunc(row, func(candidate *Expression) bool { return !candidate.isFolded && isNull(candidate) }) {

@@ -131,6 +131,9 @@ func (s *Source) readFinalPosition(ctx context.Context) (end Position, obstacle 
 // deleted and rolled back rows. It then ends the import for good, since the way back writes the sources' binlogs.
 func (j *job) completeCutover(ctx context.Context) error {
 	catalog, err := j.Target.Watcher.Refresh(ctx)
+	if err == nil {
+		err = j.alignGeneratedIndexes(ctx, catalog)
+	}
 	if err != nil {
 		return err
 	}
