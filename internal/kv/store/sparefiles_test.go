@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,7 +31,7 @@ func newTestSpareFileFS(t *testing.T, disk *simdisk.Disk, isFull *atomic.Bool) *
 func TestSpareFilesAreRecycledAndSurvivePowerLoss(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const flushCount, keyCount, syncsPerPowerLoss = 6 * spareFileCount, 5, 61
+		const flushCount, flushesPerPause, keyCount, syncsPerPowerLoss = 6 * spareFileCount, 6, 5, 61
 		var isFull atomic.Bool
 		disk := simdisk.New()
 		fileSystem := newTestSpareFileFS(t, disk, &isFull)
@@ -79,6 +80,10 @@ func TestSpareFilesAreRecycledAndSurvivePowerLoss(t *testing.T) {
 			require.NoError(t, db.Set(fmt.Append(nil, count%keyCount), fmt.Append(nil, count), pebble.NoSync))
 			require.NoError(t, db.Flush())
 			flushedCount.Store(count)
+			// L0StopWritesThreshold counts sublevels of keyCount files each, so it lets flushes take all spare files.
+			if count%flushesPerPause == 0 {
+				time.Sleep(time.Millisecond) // Returns once the compactions and deletions have ended.
+			}
 		}
 		close(stop)
 		checker.Wait()
