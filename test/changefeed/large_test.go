@@ -3,17 +3,36 @@ package changefeed
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"github.com/go-mysql-org/go-mysql/replication"
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
+	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
 )
 
 func TestLargeTransactionsArriveWhole(t *testing.T) {
 	t.Parallel()
 	testLargeTransactions(t, startSmallFixture(t))
+}
+
+// executeIdempotent repeats statement after a timeout, which large rows can cause on starved CPUs.
+func (f *fixture) executeIdempotent(statement string, arguments ...any) {
+	f.t.Helper()
+	clustertest.WaitUntil(f.t, waitTimeout, func() error {
+		_, err := f.db.Exec(statement, arguments...)
+		if !errors.Is(err, &mysql.MySQLError{Number: uint16(sqlerror.Retryable)}) && !errors.Is(err, &mysql.MySQLError{Number: uint16(sqlerror.OutcomeUnknown)}) {
+			require.NoError(f.t, err, statement)
+		} else {
+			f.t.Logf("%.30s: %v", statement, err)
+		}
+		return err
+	})
 }
 
 // The backlog exceeds a segment, and each transaction exceeds a record, a page, a read of blocks and a rows event.
@@ -28,9 +47,9 @@ func testLargeTransactions(t *testing.T, f *fixture) {
 	for id := range rowCount {
 		arguments = append(arguments, id, content)
 	}
-	_, err := f.db.Exec("INSERT INTO files VALUES (?, 0, ?)"+strings.Repeat(", (?, 0, ?)", rowCount-1), arguments...)
-	require.NoError(t, err)
-	f.Execute(f.db, "UPDATE files SET version = 1", "DELETE FROM files")
+	f.executeIdempotent("INSERT IGNORE INTO files VALUES (?, 0, ?)"+strings.Repeat(", (?, 0, ?)", rowCount-1), arguments...)
+	f.executeIdempotent("UPDATE files SET version = 1 WHERE version = 0")
+	f.executeIdempotent("DELETE FROM files")
 	f.Restart(f.Collectors[0])
 	require.Equal(t, countTransactions(start)+3, countTransactions(f.readStatus(f.db)))
 
