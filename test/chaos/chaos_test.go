@@ -73,7 +73,8 @@ func TestAllFaults(t *testing.T) {
 	}
 }
 
+// Most audits conflict with a transfer. On busy CPUs, one commits about every 2 s.
 func TestLoadOnRunningCluster(t *testing.T) {
 	c := clustertest.Start(t, cluster.Options{StoreCount: 4})
-	runChaos(t, "load", "--dir", c.Directory, "--duration=8s")
+	runChaos(t, "load", "--dir", c.Directory, "--duration=30s")
 }
