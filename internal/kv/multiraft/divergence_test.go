@@ -1,9 +1,13 @@
 package multiraft
 
 import (
+	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
@@ -31,4 +35,29 @@ func TestAppendConflictsOnlyWithCommittedEntries(t *testing.T) {
 		}
 		require.Equal(t, test.expected, g.conflictsWithCommitted(message), "%+v", test)
 	}
+}
+
+// The replica starts from a snapshot at entry 5 of term 2, which a leader of term 4 has committed. The leader of term 3 had another entry there.
+func TestOnlyACommittedConflictHaltsAReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startNodeScript(t)
+		partition := &protocol.Descriptor{PartitionId: scriptPartitionID, Generation: 1, NextReplicaId: 4}
+		for id := uint64(1); id <= 3; id++ {
+			partition.Replicas = append(partition.Replicas, &protocol.Replica{ReplicaId: id, StoreId: id, Address: fmt.Sprintf("store%d:1", id)})
+		}
+		group, err := s.node.AddGroup(GroupConfig{Partition: partition, AppliedIndex: 5, AppliedTerm: 2, StateMachine: s})
+		require.NoError(t, err)
+		for commitIndex, expected := range []bool{false, false, false, false, false, true} {
+			s.sendBatch(2, &protocol.RaftMessage{
+				PartitionId: scriptPartitionID, Type: int32(raftpb.MsgApp), To: localID, From: 2, Term: 3, LogTerm: 1, Index: 4,
+				Commit: uint64(commitIndex), Entries: []*protocol.RaftEntry{{Term: 3, Index: 5}},
+			})
+			time.Sleep(time.Millisecond)
+			s.node.mu.Lock()
+			isDiverged, acknowledged := group.isDiverged, group.lastAcknowledged
+			s.node.mu.Unlock()
+			require.Equal(t, expected, isDiverged, "commit index %d", commitIndex)
+			require.Zero(t, acknowledged)
+		}
+	})
 }
