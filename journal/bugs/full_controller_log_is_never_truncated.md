@@ -7,5 +7,5 @@
 - **Fix:** A controller flushes at every tick while its log is full. Its segments start at 4 MiB.
 - **Cost:** A new controller's log takes 12 MiB instead of 768 KiB.
 - **What remains:** A full controller keeps no log for a lagging member, and a full member copies no snapshot. One of three can thus fall behind until it has space, and the group then
-  tolerates no failure. A log of an earlier release can still have small segments. A store's flush still needs growth of its log.
+  tolerates no failure. A log of an earlier release can still have small segments. Stores had [the same mistake](full_store_keeps_unflushed_log.md).
 - **Tests:** `TestFullLogIsTruncatedWithoutFurtherGrowth` and `TestLargeCatalogFitsIntoTheSegmentsOfANewLog` in `controller`.

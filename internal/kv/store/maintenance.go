@@ -30,6 +30,9 @@ type maintainer struct {
 	lastTruncation time.Time
 	// flushedLogBytes is the least size of the log since the last flush.
 	flushedLogBytes uint64
+	// hasUnflushedEntries is set on a full disk if the last truncation found an applied entry that no table file has.
+	hasUnflushedEntries bool
+
 	availableBytes  uint64 // The free space of the log's disk at the last tick.
 	retention       retentionPolicy
 	ballastWarnings rate.Sometimes
@@ -85,7 +88,7 @@ func (m *maintainer) tick() error {
 		flushDelay, truncationDelay = fullDiskFlushInterval, 0
 		m.releaseSpareLogFiles()
 	}
-	if m.node.IsLogFull() && m.config.KeepsSpareFiles {
+	if m.node.IsLogFull() && m.config.KeepsSpareFiles || m.hasUnflushedEntries && time.Since(m.lastFlush) > flushDelay {
 		// A full log has no growth, but the entries that were applied during the last flush still occupy it.
 		m.spawn(func() {
 			ctx, cancel := context.WithTimeout(m.ctx, maintenanceInterval)
@@ -150,7 +153,7 @@ func (m *maintainer) releaseSpareLogFiles() {
 // truncateLogs discards the entries, and the logs of destroyed replicas, that
 // Pebble's files have made unnecessary.
 func (m *maintainer) truncateLogs() error {
-	m.lastTruncation = time.Now()
+	m.lastTruncation, m.hasUnflushedEntries = time.Now(), false
 	m.recordPebbleMetrics(m.db.Metrics())
 	durable, err := m.db.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
 	if err != nil {
@@ -162,10 +165,12 @@ func (m *maintainer) truncateLogs() error {
 	for _, partitionID := range slices.Concat(m.log.ListGroups(), m.node.ListUnusedClaims()) {
 		if r := m.replicas.get(partitionID); r != nil {
 			var applied protocol.AppliedState
-			if stored, _ := m.log.GetState(partitionID); stored.LastIndex > stored.BaseIndex &&
-				seek(r.appliedKey) && applied.UnmarshalVT(durable.Value()) == nil && applied.ReplicaId == r.replicaID && m.ctx.Err() == nil {
+			stored, _ := m.log.GetState(partitionID)
+			hasEntries := stored.LastIndex > stored.BaseIndex
+			if hasEntries && seek(r.appliedKey) && applied.UnmarshalVT(durable.Value()) == nil && applied.ReplicaId == r.replicaID && m.ctx.Err() == nil {
 				r.group.TruncateLog(applied.Index, m.retention.getRetention(r.sizeBytes.Load()))
 			}
+			m.hasUnflushedEntries = m.hasUnflushedEntries || m.diskFull.Load() && hasEntries && applied.Index < r.appliedIndex.Load()
 		} else if seek(getRecordKey(partitionID, kindTombstone)) {
 			err = errors.Join(err, m.dropLog(partitionID))
 		}
