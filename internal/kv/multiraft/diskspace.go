@@ -51,6 +51,13 @@ func (n *Node) reviewDisks(peers []*peer) {
 	}
 }
 
+// HasVoterWithSpace reports whether reviewDisks has a voter to hand over to, once that has caught up.
+func (g *Group) HasVoterWithSpace() bool {
+	g.node.mu.Lock()
+	defer g.node.mu.Unlock()
+	return slices.ContainsFunc(g.members, func(m *member) bool { return m.canSucceed() && !m.peer.performance.disk.IsFull })
+}
+
 // NeedsExhaustedDisk reports whether every live quorum includes a peer with DiskState.IsExhausted.
 // It locks only while the store has such a peer.
 func (g *Group) NeedsExhaustedDisk() bool {

@@ -197,14 +197,18 @@ func (n *Node) takeObservation(peers []*peer, now time.Time) slowness.Observatio
 	return observation
 }
 
+// canSucceed reports whether m could lead after it has applied the log.
+func (m *member) canSucceed() bool {
+	return m.peer != nil && m.peer.live && m.IsNewVoter() && m.HasRows() && !m.lag.needsSnapshot
+}
+
 // listSuccessors returns the voters that can serve at once, or none during a transfer.
 func (g *Group) listSuccessors() (candidates []*member) {
 	if g.raw.BasicStatus().LeadTransferee != raft.None {
 		return nil
 	}
 	for _, m := range g.members {
-		if m.peer != nil && m.peer.live && m.IsNewVoter() && m.HasRows() && !m.lag.needsSnapshot &&
-			m.applied >= g.announceIndex && g.node.config.Log.GetBytesAfter(g.id, m.applied) <= maxInflightBytes {
+		if m.canSucceed() && m.applied >= g.announceIndex && g.node.config.Log.GetBytesAfter(g.id, m.applied) <= maxInflightBytes {
 			candidates = append(candidates, m)
 		}
 	}

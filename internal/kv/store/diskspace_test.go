@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -118,6 +119,22 @@ func TestFullLeaderHandsOverBesideAStoppedVoter(t *testing.T) {
 	disks[0].setFreeBytes(400 << 20)
 	c.waitUntil("the store is full", c.stores[0].diskFull.Load)
 	c.put(makeKey(0), "second")
+}
+
+func TestFullLeaderRefusesNoWriteForGoodBeforeItsHandover(t *testing.T) {
+	c, disks := startLimitedCluster(t, 3)
+	s := c.stores[0]
+	disks[0].setFreeBytes(400 << 20)
+	for deadline := time.Now().Add(time.Minute); ; {
+		isFull := s.diskFull.Load()
+		code := s.Write(t.Context(), statemachine.NewRawWrite([]statemachine.RawPair{{Key: makeKey(1)}})).Failure.GetCode()
+		require.NotEqual(t, protocol.FailureCode_DISK_FULL, code)
+		if isFull && code == protocol.FailureCode_NOT_LEADER {
+			return
+		}
+		require.True(t, time.Now().Before(deadline), "the store still leads")
+		time.Sleep(time.Millisecond)
+	}
 }
 
 func TestFollowerKeepsTheSpaceToDeleteItsReplica(t *testing.T) {

@@ -132,7 +132,11 @@ func (w *write) accept(r *replica, payload []byte) *protocol.Failure {
 	s.recordRouterTime(w.request.IssuedAt) // A lock can pass its row on before the write is applied.
 	w.replica, w.proposal = r, multiraft.Proposal{Write: payload, Owner: w, IsUrgent: w.request.IsUrgent, IsDeferrable: w.request.IsDeferrable}
 	if s.diskFull.Load() && !s.config.WritesBelowReserve && !isAllowedOnFullDisk(&w.request) {
-		return protocol.NewFailure(protocol.FailureCode_DISK_FULL, "store %d has less than %d bytes of free disk space", s.config.Identity.StoreId, s.config.DiskReserveBytes)
+		code := protocol.FailureCode_DISK_FULL
+		if r.group.HasVoterWithSpace() { // The client retries until the handover.
+			code = protocol.FailureCode_OVERLOADED
+		}
+		return protocol.NewFailure(code, "store %d has less than %d bytes of free disk space", s.config.Identity.StoreId, s.config.DiskReserveBytes)
 	}
 	if r.group.NeedsExhaustedDisk() && !s.config.WritesBelowReserve && !isAllowedOnFullDisk(&w.request) {
 		return protocol.NewFailure(protocol.FailureCode_DISK_FULL, "partition %d has no majority with free disk space", r.id)
