@@ -18,5 +18,5 @@
 - **Cost:** With five replicas and a zone down, two thirds of the partitions need all three running voters; before, they tolerated one more failure after 10 s.
   No choice among those three has both properties: a quorum without the single voter of one zone is a quorum of the other. A fourth copy would, but a zone's outage is meant to copy nothing.
   A drain waits while the other stores of its zone are down.
-- **What remains:** A zone that is dead, drained or full has no store to wait for, so its replicas go to the others. A learner that substitutes for a failed voter can be in the other voter's zone.
+- **What remains:** A zone that is dead, drained or full has no store to wait for, so its replicas go to the others.
 - **Test:** `zonemajority_test.go` in `internal/control/placement`, and `TestManualMoveBesideADemotedStoreGivesNoZoneAMajority`. `TestAbsentZoneIsNotCopied` expected the three voters, and now forbids them.

@@ -32,7 +32,8 @@ func (u *update) grantSubstitutions(queries []*protocol.WitnessQuery) error {
 		}
 		entry := s.directory.mergeRoute(&protocol.Route{Partition: partition})
 		granted := s.substitutions[partition.PartitionId].GetSubstitution()
-		isFree := granted == nil || (granted.VoterId == requested.VoterId && granted.LearnerId == requested.LearnerId)
+		isFree := granted == nil && !s.stores.givesZoneAMajority(partition, requested) ||
+			(granted != nil && granted.VoterId == requested.VoterId && granted.LearnerId == requested.LearnerId)
 		if entry != nil && isFree && !proto.Equal(granted, requested) {
 			record := proto.CloneOf(query)
 			u.putRecord(newKey(routeTag, entry.start...), entry.route)
@@ -41,6 +42,26 @@ func (u *update) grantSubstitutions(queries []*protocol.WitnessQuery) error {
 		}
 	}
 	return nil
+}
+
+// givesZoneAMajority reports whether the voter and the learner of requested would be a quorum in one of at least three zones,
+// whose loss could then lose acknowledged writes. The caller holds mu.
+func (t *storeTable) givesZoneAMajority(partition *protocol.Descriptor, requested *protocol.Substitution) bool {
+	getZone := func(storeID uint64) string { return t.byID[storeID].getRecord().GetZone() }
+	zone := getZone(partition.FindReplica(requested.VoterId).GetStoreId())
+	if zone != getZone(partition.FindReplica(requested.LearnerId).GetStoreId()) {
+		return false
+	}
+	spansZones := slices.ContainsFunc(partition.Replicas, func(replica *protocol.Replica) bool {
+		return replica.IsOldVoter() && getZone(replica.StoreId) != zone
+	})
+	zones := map[string]bool{}
+	for _, state := range t.byID {
+		if !state.record.Draining && t.getPlacementState(state) <= placement.StoreAbsent {
+			zones[state.record.Zone] = true
+		}
+	}
+	return spansZones && len(zones) > 2
 }
 
 // deleteEndedSubstitutions deletes the grants that the routes saved with u make unnecessary.

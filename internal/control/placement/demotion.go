@@ -32,9 +32,13 @@ func (p *partition) listDemotableVoters() []*store {
 	remaining := slices.DeleteFunc(slices.Clone(p.voters), (*store).isDemotable)
 	if hasZoneMajority(remaining) && !hasZoneMajority(p.voters) {
 		// One stays, so that each quorum spans two zones. Four voters need no report from it after a reboot.
-		keptIndex := slices.IndexFunc(demotable, func(s *store) bool { return s.State != StoreLost && !hasZoneMajority(append(remaining, s)) })
-		if keptIndex >= 0 {
-			return slices.Delete(demotable, keptIndex, keptIndex+1)
+		for _, allowsLost := range []bool{false, true} {
+			canStay := func(s *store) bool {
+				return (allowsLost || s.State != StoreLost) && !hasZoneMajority(append(remaining, s))
+			}
+			if keptIndex := slices.IndexFunc(demotable, canStay); keptIndex >= 0 {
+				return slices.Delete(demotable, keptIndex, keptIndex+1)
+			}
 		}
 	}
 	return demotable

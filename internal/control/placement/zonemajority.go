@@ -45,12 +45,12 @@ func (s selector) selectAcrossZones(kept, draining []*store) (target placement, 
 }
 
 // shouldKeepVoters reports whether a repair that would create a zone majority waits for a store that is down instead.
-// A sole voter, a lost voter and a joint configuration need their repair at once.
+// A sole voter, a lost one of up to three and a joint configuration need their repair at once.
 func (s selector) shouldKeepVoters() bool {
 	p := s.partition
 	s.maxZoneVoterCount = p.group.ReplicaCount / 2
-	hasLostVoter := slices.ContainsFunc(p.voters, func(voter *store) bool { return voter.State == StoreLost })
-	return len(p.voters) > 1 && !hasLostVoter && !p.descriptor.IsJoint() && !hasZoneMajority(p.voters) && s.shouldAwaitZone(p.voters)
+	isUrgent := len(p.voters) <= 3 && slices.ContainsFunc(p.voters, func(voter *store) bool { return voter.State == StoreLost })
+	return len(p.voters) > 1 && !isUrgent && !p.descriptor.IsJoint() && !hasZoneMajority(p.voters) && s.shouldAwaitZone(p.voters)
 }
 
 func (s selector) hasZoneCapacity(candidate *store, voters []*store) bool {

@@ -160,3 +160,32 @@ func TestRepairWithoutASpareInTheSmallerZoneAwaitsTheAbsentZone(t *testing.T) {
 		m.checkMembership(5, 3)
 	}
 }
+
+// Stores 1 and 4 are in zone0. Each partition is left with three running voters, two of which share a zone.
+func TestLostVotersOfFiveGiveNoZoneAMajority(t *testing.T) {
+	for _, storeCount := range []int{6, 12} {
+		for name, injectFault := range map[string]func(*model){
+			"in an outage": func(m *model) {
+				m.setZoneState("zone0", StoreAbsent)
+				m.runFor(time.Minute)
+				m.getStore(1).State = StoreLost
+			},
+			"two at once": func(m *model) { m.getStore(1).State, m.getStore(2).State = StoreLost, StoreLost },
+		} {
+			t.Run(fmt.Sprint(name, " of ", storeCount), func(t *testing.T) {
+				t.Parallel()
+				m := newModel(t, modelOptions{storeCount: storeCount, zoneCount: 3, replicaCount: 5})
+				injectFault(m)
+				m.runFor(time.Minute)
+				for _, storeID := range []uint64{4, 7, 10}[:storeCount/3-1] {
+					m.getStore(storeID).State = StoreUp
+				}
+				m.runUntilQuiet(10*time.Minute, time.Minute)
+				m.requireNoZoneMajority()
+				for _, p := range m.cluster.Partitions {
+					require.Nil(t, p.Route.Partition.FindReplicaOnStore(1))
+				}
+			})
+		}
+	}
+}

@@ -17,9 +17,10 @@ import (
 // new voters. The controller grants one voter and one learner, and tells a restarted voter to wait
 // for the learners' reports. No write is accepted meanwhile. See journal/substitution.md.
 type substitution struct {
-	learnerID   uint64 // Zero without a grant.
-	absentID    uint64
-	lastRequest time.Time
+	learnerID    uint64 // Zero without a grant.
+	absentID     uint64
+	lastRequest  time.Time
+	requestCount int
 }
 
 // findAbsentVoter returns the voter that learnerID may replace for voterID, or nil.
@@ -86,16 +87,14 @@ func (g *Group) tickSubstitution(now time.Time) bool {
 	if g.hasLiveQuorum() || g.recovery.isActive() || g.id == protocol.ControllerPartitionID {
 		return false
 	}
-	index := slices.IndexFunc(g.members, func(m *member) bool {
-		return g.findReplaceableVoter(m.ReplicaId) != nil
-	})
-	if index >= 0 && now.Sub(g.substitution.lastRequest) >= probeInterval {
+	learners := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool { return g.findReplaceableVoter(m.ReplicaId) == nil })
+	if len(learners) > 0 && now.Sub(g.substitution.lastRequest) >= probeInterval {
+		learner := learners[g.substitution.requestCount%len(learners)] // The controller refuses one in the voter's zone.
 		g.substitution.lastRequest = now
-		g.requestWitness(&protocol.Substitution{
-			Generation: g.partition.Generation, VoterId: g.replicaID, LearnerId: g.members[index].ReplicaId,
-		})
+		g.substitution.requestCount++
+		g.requestWitness(&protocol.Substitution{Generation: g.partition.Generation, VoterId: g.replicaID, LearnerId: learner.ReplicaId})
 	}
-	return index >= 0
+	return len(learners) > 0
 }
 
 func (g *Group) receiveGrant(grant *protocol.Substitution) {

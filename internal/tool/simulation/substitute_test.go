@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
 
 func shortenDeadTimeout(o *clusterOptions) {
@@ -152,5 +154,41 @@ func TestRandomFaultsDuringSubstitutions(t *testing.T) {
 		j.forgetLostDisksIfBlocked() // A controller may have lost its disk.
 		s.workloads.requireProgress()
 		s.router = s.routers[0].current.router
+	})
+}
+
+// Stores 1 and 4 are in zone0, and stores 3 and 6 in zone2.
+func TestLearnerInTheVotersZoneDoesNotSubstitute(t *testing.T) {
+	runWithControllers(t, 1, useThreeZones, func(s *scenario) {
+		s.workloads.stop()
+		for _, status := range s.listPartitions() {
+			if partition := status.Route.Partition; partition.ContainsKey(s.router.encodeKey(s.watchedID)) {
+				s.parentID = partition.PartitionId
+			}
+		}
+		s.move(s.parentID, 1, 2, 3)
+		s.writeWatchedRow()
+		restoreZone := combineFunctions(s.getStore(3).cutPower(), s.getStore(6).cutPower())
+		s.waitForVoters(2)
+		heal := s.cut(s.stores, s.controllers) // The planner would remove the learner.
+		waitUntil("add a learner", stepTimeout, func() error {
+			request := s.newReconfiguration(1, 2, 4, 3)
+			for _, replica := range request.GetReconfigure().Replicas[2:] {
+				replica.Role = protocol.ReplicaRole_ROLE_LEARNER
+			}
+			return s.tryAdminister(s.parentID, request)
+		})
+		time.Sleep(time.Second)
+		restoreVoter := s.getStore(2).cutPower()
+		time.Sleep(time.Second)
+		heal()
+		for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+			if s.tryWriteWatchedRow() == nil {
+				failf("zone0 alone has acknowledged a write: %v", s.findLeader(s.parentID).GetPartition())
+			}
+		}
+		restoreZone()
+		s.writeWatchedRow()
+		restoreVoter()
 	})
 }
