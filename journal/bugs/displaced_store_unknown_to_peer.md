@@ -7,4 +7,4 @@
 - **Cost:** The comparison uses clock rates, with a margin of 1%. A wrong result makes a process exit once.
 - **Test:** `TestOriginalRecoversBesideARebootedPeer`.
 
-By reading, such a peer still admits the original if it has restarted since it verified the copy, or if the original's monotonic clock stood still for most of the copy's run, as in a suspended machine.
+[Process numbers](displaced_store_outlasts_its_record.md) have replaced the uptime. With it, such a peer still admitted the original if it had restarted since it verified the copy, or if the original's monotonic clock stood still for most of the copy's run, as in a suspended machine.

@@ -717,13 +717,18 @@ func (x *LeaderWait) GetIsPendingThere() bool {
 
 // TermReport states that a replica has seen no term above term.
 type TermReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	PartitionId   uint64                 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId   uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	PartitionId uint64                 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	ReplicaId   uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Term        uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	// Set in a request.
+	LeaderStoreId uint64 `protobuf:"varint,5,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"`
+	// The RaftBatch.process_number of the replica's store and of the leader's, as the author knows them.
+	ProcessNumber       uint64 `protobuf:"fixed64,6,opt,name=process_number,json=processNumber,proto3" json:"process_number,omitempty"`
+	LeaderProcessNumber uint64 `protobuf:"fixed64,7,opt,name=leader_process_number,json=leaderProcessNumber,proto3" json:"leader_process_number,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *TermReport) Reset() {
@@ -784,6 +789,27 @@ func (x *TermReport) GetTerm() uint64 {
 	return 0
 }
 
+func (x *TermReport) GetLeaderStoreId() uint64 {
+	if x != nil {
+		return x.LeaderStoreId
+	}
+	return 0
+}
+
+func (x *TermReport) GetProcessNumber() uint64 {
+	if x != nil {
+		return x.ProcessNumber
+	}
+	return 0
+}
+
+func (x *TermReport) GetLeaderProcessNumber() uint64 {
+	if x != nil {
+		return x.LeaderProcessNumber
+	}
+	return 0
+}
+
 var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
@@ -828,7 +854,7 @@ const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12&\n" +
 	"\x0fsilent_store_id\x18\x02 \x01(\x04R\rsilentStoreId\x12(\n" +
-	"\x10is_pending_there\x18\x03 \x01(\bR\x0eisPendingThere\"\x81\x01\n" +
+	"\x10is_pending_there\x18\x03 \x01(\bR\x0eisPendingThere\"\x84\x02\n" +
 	"\n" +
 	"TermReport\x12\x1d\n" +
 	"\n" +
@@ -836,7 +862,10 @@ const file_partition_proto_rawDesc = "" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term*[\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12&\n" +
+	"\x0fleader_store_id\x18\x05 \x01(\x04R\rleaderStoreId\x12%\n" +
+	"\x0eprocess_number\x18\x06 \x01(\x06R\rprocessNumber\x122\n" +
+	"\x15leader_process_number\x18\a \x01(\x06R\x13leaderProcessNumber*[\n" +
 	"\vReplicaRole\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +

@@ -173,6 +173,9 @@ func (m *TermReport) CloneVT() *TermReport {
 	r.PartitionId = m.PartitionId
 	r.ReplicaId = m.ReplicaId
 	r.Term = m.Term
+	r.LeaderStoreId = m.LeaderStoreId
+	r.ProcessNumber = m.ProcessNumber
+	r.LeaderProcessNumber = m.LeaderProcessNumber
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -405,6 +408,15 @@ func (this *TermReport) EqualVT(that *TermReport) bool {
 		return false
 	}
 	if this.Term != that.Term {
+		return false
+	}
+	if this.LeaderStoreId != that.LeaderStoreId {
+		return false
+	}
+	if this.ProcessNumber != that.ProcessNumber {
+		return false
+	}
+	if this.LeaderProcessNumber != that.LeaderProcessNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -832,6 +844,23 @@ func (m *TermReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaderProcessNumber != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LeaderProcessNumber))
+		i--
+		dAtA[i] = 0x39
+	}
+	if m.ProcessNumber != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProcessNumber))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.LeaderStoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderStoreId))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Term != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
 		i--
@@ -1026,6 +1055,15 @@ func (m *TermReport) SizeVT() (n int) {
 	}
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
+	if m.LeaderStoreId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderStoreId))
+	}
+	if m.ProcessNumber != 0 {
+		n += 9
+	}
+	if m.LeaderProcessNumber != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2070,6 +2108,45 @@ func (m *TermReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderStoreId", wireType)
+			}
+			m.LeaderStoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderStoreId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessNumber", wireType)
+			}
+			m.ProcessNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProcessNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderProcessNumber", wireType)
+			}
+			m.LeaderProcessNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeaderProcessNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3133,6 +3210,45 @@ func (m *TermReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderStoreId", wireType)
+			}
+			m.LeaderStoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderStoreId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessNumber", wireType)
+			}
+			m.ProcessNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProcessNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderProcessNumber", wireType)
+			}
+			m.LeaderProcessNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeaderProcessNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -123,8 +123,10 @@ type RaftBatch struct {
 	AddressChallenge uint64 `protobuf:"fixed64,33,opt,name=address_challenge,json=addressChallenge,proto3" json:"address_challenge,omitempty"`
 	// The receiver's address_challenge, if one has arrived since the sender's previous batch.
 	AddressResponse uint64 `protobuf:"fixed64,34,opt,name=address_response,json=addressResponse,proto3" json:"address_response,omitempty"`
-	// A process of the receiver's store that the sender ignores, because a later one has answered a challenge.
-	SupersededBootId uint64 `protobuf:"fixed64,35,opt,name=superseded_boot_id,json=supersededBootId,proto3" json:"superseded_boot_id,omitempty"`
+	// Orders the processes of the sender's store. Zero in a binary of cluster version 4.
+	ProcessNumber uint64 `protobuf:"fixed64,36,opt,name=process_number,json=processNumber,proto3" json:"process_number,omitempty"`
+	// The highest numbers that the sender has recorded for some stores, which can include the receiver's.
+	KnownProcesses []*StoreProcess `protobuf:"bytes,37,rep,name=known_processes,json=knownProcesses,proto3" json:"known_processes,omitempty"`
 	// Nanoseconds since the sender started.
 	Timestamp int64 `protobuf:"varint,14,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// A timestamp from the receiver, plus the time for which the sender has held it.
@@ -289,11 +291,18 @@ func (x *RaftBatch) GetAddressResponse() uint64 {
 	return 0
 }
 
-func (x *RaftBatch) GetSupersededBootId() uint64 {
+func (x *RaftBatch) GetProcessNumber() uint64 {
 	if x != nil {
-		return x.SupersededBootId
+		return x.ProcessNumber
 	}
 	return 0
+}
+
+func (x *RaftBatch) GetKnownProcesses() []*StoreProcess {
+	if x != nil {
+		return x.KnownProcesses
+	}
+	return nil
 }
 
 func (x *RaftBatch) GetTimestamp() int64 {
@@ -422,6 +431,59 @@ func (x *RaftBatch) GetIsBulk() bool {
 	return false
 }
 
+// StoreProcess states that a process with number has been at the address of a store.
+type StoreProcess struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Number        uint64                 `protobuf:"fixed64,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreProcess) Reset() {
+	*x = StoreProcess{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreProcess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreProcess) ProtoMessage() {}
+
+func (x *StoreProcess) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreProcess.ProtoReflect.Descriptor instead.
+func (*StoreProcess) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoreProcess) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *StoreProcess) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // RaftMessage holds the fields of raftpb.Message that stores exchange.
 type RaftMessage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -460,7 +522,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +534,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +547,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RaftMessage) GetPartitionId() uint64 {
@@ -641,7 +703,7 @@ type SnapshotCopy struct {
 
 func (x *SnapshotCopy) Reset() {
 	*x = SnapshotCopy{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +715,7 @@ func (x *SnapshotCopy) String() string {
 func (*SnapshotCopy) ProtoMessage() {}
 
 func (x *SnapshotCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +728,7 @@ func (x *SnapshotCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotCopy.ProtoReflect.Descriptor instead.
 func (*SnapshotCopy) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SnapshotCopy) GetReplicaId() uint64 {
@@ -702,7 +764,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +776,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +789,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -792,7 +854,7 @@ type RaftNotice struct {
 
 func (x *RaftNotice) Reset() {
 	*x = RaftNotice{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +866,7 @@ func (x *RaftNotice) String() string {
 func (*RaftNotice) ProtoMessage() {}
 
 func (x *RaftNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +879,7 @@ func (x *RaftNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftNotice.ProtoReflect.Descriptor instead.
 func (*RaftNotice) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftNotice) GetPartitionId() uint64 {
@@ -958,14 +1020,18 @@ type ConfirmRequest struct {
 	// Each confirmation must also grant a lease.
 	Lease bool `protobuf:"varint,6,opt,name=lease,proto3" json:"lease,omitempty"`
 	// The receiver's clock must first be durable up to this timestamp. Requires cluster version 4.
-	Timestamp     uint64 `protobuf:"fixed64,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timestamp uint64 `protobuf:"fixed64,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The sender, its RaftBatch.process_number, and the highest one that it has recorded for the receiver's store.
+	FromStoreId       uint64 `protobuf:"varint,8,opt,name=from_store_id,json=fromStoreId,proto3" json:"from_store_id,omitempty"`
+	FromProcessNumber uint64 `protobuf:"fixed64,9,opt,name=from_process_number,json=fromProcessNumber,proto3" json:"from_process_number,omitempty"`
+	ToProcessNumber   uint64 `protobuf:"fixed64,10,opt,name=to_process_number,json=toProcessNumber,proto3" json:"to_process_number,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1043,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1056,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ConfirmRequest) GetClusterId() uint64 {
@@ -1042,6 +1108,27 @@ func (x *ConfirmRequest) GetTimestamp() uint64 {
 	return 0
 }
 
+func (x *ConfirmRequest) GetFromStoreId() uint64 {
+	if x != nil {
+		return x.FromStoreId
+	}
+	return 0
+}
+
+func (x *ConfirmRequest) GetFromProcessNumber() uint64 {
+	if x != nil {
+		return x.FromProcessNumber
+	}
+	return 0
+}
+
+func (x *ConfirmRequest) GetToProcessNumber() uint64 {
+	if x != nil {
+		return x.ToProcessNumber
+	}
+	return 0
+}
+
 type ConfirmResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Confirmed     []bool                 `protobuf:"varint,1,rep,packed,name=confirmed,proto3" json:"confirmed,omitempty"`
@@ -1051,7 +1138,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1150,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1163,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConfirmResponse) GetConfirmed() []bool {
@@ -1105,7 +1192,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1204,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1217,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogEntry) GetTimestamp() int64 {
@@ -1173,7 +1260,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\xa1\v\n" +
+	"peer.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\x11performance.proto\x1a\rreplica.proto\"\xe1\v\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1191,8 +1278,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x11lineage_challenge\x18\x1f \x01(\x06R\x10lineageChallenge\x12)\n" +
 	"\x10lineage_response\x18  \x01(\x06R\x0flineageResponse\x12+\n" +
 	"\x11address_challenge\x18! \x01(\x06R\x10addressChallenge\x12)\n" +
-	"\x10address_response\x18\" \x01(\x06R\x0faddressResponse\x12,\n" +
-	"\x12superseded_boot_id\x18# \x01(\x06R\x10supersededBootId\x12\x1c\n" +
+	"\x10address_response\x18\" \x01(\x06R\x0faddressResponse\x12%\n" +
+	"\x0eprocess_number\x18$ \x01(\x06R\rprocessNumber\x12?\n" +
+	"\x0fknown_processes\x18% \x03(\v2\x16.hotsplit.StoreProcessR\x0eknownProcesses\x12\x1c\n" +
 	"\ttimestamp\x18\x0e \x01(\x03R\ttimestamp\x12)\n" +
 	"\x10echoed_timestamp\x18\x0f \x01(\x03R\x0fechoedTimestamp\x12=\n" +
 	"\vperformance\x18\x10 \x01(\v2\x1b.hotsplit.PerformanceReportR\vperformance\x12%\n" +
@@ -1211,7 +1299,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x12confirm_request_id\x18\v \x01(\x06R\x10confirmRequestId\x12D\n" +
 	"\x10confirm_response\x18\f \x01(\v2\x19.hotsplit.ConfirmResponseR\x0fconfirmResponse\x12.\n" +
 	"\x13confirm_response_id\x18\x11 \x01(\x06R\x11confirmResponseId\x12\x17\n" +
-	"\ais_bulk\x18\x12 \x01(\bR\x06isBulk\"\xc6\x04\n" +
+	"\ais_bulk\x18\x12 \x01(\bR\x06isBulkJ\x04\b#\x10$\"A\n" +
+	"\fStoreProcess\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x06R\x06number\"\xc6\x04\n" +
 	"\vRaftMessage\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -1270,7 +1361,7 @@ const file_peer_proto_rawDesc = "" +
 	"\fcommit_index\x18\x1e \x01(\x04R\vcommitIndex\x12+\n" +
 	"\x11lineage_confirmed\x18\x1f \x01(\bR\x10lineageConfirmed\x12/\n" +
 	"\x14is_needed_for_quorum\x18  \x01(\bR\x11isNeededForQuorum\x12%\n" +
-	"\x0eis_unconfirmed\x18! \x01(\bR\risUnconfirmed\"\xdf\x01\n" +
+	"\x0eis_unconfirmed\x18! \x01(\bR\risUnconfirmed\"\xdf\x02\n" +
 	"\x0eConfirmRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1280,7 +1371,11 @@ const file_peer_proto_rawDesc = "" +
 	"replicaIds\x12\x14\n" +
 	"\x05terms\x18\x05 \x03(\x04R\x05terms\x12\x14\n" +
 	"\x05lease\x18\x06 \x01(\bR\x05lease\x12\x1c\n" +
-	"\ttimestamp\x18\a \x01(\x06R\ttimestamp\"/\n" +
+	"\ttimestamp\x18\a \x01(\x06R\ttimestamp\x12\"\n" +
+	"\rfrom_store_id\x18\b \x01(\x04R\vfromStoreId\x12.\n" +
+	"\x13from_process_number\x18\t \x01(\x06R\x11fromProcessNumber\x12*\n" +
+	"\x11to_process_number\x18\n" +
+	" \x01(\x06R\x0ftoProcessNumber\"/\n" +
 	"\x0fConfirmResponse\x12\x1c\n" +
 	"\tconfirmed\x18\x01 \x03(\bR\tconfirmed\"\xc8\x01\n" +
 	"\bLogEntry\x12\x1c\n" +
@@ -1314,38 +1409,40 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_peer_proto_goTypes = []any{
 	(NoticeKind)(0),           // 0: hotsplit.NoticeKind
 	(*RaftBatch)(nil),         // 1: hotsplit.RaftBatch
-	(*RaftMessage)(nil),       // 2: hotsplit.RaftMessage
-	(*SnapshotCopy)(nil),      // 3: hotsplit.SnapshotCopy
-	(*RaftEntry)(nil),         // 4: hotsplit.RaftEntry
-	(*RaftNotice)(nil),        // 5: hotsplit.RaftNotice
-	(*ConfirmRequest)(nil),    // 6: hotsplit.ConfirmRequest
-	(*ConfirmResponse)(nil),   // 7: hotsplit.ConfirmResponse
-	(*LogEntry)(nil),          // 8: hotsplit.LogEntry
-	(*PerformanceReport)(nil), // 9: hotsplit.PerformanceReport
-	(*Descriptor)(nil),        // 10: hotsplit.Descriptor
-	(*ControlCommand)(nil),    // 11: hotsplit.ControlCommand
+	(*StoreProcess)(nil),      // 2: hotsplit.StoreProcess
+	(*RaftMessage)(nil),       // 3: hotsplit.RaftMessage
+	(*SnapshotCopy)(nil),      // 4: hotsplit.SnapshotCopy
+	(*RaftEntry)(nil),         // 5: hotsplit.RaftEntry
+	(*RaftNotice)(nil),        // 6: hotsplit.RaftNotice
+	(*ConfirmRequest)(nil),    // 7: hotsplit.ConfirmRequest
+	(*ConfirmResponse)(nil),   // 8: hotsplit.ConfirmResponse
+	(*LogEntry)(nil),          // 9: hotsplit.LogEntry
+	(*PerformanceReport)(nil), // 10: hotsplit.PerformanceReport
+	(*Descriptor)(nil),        // 11: hotsplit.Descriptor
+	(*ControlCommand)(nil),    // 12: hotsplit.ControlCommand
 }
 var file_peer_proto_depIdxs = []int32{
-	2,  // 0: hotsplit.RaftBatch.messages:type_name -> hotsplit.RaftMessage
-	5,  // 1: hotsplit.RaftBatch.notices:type_name -> hotsplit.RaftNotice
-	9,  // 2: hotsplit.RaftBatch.performance:type_name -> hotsplit.PerformanceReport
-	6,  // 3: hotsplit.RaftBatch.confirm_request:type_name -> hotsplit.ConfirmRequest
-	7,  // 4: hotsplit.RaftBatch.confirm_response:type_name -> hotsplit.ConfirmResponse
-	4,  // 5: hotsplit.RaftMessage.entries:type_name -> hotsplit.RaftEntry
-	3,  // 6: hotsplit.RaftMessage.copies:type_name -> hotsplit.SnapshotCopy
-	0,  // 7: hotsplit.RaftNotice.kind:type_name -> hotsplit.NoticeKind
-	10, // 8: hotsplit.RaftNotice.partition:type_name -> hotsplit.Descriptor
-	10, // 9: hotsplit.RaftNotice.pending:type_name -> hotsplit.Descriptor
-	11, // 10: hotsplit.LogEntry.control:type_name -> hotsplit.ControlCommand
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 0: hotsplit.RaftBatch.messages:type_name -> hotsplit.RaftMessage
+	6,  // 1: hotsplit.RaftBatch.notices:type_name -> hotsplit.RaftNotice
+	2,  // 2: hotsplit.RaftBatch.known_processes:type_name -> hotsplit.StoreProcess
+	10, // 3: hotsplit.RaftBatch.performance:type_name -> hotsplit.PerformanceReport
+	7,  // 4: hotsplit.RaftBatch.confirm_request:type_name -> hotsplit.ConfirmRequest
+	8,  // 5: hotsplit.RaftBatch.confirm_response:type_name -> hotsplit.ConfirmResponse
+	5,  // 6: hotsplit.RaftMessage.entries:type_name -> hotsplit.RaftEntry
+	4,  // 7: hotsplit.RaftMessage.copies:type_name -> hotsplit.SnapshotCopy
+	0,  // 8: hotsplit.RaftNotice.kind:type_name -> hotsplit.NoticeKind
+	11, // 9: hotsplit.RaftNotice.partition:type_name -> hotsplit.Descriptor
+	11, // 10: hotsplit.RaftNotice.pending:type_name -> hotsplit.Descriptor
+	12, // 11: hotsplit.LogEntry.control:type_name -> hotsplit.ControlCommand
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1362,7 +1459,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,7 +38,7 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r.LineageResponse = m.LineageResponse
 	r.AddressChallenge = m.AddressChallenge
 	r.AddressResponse = m.AddressResponse
-	r.SupersededBootId = m.SupersededBootId
+	r.ProcessNumber = m.ProcessNumber
 	r.Timestamp = m.Timestamp
 	r.EchoedTimestamp = m.EchoedTimestamp
 	r.Performance = m.Performance.CloneVT()
@@ -71,6 +71,13 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 		}
 		r.Notices = tmpContainer
 	}
+	if rhs := m.KnownProcesses; rhs != nil {
+		tmpContainer := make([]*StoreProcess, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.KnownProcesses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -79,6 +86,24 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 }
 
 func (m *RaftBatch) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *StoreProcess) CloneVT() *StoreProcess {
+	if m == nil {
+		return (*StoreProcess)(nil)
+	}
+	r := new(StoreProcess)
+	r.StoreId = m.StoreId
+	r.Number = m.Number
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StoreProcess) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -226,6 +251,9 @@ func (m *ConfirmRequest) CloneVT() *ConfirmRequest {
 	r.ToStoreId = m.ToStoreId
 	r.Lease = m.Lease
 	r.Timestamp = m.Timestamp
+	r.FromStoreId = m.FromStoreId
+	r.FromProcessNumber = m.FromProcessNumber
+	r.ToProcessNumber = m.ToProcessNumber
 	if rhs := m.PartitionIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -405,8 +433,25 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 	if this.AddressResponse != that.AddressResponse {
 		return false
 	}
-	if this.SupersededBootId != that.SupersededBootId {
+	if this.ProcessNumber != that.ProcessNumber {
 		return false
+	}
+	if len(this.KnownProcesses) != len(that.KnownProcesses) {
+		return false
+	}
+	for i, vx := range this.KnownProcesses {
+		vy := that.KnownProcesses[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &StoreProcess{}
+			}
+			if q == nil {
+				q = &StoreProcess{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	if this.WallTime != that.WallTime {
 		return false
@@ -440,6 +485,28 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 
 func (this *RaftBatch) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RaftBatch)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *StoreProcess) EqualVT(that *StoreProcess) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.StoreId != that.StoreId {
+		return false
+	}
+	if this.Number != that.Number {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *StoreProcess) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StoreProcess)
 	if !ok {
 		return false
 	}
@@ -731,6 +798,15 @@ func (this *ConfirmRequest) EqualVT(that *ConfirmRequest) bool {
 	if this.Timestamp != that.Timestamp {
 		return false
 	}
+	if this.FromStoreId != that.FromStoreId {
+		return false
+	}
+	if this.FromProcessNumber != that.FromProcessNumber {
+		return false
+	}
+	if this.ToProcessNumber != that.ToProcessNumber {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -908,13 +984,27 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc1
 	}
-	if m.SupersededBootId != 0 {
+	if len(m.KnownProcesses) > 0 {
+		for iNdEx := len(m.KnownProcesses) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.KnownProcesses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
+	if m.ProcessNumber != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SupersededBootId))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProcessNumber))
 		i--
 		dAtA[i] = 0x2
 		i--
-		dAtA[i] = 0x99
+		dAtA[i] = 0xa1
 	}
 	if m.AddressResponse != 0 {
 		i -= 8
@@ -1101,6 +1191,50 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
 		i--
 		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *StoreProcess) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *StoreProcess) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StoreProcess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Number != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Number))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.StoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreId))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1581,6 +1715,23 @@ func (m *ConfirmRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ToProcessNumber != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ToProcessNumber))
+		i--
+		dAtA[i] = 0x51
+	}
+	if m.FromProcessNumber != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FromProcessNumber))
+		i--
+		dAtA[i] = 0x49
+	}
+	if m.FromStoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FromStoreId))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Timestamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timestamp))
@@ -1876,8 +2027,14 @@ func (m *RaftBatch) SizeVT() (n int) {
 	if m.AddressResponse != 0 {
 		n += 10
 	}
-	if m.SupersededBootId != 0 {
+	if m.ProcessNumber != 0 {
 		n += 10
+	}
+	if len(m.KnownProcesses) > 0 {
+		for _, e := range m.KnownProcesses {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.WallTime != 0 {
 		n += 10
@@ -1905,6 +2062,22 @@ func (m *RaftBatch) SizeVT() (n int) {
 	}
 	if m.HistoryLeaseNanoseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryLeaseNanoseconds))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *StoreProcess) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.StoreId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreId))
+	}
+	if m.Number != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2134,6 +2307,15 @@ func (m *ConfirmRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Timestamp != 0 {
+		n += 9
+	}
+	if m.FromStoreId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FromStoreId))
+	}
+	if m.FromProcessNumber != 0 {
+		n += 9
+	}
+	if m.ToProcessNumber != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -2664,16 +2846,50 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AddressResponse = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 35:
+		case 36:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SupersededBootId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessNumber", wireType)
 			}
-			m.SupersededBootId = 0
+			m.ProcessNumber = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SupersededBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ProcessNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 37:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownProcesses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownProcesses = append(m.KnownProcesses, &StoreProcess{})
+			if err := m.KnownProcesses[len(m.KnownProcesses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
@@ -2783,6 +2999,86 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *StoreProcess) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: StoreProcess: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: StoreProcess: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+			}
+			m.StoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Number", wireType)
+			}
+			m.Number = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Number = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4271,6 +4567,45 @@ func (m *ConfirmRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Timestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromStoreId", wireType)
+			}
+			m.FromStoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FromStoreId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromProcessNumber", wireType)
+			}
+			m.FromProcessNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FromProcessNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToProcessNumber", wireType)
+			}
+			m.ToProcessNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ToProcessNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5059,16 +5394,50 @@ func (m *RaftBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AddressResponse = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 35:
+		case 36:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SupersededBootId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessNumber", wireType)
 			}
-			m.SupersededBootId = 0
+			m.ProcessNumber = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SupersededBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ProcessNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 37:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownProcesses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownProcesses = append(m.KnownProcesses, &StoreProcess{})
+			if err := m.KnownProcesses[len(m.KnownProcesses)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
@@ -5178,6 +5547,86 @@ func (m *RaftBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *StoreProcess) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: StoreProcess: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: StoreProcess: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+			}
+			m.StoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Number", wireType)
+			}
+			m.Number = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Number = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6659,6 +7108,45 @@ func (m *ConfirmRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Timestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromStoreId", wireType)
+			}
+			m.FromStoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FromStoreId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromProcessNumber", wireType)
+			}
+			m.FromProcessNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FromProcessNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToProcessNumber", wireType)
+			}
+			m.ToProcessNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ToProcessNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

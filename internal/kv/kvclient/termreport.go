@@ -56,7 +56,7 @@ func (p *PendingCall) startReportCall(now time.Time) uint64 {
 	p.mu.Lock()
 	p.reportCall = call
 	p.mu.Unlock()
-	request := &protocol.TermReport{PartitionId: p.entry.PartitionID}
+	request := &protocol.TermReport{PartitionId: p.entry.PartitionID, LeaderStoreId: p.leader.ID}
 	p.client.Config.Pool.CallSmall(follower.GetTarget(), protocol.MethodReportTerm, request, func(payload []byte, err error) {
 		follower.EndReport()
 		p.mu.Lock()

@@ -73,7 +73,7 @@ func (n *Node) sendBulkBatches(p *peer) {
 
 // receiveBulkBatch drops the batch of any other process than the one whose lineage and clock the first connection has reported.
 func (n *Node) receiveBulkBatch(p *peer, batch *protocol.RaftBatch) {
-	if p == nil || p.bootID != batch.FromBootId {
+	if p == nil || p.bootID != batch.FromBootId || n.processes.isSuperseded(p.storeID, batch.ProcessNumber) {
 		return
 	}
 	n.config.HistoryLease.receiveBatch(batch)

@@ -97,6 +97,7 @@ func (g *Group) checkFollowers() bool {
 
 func (g *Group) requestPull(m *member) {
 	m.lag.needsSnapshot = true
+	g.shareProcessNumbers(m.peer)
 	g.node.sendNotice(m.peer, &protocol.RaftNotice{
 		PartitionId: g.id, Kind: protocol.NoticeKind_NOTICE_PULL, To: m.ReplicaId, From: g.replicaID,
 		Term: g.hardState.Term, Index: g.storage.baseIndex, Partition: g.partition, Urgent: g.node.lastTick.Before(g.urgentEndTime),

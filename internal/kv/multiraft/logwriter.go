@@ -157,6 +157,7 @@ func (n *Node) takeLogQueue(spare *logQueue) *logQueue {
 		return nil
 	}
 	n.renewCeiling(queue)
+	n.saveProcessNumbers(&queue.batch)
 	n.logQueue, n.logWriteStart = spare, time.Now()
 	n.deferralEnd = n.logWriteStart.Add(n.config.MinLogWriteInterval)
 	return queue

@@ -108,6 +108,8 @@ type Node struct {
 	clock  storeClock
 	polls  *rate.Limiter
 
+	processes processTable
+
 	logWakeup chan struct{}
 	// deferralTimer runs while logQueue.isDeferred is set. It is reset and stopped under mu.
 	deferralTimer *time.Timer
@@ -179,9 +181,10 @@ func NewNode(config Config) *Node {
 	n.exchanges.timer.Stop()
 	n.clock.Clock = cluster.Clock
 	n.restoreClock()
+	n.restoreProcessNumbers()
 	n.lastTick = time.Now()
 	n.appliers = newApplyScheduler(config.Workers)
-	n.reads = readConfirmer{identity: config.Identity, pacer: &n.pacer, ticks: &n.ticks, pool: transport.NewClusterPool(config.Network, cluster), requestsLeases: config.LeaseReads}
+	n.reads = readConfirmer{identity: config.Identity, processes: &n.processes, pacer: &n.pacer, ticks: &n.ticks, pool: transport.NewClusterPool(config.Network, cluster), requestsLeases: config.LeaseReads}
 	return n
 }
 

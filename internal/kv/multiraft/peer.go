@@ -96,7 +96,6 @@ func (n *Node) getPeer(storeID uint64, address string) *peer {
 	if p == nil {
 		now := time.Now()
 		p = &peer{storeID: storeID, address: address, live: true, lastHeard: now, lastHealthy: now, lastRequired: now}
-		p.succession.setBootIDs(n.config.Marker.ListPeerBoots(storeID))
 		p.pages, p.pacedPages, n.peers[storeID] = pageQueue{peer: p}, pageQueue{peer: p, dutyCycle: &dutyCycle{}}, p
 	}
 	return p
@@ -179,6 +178,7 @@ func (n *Node) addressBatch(p *peer, batch *protocol.RaftBatch) {
 	identity := n.config.Identity
 	batch.ClusterId, batch.FromStoreId, batch.FromAddress = identity.ClusterId, identity.StoreId, identity.Address
 	batch.FromBootId, batch.ToStoreId, batch.BinaryVersion = n.bootID, p.storeID, uint32(clusterversion.Latest)
+	batch.ProcessNumber = n.processes.ownNumber
 	n.config.HistoryLease.completeBatch(batch)
 }
 
@@ -201,7 +201,7 @@ func (n *Node) sendBatch(p *peer) {
 		}
 		batch.Messages, rest = rest[:count], rest[count:]
 		p.unreachable = !n.transmitBatch(p)
-		batch.Notices, batch.Performance, batch.AddressResponse, batch.SupersededBootId = resetSlice(batch.Notices), nil, 0, 0
+		batch.Notices, batch.Performance, batch.AddressResponse, batch.KnownProcesses = resetSlice(batch.Notices), nil, 0, nil
 		batch.ConfirmRequest, batch.ConfirmRequestId, batch.ConfirmResponse, batch.ConfirmResponseId = nil, 0, nil, 0
 		if len(rest) == 0 {
 			break

@@ -157,6 +157,7 @@ func (n *Node) answerProbe(p *peer, probe *protocol.RaftNotice) {
 		if prober := g.findMember(probe.From); prober != nil && prober.peer == p {
 			prober.isWaiting = probe.Unverified
 		}
+		g.shareProcessNumbers(p)
 		g.raiseTerm(probe.Term)
 		g.processReady()
 		// A reported term fences the prober's forgotten votes, which it must still do after a crash. Nothing

@@ -57,6 +57,7 @@ type ReadOwner interface {
 // only as many voters as a quorum needs, and shares no lock with the Raft state.
 type readConfirmer struct {
 	identity       *protocol.StoreIdentity
+	processes      *processTable
 	pacer          *pacer
 	ticks          *tickTimer
 	pool           *transport.Pool
@@ -184,6 +185,7 @@ func (c *readConfirmer) askAll(read *Read, now time.Time) {
 func (c *readConfirmer) encodeRequest(request *protocol.ConfirmRequest, p *peer, tickets []readTicket) {
 	request.ClusterId, request.ToStoreId, request.Lease = c.identity.ClusterId, p.storeID, c.requestsLeases
 	request.PartitionIds, request.ReplicaIds, request.Terms = request.PartitionIds[:0], request.ReplicaIds[:0], request.Terms[:0]
+	request.FromStoreId, request.FromProcessNumber, request.ToProcessNumber = c.identity.StoreId, c.processes.ownNumber, c.processes.getNumber(p.storeID)
 	request.Timestamp = 0
 	for _, ticket := range tickets {
 		request.Timestamp = max(request.Timestamp, uint64(ticket.read.Timestamp))
@@ -315,7 +317,8 @@ func rejectDeposedReads(rejected []*Read, tickets []readTicket) []*Read {
 // checkTerms returns ConfirmResponse.Confirmed, or nil for an invalid request. It takes Node.mu only if request.Lease is set.
 func (n *Node) checkTerms(request *protocol.ConfirmRequest) []bool {
 	if request.ClusterId != n.config.Identity.ClusterId || request.ToStoreId != n.config.Identity.StoreId ||
-		len(request.ReplicaIds) != len(request.Terms) || len(request.PartitionIds) != len(request.Terms) {
+		len(request.ReplicaIds) != len(request.Terms) || len(request.PartitionIds) != len(request.Terms) ||
+		n.processes.isSuperseded(request.FromStoreId, request.FromProcessNumber) || protocol.IsSuperseded(n.processes.ownNumber, request.ToProcessNumber) {
 		return nil
 	}
 	confirmed := make([]bool, len(request.Terms))

@@ -158,6 +158,9 @@ func (g *Group) transmitMessage(to *member, m *raftpb.Message) *protocol.RaftMes
 		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		wire.LiveMatch, wire.AllMatch = g.liveMatch, g.allMatch
+		if len(m.Entries) > 0 && m.GetIndex() < g.announceIndex { // The entries may make it a voter.
+			g.shareProcessNumbers(to.peer)
+		}
 		if m.GetType() == raftpb.MsgHeartbeat {
 			wire.Copies = g.listCopies()
 		}

@@ -25,6 +25,7 @@ func (g *Group) DelegateConfirmation(followerStoreID uint64) (required *protocol
 	return &protocol.TermReport{
 		ClusterId: g.node.config.Identity.ClusterId, PartitionId: g.id,
 		ReplicaId: status.members[index].ReplicaId, Term: status.Term,
+		ProcessNumber: g.node.processes.getNumber(followerStoreID), LeaderProcessNumber: g.node.processes.ownNumber,
 	}, status.ReadIndex
 }
 
@@ -37,6 +38,7 @@ func (n *Node) handleReportTerm(call transport.Call) {
 		if g != nil {
 			report.ClusterId, report.PartitionId = n.config.Identity.ClusterId, g.id
 			report.ReplicaId, report.Term = g.replicaID, g.term.Load()
+			report.ProcessNumber, report.LeaderProcessNumber = n.processes.ownNumber, n.processes.getNumber(request.LeaderStoreId)
 		}
 	}
 	call.Reply(&report)

@@ -2,7 +2,7 @@ package raftlog
 
 import "github.com/hotsplit/hotsplit/internal/base/hlc"
 
-// ceilingGroupID is the lowest reserved group id. Its replica id holds the clock ceiling, and its HardState the clock jumps.
+// ceilingGroupID is reserved. Its replica id holds the clock ceiling, and its HardState the clock jumps.
 const ceilingGroupID = incarnationGroupID - 1
 
 // GetClockCeiling returns the values of the last written SetClockCeiling, or zeros.

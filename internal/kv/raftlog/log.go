@@ -152,7 +152,7 @@ func (l *Log) GetState(groupID uint64) (GroupState, bool) {
 func (l *Log) ListGroups() []uint64 {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.groups)), func(id uint64) bool { return id >= ceilingGroupID })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.groups)), func(id uint64) bool { return id >= firstReservedGroupID })
 }
 
 // GetTerm returns the term at an index in [BaseIndex, LastIndex]. It returns

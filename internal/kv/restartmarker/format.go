@@ -8,7 +8,7 @@ import "encoding/binary"
 //	first slot: incarnation | record number | lineage id | lost record number
 //	replica:    partition id | replica id | floor term | inherit index
 //	peer:       store id | 0 | lineage id | 0
-//	process:    getBootSlotID | 0 | boot id | 0
+//	process:    firstProcessSlotID + store id | 0 | process number | 0
 //	unused:     any | 0 | 0 | 0
 const (
 	slotBytes = 32

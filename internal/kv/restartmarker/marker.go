@@ -4,7 +4,7 @@
 // A Marker is a small file in memory, outside the data directory. It survives the process
 // but not the kernel, and no restore of a disk includes it. It holds the number of the last
 // synced record of the Raft log, the replicas whose logs are complete, and the lineages and
-// recent processes of the store's peers.
+// process numbers of the store's peers.
 //
 // A lineage is a sequence of starts of which each has found the disk that the previous one
 // left. The marker cannot know of a start on another machine, so a replica also needs its
@@ -139,7 +139,7 @@ func (m *Marker) ChooseIncarnation(found LogPosition) uint64 {
 }
 
 // Begin records a start that found the log at found, and has since saved started.Incarnation in
-// it. It reports whether the lineage continues. Otherwise it forgets all replicas and peers.
+// it. It reports whether the lineage continues. Otherwise it forgets all replicas and lineages.
 func (m *Marker) Begin(found, started LogPosition) (isCurrent bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -148,7 +148,13 @@ func (m *Marker) Begin(found, started LogPosition) (isCurrent bool) {
 		m.writeAt(make([]byte, slotBytes*(1+m.slots.count)), 0)
 		// Record numbers continue across starts, so a shorter log is an old copy whichever start wrote it.
 		syncedNumber := max(marked.RecordNumber, m.header.lostRecordNumber)
+		peers := m.peers
 		m.clear()
+		for _, id := range slices.Sorted(maps.Keys(peers)) {
+			if isProcessSlot(id) {
+				m.setPeerSlot(id, peers[id])
+			}
+		}
 		m.header.lineageID = rand.Uint64() | 1
 		if found.RecordNumber < syncedNumber {
 			m.header.lostRecordNumber = syncedNumber
@@ -218,33 +224,36 @@ func (m *Marker) GetPeerLineage(storeID uint64) uint64 {
 func (m *Marker) SetPeerLineage(storeID, lineageID uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if setValue(m.peers, storeID, lineageID) {
-		m.writeSlot(slotKey{id: storeID, isPeer: true}, [3]uint64{1: lineageID})
+	m.setPeerSlot(storeID, lineageID)
+}
+
+func (m *Marker) setPeerSlot(id, value uint64) {
+	if setValue(m.peers, id, value) {
+		m.writeSlot(slotKey{id: id, isPeer: true}, [3]uint64{1: value})
 	}
 }
 
-// maxPeerBootCount bounds the result of ListPeerBoots.
-const maxPeerBootCount = 16
+// firstProcessSlotID plus a store id is the reserved id whose peer slot holds a process number. No real id has a bit of the top byte.
+const firstProcessSlotID = 1 << 63
 
-// getBootSlotID returns the reserved store id whose peer slot holds a boot id of storeID. No real id has a bit of the top byte.
-func getBootSlotID(storeID uint64, index int) uint64 { return storeID | uint64(index+1)<<56 }
+func isProcessSlot(id uint64) bool { return id >= firstProcessSlotID && id != pendingStoreID }
 
-// ListPeerBoots returns the last arguments of AddPeerBoot for a store, oldest first.
-func (m *Marker) ListPeerBoots(storeID uint64) (bootIDs []uint64) {
-	for index := range maxPeerBootCount {
-		if bootID := m.GetPeerLineage(getBootSlotID(storeID, index)); bootID != 0 {
-			bootIDs = append(bootIDs, bootID)
+// GetProcessNumbers returns the last SetProcessNumber of each store id.
+func (m *Marker) GetProcessNumbers() map[uint64]uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	numbers := map[uint64]uint64{}
+	for id, number := range m.peers {
+		if isProcessSlot(id) {
+			numbers[id-firstProcessSlotID] = number
 		}
 	}
-	return slices.Compact(bootIDs) // A crash in AddPeerBoot leaves one of them twice.
+	return numbers
 }
 
-// AddPeerBoot records a new process of a store. Calls for one store must not be concurrent.
-func (m *Marker) AddPeerBoot(storeID, bootID uint64) {
-	bootIDs := append(m.ListPeerBoots(storeID), bootID)
-	for index, kept := range bootIDs[max(0, len(bootIDs)-maxPeerBootCount):] {
-		m.SetPeerLineage(getBootSlotID(storeID, index), kept)
-	}
+// SetProcessNumber records the highest known process number of a store. It outlives the lineage.
+func (m *Marker) SetProcessNumber(storeID, number uint64) {
+	m.SetPeerLineage(firstProcessSlotID+storeID, number)
 }
 
 // setValue stores value, or deletes key if it is zero, and reports whether values changed.

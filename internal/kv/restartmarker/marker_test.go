@@ -138,14 +138,14 @@ func TestStartThatFailsBeforeBeginKeepsTheLineage(t *testing.T) {
 	require.False(t, marker.Begin(original, LogPosition{7, 99}), "an old copy has grown")
 }
 
-func TestNewestPeerBootsAreKeptInOrder(t *testing.T) {
-	m := NewVolatile()
-	var expected []uint64
-	for bootID := range uint64(maxPeerBootCount + 3) {
-		m.AddPeerBoot(7, bootID+1)
-		expected = append(expected, bootID+1)
-		require.Equal(t, expected[max(0, len(expected)-maxPeerBootCount):], m.ListPeerBoots(7))
-	}
-	require.Empty(t, m.ListPeerBoots(8))
-	require.Zero(t, m.GetPeerLineage(7))
+func TestProcessNumbersOutliveTheLineage(t *testing.T) {
+	location := newTestLocation()
+	marker := openMarker(t, location, testIdentity)
+	marker.Begin(LogPosition{}, LogPosition{Incarnation: 1})
+	marker.SetPeerLineage(7, 5)
+	marker.SetProcessNumber(7, 99)
+	require.False(t, openMarker(t, location, testIdentity).Begin(LogPosition{Incarnation: 2}, LogPosition{Incarnation: 3}))
+	marker = openMarker(t, location, testIdentity)
+	require.Equal(t, map[uint64]uint64{7: 99}, marker.GetProcessNumbers())
+	require.Zero(t, marker.GetPeerLineage(7))
 }

@@ -62,6 +62,8 @@ type node struct {
 	isSuperseded     bool
 	isDamaged        bool
 	failedStartCount int
+	// maxStartTime is the highest wall time of a start. An old disk that starts before it may exit with multiraft.ErrSuperseded.
+	maxStartTime time.Time
 }
 
 // instance is one run of a node's process.
@@ -73,6 +75,8 @@ type instance struct {
 	// stopped ends when the process should stop gracefully.
 	stopped context.Context
 	stop    context.CancelFunc
+
+	hasEarlierClock bool // See node.maxStartTime.
 
 	// Set once the process has started.
 	isReady  func() bool
@@ -137,6 +141,10 @@ func (n *node) start() {
 	i := &instance{node: n, host: n.cluster.network.NewHost(n.name), logger: n.newLogger()}
 	i.stopped, i.stop = context.WithCancel(context.Background())
 	n.current = i
+	startTime := time.Now().Add(n.clockOffset)
+	if i.hasEarlierClock = startTime.Before(n.maxStartTime); !i.hasEarlierClock {
+		n.maxStartTime = startTime
+	}
 	exited := make(chan error, 1)
 	// Pebble panics when it cannot write its manifest, or fails in the middle of Open.
 	i.process.HandlePanic = func(value any) bool {
@@ -168,7 +176,7 @@ func (i *instance) handleExit(err error) {
 	if err == nil || i.stopped.Err() != nil && errors.Is(err, context.Canceled) {
 		return
 	}
-	if !i.mayFail && !i.isDamaged && (!i.isSuperseded || !errors.Is(err, multiraft.ErrSuperseded)) {
+	if !i.mayFail && !i.isDamaged && (!i.isSuperseded && !i.hasEarlierClock || !errors.Is(err, multiraft.ErrSuperseded)) {
 		failf("%s exited without an injected disk fault: %v", i.name, err)
 	}
 	logf("%s exited: %v", i.name, err)
