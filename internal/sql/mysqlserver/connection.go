@@ -327,7 +327,7 @@ func (c *connection) acknowledgeCommand(err error) error {
 
 // runQuery runs the statements of a COM_QUERY until one fails.
 func (c *connection) runQuery(query []byte) error {
-	for {
+	for isFirst := true; ; isFirst = false {
 		statement, rest := cutStatement(query)
 		var moreResults Status
 		if len(rest) > 0 {
@@ -337,6 +337,7 @@ func (c *connection) runQuery(query []byte) error {
 			moreResults, c.pending.isAllowed = statusMoreResults, false
 		}
 		c.writer.reset(false)
+		c.writer.continuesQuery = !isFirst
 		result, err := c.session.Query(c.ctx, statement, &c.writer)
 		if err := c.finishStatement(result, err, moreResults); len(rest) == 0 {
 			return err

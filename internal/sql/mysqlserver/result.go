@@ -21,6 +21,8 @@ type ResultWriter struct {
 	isBinary   bool
 	// refusesRows replaces any result set by errCursorUnsupported.
 	refusesRows bool
+	// continuesQuery is set for each statement of a COM_QUERY after the first.
+	continuesQuery bool
 	// columns is nil until WriteColumns.
 	columns *ColumnSet
 	// The stream's position at WriteColumns, for Discard.
@@ -30,8 +32,11 @@ type ResultWriter struct {
 }
 
 func (w *ResultWriter) reset(isBinary bool) {
-	w.isBinary, w.refusesRows, w.columns = isBinary, false, nil
+	w.isBinary, w.refusesRows, w.continuesQuery, w.columns = isBinary, false, false, nil
 }
+
+// ContinuesQuery reports whether the session's previous statement belongs to the same query, and so has succeeded.
+func (w *ResultWriter) ContinuesQuery() bool { return w.continuesQuery }
 
 // WriteColumns starts a result set.
 func (w *ResultWriter) WriteColumns(columns *ColumnSet) {

@@ -16,14 +16,20 @@ var (
 	classSeed     = maphash.MakeSeed()
 )
 
+// statementShedder is an admission.Shedder.
+type statementShedder interface {
+	RecordStatement() (isShedding bool)
+	Admits(class uint8) bool
+}
+
 // admitStatement returns error 1213 for a statement that would start new work in an overloaded router.
-// A transaction is refused at its first read or write, or not at all.
+// A transaction is refused at its first read or write, or not at all. A statement that followsCommit is not refused.
 func (s *session) admitStatement(text string) error {
 	isShedding := s.shedder.RecordStatement()
 	if s.hasAdmittedTransaction || !s.kind.accessesRows() {
 		return nil
 	}
-	if isShedding {
+	if isShedding && !s.followsCommit {
 		if class, isSheddable := getStatementClass(s.kind, text); isSheddable && !s.shedder.Admits(class) {
 			return s.refuseStatement()
 		}

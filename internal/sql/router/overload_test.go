@@ -29,3 +29,15 @@ func TestClassIgnoresLiteralsAndComments(t *testing.T) {
 	second, _ := getStatementClass(kindSelect, "/* trace=cd */ SELECT a FROM t WHERE id = 2345 AND note = 'yz'")
 	require.Equal(t, first, second)
 }
+
+type refusingShedder struct{}
+
+func (refusingShedder) RecordStatement() bool { return true }
+func (refusingShedder) Admits(uint8) bool     { return false }
+
+func TestStatementAfterCommitInItsQueryIsAdmitted(t *testing.T) {
+	for _, text := range []string{"SELECT id FROM t WHERE id = LAST_INSERT_ID()", "INSERT INTO t VALUES (1)"} {
+		s := &session{shedder: refusingShedder{}, kind: classifyStatement([]byte(text)), followsCommit: true}
+		require.NoError(t, s.admitStatement(text), text)
+	}
+}

@@ -1,11 +1,13 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
 	"time"
 
+	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/kv/admission"
 	"github.com/hotsplit/hotsplit/internal/sql/fastpath"
@@ -56,12 +58,18 @@ func (h *handler) OpenSession(_ context.Context, client mysqlserver.Client) (mys
 type session struct {
 	engine  *sqlengine.Session
 	metrics *metrics
-	shedder *admission.Shedder
+	shedder statementShedder
+	// hasQueryWritten says that an earlier statement of the running query is a write or COMMIT.
+	hasQueryWritten bool
 	// hasAdmittedTransaction is set from an admitted statement until the end of its transaction.
 	hasAdmittedTransaction bool
 	// Of the running statement.
 	kind      statementKind
 	startTime time.Time
+	// followsCommit is hasQueryWritten for a statement in autocommit. A client that gets error 1213 repeats its whole query.
+	followsCommit bool
+	// replacedErr is the error 1213 of a SELECT that followsCommit, or nil.
+	replacedErr error
 
 	fastPath fastpath.Session
 }
@@ -93,15 +101,18 @@ func (s *session) Close() {
 }
 
 func (s *session) startStatement(ctx context.Context, kind statementKind) context.Context {
-	s.startTime, s.kind = time.Now(), kind
+	s.startTime, s.kind, s.followsCommit = time.Now(), kind, false
 	return s.engine.StartStatement(ctx, s.startTime)
 }
 
 func (s *session) Query(ctx context.Context, text []byte, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
+	s.replacedErr = nil
 	if err := s.engine.CheckClientText(text); err != nil {
 		return mysqlserver.Result{}, err
 	}
+	s.hasQueryWritten = writer.ContinuesQuery() && (s.hasQueryWritten || s.kind != kindOther && s.kind != kindSelect)
 	ctx = s.startStatement(ctx, classifyStatement(text))
+	s.followsCommit = s.hasQueryWritten && s.engine.IsAutocommit() && !s.engine.InTransaction()
 	if err := s.admitStatement(rowcodec.NewText(text).Text()); err != nil {
 		return mysqlserver.Result{}, err
 	}
@@ -110,7 +121,7 @@ func (s *session) Query(ctx context.Context, text []byte, writer *mysqlserver.Re
 }
 
 func (s *session) SkipStatements(statements iter.Seq[[]byte], cause error) {
-	s.engine.SkipStatements(statements, cause)
+	s.engine.SkipStatements(statements, cmp.Or(s.replacedErr, cause))
 }
 
 func (s *session) Resume(_ context.Context, writer *mysqlserver.ResultWriter) (mysqlserver.Result, error) {
@@ -129,6 +140,10 @@ func (s *session) finishStatement(isTemplate bool, result *mysqlserver.Result, e
 	s.engine.EndStatement()
 	if refusal := s.engine.ChargeTransaction(); refusal != nil {
 		err = refusal
+	}
+	if s.followsCommit && s.kind == kindSelect && sqlerror.HasCode(err, sqlerror.Retryable) {
+		s.replacedErr, err = err, s.engine.FailStatement(sqlerror.New(sqlerror.Unknown,
+			"the earlier statements of the query are applied, but its SELECT failed: %s", sqlerror.From(err).Message))
 	}
 	s.hasAdmittedTransaction = s.hasAdmittedTransaction && s.engine.InTransaction()
 	path := pathEngine
