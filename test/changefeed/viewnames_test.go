@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
+	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
 func TestReplicaKeepsNamesOfRewrittenDefinitions(t *testing.T) {
@@ -27,4 +30,22 @@ func TestReplicaKeepsNamesOfRewrittenDefinitions(t *testing.T) {
 	// The dump restricts votes to its former columns.
 	f.Execute(f.db, "CREATE VIEW shadowed AS SELECT (SELECT MAX(id) FROM votes), extra FROM (SELECT 1 AS extra) d", "ALTER TABLE votes ADD extra INT")
 	require.Contains(t, listRows(t, f.db, "SHOW CREATE VIEW shadowed")[0], " AS `(SELECT MAX(id) FROM votes)`")
+
+	f.Execute(f.db,
+		"CREATE VIEW newest AS SELECT id FROM votes WHERE id IN (SELECT id FROM votes ORDER BY id DESC LIMIT 1)",
+		"CREATE VIEW limited_pairs AS SELECT id FROM votes WHERE (SELECT 1, 1) IN (SELECT id, id FROM votes ORDER BY 1 LIMIT 1)",
+		"CREATE VIEW stars AS SELECT id FROM votes WHERE (SELECT * FROM votes WHERE id = 1) IN (SELECT * FROM votes ORDER BY id LIMIT 1)",
+		"CREATE VIEW qualified AS SELECT shop.votes.* FROM shop.votes JOIN newest USING (id)", "ALTER TABLE votes ADD later INT")
+	r.requireReplicated(f)
+
+	host, port := f.getHostAndPort(0)
+	dump := runClient(t, "mysqldump", nil, "--host", host, "--port", port, "--single-transaction", "--set-gtid-purged=OFF", "--databases", "shop")
+	testmysql.Execute(t, r.DB, "DROP DATABASE shop")
+	runClient(t, "mysql", dump, "--socket", r.socket)
+	r.requireReplicated(f)
+	runClient(t, "mysql", dump, "--host", host, "--port", port)
+	r.requireReplicated(f)
+
+	f.Execute(f.db, "CREATE VIEW priced AS SELECT id, ' EUR' FROM votes", "CREATE VIEW listed AS SELECT * FROM priced")
+	knownissue.Expect(t, "replica_stops_at_rare_definitions", func() error { return r.findViolation(f) })
 }

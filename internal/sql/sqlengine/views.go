@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
@@ -112,9 +113,23 @@ func (x *execution) defineView(node *syntax.CreateView, database string, previou
 	if err := fixViewColumns(view, names); err != nil {
 		return nil, err
 	} else if len(view.ColumnNames) == 0 {
-		names = syntax.OmitGeneratedNames(view.Sql, names)
+		explicitNames := syntax.OmitGeneratedNames(view.Sql, names)
+		if ddl.CheckPortableViewColumns(names) != nil && !x.isLoadingDump() { // The placeholder of view in a dump has all names as aliases.
+			replaceGeneratedNames(view, names, explicitNames)
+		}
+		names = explicitNames
 	}
 	return view, x.tolerateNameInDump(ddl.CheckPortableViewColumns(names))
+}
+
+// replaceGeneratedNames replaces each of names that is outside utf8mb3 and not one of explicitNames.
+func replaceGeneratedNames(view *protocol.View, names, explicitNames []string) {
+	view.ColumnNames = slices.Clone(names)
+	for index, name := range names {
+		if ddl.CheckPortableName(name) != nil && !slices.Contains(explicitNames, name) {
+			view.ColumnNames[index] = fmt.Sprintf("Name_exp_%d", index+1)
+		}
+	}
 }
 
 var leadingStarPattern = regexp.MustCompile(`(?i)^select ?\* ?from`)
@@ -232,6 +247,9 @@ func (x *execution) showView(kind string, name ast.TableName) (*scalar.Relation,
 		return nil, x.newUnknownTableError(name)
 	}
 	view, err := x.restrictViewInputs(database, view)
+	if err == nil && x.dump.tool == toolMysqldump8 { // Its dump starts a replica.
+		view.Sql, err = syntax.FormatPortableQuery(view.Sql)
+	}
 	if err != nil {
 		return nil, err
 	}

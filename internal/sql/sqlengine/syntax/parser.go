@@ -28,6 +28,8 @@ type parser struct {
 	reservedNameOffsets map[int]bool
 	// tableReferences is nil outside RestrictTableColumns.
 	tableReferences []tableReference
+	// qualifiedStars removes the database from each "database.table.*", if tableReferences is not nil.
+	qualifiedStars []textEdit
 	// portableEdits is nil outside FormatPortableQuery.
 	portableEdits []textEdit
 	// unaliasedItems has, in both functions, the select items without an alias, with their names as the replacements.

@@ -55,16 +55,43 @@ func (p *parser) applyEdits(query string, edits []textEdit) string {
 func (p *parser) wrapLimitedSubquery(comparison *ast.Comparison, start int) {
 	if p.portableEdits == nil || p.err != nil {
 		return
-	} else if subquery, isSubquery := ast.StripParentheses(comparison.Right).(*ast.Subquery); !isSubquery || !hasLimit(subquery.Query) {
+	}
+	subquery, isSubquery := ast.StripParentheses(comparison.Right).(*ast.Subquery)
+	if !isSubquery || !hasLimit(subquery.Query) {
 		return
 	}
-	columns, _ := ast.StripParentheses(comparison.Left).(ast.Tuple)
-	names := make([]string, max(1, len(columns)))
+	columnCount := 1
+	switch left := ast.StripParentheses(comparison.Left).(type) {
+	case ast.Tuple:
+		columnCount = len(left)
+	case *ast.Subquery:
+		columnCount = cmp.Or(countColumns(left.Query), countColumns(subquery.Query))
+	}
+	names, columnList := make([]string, columnCount), ""
 	for index := range names {
 		names[index] = fmt.Sprint("c", index)
 	}
+	if columnCount > 0 {
+		columnList = " (" + strings.Join(names, ", ") + ")"
+	}
 	p.portableEdits = append(p.portableEdits,
-		textEdit{start, start, "(select * from "}, textEdit{p.PreviousEnd, p.PreviousEnd, " limited (" + strings.Join(names, ", ") + "))"})
+		textEdit{start, start, "(select * from "}, textEdit{p.PreviousEnd, p.PreviousEnd, " limited" + columnList + ")"})
+}
+
+// countColumns returns 0 if the first block of query has a star.
+func countColumns(query ast.Query) int {
+	block, isBlock := getFirstOperand(query).(*ast.Select)
+	if !isBlock || slices.ContainsFunc(block.Items, func(item ast.SelectItem) bool { return item.Expr == nil }) {
+		return 0
+	}
+	return len(block.Items)
+}
+
+func getFirstOperand(query ast.Query) ast.Query {
+	if operation, isOperation := query.(*ast.SetOperation); isOperation {
+		return getFirstOperand(operation.Left)
+	}
+	return query
 }
 
 // hasLimit reports whether query or one of its set operands has a LIMIT. MySQL accepts one in their derived tables and subqueries.
@@ -78,11 +105,7 @@ func hasLimit(query ast.Query) bool {
 // OmitGeneratedNames returns those of names, the columns of query, that are not the text of an expression. MySQL makes the others unique.
 func OmitGeneratedNames(query string, names []string) (explicitNames []string) {
 	p := newParser(query, Options{IsStored: true})
-	first := p.readQuery(p.readWith())
-	for operation, isOperation := first.(*ast.SetOperation); isOperation; operation, isOperation = first.(*ast.SetOperation) {
-		first = operation.Left
-	}
-	block, isBlock := first.(*ast.Select)
+	block, isBlock := getFirstOperand(p.readQuery(p.readWith())).(*ast.Select)
 	if p.expectEnd() != nil || !isBlock || len(block.Items) != len(names) {
 		return names
 	}

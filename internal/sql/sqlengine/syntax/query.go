@@ -183,7 +183,10 @@ func (p *parser) isAtStar() bool {
 func (p *parser) readSelectItem() (item ast.SelectItem) {
 	if p.isAtStar() {
 		if p.statement.ReadsAllColumns = true; !p.accept("*") {
-			item.Table = p.readTableName()
+			start := p.Start
+			if item.Table = p.readTableName(); p.tableReferences != nil && item.Table.Database != "" {
+				p.qualifiedStars = append(p.qualifiedStars, textEdit{start, p.PreviousEnd, ast.QuoteName(item.Table.Name)})
+			}
 			p.expect(". *")
 		}
 		return item

@@ -40,6 +40,7 @@ func RestrictTableColumns(query string, listColumns func(ast.TableName) (visible
 		return "", err
 	}
 	var edits []textEdit
+	var replacedAliases []string
 	for _, reference := range p.tableReferences {
 		visible, current := listColumns(reference.table.Name)
 		observesChange := slices.ContainsFunc(current, func(name string) bool {
@@ -54,6 +55,12 @@ func RestrictTableColumns(query string, listColumns func(ast.TableName) (visible
 		if observesChange && columns != nil {
 			derived := "(select " + strings.Join(columns, ", ") + " from " + query[reference.start:reference.end] + ") " + ast.QuoteName(reference.table.Alias)
 			edits = append(edits, textEdit{reference.start, reference.end, derived})
+			replacedAliases = append(replacedAliases, ast.QuoteName(reference.table.Alias))
+		}
+	}
+	for _, star := range p.qualifiedStars { // In MySQL, such a star does not find a derived table.
+		if containsName(replacedAliases, star.replacement) {
+			edits = append(edits, star)
 		}
 	}
 	return p.applyEdits(query, edits), nil
