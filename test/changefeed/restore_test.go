@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"context"
 	"database/sql"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -16,6 +18,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/base/protocol"
+	"github.com/hotsplit/hotsplit/internal/base/transport"
+	"github.com/hotsplit/hotsplit/internal/control/controlclient"
+	"github.com/hotsplit/hotsplit/internal/kv/archive"
 	"github.com/hotsplit/hotsplit/internal/tool/backup"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
@@ -206,6 +212,7 @@ func TestFailedRestoreChangesNothing(t *testing.T) {
 	f.createShop()
 	testDocumentedUndo(t, f)
 	testRestoredForeignKeys(t, f)
+	testRerunAfterCascade(t, f)
 	f.Execute(f.db, "CREATE TABLE keyless (id INT)")
 	f.runBackup()
 	f.Execute(f.db, "INSERT INTO orders VALUES (42, -5, 50)")
@@ -265,4 +272,42 @@ func TestFailedRestoreChangesNothing(t *testing.T) {
 	requireRefusal(`is missing: .*\.rows.*nothing was changed`)
 	require.NoError(t, os.Remove(segments[len(segments)-1]))
 	requireRefusal(`is missing: .*segments.*nothing was changed`, "--table", "audit.items", "--value", "7")
+}
+
+// The first run ends after it has added the foreign key, and an update of the parent reaches the unpublished table.
+func testRerunAfterCascade(t *testing.T, f *fixture) {
+	f.Execute(f.db, "CREATE TABLE owners (id INT PRIMARY KEY)", "INSERT INTO owners VALUES (1)",
+		"CREATE TABLE carts (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES owners (id) ON UPDATE CASCADE)", "INSERT INTO carts VALUES (1)")
+	pool := transport.NewPool(transport.TCP{})
+	defer pool.Close()
+	client := controlclient.New(pool, f.ListAddresses(cluster.RoleController))
+	getTable := func() *protocol.Table {
+		definition, err := client.GetCatalog(t.Context())
+		require.NoError(t, err)
+		return definition.Tables[slices.IndexFunc(definition.Tables, func(table *protocol.Table) bool { return table.Name == "carts" })]
+	}
+	key, asOf := getTable().ForeignKeys[0], markTime()
+	f.Execute(f.db, "DROP TABLE carts")
+
+	bucket, err := archive.OpenBucket(f.archive)
+	require.NoError(t, err)
+	request := backup.ArchiveRequest{Bucket: bucket, Table: "shop.carts", ShareCount: 1}
+	request.Target.Time, err = time.Parse(time.RFC3339Nano, asOf)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err = backup.RestoreFromArchive(ctx, backup.Config{Pool: pool, Controller: client, OnProgress: func(progress backup.Progress) {
+		if progress.Phase == "verifying" {
+			cancel()
+		}
+	}}, request)
+	require.ErrorContains(t, err, "the restore is incomplete")
+	alter := &protocol.AlterTable{Table: getTable()}
+	key.Id, alter.Table.ForeignKeys = 0, []*protocol.ForeignKey{key}
+	require.NoError(t, client.ChangeSchema(t.Context(), &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_AlterTable{AlterTable: alter}}))
+	f.Execute(f.db, "UPDATE owners SET id = 2", "INSERT INTO owners VALUES (1)")
+
+	output, err := f.runRestore(f.archive, "--as-of", asOf, "--table", "shop.carts")
+	require.NoError(t, err, output)
+	require.Equal(t, []string{"1"}, listRows(t, f.db, "SELECT id FROM carts"))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
@@ -31,6 +32,36 @@ func TestBackupOmitsAPreparedWriteWhosePrimaryIsDropped(t *testing.T) {
 		summary, err := backup.Create(c.ctx, c.newBackupConfig())
 		require.NoError(c.t, err)
 		require.EqualValues(c.t, 1, summary.RowCount)
+	})
+}
+
+func TestRestoreRefusesABackupOfALaterClusterVersion(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		orders, config := c.createTable("orders", "", 1), c.newBackupConfig()
+		_, err := backup.Create(c.ctx, config)
+		require.NoError(c.t, err)
+		require.NoError(c.t, c.changeSchema(newDropTable(orders.Table.Id)))
+		defer c.holdClusterVersion(clusterversion.Oldest)()
+		_, err = backup.Restore(c.ctx, config)
+		require.ErrorContains(c.t, err, "finish its upgrade first; nothing was changed")
+	})
+}
+
+func TestRestoreOmitsTheTemporaryTablesOfVersion4(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		defer c.holdClusterVersion(clusterversion.V4)()
+		orders, temporary, config := c.createTable("orders", "", 1), c.createTemporaryTable(), c.newBackupConfig()
+		require.NoError(c.t, c.insertRows(temporary, 1, 0, 1))
+		summary, err := backup.Create(c.ctx, config)
+		require.NoError(c.t, err)
+		require.EqualValues(c.t, 1, summary.RowCount)
+		require.NoError(c.t, c.changeSchema(newDropTable(orders.Table.Id)))
+		require.NoError(c.t, c.changeSchema(newDropTable(temporary.Table.Id)))
+		_, err = backup.Restore(c.ctx, config)
+		require.NoError(c.t, err)
+		current, err := c.watcher.Refresh(c.ctx)
+		require.NoError(c.t, err)
+		require.Len(c.t, current.Catalog.Tables, 1)
 	})
 }
 

@@ -178,6 +178,7 @@ func findRows(ctx context.Context, feeds []archive.Feed, request ArchiveRequest)
 	if err != nil {
 		return nil, describeMissingFile(err)
 	}
+	omitTemporaryTables(point.Catalog)
 	rows := &pointRows{point: point, groupBytes: map[uint32]uint64{}}
 	if rows.source, err = catalog.NewSnapshot(point.Catalog, nil); err != nil {
 		return nil, fmt.Errorf("compile the archive's catalog: %w", err)

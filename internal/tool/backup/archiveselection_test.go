@@ -40,3 +40,14 @@ func TestRestoredTableJoinsTheNewGroupOfAnotherMember(t *testing.T) {
 	require.True(t, newPartialCatalog(source, source.GetTableByID(2).Table, "copy", existing, true).Groups[0].Implicit)
 	require.True(t, newPartialCatalog(source, source.GetTableByID(3).Table, "", existing, true).Groups[0].Implicit)
 }
+
+func TestTemporaryTablesOfVersion4AreNotSelected(t *testing.T) {
+	m := newArchiveModel(t, 1)
+	m.addBackup(m.position)
+	m.addCatalogChange(func(table *protocol.Table) {
+		table.Name = catalog.FormatSessionTableName(catalog.TemporaryPrefix, catalog.NewSessionLockName(), 1)
+	})
+	summary, err := VerifyArchive(t.Context(), Config{}, ArchiveRequest{Bucket: m.bucket, ShareCount: 1})
+	require.NoError(t, err)
+	require.Equal(t, len(m.catalog.Catalog.Tables)-1, summary.TableCount)
+}

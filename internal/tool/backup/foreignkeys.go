@@ -9,6 +9,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/catalog"
+	"github.com/hotsplit/hotsplit/internal/kv/ingest"
 )
 
 // A partial restore adds a table's foreign keys after its rows, because the parents have changed since
@@ -64,4 +65,32 @@ func (s *session) editForeignKeys(ctx context.Context, job *restoreJob, edit fun
 		return s.editForeignKeys(ctx, job, edit)
 	}
 	return err
+}
+
+func hasExcessKeys(err error) bool {
+	mismatch, isMismatch := errors.AsType[*ingest.CountError](err)
+	return isMismatch && mismatch.StoredCount > mismatch.ExpectedCount
+}
+
+// repeatInNewTable drops the table of a partial job, and restores it again. An update of a parent has cascaded
+// through a foreign key of an interrupted attempt, and a load deletes none of the keys which that has written.
+func (l *tableLoad) repeatInNewTable(ctx context.Context) error {
+	table := l.tables.listSchemas()[0].Table
+	drop := &protocol.DropTables{Tables: []*protocol.RenameTable{{TableId: table.Id, Database: table.Database, Name: table.Name}}, RequiresLoad: true}
+	request := &protocol.ChangeSchemaRequest{Operation: &protocol.ChangeSchemaRequest_DropTables{DropTables: drop}}
+	if err := l.changeSchemaIf(ctx, "table "+table.FormatName()+" again", request, l.checkTables); err != nil {
+		return err
+	}
+	existing, err := l.checkTarget(ctx, l.job)
+	if err != nil {
+		return err
+	}
+	if group := l.job.catalog.Groups[0]; existing.GetGroup(group.Name) == nil { // A generated group ends with its last table.
+		group.Implicit = true
+	}
+	source, err := catalog.NewSnapshot(l.job.catalog, nil)
+	if err != nil {
+		return err
+	}
+	return l.restoreTables(ctx, l.job, source, existing)
 }

@@ -35,6 +35,7 @@ func Restore(ctx context.Context, config Config) (Summary, error) {
 		job.catalog.Tables[position] = catalog.RevertTransition(table)
 	}
 	catalog.MarkUnknownKeyNames(job.catalog)
+	omitTemporaryTables(job.catalog)
 	for _, file := range manifest.Files {
 		job.groupBytes[file.GroupId] += file.SizeBytes
 		job.units = append(job.units, rowUnit{name: file.Name, read: func(_ context.Context, visit func(tableID uint32, row []byte) error) error {
@@ -42,6 +43,16 @@ func Restore(ctx context.Context, config Config) (Summary, error) {
 		}})
 	}
 	return Summarize(manifest), s.runRestore(ctx, job)
+}
+
+// omitTemporaryTables marks those of a backup below cluster version 5 as being loaded, which a restore skips.
+// Nothing could drop them after an interrupted restore.
+func omitTemporaryTables(definition *protocol.Catalog) {
+	for _, table := range definition.Tables {
+		if catalog.IsTemporaryName(table.Name) {
+			table.LoadId = 1
+		}
+	}
 }
 
 // restoreJob is what one process restores. Its ids are those of the backup.
@@ -64,6 +75,10 @@ func (s *session) checkTarget(ctx context.Context, job *restoreJob) (*catalog.Sn
 	existing, err := s.loadSnapshot(ctx)
 	if err != nil {
 		return nil, err
+	}
+	// Older stores refuse a definition with a field that they do not know, or stop at it.
+	if required, current := job.catalog.ClusterVersion, existing.Catalog.ClusterVersion; required > current {
+		return nil, fmt.Errorf("the backup has cluster version %d and the cluster has version %d; finish its upgrade first", required, current)
 	}
 	isForeign := func(table *protocol.Table) bool { return table.LoadId != job.loadID }
 	if tables := existing.Permanent.Tables; job.isPartial {
@@ -145,6 +160,9 @@ func (s *session) restoreTables(ctx context.Context, job *restoreJob, source, ex
 	}
 	if err == nil {
 		err = load.verifyCounts(ctx, counts)
+	}
+	if isResumed := job.isPartial && existing.GetTable(job.catalog.Tables[0].Database, job.catalog.Tables[0].Name) != nil; isResumed && hasExcessKeys(err) {
+		return load.repeatInNewTable(ctx)
 	}
 	var omissions []error
 	if err == nil && job.isPartial {
