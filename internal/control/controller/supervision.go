@@ -66,7 +66,8 @@ func (m *membership) correctRole(group *protocol.Descriptor, member *protocol.Re
 			_, _ = m.reconfigureGroup(ctx, member.Address, nil, "was removed")
 		}
 	case isDead && member.Role != protocol.ReplicaRole_ROLE_LEARNER:
-		if len(runningVoters) >= minVoterCount && 2*len(runningVoters) > len(otherVoters) {
+		exceedsEveryMinority := len(otherVoters)/2+1 > (len(group.Replicas)-1)/2 // Each quorum must outlast the loss of a minority's disks.
+		if len(runningVoters) >= minVoterCount && 2*len(runningVoters) > len(otherVoters) && exceedsEveryMinority {
 			_, _ = m.reconfigureGroup(ctx, member.Address, newMember(member, false), "is dead and no longer votes")
 		}
 	case silentProbes[member.StoreId] == 0 && member.Role != protocol.ReplicaRole_ROLE_VOTER:

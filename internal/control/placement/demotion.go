@@ -18,7 +18,7 @@ func newVoterSet(storeIDs []uint64) voterSet {
 
 // listDemotableVoters returns the absent, dead and lost voters, if the others are a bare majority.
 // A reboot of any of those would then block the partition until the operator forgets a store.
-// Five voters keep one such store, because four tolerate no further failure either.
+// Five voters keep a single such store, because four tolerate no further failure either.
 func (p *partition) listDemotableVoters() []*store {
 	var demotable []*store
 	for _, s := range p.voters {
@@ -31,17 +31,21 @@ func (p *partition) listDemotableVoters() []*store {
 	}
 	remaining := slices.DeleteFunc(slices.Clone(p.voters), (*store).isDemotable)
 	if hasZoneMajority(remaining) && !hasZoneMajority(p.voters) {
-		// One stays, so that each quorum spans two zones. Four voters need no report from it after a reboot.
+		// One stays, so that each quorum spans two zones. After one reboot, four voters need no report from it.
 		for _, allowsLost := range []bool{false, true} {
-			canStay := func(s *store) bool {
-				return (allowsLost || s.State != StoreLost) && !hasZoneMajority(append(remaining, s))
-			}
+			canStay := func(s *store) bool { return (allowsLost || s.State != StoreLost) && !hasZoneMajority(append(remaining, s)) }
 			if keptIndex := slices.IndexFunc(demotable, canStay); keptIndex >= 0 {
 				return slices.Delete(demotable, keptIndex, keptIndex+1)
 			}
 		}
 	}
-	return demotable
+	return slices.DeleteFunc(demotable, func(s *store) bool { return p.isNeededForMajority(s, remaining) })
+}
+
+// isNeededForMajority reports whether voter, which is down, must stay beside others. Three voters of five replicas
+// would acknowledge a write on two disks, and both may be lost.
+func (p *partition) isNeededForMajority(voter *store, others []*store) bool {
+	return len(others) == 3 && p.group.ReplicaCount >= 5 && voter.State != StoreLost && !slices.Contains(others, voter)
 }
 
 // demoteAbsentVoters copies nothing, and precedes all other steps.

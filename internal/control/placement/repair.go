@@ -147,6 +147,14 @@ func (r *round) repairMembership(p *partition) {
 		}
 	}
 
+	selected := target.voters
+	absent = slices.DeleteFunc(absent, func(s *store) bool {
+		mustStay := slices.Contains(p.voters, s) && !s.IsDraining && len(target.voters) < p.group.ReplicaCount && p.isNeededForMajority(s, selected)
+		if mustStay {
+			target.voters = append(target.voters, s)
+		}
+		return mustStay
+	})
 	// Without a spare store, a dead voter becomes a learner: a restarted replica waits for reports from voters only.
 	slices.SortStableFunc(absent, func(a, b *store) int {
 		return slices.Index(p.awaitedLearners, b) - slices.Index(p.awaitedLearners, a)

@@ -189,3 +189,19 @@ func TestLostVotersOfFiveGiveNoZoneAMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestQuorumOfFiveReplicasStaysThree(t *testing.T) {
+	for _, state := range []StoreState{StoreAbsent, StoreDead} {
+		for _, zoneCount := range []int{1, 5} {
+			m := newModel(t, modelOptions{storeCount: 5, zoneCount: zoneCount, replicaCount: 5})
+			for _, next := range []StoreState{state, StoreDead, StoreUp} {
+				m.getStore(1).State, m.getStore(2).State = next, next
+				m.runUntilQuiet(10*time.Minute, time.Minute)
+			}
+			for _, operator := range m.takeOperators() {
+				require.Greater(t, len(operator.Voters), 3, operator.Reason)
+			}
+			m.checkMembership(5, zoneCount)
+		}
+	}
+}

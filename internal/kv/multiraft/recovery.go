@@ -345,9 +345,9 @@ func (r *recovery) countReports(voters []*protocol.Replica) (isSufficient, hasSi
 }
 
 // countOtherOldDisks returns how many unverified voters may have lost entries. A minority
-// of the disks may have, and the local one counts among them.
+// of the disks may have, and the local one counts among them. Four voters may be five replicas with one demoted.
 func countOtherOldDisks(voterCount, unverifiedCount int) int {
-	return min(unverifiedCount, max((voterCount-1)/2-1, 0))
+	return min(unverifiedCount, max(voterCount/2-1, 0))
 }
 
 // checkReports is countReports for every half of every possible membership.
