@@ -7,6 +7,6 @@
 - **Fix:** A list fixes its kind before its first request. A full one without a timestamp is validated as a range, and after two conflicts runs on a snapshot.
 - **Rejected:** Timestamps below version 5 wherever the stores are new. Old stores and relays ignore those fields, so every answer would need a marker and a fallback.
 - **Cost:** Only until the upgrade has ended. A new router's list takes a third round. Beside steady inserts it runs twice, and then holds the seller's writes for a snapshot.
-  [That collapses in a sale with many lists](list_orders_unrelated_writes_by_clocks.md#the-attempt), so the routers must be upgraded outside one.
+  [That collapses in a sale with many lists](list_orders_unrelated_writes_by_clocks.md#the-attempt), so the rejected option [was built later](lists_overload_sale_in_upgrade.md).
 - **Tests:** `TestListIsSnapshotBelowVersion5`, also with the switch between any rounds. `TestRollingUpgradeUnderLoad` checks the order in every list through a new router.
   Lists through 088bac11's routers keep the defect, and are exempt from that one check.

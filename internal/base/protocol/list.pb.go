@@ -120,7 +120,7 @@ type ListStep struct {
 	IsHolding bool   `protobuf:"varint,8,opt,name=is_holding,json=isHolding,proto3" json:"is_holding,omitempty"`
 	// Asks for ListResult.shared_writes and two_phase_writer_ids.
 	ReportsWriters bool `protobuf:"varint,9,opt,name=reports_writers,json=reportsWriters,proto3" json:"reports_writers,omitempty"`
-	// The fields below require cluster version 5.
+	// The fields below require a store with ListResult.has_apply_timestamps.
 	// Makes the partition's log of changes keep the values that a later step with a timestamp needs.
 	KeepsValues bool `protobuf:"varint,10,opt,name=keeps_values,json=keepsValues,proto3" json:"keeps_values,omitempty"`
 	// If nonzero, keys and phantom_checks are answered as of this hlc.Timestamp, in the order of apply timestamps.
@@ -583,8 +583,10 @@ type ListResult struct {
 	// The two-phase commits whose writes of the table are omitted because of their apply timestamps.
 	OmittedWriterIds []uint64    `protobuf:"fixed64,10,rep,packed,name=omitted_writer_ids,json=omittedWriterIds,proto3" json:"omitted_writer_ids,omitempty"`
 	View             *ViewResult `protobuf:"bytes,11,opt,name=view,proto3" json:"view,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set by every store that supports cluster version 5. Others ignore ListStep.timestamp.
+	HasApplyTimestamps bool `protobuf:"varint,12,opt,name=has_apply_timestamps,json=hasApplyTimestamps,proto3" json:"has_apply_timestamps,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListResult) Reset() {
@@ -694,6 +696,13 @@ func (x *ListResult) GetView() *ViewResult {
 	return nil
 }
 
+func (x *ListResult) GetHasApplyTimestamps() bool {
+	if x != nil {
+		return x.HasApplyTimestamps
+	}
+	return false
+}
+
 var File_list_proto protoreflect.FileDescriptor
 
 const file_list_proto_rawDesc = "" +
@@ -751,7 +760,7 @@ const file_list_proto_rawDesc = "" +
 	"lastSuffix\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\x03 \x01(\bR\tisRefused\x12%\n" +
-	"\x0eexamined_count\x18\x04 \x01(\rR\rexaminedCount\"\xb0\x03\n" +
+	"\x0eexamined_count\x18\x04 \x01(\rR\rexaminedCount\"\xe2\x03\n" +
 	"\n" +
 	"ListResult\x12(\n" +
 	"\x05scans\x18\x01 \x03(\v2\x12.hotsplit.ListKeysR\x05scans\x12.\n" +
@@ -766,7 +775,8 @@ const file_list_proto_rawDesc = "" +
 	"\x10lacks_writer_ids\x18\t \x01(\bR\x0elacksWriterIds\x12,\n" +
 	"\x12omitted_writer_ids\x18\n" +
 	" \x03(\x06R\x10omittedWriterIds\x12(\n" +
-	"\x04view\x18\v \x01(\v2\x14.hotsplit.ViewResultR\x04viewB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
+	"\x04view\x18\v \x01(\v2\x14.hotsplit.ViewResultR\x04view\x120\n" +
+	"\x14has_apply_timestamps\x18\f \x01(\bR\x12hasApplyTimestampsB5Z3github.com/hotsplit/hotsplit/internal/base/protocolb\x06proto3"
 
 var (
 	file_list_proto_rawDescOnce sync.Once

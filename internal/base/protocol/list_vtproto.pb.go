@@ -213,6 +213,7 @@ func (m *ListResult) CloneVT() *ListResult {
 	r.IsBusy = m.IsBusy
 	r.LacksWriterIds = m.LacksWriterIds
 	r.View = m.View.CloneVT()
+	r.HasApplyTimestamps = m.HasApplyTimestamps
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*ListKeys, len(rhs))
 		for k, v := range rhs {
@@ -602,6 +603,9 @@ func (this *ListResult) EqualVT(that *ListResult) bool {
 		}
 	}
 	if !this.View.EqualVT(that.View) {
+		return false
+	}
+	if this.HasApplyTimestamps != that.HasApplyTimestamps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1108,6 +1112,16 @@ func (m *ListResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasApplyTimestamps {
+		i--
+		if m.HasApplyTimestamps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.View != nil {
 		size, err := m.View.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1456,6 +1470,9 @@ func (m *ListResult) SizeVT() (n int) {
 	if m.View != nil {
 		l = m.View.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasApplyTimestamps {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2993,6 +3010,26 @@ func (m *ListResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasApplyTimestamps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasApplyTimestamps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4513,6 +4550,26 @@ func (m *ListResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasApplyTimestamps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasApplyTimestamps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

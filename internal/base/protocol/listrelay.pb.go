@@ -82,11 +82,11 @@ type RelayListRequest struct {
 	// Sent only after needs_routes. The routes cover the selection's span.
 	Table  *Table   `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
 	Routes []*Route `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`
-	// The list reads at a timestamp. Requires cluster version 5.
+	// The list reads at a timestamp. A relay of cluster version 4 ignores the fields from here on.
 	UsesTimestamp bool `protobuf:"varint,5,opt,name=uses_timestamp,json=usesTimestamp,proto3" json:"uses_timestamp,omitempty"`
-	// The query has no other read, so the response needs no pieces and cursors. Requires cluster version 5.
+	// The query has no other read, so the response needs no pieces and cursors.
 	OmitsCursors bool `protobuf:"varint,6,opt,name=omits_cursors,json=omitsCursors,proto3" json:"omits_cursors,omitempty"`
-	// Runs no list, and asks only for the view_health of selection. It may have routes. Requires cluster version 5.
+	// Runs no list, and asks only for the view_health of selection. It may have routes.
 	IsProbe       bool `protobuf:"varint,7,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -190,10 +190,12 @@ type RelayListResponse struct {
 	// There is no result: the sender should resolve these transactions, to whose primaries a relay has no routes.
 	ExpiredLocks []*LockHolder `protobuf:"bytes,9,rep,name=expired_locks,json=expiredLocks,proto3" json:"expired_locks,omitempty"`
 	// With omits_cursors: rows is the result, even if it is empty.
-	HasResult     bool       `protobuf:"varint,10,opt,name=has_result,json=hasResult,proto3" json:"has_result,omitempty"`
-	ViewHealth    ViewHealth `protobuf:"varint,11,opt,name=view_health,json=viewHealth,proto3,enum=hotsplit.ViewHealth" json:"view_health,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasResult  bool       `protobuf:"varint,10,opt,name=has_result,json=hasResult,proto3" json:"has_result,omitempty"`
+	ViewHealth ViewHealth `protobuf:"varint,11,opt,name=view_health,json=viewHealth,proto3,enum=hotsplit.ViewHealth" json:"view_health,omitempty"`
+	// With a result: the relay supports cluster version 5, and every piece had ListResult.has_apply_timestamps.
+	HasApplyTimestamps bool `protobuf:"varint,12,opt,name=has_apply_timestamps,json=hasApplyTimestamps,proto3" json:"has_apply_timestamps,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RelayListResponse) Reset() {
@@ -303,6 +305,13 @@ func (x *RelayListResponse) GetViewHealth() ViewHealth {
 	return ViewHealth_VIEW_SLOW
 }
 
+func (x *RelayListResponse) GetHasApplyTimestamps() bool {
+	if x != nil {
+		return x.HasApplyTimestamps
+	}
+	return false
+}
+
 var File_listrelay_proto protoreflect.FileDescriptor
 
 const file_listrelay_proto_rawDesc = "" +
@@ -315,7 +324,7 @@ const file_listrelay_proto_rawDesc = "" +
 	"\x06routes\x18\x04 \x03(\v2\x0f.hotsplit.RouteR\x06routes\x12%\n" +
 	"\x0euses_timestamp\x18\x05 \x01(\bR\rusesTimestamp\x12#\n" +
 	"\romits_cursors\x18\x06 \x01(\bR\fomitsCursors\x12\x19\n" +
-	"\bis_probe\x18\a \x01(\bR\aisProbe\"\xa8\x03\n" +
+	"\bis_probe\x18\a \x01(\bR\aisProbe\"\xda\x03\n" +
 	"\x11RelayListResponse\x12!\n" +
 	"\fneeds_routes\x18\x01 \x01(\bR\vneedsRoutes\x12\x1b\n" +
 	"\tis_shared\x18\x02 \x01(\bR\bisShared\x12\x12\n" +
@@ -331,7 +340,8 @@ const file_listrelay_proto_rawDesc = "" +
 	"has_result\x18\n" +
 	" \x01(\bR\thasResult\x125\n" +
 	"\vview_health\x18\v \x01(\x0e2\x14.hotsplit.ViewHealthR\n" +
-	"viewHealth*D\n" +
+	"viewHealth\x120\n" +
+	"\x14has_apply_timestamps\x18\f \x01(\bR\x12hasApplyTimestamps*D\n" +
 	"\n" +
 	"ViewHealth\x12\r\n" +
 	"\tVIEW_SLOW\x10\x00\x12\x15\n" +

@@ -59,6 +59,7 @@ func (m *RelayListResponse) CloneVT() *RelayListResponse {
 	r.IsDelayedByChanges = m.IsDelayedByChanges
 	r.HasResult = m.HasResult
 	r.ViewHealth = m.ViewHealth
+	r.HasApplyTimestamps = m.HasApplyTimestamps
 	if rhs := m.Rows; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -234,6 +235,9 @@ func (this *RelayListResponse) EqualVT(that *RelayListResponse) bool {
 	if this.ViewHealth != that.ViewHealth {
 		return false
 	}
+	if this.HasApplyTimestamps != that.HasApplyTimestamps {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -373,6 +377,16 @@ func (m *RelayListResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasApplyTimestamps {
+		i--
+		if m.HasApplyTimestamps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.ViewHealth != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ViewHealth))
@@ -588,6 +602,9 @@ func (m *RelayListResponse) SizeVT() (n int) {
 	}
 	if m.ViewHealth != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ViewHealth))
+	}
+	if m.HasApplyTimestamps {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1261,6 +1278,26 @@ func (m *RelayListResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasApplyTimestamps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasApplyTimestamps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1947,6 +1984,26 @@ func (m *RelayListResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasApplyTimestamps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasApplyTimestamps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,7 +23,7 @@ var ErrNeedsPages = errors.New("the list must be read in pages")
 // list is a descending scan with a limit. One round finds its keys, and the next reads the rows
 // as of a timestamp; see listSnapshot and docs/queries.md.
 //
-// Below cluster version 5 it watches those rows, and no newer ones, until a round reports that none has changed
+// Without a timestamp it watches those rows, and no newer ones, until a round reports that none has changed
 // since the previous round. A change replaces only that row, and adds the other rows of its transaction.
 // Its query then validates the listed range.
 //
@@ -33,7 +33,7 @@ type list struct {
 	limit     int
 	byteLimit int // Of the watched rows; 0 selects maxQueryBytes.
 	done      chan error
-	// usesTimestamp requires cluster version 5.
+	// usesTimestamp makes a store of cluster version 4 end the list with errOldStore.
 	usesTimestamp bool
 	hasUsedView   bool
 	// isRelayed marks a list on a store. Its expired locks end it with a lockError.
@@ -54,6 +54,7 @@ type list struct {
 	isOneResponse           bool
 
 	isShared, hasBusyPiece bool // In any round; see listDemand.
+	hasOldStore            bool // In any round; see timestampSupport.
 
 	needsScan                 bool
 	needsLaterTimestamp       bool     // A watched row is ambiguous, and none is locked.

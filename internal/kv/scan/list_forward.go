@@ -25,14 +25,14 @@ const (
 	minLocalListCount = 8
 	// A seller's lists grow with its pieces, and so do its relays.
 	piecesPerRelay = 16
-	// piecesPerViewRelay replaces it from cluster version 5: a list costs a view little, and each view receives all changes.
+	// piecesPerViewRelay replaces it for lists with a timestamp: a list costs a view little, and each view receives all changes.
 	piecesPerViewRelay = 48
 	// A router keeps a view itself if its lists of a span arrive more often than this. Each piecesPerRelay pieces need that rate again.
 	localListInterval = 10 * time.Millisecond
 	// A span of more pieces is wide. Its lists go to relays from the start, and stay there while those are late: own rounds
 	// and snapshots of a thousand routers would triple the stores' reads, and keep the relays late. See journal/wide-lists.md.
 	maxNarrowPieceCount = 32
-	// From cluster version 5, the forwarded lists of more pieces than this also stay with the relays while those are late.
+	// With a timestamp, the forwarded lists of more pieces than this also stay with the relays while those are late.
 	maxLocalRetryPieceCount = 8
 	// probeTimeout is how long a relay may take to report its protocol.ViewHealth. Most pieces must answer it as quickly.
 	probeTimeout = kvclient.FanOutTimeout / 2
@@ -251,7 +251,7 @@ func (s *listSource) isProgressing(call *relayCall) bool {
 	return s.getViewHealth(call) != protocol.ViewHealth_VIEW_SLOW || call.ctx.Err() != nil && call.waitForList(probeTimeout)
 }
 
-// probeRelay returns an error after probeTimeout or the end of call. It requires cluster version 5.
+// probeRelay returns an error after probeTimeout or the end of call. A relay of cluster version 4 refuses it.
 func (c *Reader) probeRelay(call *relayCall, request *protocol.RelayListRequest) (protocol.ViewHealth, error) {
 	if call.relay == nil || call.ctx.Err() != nil {
 		return protocol.ViewHealth_VIEW_SLOW, context.Canceled
@@ -408,11 +408,12 @@ func convertToRoute(entry *partitionmap.Entry) *protocol.Route {
 	return &protocol.Route{Partition: partition, LeaderStoreId: leader.ID, LeaderTerm: term}
 }
 
-// takeRelayedList sets the result of l, and reports whether response is well formed.
+// takeRelayedList sets the result of l, and reports whether response is well formed and has the kind of list that l is.
 func (s *listSource) takeRelayedList(l *list, response *protocol.RelayListResponse) bool {
 	ends := response.PieceEnds
 	hasResult := len(ends) > 0 || response.HasResult && s.isOnlyRead()
-	if !hasResult || len(response.LogIds) != len(ends) || len(response.Positions) != len(ends) {
+	l.hasOldStore = !response.HasApplyTimestamps
+	if !hasResult || l.usesTimestamp && l.hasOldStore || len(response.LogIds) != len(ends) || len(response.Positions) != len(ends) {
 		return false
 	}
 	pieces, cursors := make([]pieceCursor, len(ends)), make([]protocol.ChangeCursor, len(ends))

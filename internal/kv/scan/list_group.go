@@ -56,6 +56,8 @@ type listScheduler struct {
 	listCount, roundCount, holdCount, forwardCount prometheus.Counter
 	viewListCount, viewLoadCount                   prometheus.Counter
 
+	timestampSupport timestampSupport
+
 	mu        sync.Mutex
 	groups    map[listGroupID]*listGroup // Guarded by mu.
 	demands   map[listGroupID]listDemand // Guarded by mu.
@@ -100,7 +102,7 @@ type listGroup struct {
 
 	memory         backgroundMemory // Has no limit in a private group, whose rows its Scanner has charged.
 	lists          []*list
-	snapshot       *listSnapshot              // Nil below cluster version 5.
+	snapshot       *listSnapshot              // Nil unless the lists use a timestamp.
 	scans          []*keyScan                 // Of the current round.
 	checks         []*phantomCheck            // Of the current round.
 	isCursorLost   bool                       // In the current round, by a piece that may have changed.

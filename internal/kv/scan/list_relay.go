@@ -147,7 +147,7 @@ func (r *ListRelay) getSchema(request *protocol.RelayListRequest) (schema *rowco
 }
 
 func encodeRelayedList(l *list, omitsCursors bool) *protocol.RelayListResponse {
-	response := &protocol.RelayListResponse{IsShared: l.isShared}
+	response := &protocol.RelayListResponse{IsShared: l.isShared, HasApplyTimestamps: !l.hasOldStore}
 	for index, row := range l.rows {
 		if index == 0 {
 			response.Rows = make([]byte, 0, countRowBytes(l.rows)+(len(l.rows)+2)*(len(row.Key)+4))

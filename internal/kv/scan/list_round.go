@@ -131,6 +131,14 @@ func (g *listGroup) runRound() error {
 		return err
 	}
 	g.client.lists.roundCount.Inc()
+	if slices.ContainsFunc(responses, func(response *protocol.ReadResponse) bool { return !response.List.GetHasApplyTimestamps() }) {
+		if g.snapshot != nil {
+			return errOldStore
+		}
+		for _, l := range g.lists {
+			l.hasOldStore = true
+		}
+	}
 	var holders []*protocol.LockHolder
 	for index, piece := range pieces {
 		response := responses[index]

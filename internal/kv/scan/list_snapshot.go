@@ -3,7 +3,6 @@ package scan
 import (
 	"slices"
 
-	"github.com/hotsplit/hotsplit/internal/base/clusterversion"
 	"github.com/hotsplit/hotsplit/internal/base/hlc"
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 )
@@ -24,9 +23,6 @@ type listSnapshot struct {
 	// hasPartialWriter says that two pieces disagree on one of those. With lease reads, a deposed leader can serve a late apply timestamp.
 	hasPartialWriter bool
 }
-
-// hasApplyTimestamps reports whether lists read at a timestamp.
-func (c *Reader) hasApplyTimestamps() bool { return c.GetClusterVersion() >= clusterversion.V5 }
 
 // getListTimestamp returns a nonzero timestamp that follows every write which a response has shown.
 func (c *Reader) getListTimestamp() hlc.Timestamp { return max(c.Config.Pool.GetClock().Get(), 1) }

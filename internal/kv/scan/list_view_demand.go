@@ -11,7 +11,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 )
 
-// ViewPolicy selects the lists of several pieces that a listView answers, from cluster version 5.
+// ViewPolicy selects the lists of several pieces that a listView answers, among those with a timestamp.
 type ViewPolicy uint8
 
 const (

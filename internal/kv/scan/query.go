@@ -21,7 +21,7 @@ const maxPartialCommits = 2
 // pinned partitions.
 //
 // A descending scan of a table that stops before its last row, and is the last read, is a snapshot
-// by itself from cluster version 5. See journal/list-snapshots.md.
+// by itself if it reads at a timestamp. See journal/list-snapshots.md.
 //
 // An error of body that may depend on the rows is validated like a result.
 func (c *Reader) RunQuery(ctx context.Context, body func(ctx context.Context, reads *ReadSet) error) error {

@@ -39,13 +39,20 @@ func (s *listSource) fetchRows(neededCount int) (rows []scannedRow, isLast bool,
 		s.limit = max(s.limit, reads.minOpenListRows)
 	}
 	readCount := reads.countReads()
-	l, err := s.runList()
+	l, err := s.runList(s.client.expectsApplyTimestamps())
+	if errors.Is(err, errOldStore) {
+		s.client.lists.timestampSupport.recordStores(true)
+		l, err = s.runList(false)
+	}
 	if err != nil {
 		return nil, false, err
 	}
 	if l.lastPieces == nil {
 		reads.Abandon()
 	} else {
+		if !l.isOneResponse {
+			s.client.lists.timestampSupport.recordStores(l.hasOldStore)
+		}
 		s.recordList(l, readCount)
 	}
 	if s.isOpenEnded && s.rest == nil && len(l.rows) == s.limit {
@@ -90,13 +97,13 @@ func (s *Scanner) cacheListedRow(row Row) error {
 func (s *listSource) close() {}
 
 // runList returns a list without lastPieces if the scan is too large to validate.
-func (s *listSource) runList() (*list, error) {
+func (s *listSource) runList(usesTimestamp bool) (*list, error) {
 	s.op = s.client.NewOperation(s.ctx)
 	entry, err := s.client.FindRoute(&s.op, s.selection.Start)
 	if err != nil {
 		return nil, err
 	}
-	s.usesTimestamp = s.client.hasApplyTimestamps()
+	s.usesTimestamp = usesTimestamp
 	l := &list{selection: s.selection, limit: s.limit, startTime: time.Now(), usesTimestamp: s.usesTimestamp}
 	// A relay or a shared round would evaluate the filter outside the account's share of the stores.
 	mayShare := len(s.selection.Filter) == 0 || s.statement.GetStoreShare().Percent == 0

@@ -43,7 +43,7 @@ func (s *State) planList(
 	if err := s.checkListStep(partition, span, step); err != nil {
 		return nil, err
 	}
-	p := &listPlan{schema: schema, step: step, response: &protocol.ReadResponse{List: &protocol.ListResult{}}}
+	p := &listPlan{schema: schema, step: step, response: &protocol.ReadResponse{List: &protocol.ListResult{HasApplyTimestamps: true}}}
 	if step.View != nil {
 		return p, p.planView(s, partition, span.WithRange(step.View))
 	}

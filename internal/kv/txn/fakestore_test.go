@@ -64,6 +64,8 @@ type fakeStore struct {
 	reportsVersions   bool // Reads name the state of their partition.
 	maxDelayedReads   int64
 	clock             *fakeClock
+	// isUpgraded sets ListResult.HasApplyTimestamps also for steps without a timestamp, so that lists below cluster version 5 start to use one.
+	isUpgraded bool
 
 	clockOffset, delayedReads          atomic.Int64
 	writeCount, readCount, lookupCount atomic.Int64
@@ -291,6 +293,9 @@ func (f *fakeStore) handleRead(call transport.Call) {
 	}
 	if f.reportsVersions && response.Failure == nil {
 		response.PartitionId, response.AppliedIndex = partition.PartitionId, partition.Generation<<32+f.pins.writeCounts[partition.PartitionId]
+	}
+	if step := request.List; response.List != nil && !f.isUpgraded && !step.KeepsValues && step.View == nil {
+		response.List.HasApplyTimestamps = false
 	}
 	f.examinedCount.Add(response.ExaminedCount)
 	f.addRoute(response.Failure, request.Key)
