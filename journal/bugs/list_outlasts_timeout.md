@@ -28,3 +28,6 @@ That ruled out two rules before they were built:
 **Test.** `TestListEndsAtItsTimeout` in `kvclient` is expected to fail.
 
 **Second look.** Starting the snapshot before the timeout would pass that test, but its search could still take 10 s, so it was not built. A list can now also wait [8 s for new leaders](wide_list_fails_beside_slow_store_and_transfers.md).
+
+**Third look.** Nothing was built. The test's lists have no timestamp, which now happens only [beside a store of cluster version 4](lists_overload_sale_in_upgrade.md). With one, only prepared or uncertain writes,
+deletions of the listed rows and lost cursors lead to the snapshot. Those lists must still either wait for it or fail because their rows change. The runs above were not repeated.
