@@ -49,7 +49,7 @@ Failed attempts:
 
 - Comparing a round only with the previous one shed the backlog of a short burst: a statement costs most in its second round, so the rounds alternate.
 - Always waiting for a third long round, and ending at any short one or after 250 ms without a refusal, failed a third of the plain reads in one run of three.
-  The price of the earlier start is that a burst with over 1 s of work is shed too. The model's burst was shortened from 1.2 to 0.8 s of work for that reason.
+  The price of the earlier start is that a burst with over 1 s of work is shed too. The model's burst was shortened from 1.2 to 0.8 s of work for that reason, and [restored later](bugs/router_sheds_backlog_that_it_can_serve.md).
 
 ## Costs
 
@@ -57,7 +57,7 @@ Failed attempts:
 
 ## What stands in the way
 
-- **The router misses 90%:** it serves 64 to 72% of the capacity of the better runs. Its CPU was 92 to 98% busy, so the refusals and the loss of batching take the rest. They were not profiled apart.
+- **The router misses 90%:** it serves 64 to 72% of the capacity of the better runs. Its CPU was 92 to 98% busy, so the refusals and the loss of batching take the rest. A later profile is [with a bug](bugs/router_sheds_backlog_that_it_can_serve.md#what-remains).
 - A shape's quota ignores its cost, and does not tell sellers apart.
 - Single rows wait about 0.4 s behind admitted bulk writes, which a store applies in order.
 - Closed-loop loaders whose inserts would take 1.3 to 1.9 s can now get 1213.

@@ -13,8 +13,8 @@ const (
 	// Rounds start with one of statementsPerProbe statements, at most once in probePause, and continue while they are long.
 	statementsPerProbe = 64
 	probePause         = 50 * time.Millisecond
-	// Shedding starts once three rounds have taken over longRoundDuration for minBacklogDuration and do not shrink
-	// by a tenth, or one after the first lasts minBacklogDuration. It also needs minBacklogCount statements in a round.
+	// Shedding starts once three rounds over longRoundDuration do not shrink by a tenth and the last two, which are a statement's
+	// delay, take minBacklogDuration, or once one after the first lasts that long. It also needs minBacklogCount statements in a round.
 	longRoundDuration  = 150 * time.Millisecond
 	minBacklogDuration = time.Second
 	minBacklogCount    = 256
@@ -87,12 +87,12 @@ func (s *Shedder) startRound() <-chan struct{} {
 func (s *Shedder) detectOverload() bool {
 	var durations [2]time.Duration // Of the previous two rounds.
 	var previousCount uint32
-	for backlogStart, index := time.Now(), 0; ; index++ {
+	for index := 0; ; index++ {
 		startTime, initialCount, ended := time.Now(), s.statementCount.Load(), s.startRound()
 		if index > 0 {
 			timeout := minBacklogDuration
 			if index > 1 {
-				timeout = min(max(max(durations[0], durations[1])*9/10, minBacklogDuration-time.Since(backlogStart)), timeout)
+				timeout = min(max(max(durations[0], durations[1])*9/10, minBacklogDuration-durations[(index-1)%2]), timeout)
 			}
 			select {
 			case <-ended:

@@ -90,7 +90,7 @@ func TestShedderRefusesTheFrequentClassAtOnce(t *testing.T) {
 
 func TestShedderAdmitsTheBacklogOfABurstOrAPause(t *testing.T) {
 	for _, startBacklog := range []func(*processModel){
-		func(p *processModel) { p.offerLoad(4, 200*time.Millisecond) }, // Its work takes less than minBacklogDuration.
+		func(p *processModel) { p.offerLoad(4, 300*time.Millisecond) },
 		func(p *processModel) { p.tasks <- func() { time.Sleep(800 * time.Millisecond) } },
 	} {
 		runProcessModel(t, func(t *testing.T, p *processModel) {
@@ -99,6 +99,22 @@ func TestShedderAdmitsTheBacklogOfABurstOrAPause(t *testing.T) {
 			p.offerLoad(0.6, 5*time.Second)
 			p.drainQueue()
 			require.Zero(t, len(p.refusalDelays[0]))
+		})
+	}
+}
+
+// For 2.5 s the host withholds half of the CPU. The backlog grows, but no statement waits for minBacklogDuration.
+func TestShedderAdmitsTheBacklogOfWithheldCPUTime(t *testing.T) {
+	for seed := range uint64(5) {
+		runProcessModel(t, func(t *testing.T, p *processModel) {
+			p.random = rand.New(rand.NewPCG(seed, 1))
+			for range 25 {
+				p.tasks <- func() { time.Sleep(50 * time.Millisecond) }
+				p.offerLoad(0.7, 100*time.Millisecond)
+			}
+			p.offerLoad(0.7, 3*time.Second)
+			p.drainQueue()
+			require.Zero(t, len(p.refusalDelays[0]), "seed %d", seed)
 		})
 	}
 }
