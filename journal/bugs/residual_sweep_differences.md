@@ -26,6 +26,25 @@ Among prepared statements nearly each difference has a cause of its own, so fixi
 
 - **Failed attempt:** Keeping the number and adding the warning fixed the write, but the query still differed: MySQL's result is NULL. A bound 0 keeps the old rule, because it is MySQL's zero date and `day >= ?` must stay true.
 - **Cost:** The refusals. A query that compares a computed date with a bound number that is no date gets 1525, as it does for a column. All changes are in the router's compiler; no log entry is applied differently.
-- **Open:** Of the 15, eight are an error on one side only. One `DELETE` with a list of rows kept a row that MySQL removes. Of the 5, four compare a `TIME` column with a malformed bound string. Not tried: `LEAST` over nested placeholders, which MySQL compares as text;
+- **Open:** Of the 15, eight are an error on one side only. One `DELETE` with a list of rows kept a row that MySQL removes. Of the 5, four compare a `TIME` column with a malformed bound string. Not tried:
   `NULLIF` of a date in a list of rows, where a `DELETE` removed a row that MySQL keeps; and a `TIME` column between two bound datetimes or invalid times.
-- **Tests:** `testdata/cases.txt` and `TestNestedMixedParametersAreRefused` in `test/parametersweep`. `TestNestedPlaceholdersInLeast` in `test/conformance` is expected to fail.
+- **Tests:** `testdata/cases.txt` and `TestNestedMixedParametersAreRefused` in `test/parametersweep`. `TestComputedTimeInListOfPlaceholders` in `test/conformance` is expected to fail.
+
+## A second pass
+
+A grammar that is narrowed to one form shows its rule far sooner than fresh seeds do.
+
+| Narrowed grammar | Statements | Differ before | After | Fix |
+|---|---|---|---|---|
+| `LEAST` and `GREATEST` of three or four operands with nested placeholders | 1,200 | 57 | 0 | The type that the first two take from the context also goes to the later ones |
+| A string or bound time before a list of rows with dates and times | 1,500 | 588 | 105, of which 103 are error 1525 for an invalid date | [A list of rows](row_list_with_bound_null.md) |
+
+Before those fixes, 72,000 executions of only writes (seeds 9301 to 9306) had 18 differences. None is fixed:
+
+| Kind | Count | Why it stays |
+|---|---|---|
+| An error on one side only, mostly at an operand that cannot change the result | 9 | MySQL evaluates both bounds of `BETWEEN`. Doing so would fail writes that succeed today, and the planner separates the bounds |
+| `LIKE` with a `CASE` of only placeholders, which MySQL takes as binary | 2 | MySQL then misses `'ABC' LIKE 'abc'` for ordinary text |
+| `NULLIF` of times, a UTC offset, an unsigned number that equals -3, `-00:00:00`, or JSON after earlier executions | 7 | MySQL loses or alters the value in most of them |
+
+In a list of several rows, MySQL also rounds a fraction for an integer subject. Copying that would make `DELETE ... WHERE (a, id) IN ((1, 1.5), (0, 0))` remove the row with id 2.

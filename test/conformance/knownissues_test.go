@@ -98,8 +98,13 @@ func TestTimeColumnInListOfInvalidBoundNumbers(t *testing.T) {
 
 func TestNestedPlaceholdersInLeast(t *testing.T) {
 	c := startFixture(t).startComparison(t, "boundtext", "CREATE DATABASE ~; USE ~; CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (3)")
+	assert.NoError(t, c.checkRows(t, "SELECT LEAST(? + ?, FLOOR(?), GREATEST(?, ?)) FROM t", 9007199254740993, "9007199254740993", 9007199254740993, "7", "1e1"))
+}
+
+func TestComputedTimeInListOfPlaceholders(t *testing.T) {
+	c := startFixture(t).startComparison(t, "timelist", "CREATE DATABASE ~; USE ~")
 	knownissue.Expect(t, "residual_sweep_differences", func() error {
-		return c.checkRows(t, "SELECT LEAST(? + ?, FLOOR(?), GREATEST(?, ?)) FROM t", 9007199254740993, "9007199254740993", 9007199254740993, "7", "1e1")
+		return c.checkRows(t, "SELECT TIME(?) IN (?, CAST(? AS TIME))", "2024-03-05 10:00:00", "10:00:00", "09:30:45.5")
 	})
 }
 

@@ -74,8 +74,11 @@ func (p Pass) setType(node ast.Expr, contextType Type, isBranch bool) {
 		contextType.IsJSON = contextType.IsJSON && isBranch
 		p.Parameters[placeholder.Index].Type = contextType
 	}
-	if call, isCall := node.(*ast.Call); isCall && contextType == timeOfDayType && (call.Name == "greatest" || call.Name == "least") {
-		contextType = dateTimeType // The dates decide the order.
+	if call, isCall := node.(*ast.Call); isCall && (call.Name == "greatest" || call.Name == "least") {
+		if contextType == timeOfDayType {
+			contextType = dateTimeType // The dates decide the order.
+		}
+		p.propagateToAll(contextType, call.Arguments[min(2, len(call.Arguments)):]...)
 	}
 	operation := getGenericOperation(node)
 	for _, operand := range operation.operands {
