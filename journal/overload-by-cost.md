@@ -61,4 +61,5 @@ Failed attempts:
 - A shape's quota ignores its cost, and does not tell sellers apart.
 - Single rows wait about 0.4 s behind admitted bulk writes, which a store applies in order.
 - Closed-loop loaders whose inserts would take 1.3 to 1.9 s can now get 1213.
+- A tester saw 1180 with many bulk loaders on one seller. Runs of 20 s with 300 and 1,500 of them on three CPUs got only 1213, so that has no test.
 - Bulk writes of a transaction with row locks pass only the older gate for locks, which refuses at the timeout.

@@ -54,6 +54,7 @@ The limit `run-queue` models that. It recovered in 26 of 26 runs of a store's or
 **A lead remains.** The detector takes a saturated store for faulty if all its round trips exceed 130 ms plus its timers' delay. But a timer does not wait for the run queue, so the third row could be accused.
 A store's admission should keep its rounds far shorter, and no run of real stores has shown it. The time of `osutil.NewNetworkYield` followed Raft's round trip in all rows, and could replace the timers' delay.
 We built that and did not keep it: the test recovers without it, and it would delay the handover of a hot store behind a slow network.
+A later attempt on processes marked no store as slow: 20 s each of 1,500 connections that insert into, or scan, one seller. The three stores shared one or two CPUs, so that is weak evidence.
 
 ## Limits
 
