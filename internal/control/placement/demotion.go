@@ -33,7 +33,9 @@ func (p *partition) listDemotableVoters() []*store {
 	if hasZoneMajority(remaining) && !hasZoneMajority(p.voters) {
 		// One stays, so that each quorum spans two zones. After one reboot, four voters need no report from it.
 		for _, allowsLost := range []bool{false, true} {
-			canStay := func(s *store) bool { return (allowsLost || s.State != StoreLost) && !hasZoneMajority(append(remaining, s)) }
+			canStay := func(s *store) bool {
+				return (allowsLost || s.State != StoreLost) && !hasZoneMajority(append(remaining, s))
+			}
 			if keptIndex := slices.IndexFunc(demotable, canStay); keptIndex >= 0 {
 				return slices.Delete(demotable, keptIndex, keptIndex+1)
 			}
