@@ -5,7 +5,7 @@
 - **Cause:** The only reference was the source's present definition, which says nothing about the earlier position of a column that has been moved, renamed or dropped since.
 - **Fix:** Before the importer stops at a statement, its checkpoint saves the columns of that statement's tables. A skip derives the source's new order from them and the statement's tokens, since the cluster may be unable to parse it.
   Later statements update that order until a row of the table is checked against it. If the derived order differs or is unknown, only a present definition that no later statement has disturbed lets the import go on.
-- **Unknown orders:** A rename from a table that is not imported, or a skip of a statement that the importer had not reached. With such a backlog the import stops, and the operator confirms the printed order with `--skip-transaction 'ID/order'`.
+- **Unknown orders:** A rename from a table that is not imported, or a skip of a statement that the importer had not reached. With such a backlog the import stops, and the operator confirms the printed order with `--skip-transaction 'ID/order/TABLE'`.
   Without that, a lagging importer could never go on. A derived order cannot be overridden.
 - **Rejected:** Checking only the statement's `FIRST` and `AFTER`. That misses an operator who replaces a column by `ADD`, `UPDATE` and `DROP` for a `MODIFY`.
 - **Checked once:** Of 644 random `ALTER TABLE` statements with up to three clauses, the derived order equalled MySQL's in all 314 and MariaDB's in 327 of 330. The other three were unknown.

@@ -46,6 +46,25 @@ func checkMovedColumnOrder(m *migration, _ bool) {
 	m.requireApplied(m.startFollowing(flags...))
 }
 
+// checkOrdersOfOtherTables has wrong orders in tables that the importer's errors have not named.
+func checkOrdersOfOtherTables(m *migration, _ bool) {
+	m.execute("CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, price INT)")
+	follower := m.startFollowing()
+	const laterStatement = "ALTER TABLE stock MODIFY quantity INT AFTER price"
+	other := m.database + "_other"
+	m.execute("CREATE DATABASE "+other, "CREATE TABLE "+other+".sales (id INT PRIMARY KEY, a INT, b INT)", "CREATE TABLE "+other+".refunds LIKE "+other+".sales",
+		"RENAME TABLE "+other+".sales TO sales, "+other+".refunds TO refunds", "INSERT INTO sales VALUES (1, 2, 3)", "INSERT INTO refunds VALUES (1, 2, 3)",
+		"INSERT INTO stock VALUES (1, 2, 3)", laterStatement, "ALTER TABLE sales MODIFY a INT FIRST", "ALTER TABLE refunds MODIFY a INT FIRST", "INSERT INTO notes (id) VALUES (1)")
+	flags := append(follower.requireFailure("--skip-transaction"), "--follow")
+	m.cluster.Execute(m.target, "CREATE TABLE sales (id INT PRIMARY KEY, a INT, b INT)", "CREATE TABLE refunds (id INT PRIMARY KEY, b INT, a INT)", laterStatement)
+	flags = append(flags, m.startImporter(flags...).requireFailure("of table sales", "is unknown")...)
+	flags = append(flags, m.startImporter(flags...).requireFailure("of table refunds", "(id, b, a)")...)
+	m.cluster.Execute(m.target, "ALTER TABLE refunds MODIFY b INT AFTER a")
+	m.startImporter(flags...).requireFailure("of table stock has another position")
+	m.cluster.Execute(m.target, "ALTER TABLE stock MODIFY quantity INT AFTER id")
+	m.requireApplied(m.startFollowing(flags...))
+}
+
 // checkCopyingRename has a statement after which the source no longer cascades.
 func checkCopyingRename(m *migration, _ bool) {
 	m.execute("CREATE TABLE parents (id INT PRIMARY KEY)", "INSERT INTO parents VALUES (1), (2), (3)",

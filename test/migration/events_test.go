@@ -37,7 +37,8 @@ func TestBinlogEvents(t *testing.T) {
 				{"large", checkLargeTransaction}, {"verify", checkVerify}, {"cutover", checkCutover}, {"again", checkSecondCopy},
 				{"replaced", checkReplacedTables}, {"unowned", checkUnownedTables}, {"excluded", checkOmittedExclusion},
 				{"definitions", checkDefinitions}, {"select", checkSkippedCreateSelect}, {"cascade", checkLargeCascade}, {"prepared", checkEarlierPreparedXA},
-				{"phases", checkTwoPhaseAlter}, {"padding", checkPaddedCascade}, {"order", checkColumnOrder}, {"moved", checkMovedColumnOrder}, {"rename", checkCopyingRename}, {"lost", checkLostBinlog},
+				{"phases", checkTwoPhaseAlter}, {"padding", checkPaddedCascade}, {"order", checkColumnOrder}, {"moved", checkMovedColumnOrder},
+				{"others", checkOrdersOfOtherTables}, {"rename", checkCopyingRename}, {"lost", checkLostBinlog},
 			} {
 				t.Run(scenario.name, func(t *testing.T) {
 					scenario.run(newMigration(t, c, flavor+"_"+scenario.name, []*testmysql.Source{server}, createNotes), isMariaDB)

@@ -32,7 +32,7 @@ func (r *reader) checkColumnOrder(ctx context.Context, name string, schema *rowc
 	key := strings.ToLower(name)
 	tracked, isTracked := r.trackedTables[key]
 	derivedColumn := (&columnOrder{sourceNames: tracked.Names, clusterNames: order.clusterNames}).findMisplacedColumn()
-	confirmation := tracked.SkippedID + "/order"
+	confirmation := tracked.SkippedID + "/order/" + key // One statement can leave the orders of several tables unknown.
 	// Then only the source's present definition can prove the order.
 	needsProof := derivedColumn != "" || isTracked && tracked.Names == nil && !slices.Contains(r.skippedIDs, confirmation)
 	if needsProof || order.findMisplacedColumn() != "" {

@@ -10,6 +10,9 @@ import (
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 )
 
+// maxOtherTableBytes limits the names that addOtherTables adds to the checkpoints of all sources, which one transaction rewrites.
+const maxOtherTableBytes = 256 << 10
+
 // trackedColumns is the order of a table's columns in the source, derived from the statements of the binlog.
 type trackedColumns struct {
 	// Names are in lower case, and nil if the order is unknown.
@@ -52,6 +55,46 @@ func (t trackedTables) addTables(change *schemaChange, listNames func(table stri
 		}
 	}
 	return result
+}
+
+// addOtherTables returns t with the owned tables, to which the operator may apply later statements ahead, up to about maxBytes.
+func (t trackedTables) addOtherTables(owned OwnedTables, listNames func(table string) []string, maxBytes int) trackedTables {
+	const entryOverheadBytes, nameOverheadBytes = 16, 3 // Of JSON.
+	result := t.clone()
+	for _, table := range slices.Sorted(maps.Keys(owned)) {
+		key, names := strings.ToLower(table), listNames(table)
+		if owned[table] >= pendingID || names == nil {
+			continue
+		}
+		if maxBytes -= entryOverheadBytes + len(key) + len(strings.Join(names, "")) + nameOverheadBytes*len(names); maxBytes < 0 {
+			break
+		} else if _, isTracked := t[key]; !isTracked {
+			result[key] = trackedColumns{Names: names}
+		}
+	}
+	return result
+}
+
+// removeOtherTables returns t without the tables that change does not mention and whose columns the operator has not changed.
+func (t trackedTables) removeOtherTables(change *schemaChange, listNames func(table string) []string) trackedTables {
+	result, mentionedNames := t.clone(), listMentionedTables(change.listStatementTokens())
+	maps.DeleteFunc(result, func(key string, entry trackedColumns) bool {
+		isMentioned := slices.ContainsFunc(mentionedNames, func(name ast.TableName) bool { return change.findTrackedName(name) == key })
+		return entry.SkippedID == "" && !isMentioned && slices.Equal(entry.Names, listNames(key))
+	})
+	return result
+}
+
+// removeSavedTables returns t without the entries that were saved for the next statement.
+func (t trackedTables) removeSavedTables() trackedTables {
+	for _, entry := range t {
+		if entry.SkippedID == "" {
+			result := t.clone()
+			maps.DeleteFunc(result, func(_ string, entry trackedColumns) bool { return entry.SkippedID == "" })
+			return result
+		}
+	}
+	return t
 }
 
 // applyStatement returns the state after change, which the cluster may be unable to parse. skippedID is empty if the cluster has run it.
@@ -108,8 +151,7 @@ func (t trackedTables) applyStatement(change *schemaChange, skippedID string) tr
 			delete(result, takeName(&item))
 		}
 	}
-	maps.DeleteFunc(result, func(_ string, entry trackedColumns) bool { return entry.SkippedID == "" })
-	return result
+	return result.removeSavedTables()
 }
 
 // otherDefinitionPhrases start what a table has beside its columns.

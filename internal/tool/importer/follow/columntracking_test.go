@@ -54,6 +54,21 @@ func TestAppliedStatementKeepsOnlyUncheckedTables(t *testing.T) {
 	require.Equal(t, trackedTables{"w": {[]string{"b", "id", "a"}, "first"}}, tables)
 }
 
+func TestOtherTablesAreTrackedOnlyIfChanged(t *testing.T) {
+	columns := map[string][]string{"t": {"id"}, "u": {"id", "a"}, "v": {"id", "b"}, "excluded": {"id"}}
+	listNames := func(table string) []string { return columns[strings.ToLower(table)] }
+	owned := OwnedTables{"t": 1, "U": 2, "v": 3, "excluded": ExcludedID}
+	require.Len(t, trackedTables{}.addOtherTables(owned, listNames, 30), 1)
+	saved := trackedTables{}.addOtherTables(owned, listNames, maxOtherTableBytes)
+	require.Len(t, saved, 3)
+	require.Empty(t, saved.removeSavedTables())
+
+	columns["u"] = []string{"a", "id"}
+	saved = saved.addOtherTables(owned, listNames, maxOtherTableBytes) // A run without the skip stops again.
+	expected := trackedTables{"t": {Names: []string{"id"}}, "u": {Names: []string{"id", "a"}}}
+	require.Equal(t, expected, saved.removeOtherTables(newTestChange("shop", "ALTER TABLE t FORCE"), listNames))
+}
+
 func FuzzColumnTracking(f *testing.F) {
 	for statement := range trackingCases {
 		f.Add(statement)

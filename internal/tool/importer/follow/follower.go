@@ -102,9 +102,10 @@ func (f *sourceFollower) followFromCheckpoint(ctx context.Context) error {
 	}
 	r := &reader{
 		source: f.source, start: start, skippedIDs: f.SkippedTransactions, partBytes: maps.Clone(f.partBytes), checkedVersions: f.checkedVersions,
-		ownership: &ownership{tables: start.Tables, snapshot: catalog, database: f.Target.Database},
-		getSchema: func(table string) *rowcodec.Schema { return catalog.GetTable(f.Target.Database, table) },
-		visit:     func(t *transaction) error { return queue.addTransaction(ctx, t, int(f.batchBytes.Load())) },
+		maxOtherTableBytes: maxOtherTableBytes / len(f.Sources),
+		ownership:          &ownership{tables: start.Tables, snapshot: catalog, database: f.Target.Database},
+		getSchema:          func(table string) *rowcodec.Schema { return catalog.GetTable(f.Target.Database, table) },
+		visit:              func(t *transaction) error { return queue.addTransaction(ctx, t, int(f.batchBytes.Load())) },
 		report: func(format string, arguments ...any) {
 			f.OnMessage(f.source.Name + ": " + fmt.Sprintf(format, arguments...))
 		},

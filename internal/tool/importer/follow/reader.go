@@ -56,6 +56,8 @@ type reader struct {
 	visitStatement func(*schemaChange) error
 	// checkedVersions has, by id, the version of each table that has passed checkColumnOrder. If it is nil, none is checked.
 	checkedVersions map[uint32]uint64
+	// maxOtherTableBytes is the source's share of the constant of that name.
+	maxOtherTableBytes int
 	// report receives a line for each statement that is left out.
 	report func(format string, arguments ...any)
 
@@ -338,6 +340,7 @@ func (r *reader) commitTransaction(header *replication.EventHeader) error {
 	if err := r.tracker.addGTID(r.open.id); err != nil {
 		return permanentError{err}
 	}
+	r.trackedTables = r.trackedTables.removeSavedTables() // They remain if the operator has excluded the statement's table.
 	t := &transaction{id: r.open.id, changes: r.open.changes, time: header.Timestamp}
 	r.open, r.start.AppliedRowCount, r.position.Offset = openTransaction{}, 0, header.LogPos
 	return r.visitEnd(t)
@@ -412,7 +415,7 @@ func (r *reader) handleStatement(event *replication.QueryEvent) error {
 		if !open.isSkipped && !slices.Contains(r.skippedIDs, change.skipID) {
 			return r.stopAtSchemaChange(change)
 		} else if r.ownership != nil {
-			r.trackedTables = r.trackedTables.applyStatement(change, open.id.String())
+			r.trackedTables = r.trackedTables.removeOtherTables(change, r.listClusterColumns).applyStatement(change, open.id.String())
 			r.ownership.recordSkippedStatement(change)
 			clear(r.checkedVersions)
 		}
@@ -420,15 +423,19 @@ func (r *reader) handleStatement(event *replication.QueryEvent) error {
 	return nil
 }
 
-// stopAtSchemaChange returns change, after an advance that saves the columns of its tables in case the operator has to apply it.
+// stopAtSchemaChange returns change, after an advance that saves the columns of the tables in case the operator has to apply it.
 func (r *reader) stopAtSchemaChange(change *schemaChange) error {
 	if r.ownership != nil {
-		r.trackedTables = r.trackedTables.addTables(change, func(table string) []string { return listColumnNames(r.getSchema(table)) })
+		r.trackedTables = r.trackedTables.addTables(change, r.listClusterColumns).addOtherTables(r.ownership.tables, r.listClusterColumns, r.maxOtherTableBytes)
 		if err := r.visitEnd(&transaction{}); err != nil {
 			return err
 		}
 	}
 	return change
+}
+
+func (r *reader) listClusterColumns(table string) []string {
+	return listColumnNames(r.getSchema(table))
 }
 
 func (r *reader) handleXA(ctx context.Context, command string) error {
