@@ -17,7 +17,7 @@
   | Send every store's number to every peer | 300 stores would exchange 500 MB for each restart |
 
 - **Cost:** A confirmation grows by about 20 bytes. Each start causes one log write at each peer, and a probe to a new peer waits for one round trip.
-  A start exits once if its clock is before an earlier start that both its disk and its marker lack. The simulation now accepts that exit.
+  A start exits once if its clock is before an earlier start that both its disk and its marker lack. The simulation now accepts that exit, but only from a process whose marker can lack that start.
   Before cluster version 5, a process without a marker exits until its clock has passed its last start. A binary of cluster version 4 has no number, and is not ordered.
 - **What remains, by reading:** With five voters, a store that becomes a voter learns of the copy only from the copy or its leader. One that is cut from the copy for all of its run, under a leader that is too, admits the original.
 - **Tests:** `displaced_test.go` in the simulation. All but `TestCopyWithEarlierClockSupersedesOriginal` fail without the fix, on four of four seeds. On processes the original now exits, and all 30 rows are found.

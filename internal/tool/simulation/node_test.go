@@ -62,8 +62,10 @@ type node struct {
 	isSuperseded     bool
 	isDamaged        bool
 	failedStartCount int
-	// maxStartTime is the highest wall time of a start. An old disk that starts before it may exit with multiraft.ErrSuperseded.
-	maxStartTime time.Time
+	// maxStartTime is the highest wall time of a start, and maxUnmarkedStartTime its value when the restart marker last
+	// changed. Only a process that starts before the latter can lack a process number, and exit with multiraft.ErrSuperseded.
+	maxStartTime, maxUnmarkedStartTime time.Time
+	lastMemory                         *simdisk.Disk // Holds the restart marker of the last start.
 }
 
 // instance is one run of a node's process.
@@ -76,7 +78,7 @@ type instance struct {
 	stopped context.Context
 	stop    context.CancelFunc
 
-	hasEarlierClock bool // See node.maxStartTime.
+	hasEarlierClock bool // See node.maxUnmarkedStartTime.
 
 	// Set once the process has started.
 	isReady  func() bool
@@ -126,6 +128,7 @@ func (n *node) getMarkerLocation() restartmarker.Location {
 		n.memory = simdisk.New()
 		n.bootCount++
 	}
+	n.lastMemory = n.memory
 	return restartmarker.Location{FS: n.memory, Directory: "/"}
 }
 
@@ -141,8 +144,12 @@ func (n *node) start() {
 	i := &instance{node: n, host: n.cluster.network.NewHost(n.name), logger: n.newLogger()}
 	i.stopped, i.stop = context.WithCancel(context.Background())
 	n.current = i
+	if n.memory != n.lastMemory {
+		n.maxUnmarkedStartTime = n.maxStartTime
+	}
 	startTime := time.Now().Add(n.clockOffset)
-	if i.hasEarlierClock = startTime.Before(n.maxStartTime); !i.hasEarlierClock {
+	i.hasEarlierClock = startTime.Before(n.maxUnmarkedStartTime)
+	if startTime.After(n.maxStartTime) {
 		n.maxStartTime = startTime
 	}
 	exited := make(chan error, 1)
