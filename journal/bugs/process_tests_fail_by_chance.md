@@ -5,8 +5,10 @@
 | Test | Symptom | Cause | Replacement |
 |---|---|---|---|
 | `TestSpareFilesAreRecycledAndSurvivePowerLoss` | "No space left on device", in 4 of at most 60 runs | Pebble's limit on level 0 counts sublevels, and the test's five keys give five files each. A trace showed 25 flushes beside a waiting compaction, which took all 32 spare files. A wait for the deletions alone, the first guess, did not help | The compactions end after every sixth flush. The flushes, the power losses and the checks are the same. 320 of 320 runs passed |
-| `TestLargeTransactionsArriveWhole` | Error 1213 from the `DELETE`: twice in whole runs, and in each of ten copies on one CPU | The `INSERT` and the `UPDATE` send 14 MB, and get a longer timeout for that. The `DELETE` reads and logs as much, but sends 14 keys, so it gets 1.9 s. It takes 0.2 s, and the CPUs were so starved that the other two took 5 and 20 s instead of 1 s | The statements are idempotent, and are repeated after 1213 or 1180. The feed must still have exactly three whole transactions. All ten copies passed |
-| `TestLoadOnRunningCluster` | None seen | It requires a committed audit. On busy CPUs its 8 s held 10 to 15 audits, of which 40% committed, so up to 0.6% of the runs would have none | The load lasts 30 s |
+| `TestLargeTransactionsArriveWhole` | Error 1213 from the `DELETE`: twice in whole runs, and in each of ten copies on one CPU | The `INSERT` and the `UPDATE` send 14 MB, and get a longer timeout for that. The `DELETE` reads and logs as much, but sends 14 keys, so it gets 1.9 s. It takes 0.2 s, and the CPUs were so starved that the other two took 5 and 20 s instead of 1 s | The `DELETE` is repeated after 1213 or 1180, and a 1213 must have deleted nothing. The other two must succeed at once, and the feed must still have exactly three whole transactions |
+| `TestLoadOnRunningCluster` | None seen | It requires a committed audit. On busy CPUs its 8 s held 10 to 15 audits, of which 40% committed, so up to 0.6% of the runs would have none | A load of 8 s without an audit is followed by one of 30 s, which must have one. Every other workload must still succeed within the 8 s |
+
+Another model reviewed the replacements. Their first forms also repeated the `INSERT` and the `UPDATE`, and gave every workload 30 s; it restored those checks.
 
 **Not changed.** With four chaos clusters on about two CPUs, `slow-disk` and `queue-requests` saw no handover within 2 minutes, once each.
 All stores were then as slow as the faulty one, and such stores do not hand over. `make test-chaos` needs about two CPUs for each cluster.

@@ -21,17 +21,23 @@ func TestLargeTransactionsArriveWhole(t *testing.T) {
 	testLargeTransactions(t, startSmallFixture(t))
 }
 
-// executeIdempotent repeats statement after a timeout, which large rows can cause on starved CPUs.
-func (f *fixture) executeIdempotent(statement string, arguments ...any) {
+// deleteFiles repeats its statement after a timeout. That sends only keys, so its timeout does not grow with the rows' size.
+func (f *fixture) deleteFiles(rowCount int64) {
 	f.t.Helper()
+	mayHaveCommitted := false
 	clustertest.WaitUntil(f.t, waitTimeout, func() error {
-		_, err := f.db.Exec(statement, arguments...)
-		if !errors.Is(err, &mysql.MySQLError{Number: uint16(sqlerror.Retryable)}) && !errors.Is(err, &mysql.MySQLError{Number: uint16(sqlerror.OutcomeUnknown)}) {
-			require.NoError(f.t, err, statement)
-		} else {
-			f.t.Logf("%.30s: %v", statement, err)
+		result, err := f.db.Exec("DELETE FROM files")
+		isUnknown := errors.Is(err, &mysql.MySQLError{Number: uint16(sqlerror.OutcomeUnknown)})
+		if isUnknown || errors.Is(err, &mysql.MySQLError{Number: uint16(sqlerror.Retryable)}) {
+			f.t.Logf("DELETE: %v", err)
+			mayHaveCommitted = mayHaveCommitted || isUnknown
+			return err
 		}
-		return err
+		require.NoError(f.t, err)
+		deletedCount, err := result.RowsAffected()
+		require.NoError(f.t, err)
+		require.True(f.t, deletedCount == rowCount || mayHaveCommitted, "deleted %d rows, expected %d", deletedCount, rowCount)
+		return nil
 	})
 }
 
@@ -47,9 +53,10 @@ func testLargeTransactions(t *testing.T, f *fixture) {
 	for id := range rowCount {
 		arguments = append(arguments, id, content)
 	}
-	f.executeIdempotent("INSERT IGNORE INTO files VALUES (?, 0, ?)"+strings.Repeat(", (?, 0, ?)", rowCount-1), arguments...)
-	f.executeIdempotent("UPDATE files SET version = 1 WHERE version = 0")
-	f.executeIdempotent("DELETE FROM files")
+	_, err := f.db.Exec("INSERT INTO files VALUES (?, 0, ?)"+strings.Repeat(", (?, 0, ?)", rowCount-1), arguments...)
+	require.NoError(t, err)
+	f.Execute(f.db, "UPDATE files SET version = 1")
+	f.deleteFiles(rowCount)
 	f.Restart(f.Collectors[0])
 	require.Equal(t, countTransactions(start)+3, countTransactions(f.readStatus(f.db)))
 

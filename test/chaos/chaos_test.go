@@ -18,7 +18,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/tool/history"
 )
 
-// runChaos runs "hotsplit chaos" and requires that each workload made progress.
+// runChaos runs "hotsplit chaos" and requires that each workload but the audit made progress.
 func runChaos(t *testing.T, arguments ...string) *chaos.Report {
 	if runtime.GOOS != "linux" {
 		t.Skip("hotsplit chaos requires Linux")
@@ -35,7 +35,7 @@ func runChaos(t *testing.T, arguments ...string) *chaos.Report {
 	if err := json.Unmarshal(output, report); err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range []string{"transfer", "audit", "query", "on-call", "booking", "index write", "index audit", "snapshot", "read only"} {
+	for _, name := range []string{"transfer", "query", "on-call", "booking", "index write", "index audit", "snapshot", "read only"} {
 		if report.Transactions[name][history.Acknowledged] == 0 {
 			t.Errorf("no %s transaction was acknowledged", name)
 		}
@@ -48,10 +48,16 @@ func runChaos(t *testing.T, arguments ...string) *chaos.Report {
 	return report
 }
 
-// runFaults requires that each of the named faults was injected under load.
+func countAudits(report *chaos.Report) int {
+	return report.Transactions["audit"][history.Acknowledged]
+}
+
+// runFaults requires that each of the named faults was injected under load, and that an audit committed.
 func runFaults(t *testing.T, names ...string) {
 	var injectedNames []string
-	for _, fault := range runChaos(t, "--stores=4", "--zones=1", "--faults="+strings.Join(names, ",")).Faults {
+	report := runChaos(t, "--stores=4", "--zones=1", "--faults="+strings.Join(names, ","))
+	require.NotZero(t, countAudits(report), "no audit transaction was acknowledged")
+	for _, fault := range report.Faults {
 		injectedNames = append(injectedNames, fault.Name)
 	}
 	require.ElementsMatch(t, names, injectedNames)
@@ -73,8 +79,13 @@ func TestAllFaults(t *testing.T) {
 	}
 }
 
-// Most audits conflict with a transfer. On busy CPUs, one commits about every 2 s.
+// Most audits conflict with a transfer. On busy CPUs, one commits about every 2 s, so only they get the longer load.
 func TestLoadOnRunningCluster(t *testing.T) {
-	c := clustertest.Start(t, cluster.Options{StoreCount: 4})
-	runChaos(t, "load", "--dir", c.Directory, "--duration=30s")
+	runLoad := func(duration string) *chaos.Report {
+		c := clustertest.Start(t, cluster.Options{StoreCount: 4})
+		return runChaos(t, "load", "--dir", c.Directory, "--duration="+duration)
+	}
+	if countAudits(runLoad("8s")) == 0 {
+		require.NotZero(t, countAudits(runLoad("30s")), "no audit transaction was acknowledged")
+	}
 }
