@@ -6,4 +6,4 @@
 - **Rejected:** Doing that after each followed statement: a lagging importer cannot tell it from a later `DROP INDEX`, at which it would then stop. `IF EXISTS` in the feed, which MySQL lacks.
 - **Not covered:** An index that the operator has added only in the cluster, one whose foreign key has been dropped since, and one that only the primary key or an index of the other kind covers.
 - **Cost:** One more `SHOW CREATE TABLE` for each table with foreign keys, and those statements, while the applications' writes are paused.
-- **Test:** `TestWayBackHasTheIndexesOfTheSource` in `test/migration`. It replaces a test that changed the source after the cutover, which no importer can see.
+- **Test:** `TestWayBackHasTheIndexesOfTheSource` in `test/migration`. It replaces a test that changed the source after the cutover, which no importer can see. Its last step is expected to fail, at an index whose foreign key has been dropped.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/tool/cluster"
 	"github.com/hotsplit/hotsplit/internal/tool/cluster/clustertest"
+	"github.com/hotsplit/hotsplit/internal/tool/knownissue"
 	"github.com/hotsplit/hotsplit/internal/tool/testmysql"
 )
 
@@ -87,16 +88,26 @@ func TestWayBackHasTheIndexesOfTheSource(t *testing.T) {
 	t.Parallel()
 	m := newMigrationWithArchive(t, true, "CREATE TABLE orders (id INT PRIMARY KEY)",
 		"CREATE TABLE items (id INT PRIMARY KEY, order_id INT, quantity INT, FOREIGN KEY (order_id) REFERENCES orders (id))",
-		"CREATE TABLE refunds (id INT PRIMARY KEY, order_id INT, CONSTRAINT old_key FOREIGN KEY (order_id) REFERENCES orders (id))")
+		"CREATE TABLE refunds (id INT PRIMARY KEY, order_id INT, CONSTRAINT old_key FOREIGN KEY (order_id) REFERENCES orders (id))",
+		"CREATE TABLE coupons (id INT PRIMARY KEY, order_id INT, amount INT, CONSTRAINT dropped_key FOREIGN KEY (order_id) REFERENCES orders (id))")
 	require.NoError(t, m.startImporter().waitForExit())
 	m.execute("ALTER TABLE items ADD INDEX by_quantity (order_id, quantity)", "ALTER TABLE refunds DROP FOREIGN KEY old_key",
-		"ALTER TABLE refunds ADD CONSTRAINT new_key FOREIGN KEY (order_id) REFERENCES orders (id)")
+		"ALTER TABLE refunds ADD CONSTRAINT new_key FOREIGN KEY (order_id) REFERENCES orders (id)",
+		"ALTER TABLE coupons ADD INDEX by_amount (order_id, amount)", "ALTER TABLE coupons DROP FOREIGN KEY dropped_key")
 	m.cutOverAndReverse(true)
-	const listIndexes = "SELECT DISTINCT table_name, index_name FROM information_schema.statistics WHERE table_schema = DATABASE()"
+	const listIndexes = "SELECT DISTINCT table_name, index_name FROM information_schema.statistics WHERE table_schema = DATABASE() AND table_name <> 'coupons'"
 	expected, err := listRows(listIndexes, m.sources[0])
 	require.NoError(t, err)
 	actual, err := listRows(listIndexes, m.target)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 	require.NoError(t, m.applyOnWayBack("ALTER TABLE items RENAME INDEX by_quantity TO order_id", "ALTER TABLE refunds RENAME INDEX new_key TO by_order"))
+
+	// The cutover has missed the index of coupons, whose foreign key was gone.
+	knownissue.Expect(t, "way_back_stops_at_missing_index", func() error {
+		if err := m.applyOnWayBack("ALTER TABLE coupons RENAME INDEX dropped_key TO by_order", "INSERT INTO coupons (id) VALUES (1)", "DROP TABLE last_table"); err != nil {
+			return knownissue.NewViolation("%v", err)
+		}
+		return nil
+	})
 }
