@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -22,7 +23,9 @@ import (
 // nodeScript runs a Node with one group in virtual time, and plays stores 2 and 3. They
 // send heartbeats and confirm every read. It executes these commands:
 //
-//	start members= [campaign]
+//	start members= [campaign] [recover]
+//	report from= term= log=
+//	get-pre-vote-response
 //	receive TYPE from= term= [log=]
 //	delay-syncs DURATION
 //	avoid store= [is-silent]
@@ -41,6 +44,8 @@ type nodeScript struct {
 	confirmCount atomic.Int64
 	silentID     atomic.Uint64 // This store confirms no read.
 	readOutcome  chan string
+
+	preVoteResponse atomic.Pointer[protocol.RaftMessage] // The last that the node has sent.
 }
 
 func (*nodeScript) Prefetch([][]byte) {}
@@ -81,7 +86,15 @@ func startNodeScript(t *testing.T, options ...func(*Config)) *nodeScript {
 	})
 	for _, storeID := range []uint64{2, 3} {
 		_, server := s.startServer(t, storeID)
-		server.Handle(protocol.MethodRaft, func(transport.Call) {})
+		server.Handle(protocol.MethodRaft, func(call transport.Call) {
+			var batch protocol.RaftBatch
+			assert.NoError(t, batch.UnmarshalVT(call.Payload))
+			for _, message := range batch.Messages {
+				if raftpb.MessageType(message.Type) == raftpb.MsgPreVoteResp {
+					s.preVoteResponse.Store(message)
+				}
+			}
+		})
 		server.Handle(protocol.MethodConfirm, func(call transport.Call) {
 			s.confirmCount.Add(1)
 			if s.silentID.Load() != storeID {
@@ -120,7 +133,7 @@ func (s *nodeScript) execute(c command) string {
 		var err error
 		s.group, err = s.node.AddGroup(GroupConfig{
 			Partition: c.getPartition("members"), AppliedIndex: 1, AppliedTerm: 1, StateMachine: s,
-			Campaign: c.HasArg("campaign"),
+			Campaign: c.HasArg("campaign"), Recover: c.HasArg("recover"),
 		})
 		require.NoError(c.t, err)
 	case "receive":
@@ -129,6 +142,19 @@ func (s *nodeScript) execute(c command) string {
 			PartitionId: scriptPartitionID, Type: raftpb.MessageType_value[c.CmdArgs[0].Key], To: localID,
 			From: c.getUint("from"), Term: c.getUint("term"), LogTerm: log.term, Index: log.index,
 		})
+	case "report":
+		log, from := c.getEntry("log"), c.getUint("from")
+		s.node.mu.Lock()
+		s.group.receiveReport(s.group.findMember(from).peer, &protocol.RaftNotice{
+			From: from, BootId: s.node.bootID, Term: c.getUint("term"), LogTerm: log.term, Index: log.index,
+		})
+		s.node.unlock()
+	case "get-pre-vote-response":
+		time.Sleep(heartbeatInterval)
+		if response := s.preVoteResponse.Swap(nil); response != nil {
+			return fmt.Sprintf("to=%d term=%d reject=%t", response.To, response.Term, response.Reject)
+		}
+		return "none"
 	case "delay-syncs":
 		s.syncDelay.Store(int64(c.getDuration()))
 	case "avoid":

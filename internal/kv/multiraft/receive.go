@@ -209,7 +209,9 @@ func (g *Group) admitMessage(sender *member, wire *protocol.RaftMessage) bool {
 			return false
 		}
 		g.resolveConcurrentPreVote(wire)
-		return g.recovery.admitsVote(wire)
+		// Raft rejects a pre-vote for a past term with the current one. The candidate may have no other voter to learn it from.
+		// A pre-vote for floorTerm itself may be granted, which is no vote and only brings the candidate to that term.
+		return wire.Term <= g.recovery.floorTerm || g.recovery.admitsVote(wire)
 	case raftpb.MsgVote:
 		// A candidate with a shorter log may have deposed the leader, and be unable to win.
 		if g.lastQueued.compare(entryID{wire.LogTerm, wire.Index}) <= 0 {
