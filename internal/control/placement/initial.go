@@ -19,7 +19,7 @@ func GetDefaultPartitionCount(storeCount int) int {
 // PlaceGroup cuts a new table group into equal hash ranges and spreads their
 // replicas and leaders evenly. It fails if fewer than a majority of
 // group.ReplicaCount stores can receive replicas; with a majority, the missing
-// replicas are added once there are stores for them.
+// replicas are added once there are stores for them; see also addAbsentVoters.
 func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, group Group) ([]InitialPartition, error) {
 	r := NewPlanner(Config{}).startRound(cluster)
 	r.indexReplicas()
@@ -63,10 +63,25 @@ func PlaceGroup(cluster *Cluster, groupID uint32, layout *protocol.KeyLayout, gr
 	}
 	assignLeaders(placements)
 	for index, target := range placements {
-		followerIDs := listStoreIDs(removeStore(target.voters, target.leader))
+		followerIDs := listStoreIDs(removeStore(r.addAbsentVoters(target.voters, group), target.leader))
 		partitions[index].StoreIDs = append([]uint64{target.leader.ID}, followerIDs...)
 	}
 	return partitions, nil
+}
+
+// addAbsentVoters extends running by the stores that are down and would stay voters of an existing partition.
+func (r *round) addAbsentVoters(running []*store, group Group) []*store {
+	p, voters := &partition{group: group}, slices.Clone(running)
+	candidates := slices.DeleteFunc(slices.Clone(r.stores), func(s *store) bool {
+		return s.State == StoreUp || s.IsDraining || !p.isNeededForMajority(s, running)
+	})
+	for len(voters) < group.ReplicaCount && len(candidates) > 0 {
+		best := slices.MinFunc(candidates, func(a, b *store) int {
+			return cmp.Or(countConflictsWith(a, voters)-countConflictsWith(b, voters), cmp.Compare(a.State, b.State))
+		})
+		voters, candidates = append(voters, best), removeStore(candidates, best)
+	}
+	return voters
 }
 
 // listAwaitedStores returns nothing unless one zone has a majority of voters. Otherwise it returns the stores that are expected back

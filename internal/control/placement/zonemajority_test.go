@@ -205,3 +205,17 @@ func TestQuorumOfFiveReplicasStaysThree(t *testing.T) {
 		}
 	}
 }
+
+// Stores 1 and 4 are in zone0, and stores 2 and 5 in zone1.
+func TestNewGroupBesideTwoDownStoresHasFiveVoters(t *testing.T) {
+	for _, state := range []StoreState{StoreAbsent, StoreDead} {
+		m := newModel(t, modelOptions{storeCount: 6, zoneCount: 3, replicaCount: 5})
+		m.getStore(1).State, m.getStore(4).State, m.getStore(6).State = state, state, StoreLost
+		initial, err := PlaceGroup(&m.cluster, modelGroupID+1, m.layout, m.cluster.Groups[modelGroupID])
+		require.NoError(t, err)
+		for _, p := range initial {
+			require.ElementsMatch(t, []uint64{2, 3, 5}, p.StoreIDs[:3])
+			require.ElementsMatch(t, []uint64{1, 4}, p.StoreIDs[3:])
+		}
+	}
+}
