@@ -218,7 +218,8 @@ func (s *adminSession) forgetController(ctx context.Context, address string) (me
 		return nil, false, fmt.Errorf("controller %s is running; use \"hotsplit controller remove\"", address)
 	}
 	isForgotten := func(memberID uint64) bool { return !isUp[memberID] && slices.Contains(memberIDs, memberID) }
-	if !group.HasQuorumWithProxies(func(memberID uint64) bool { return isUp[memberID] }, isForgotten) {
+	isRunning := func(memberID uint64) bool { return isUp[memberID] }
+	if !group.HasQuorumWithProxies(isRunning, isForgotten) && !group.HasTwoOfFourVoters(isRunning) {
 		return nil, false, fmt.Errorf("forget controller %s: the running voters would be no majority; not forgotten. %s",
 			address, "Start another controller, or restore a backup")
 	}

@@ -15,5 +15,5 @@
 - **Rejected:** Keeping just one of the two stores, as a zone's outage does. Two lost disks among those four voters leave no quorum, although three of five replicas exist.
 - **Cost:** With two of five down, a third failure stops the partition, or DDL; before, it was tolerated after the timeout. A reboot then waits for one of the two stores, or for `forget`.
   With one of four voters down, two that start together wait for it.
-- **What remains, by reading:** A zone's outage still leaves four voters, so two lost disks among them before it ends need `store forget --force`. A partition that is created while only three stores run has three voters until it is repaired.
+- **Follow-ups:** [Two lost disks among four voters](two_lost_disks_of_four_voters.md), and [a new table beside two down stores](new_table_of_five_acknowledges_on_two.md).
 - **Tests:** `TestQuorumOfFiveReplicasStaysThree`, `TestTwoOfFiveControllersAcknowledgeNoSchemaChange` and `recovery/four_voters.txt`. The three cases now pass on processes.

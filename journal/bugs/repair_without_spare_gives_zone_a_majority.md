@@ -6,5 +6,5 @@
 - **Cause:** If no placement without a zone majority was found, the repair used the one with it, and so demoted the voter that the demotion had kept.
 - **Fix:** Such a repair waits while a store that could supply a voter is down and expected to return.
 - **Cost:** Those partitions need all three running voters until the zone returns, is dead or is drained.
-- **What remains:** With five replicas and a zone down, `store forget` refuses a further store that leaves two of four voters, so those partitions wait for the zone. With three replicas it is accepted.
+- **What remains:** With five replicas and a zone down, the loss of a further store leaves two of four voters. Those partitions wait for the zone, or until [both missing voters are forgotten](two_lost_disks_of_four_voters.md).
 - **Test:** `TestRepairWithoutASpareInTheSmallerZoneAwaitsTheAbsentZone`. The model's minimum of voters now follows the current factor again, except for partitions that still have the earlier one.

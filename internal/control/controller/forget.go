@@ -36,11 +36,14 @@ func (s *clusterState) hasQuorumBesideForgottenVoter(partition *protocol.Descrip
 	return slices.ContainsFunc(partition.ListVoterStoreIDs(), s.stores.isForgotten) && partition.HasQuorumWithProxies(isCreated, s.stores.isForgotten)
 }
 
-// isRequired reports whether replica votes, and partition would have no quorum if its store were forgotten.
+// isRequired reports whether replica votes, and partition would have no quorum if its store were forgotten,
+// or with four voters, also the other missing one.
 // Forgetting it then gains nothing, and bars a disk that may be needed. The caller holds mu.
 func (t *storeTable) isRequired(partition *protocol.Descriptor, replica *protocol.Replica) bool {
 	isForgotten := func(storeID uint64) bool { return storeID == replica.StoreId || t.isForgotten(storeID) }
-	return replica.Role != protocol.ReplicaRole_ROLE_LEARNER && !partition.HasQuorumWithProxies(t.isRunning, isForgotten)
+	isRemaining := func(storeID uint64) bool { return t.isRunning(storeID) && !isForgotten(storeID) }
+	return replica.Role != protocol.ReplicaRole_ROLE_LEARNER && !partition.HasQuorumWithProxies(t.isRunning, isForgotten) &&
+		!partition.HasTwoOfFourVoters(isRemaining)
 }
 
 // isRequiredByGrant reports whether replica is the voter or the learner of a substitution whose other side

@@ -268,8 +268,9 @@ func (r *round) canStartOperator(p *partition, class operatorClass) bool {
 	for _, s := range p.voters {
 		counts[s.State]++
 	}
-	// The survivor of two voters answers for the other once that one is forgotten.
-	return counts[StoreUp] > len(p.voters)/2 || (len(p.voters) == 2 && counts[StoreUp] == 1 && counts[StoreLost] == 1)
+	// Half of two or four voters have a quorum once the other half is forgotten; see protocol.Descriptor.CanProxy.
+	isHalfLost := (len(p.voters) == 2 || len(p.voters) == 4) && counts[StoreUp] == len(p.voters)/2 && counts[StoreLost] == len(p.voters)/2
+	return counts[StoreUp] > len(p.voters)/2 || isHalfLost
 }
 
 func (r *round) isAtOperatorLimit() bool {

@@ -191,7 +191,7 @@ func TestLostVotersOfFiveGiveNoZoneAMajority(t *testing.T) {
 }
 
 func TestQuorumOfFiveReplicasStaysThree(t *testing.T) {
-	for _, state := range []StoreState{StoreAbsent, StoreDead} {
+	for _, state := range []StoreState{StoreUnavailable, StoreAbsent, StoreDead} {
 		for _, zoneCount := range []int{1, 5} {
 			m := newModel(t, modelOptions{storeCount: 5, zoneCount: zoneCount, replicaCount: 5})
 			for _, next := range []StoreState{state, StoreDead, StoreUp} {
@@ -208,7 +208,7 @@ func TestQuorumOfFiveReplicasStaysThree(t *testing.T) {
 
 // Stores 1 and 4 are in zone0, and stores 2 and 5 in zone1.
 func TestNewGroupBesideTwoDownStoresHasFiveVoters(t *testing.T) {
-	for _, state := range []StoreState{StoreAbsent, StoreDead} {
+	for _, state := range []StoreState{StoreUnavailable, StoreAbsent, StoreDead} {
 		m := newModel(t, modelOptions{storeCount: 6, zoneCount: 3, replicaCount: 5})
 		m.getStore(1).State, m.getStore(4).State, m.getStore(6).State = state, state, StoreLost
 		initial, err := PlaceGroup(&m.cluster, modelGroupID+1, m.layout, m.cluster.Groups[modelGroupID])

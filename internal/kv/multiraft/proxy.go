@@ -18,6 +18,9 @@ import (
 // and that voter completes no further quorum. Each quorum that counts it includes the other one of the
 // two voters, and shares a real replica with each quorum of the configuration that follows. With three
 // voters that does not hold, and nothing is proxied.
+//
+// Of four voters with two forgotten, one is proxied. Each quorum then includes both remaining voters,
+// and so intersects every quorum of three.
 type proxy struct {
 	checkedStoreIDs map[uint64]bool // The stores that were forgotten when the last check passed.
 	check           *proxyCheck     // Nil unless one is in progress.

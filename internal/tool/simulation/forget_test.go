@@ -215,3 +215,28 @@ func TestRandomFaultsAroundAForget(t *testing.T) {
 		s.router = s.routers[0].current.router
 	})
 }
+
+// Store 5 is demoted, and store 4 misses the last write. Stores 1 and 2 then lose their disks.
+func TestTwoOfFourVotersRecoverAfterBothOthersAreForgotten(t *testing.T) {
+	useFiveReplicas := func(o *clusterOptions) { shortenDeadTimeout(o); o.storeCount, o.settings.ReplicationFactor = 5, 5 }
+	runWithControllers(t, 1, useFiveReplicas, func(s *scenario) {
+		s.workloads.stop()
+		s.getStore(5).kill()
+		s.waitForVoters(4)
+		time.Sleep(time.Second) // The other partitions demote it too.
+		heal := s.cut(s.stores[3:4], s.stores)
+		s.writeWatchedRow()
+		for _, n := range s.stores[:2] {
+			n.loseDisk()
+		}
+		s.getStore(3).kill()
+		heal()
+		s.readDirectly(time.Second, 4)
+		s.getStore(3).start()
+		for _, n := range s.stores[:2] {
+			s.changeStore(n, protocol.StoreAction_STORE_ACTION_FORGET)
+		}
+		s.writeWatchedRow()
+		s.getStore(5).start()
+	})
+}
