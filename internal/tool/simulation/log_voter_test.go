@@ -266,3 +266,32 @@ func TestForgettingLogVotersRecoversADataQuorum(t *testing.T) {
 		s.writeWatchedRow()
 	})
 }
+
+// Stores 3 and 4 miss their demotion. Store 4 then fences an old disk of store 1, while store 2 has the only complete log.
+func TestTwoVotersElectALeaderAfterOneWasFenced(t *testing.T) {
+	runWithLogVoters(t, func(s *scenario) {
+		s.workloads.stop()
+		time.Sleep(time.Second)
+		old := s.getStore(1)
+		oldDisk := old.disk.CloneAfterPowerLoss(0)
+		restoreDemoted := combineFunctions(s.getStore(3).cutPower(), s.getStore(4).cutPower())
+		waitUntil("demote store 3", recoveryTimeout, func() error {
+			request := s.newReconfiguration(1, 2, 3)
+			request.GetReconfigure().Replicas[2].Role = protocol.ReplicaRole_ROLE_LEARNER
+			return s.tryAdminister(s.parentID, request)
+		})
+		s.writeWatchedRow()
+		heal := combineFunctions(s.isolate(s.getStore(2)), s.isolate(s.getStore(5)))
+		restoreOld := old.cutPower()
+		old.replaceDisk(oldDisk)
+		restoreOld()
+		restoreDemoted()
+		time.Sleep(3 * time.Second)
+		s.getStore(4).kill() // Its probes would tell store 2 the term.
+		time.Sleep(20 * time.Second)
+		heal()
+		s.startControllers()
+		s.waitForDirectRead(1, 2, 3)
+		s.getStore(4).start()
+	})
+}
