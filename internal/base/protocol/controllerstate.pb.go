@@ -141,8 +141,10 @@ type StoreRecord struct {
 	Forgotten  bool `protobuf:"varint,8,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// See STORE_ACTION_PARTIAL_FORGET.
 	PartiallyForgotten bool `protobuf:"varint,9,opt,name=partially_forgotten,json=partiallyForgotten,proto3" json:"partially_forgotten,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The highest WitnessRequest.process_number whose queries were answered.
+	ProcessNumber uint64 `protobuf:"fixed64,10,opt,name=process_number,json=processNumber,proto3" json:"process_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreRecord) Reset() {
@@ -236,6 +238,13 @@ func (x *StoreRecord) GetPartiallyForgotten() bool {
 		return x.PartiallyForgotten
 	}
 	return false
+}
+
+func (x *StoreRecord) GetProcessNumber() uint64 {
+	if x != nil {
+		return x.ProcessNumber
+	}
+	return 0
 }
 
 // GroupRecord exists from the allocation of a table group id until the stores
@@ -1043,7 +1052,7 @@ const file_controllerstate_proto_rawDesc = "" +
 	"\fnext_task_id\x18\x06 \x01(\x04R\n" +
 	"nextTaskId\x124\n" +
 	"\x16removed_controller_ids\x18\a \x03(\x04R\x14removedControllerIds\x12*\n" +
-	"\x11removed_store_ids\x18\b \x03(\x04R\x0fremovedStoreIds\"\x91\x02\n" +
+	"\x11removed_store_ids\x18\b \x03(\x04R\x0fremovedStoreIds\"\xb8\x02\n" +
 	"\vStoreRecord\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x18\n" +
@@ -1055,7 +1064,9 @@ const file_controllerstate_proto_rawDesc = "" +
 	"superseded\x18\a \x01(\bR\n" +
 	"superseded\x12\x1c\n" +
 	"\tforgotten\x18\b \x01(\bR\tforgotten\x12/\n" +
-	"\x13partially_forgotten\x18\t \x01(\bR\x12partiallyForgotten\"\xf6\x01\n" +
+	"\x13partially_forgotten\x18\t \x01(\bR\x12partiallyForgotten\x12%\n" +
+	"\x0eprocess_number\x18\n" +
+	" \x01(\x06R\rprocessNumber\"\xf6\x01\n" +
 	"\vGroupRecord\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x126\n" +
 	"\x17initial_partition_count\x18\x02 \x01(\rR\x15initialPartitionCount\x12\x1a\n" +

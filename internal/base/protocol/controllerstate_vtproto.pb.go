@@ -157,6 +157,12 @@ func (m *StoreRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProcessNumber != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProcessNumber))
+		i--
+		dAtA[i] = 0x51
+	}
 	if m.PartiallyForgotten {
 		i--
 		if m.PartiallyForgotten {
@@ -1126,6 +1132,9 @@ func (m *StoreRecord) SizeVT() (n int) {
 	if m.PartiallyForgotten {
 		n += 2
 	}
+	if m.ProcessNumber != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2021,6 +2030,16 @@ func (m *StoreRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PartiallyForgotten = bool(v != 0)
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessNumber", wireType)
+			}
+			m.ProcessNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProcessNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,8 +32,10 @@ type WitnessRequest struct {
 	BootId uint64       `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// The partitions of which the sender has a log but no replica.
 	OrphanPartitionIds []uint64 `protobuf:"varint,5,rep,packed,name=orphan_partition_ids,json=orphanPartitionIds,proto3" json:"orphan_partition_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The sender's RaftBatch.process_number.
+	ProcessNumber uint64 `protobuf:"fixed64,6,opt,name=process_number,json=processNumber,proto3" json:"process_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessRequest) Reset() {
@@ -99,6 +101,13 @@ func (x *WitnessRequest) GetOrphanPartitionIds() []uint64 {
 		return x.OrphanPartitionIds
 	}
 	return nil
+}
+
+func (x *WitnessRequest) GetProcessNumber() uint64 {
+	if x != nil {
+		return x.ProcessNumber
+	}
+	return 0
 }
 
 type WitnessQuery struct {
@@ -226,8 +235,10 @@ type WitnessResponse struct {
 	// Every key belongs to a partition with a leader, so the other orphan_partition_ids
 	// were merged away or dropped. Set only for a request with orphan_partition_ids.
 	IsDirectoryComplete bool `protobuf:"varint,4,opt,name=is_directory_complete,json=isDirectoryComplete,proto3" json:"is_directory_complete,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The StoreRecord.process_number of the sender's store, if that is above the request's. Nothing else is set then.
+	SupersedingProcessNumber uint64 `protobuf:"fixed64,5,opt,name=superseding_process_number,json=supersedingProcessNumber,proto3" json:"superseding_process_number,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *WitnessResponse) Reset() {
@@ -286,6 +297,13 @@ func (x *WitnessResponse) GetIsDirectoryComplete() bool {
 		return x.IsDirectoryComplete
 	}
 	return false
+}
+
+func (x *WitnessResponse) GetSupersedingProcessNumber() uint64 {
+	if x != nil {
+		return x.SupersedingProcessNumber
+	}
+	return 0
 }
 
 // MembershipWitness is what is known of a partition outside its group.
@@ -392,14 +410,15 @@ var File_witness_proto protoreflect.FileDescriptor
 
 const file_witness_proto_rawDesc = "" +
 	"\n" +
-	"\rwitness.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\fsurvey.proto\"\xd7\x01\n" +
+	"\rwitness.proto\x12\bhotsplit\x1a\x0fpartition.proto\x1a\fsurvey.proto\"\xfe\x01\n" +
 	"\x0eWitnessRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x120\n" +
 	"\aqueries\x18\x02 \x03(\v2\x16.hotsplit.WitnessQueryR\aqueries\x12)\n" +
 	"\x04node\x18\x03 \x01(\v2\x15.hotsplit.NodeAddressR\x04node\x12\x17\n" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x120\n" +
-	"\x14orphan_partition_ids\x18\x05 \x03(\x04R\x12orphanPartitionIds\"~\n" +
+	"\x14orphan_partition_ids\x18\x05 \x03(\x04R\x12orphanPartitionIds\x12%\n" +
+	"\x0eprocess_number\x18\x06 \x01(\x06R\rprocessNumber\"~\n" +
 	"\fWitnessQuery\x122\n" +
 	"\tpartition\x18\x01 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12:\n" +
 	"\fsubstitution\x18\x02 \x01(\v2\x16.hotsplit.SubstitutionR\fsubstitution\"h\n" +
@@ -409,12 +428,13 @@ const file_witness_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\bvoter_id\x18\x02 \x01(\x04R\avoterId\x12\x1d\n" +
 	"\n" +
-	"learner_id\x18\x03 \x01(\x04R\tlearnerId\"\xef\x01\n" +
+	"learner_id\x18\x03 \x01(\x04R\tlearnerId\"\xad\x02\n" +
 	"\x0fWitnessResponse\x129\n" +
 	"\twitnesses\x18\x01 \x03(\v2\x1b.hotsplit.MembershipWitnessR\twitnesses\x12*\n" +
 	"\x11next_partition_id\x18\x02 \x01(\x04R\x0fnextPartitionId\x12A\n" +
 	"\x11orphan_partitions\x18\x03 \x03(\v2\x14.hotsplit.DescriptorR\x10orphanPartitions\x122\n" +
-	"\x15is_directory_complete\x18\x04 \x01(\bR\x13isDirectoryComplete\"\xba\x02\n" +
+	"\x15is_directory_complete\x18\x04 \x01(\bR\x13isDirectoryComplete\x12<\n" +
+	"\x1asuperseding_process_number\x18\x05 \x01(\x06R\x18supersedingProcessNumber\"\xba\x02\n" +
 	"\x11MembershipWitness\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x122\n" +
 	"\tpartition\x18\x02 \x01(\v2\x14.hotsplit.DescriptorR\tpartition\x12%\n" +

@@ -49,6 +49,12 @@ func (m *WitnessRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProcessNumber != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProcessNumber))
+		i--
+		dAtA[i] = 0x31
+	}
 	if len(m.OrphanPartitionIds) > 0 {
 		var pksize2 int
 		for _, num := range m.OrphanPartitionIds {
@@ -237,6 +243,12 @@ func (m *WitnessResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SupersedingProcessNumber != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SupersedingProcessNumber))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.IsDirectoryComplete {
 		i--
 		if m.IsDirectoryComplete {
@@ -408,6 +420,9 @@ func (m *WitnessRequest) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.ProcessNumber != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -472,6 +487,9 @@ func (m *WitnessResponse) SizeVT() (n int) {
 	}
 	if m.IsDirectoryComplete {
 		n += 2
+	}
+	if m.SupersedingProcessNumber != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -709,6 +727,16 @@ func (m *WitnessRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OrphanPartitionIds", wireType)
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessNumber", wireType)
+			}
+			m.ProcessNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProcessNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1098,6 +1126,16 @@ func (m *WitnessResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDirectoryComplete = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersedingProcessNumber", wireType)
+			}
+			m.SupersedingProcessNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SupersedingProcessNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

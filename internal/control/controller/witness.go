@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/sqlerror"
 	"github.com/hotsplit/hotsplit/internal/data/hashvector"
@@ -26,8 +28,17 @@ func (s *clusterState) getWitnesses(
 	if err := s.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.commitUpdate(ctx, func(u *update) error { return u.grantSubstitutions(request.Queries) }); err != nil {
+	var supersedingNumber uint64
+	if err := s.commitUpdate(ctx, func(u *update) error {
+		if supersedingNumber = u.recordProcessNumber(request); supersedingNumber != 0 {
+			return nil
+		}
+		return u.grantSubstitutions(request.Queries)
+	}); err != nil {
 		return nil, err
+	}
+	if supersedingNumber != 0 {
+		return &protocol.WitnessResponse{SupersedingProcessNumber: supersedingNumber}, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -46,6 +57,23 @@ func (s *clusterState) getWitnesses(
 	}
 	response.IsDirectoryComplete = len(response.OrphanPartitions) < len(request.OrphanPartitionIds) && s.isDirectoryComplete()
 	return response, nil
+}
+
+// recordProcessNumber saves the number of the sender of request. It returns the saved one if that is higher, and otherwise zero.
+//
+// Invariant: after a witness without a grant, no earlier process of that store gets a grant. The sender then
+// recovers without the reports of the learners, so those cannot tell that it has displaced another process.
+func (u *update) recordProcessNumber(request *protocol.WitnessRequest) (supersedingNumber uint64) {
+	record := u.state.stores.byID[request.Node.GetStoreId()].getRecord()
+	if protocol.IsSuperseded(request.ProcessNumber, record.GetProcessNumber()) {
+		return record.ProcessNumber
+	}
+	if record != nil && len(request.Queries) > 0 && request.ProcessNumber > record.ProcessNumber {
+		record = proto.CloneOf(record)
+		record.ProcessNumber = request.ProcessNumber
+		u.putStore(record, "")
+	}
+	return 0
 }
 
 // isProcessAtAddress tells a store from a clone of its disk. Only one of them has the address.

@@ -26,7 +26,8 @@ var ErrSuperseded = errors.New("another process has run at this address with a c
 // Invariant: a store reports to a process only after it has recorded its number, and from then on ignores those
 // with lower ones. The copy needs reports that intersect every quorum, so its number is above the original's, and
 // the original completes no quorum. The numbers are in the restart marker and in the log. A replica that recovers
-// or becomes a voter also gets those of its group. See journal/bugs/displaced_store_outlasts_its_record.md.
+// or becomes a voter also gets those of its group. The controllers record the numbers for the quorums of a substitution.
+// See journal/bugs/displaced_store_outlasts_its_record.md.
 type processTable struct {
 	ownNumber uint64 // Immutable.
 	// numbers is by store id, and includes the local store. It is replaced under Node.mu.
@@ -83,6 +84,19 @@ func (n *Node) saveProcessNumbers(batch *raftlog.Batch) {
 		if numbers[storeID] > saved[storeID] {
 			batch.SetProcessNumber(storeID, numbers[storeID])
 		}
+	}
+}
+
+// GetProcessNumber returns the number of this process.
+func (n *Node) GetProcessNumber() uint64 { return n.processes.ownNumber }
+
+// ReceiveSupersedingNumber stops the Node with ErrSuperseded. number is that of a later process of its store.
+func (n *Node) ReceiveSupersedingNumber(number uint64) {
+	n.mu.Lock()
+	defer n.unlock()
+	if !n.halted {
+		n.recordProcessNumber(n.config.Identity.StoreId, number)
+		n.exitSuperseded()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/wait"
+	"github.com/hotsplit/hotsplit/internal/kv/multiraft"
 )
 
 // witnessTimeout ends a request, so that the next one starts without its backoff.
@@ -61,11 +62,16 @@ func (h *raftHost) RequestWitness(query *protocol.WitnessQuery) {
 // callWitness adds the store's identity to request, and sends it.
 func (s *Store) callWitness(request *protocol.WitnessRequest) (*protocol.WitnessResponse, error) {
 	identity := s.config.Identity
-	request.ClusterId, request.BootId = identity.ClusterId, s.node.GetBootID()
+	request.ClusterId, request.BootId, request.ProcessNumber = identity.ClusterId, s.node.GetBootID(), s.node.GetProcessNumber()
 	request.Node = &protocol.NodeAddress{StoreId: identity.StoreId, Address: identity.Address}
 	ctx, cancel := context.WithTimeout(s.ctx, witnessTimeout)
 	defer cancel()
-	return s.config.GetWitnesses(ctx, request)
+	response, err := s.config.GetWitnesses(ctx, request)
+	if err == nil && response.SupersedingProcessNumber != 0 {
+		s.node.ReceiveSupersedingNumber(response.SupersedingProcessNumber)
+		return nil, multiraft.ErrSuperseded
+	}
+	return response, err
 }
 
 // runWitnessRequests repeats its first request, even without a query, until it has learned the next partition id.

@@ -171,3 +171,28 @@ func TestOriginalExitsAfterAllPeersHaveRebooted(t *testing.T) {
 		waitFor("exit the original", func() bool { return d.original.current != paused })
 	})
 }
+
+// Store 3 is a learner, and down for all of the copy's run.
+func TestOriginalGetsNoSubstitute(t *testing.T) {
+	runWithControllers(t, 1, shortenDeadTimeout, func(s *scenario) {
+		s.workloads.stop()
+		second, third := s.getStore(2), s.getStore(3)
+		third.kill()
+		s.waitForVoters(2)
+		time.Sleep(time.Second)
+		d := s.displaceStore(1)
+		d.clone.start()
+		s.writeWatchedRow()
+		d.clone.kill()
+		second.kill()
+		for _, n := range s.controllers {
+			n.cutPower()()
+		}
+		paused := d.original.current
+		d.resumeOriginal()
+		third.start()
+		s.readDirectly(6*time.Second, 1, 3)
+		waitFor("exit the original", func() bool { return d.original.current != paused })
+		second.start()
+	})
+}
