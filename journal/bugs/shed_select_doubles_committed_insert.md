@@ -5,5 +5,5 @@
   Clients that sent it, and retried after 1213, stored 1,798 of 12,012 orders twice. In MySQL a plain `SELECT` never gets that error.
 - **Cause:** The router admitted each statement of a query by itself. Any other 1213 of the `SELECT`, as from an overloaded store, had the same effect.
 - **Fix:** An autocommit statement after a write or `COMMIT` in its query is not shed, and such a `SELECT` gets 1105 in place of 1213. The same load doubled none of 14,653 orders.
-- **Limit:** As in MySQL, a second write or a new transaction in the query can still get 1213.
+- **Limit:** A second write or a new transaction in the query could still get 1213, until [a later fix](query_commits_then_gets_1213.md).
 - **Tests:** `TestStatementAfterCommitInItsQueryIsAdmitted` in `router`, `TestSelectAfterCommittedWriteInOneQueryIsNotRetryable` in `test/clients`.

@@ -59,16 +59,16 @@ type session struct {
 	engine  *sqlengine.Session
 	metrics *metrics
 	shedder statementShedder
-	// hasQueryWritten says that an earlier statement of the running query is a write or COMMIT.
-	hasQueryWritten bool
+	// initialCommitCount is the engine's GetCommitCount at the start of the running command.
+	initialCommitCount uint64
 	// hasAdmittedTransaction is set from an admitted statement until the end of its transaction.
 	hasAdmittedTransaction bool
 	// Of the running statement.
 	kind      statementKind
 	startTime time.Time
-	// followsCommit is hasQueryWritten for a statement in autocommit. A client that gets error 1213 repeats its whole query.
+	// followsCommit says that an earlier statement of the query has committed. A client that gets error 1213 or 1205 repeats its whole query.
 	followsCommit bool
-	// replacedErr is the error 1213 of a SELECT that followsCommit, or nil.
+	// replacedErr is that error, if the statement followsCommit and leaves no transaction. Otherwise it is nil.
 	replacedErr error
 
 	fastPath fastpath.Session
@@ -110,9 +110,11 @@ func (s *session) Query(ctx context.Context, text []byte, writer *mysqlserver.Re
 	if err := s.engine.CheckClientText(text); err != nil {
 		return mysqlserver.Result{}, err
 	}
-	s.hasQueryWritten = writer.ContinuesQuery() && (s.hasQueryWritten || s.kind != kindOther && s.kind != kindSelect)
+	if !writer.ContinuesQuery() {
+		s.initialCommitCount = s.engine.GetCommitCount()
+	}
 	ctx = s.startStatement(ctx, classifyStatement(text))
-	s.followsCommit = s.hasQueryWritten && s.engine.IsAutocommit() && !s.engine.InTransaction()
+	s.followsCommit = s.engine.GetCommitCount() != s.initialCommitCount
 	if err := s.admitStatement(rowcodec.NewText(text).Text()); err != nil {
 		return mysqlserver.Result{}, err
 	}
@@ -141,9 +143,14 @@ func (s *session) finishStatement(isTemplate bool, result *mysqlserver.Result, e
 	if refusal := s.engine.ChargeTransaction(); refusal != nil {
 		err = refusal
 	}
-	if s.followsCommit && s.kind == kindSelect && sqlerror.HasCode(err, sqlerror.Retryable) {
-		s.replacedErr, err = err, s.engine.FailStatement(sqlerror.New(sqlerror.Unknown,
-			"the earlier statements of the query are applied, but its SELECT failed: %s", sqlerror.From(err).Message))
+	if s.followsCommit && (sqlerror.HasCode(err, sqlerror.Retryable) || sqlerror.HasCode(err, sqlerror.LockWaitTimeout)) {
+		// After error 1105 a client may continue its transaction, so a skipped COMMIT must not end an aborted one.
+		if !s.engine.InTransaction() {
+			s.replacedErr = err
+		}
+		cause := sqlerror.From(err)
+		err = s.engine.FailStatement(sqlerror.New(sqlerror.Unknown,
+			"an earlier statement of the query has committed, but a later one failed with error %d: %s", cause.Code, cause.Message))
 	}
 	s.hasAdmittedTransaction = s.hasAdmittedTransaction && s.engine.InTransaction()
 	path := pathEngine

@@ -131,6 +131,9 @@ func (s *Session) ExecutePrepared(
 	if x.result.HasRows {
 		rowCount = -1
 	}
+	if rowCount > 0 && s.transaction == nil && x.parsed != nil && x.parsed.Into == nil {
+		s.hasCommitted = true
+	}
 	if x.assignedID != nil && x.generatedID == 0 {
 		s.lastInsertID = *x.assignedID
 	}
@@ -306,7 +309,9 @@ func (x *execution) runStatement(statement *syntax.Statement) error {
 		return err
 	}
 	if change := x.findSchemaChange(statement.Node); change != nil {
-		return x.runChangeUnderLocks(statement.Node, change)
+		err := x.runChangeUnderLocks(statement.Node, change)
+		x.hasCommitted = x.hasCommitted || err == nil
+		return err
 	}
 	return syntax.NewUnsupportedError("the statement %.60q", statement.Text)
 }

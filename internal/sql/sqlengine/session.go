@@ -85,6 +85,7 @@ type sessionState struct {
 	hasEndedTransaction bool
 	// hasCommitted is set from a successful commit of writes to the end of its statement.
 	hasCommitted bool
+	commitCount  uint64
 	// hasFailedCommit is set from a failed commit to the start of the next statement.
 	hasFailedCommit bool
 	// skippedAutocommit is set from a change of @@autocommit that an error has prevented to the next SET autocommit.
@@ -223,8 +224,12 @@ func (s *Session) GetQueryTimeout() time.Duration { return s.settings.queryTimeo
 // rowCount is -1 for a query; a lastInsertID of zero leaves that id unchanged.
 func (s *Session) RecordFastStatement(rowCount, foundRows int64, lastInsertID uint64) {
 	s.diagnostics.clear()
+	s.hasCommitted = s.hasCommitted || rowCount > 0 && s.transaction == nil
 	s.recordOutcome(rowCount, foundRows, lastInsertID)
 }
+
+// GetCommitCount returns the number of successful statements that have committed a change of rows or definitions.
+func (s *Session) GetCommitCount() uint64 { return s.commitCount }
 
 // SummarizeFastInsert follows RecordFastStatement for an insert. It records the
 // warnings about skipped rows and returns the info text, which is "" for one row.
@@ -236,6 +241,9 @@ func (s *Session) SummarizeFastInsert(kind protocol.MutationKind, table *protoco
 }
 
 func (s *Session) recordOutcome(rowCount, foundRows int64, lastInsertID uint64) {
+	if s.hasCommitted {
+		s.commitCount++
+	}
 	s.hasEndedTransaction, s.hasCommitted = false, false
 	if s.rowCount = rowCount; rowCount < 0 {
 		s.foundRows = foundRows
