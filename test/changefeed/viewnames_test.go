@@ -46,6 +46,20 @@ func TestReplicaKeepsNamesOfRewrittenDefinitions(t *testing.T) {
 	runClient(t, "mysql", dump, "--host", host, "--port", port)
 	r.requireReplicated(f)
 
+	_, err := f.db.Exec("CREATE VIEW clashing AS SELECT id AS Name_exp_2, CONCAT(id, '👍'), CONCAT(id, '👎') FROM votes")
+	require.ErrorContains(t, err, "Duplicate column name 'name_exp_2'")
+
 	f.Execute(f.db, "CREATE VIEW priced AS SELECT id, ' EUR' FROM votes", "CREATE VIEW listed AS SELECT * FROM priced")
 	knownissue.Expect(t, "replica_stops_at_rare_definitions", func() error { return r.findViolation(f) })
+}
+
+func TestDumpKeepsLimitedSubqueryWithRepeatedNames(t *testing.T) {
+	t.Parallel()
+	f := startSmallFixture(t)
+	f.Execute(f.db, "CREATE TABLE votes (id INT PRIMARY KEY)", "INSERT INTO votes VALUES (1)",
+		"CREATE VIEW pairs AS SELECT id FROM votes WHERE (SELECT * FROM votes a, votes b) IN (SELECT * FROM votes a, votes b LIMIT 1)")
+	host, port := f.getHostAndPort(0)
+	dump := runClient(t, "mysqldump", nil, "--host", host, "--port", port, "--single-transaction", "--set-gtid-purged=OFF", "--databases", "shop")
+	runClient(t, "mysql", dump, "--host", host, "--port", port)
+	require.Len(t, listRows(t, f.db, "SELECT id FROM pairs"), 1)
 }

@@ -116,8 +116,10 @@ func (x *execution) defineView(node *syntax.CreateView, database string, previou
 		explicitNames := syntax.OmitGeneratedNames(view.Sql, names)
 		if ddl.CheckPortableViewColumns(names) != nil && !x.isLoadingDump() { // The placeholder of view in a dump has all names as aliases.
 			replaceGeneratedNames(view, names, explicitNames)
+			names = view.ColumnNames
+		} else {
+			names = explicitNames
 		}
-		names = explicitNames
 	}
 	return view, x.tolerateNameInDump(ddl.CheckPortableViewColumns(names))
 }
@@ -248,13 +250,24 @@ func (x *execution) showView(kind string, name ast.TableName) (*scalar.Relation,
 	}
 	view, err := x.restrictViewInputs(database, view)
 	if err == nil && x.dump.tool == toolMysqldump8 { // Its dump starts a replica.
-		view.Sql, err = syntax.FormatPortableQuery(view.Sql)
+		view, err = x.makeViewPortable(database, view)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return scalar.NewTable([]string{"View", "Create View", "character_set_client", "collation_connection"},
 		[][]any{{view.Name, ddl.FormatCreateView(view), "utf8mb4", view.Collation}}), nil
+}
+
+// makeViewPortable returns view itself if a derived table of its portable query would have two columns of one name.
+func (x *execution) makeViewPortable(database string, view *protocol.View) (_ *protocol.View, err error) {
+	portable := view.CloneVT()
+	if portable.Sql, err = syntax.FormatPortableQuery(view.Sql); err != nil || portable.Sql == view.Sql {
+		return view, err
+	} else if _, _, err := x.describeView(database, portable); sqlerror.HasCode(err, sqlerror.DuplicateColumn) {
+		return view, nil
+	}
+	return portable, nil
 }
 
 // restrictViewInputs returns view with a query that keeps its meaning if a dump creates it on the current tables.
