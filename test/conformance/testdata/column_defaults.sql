@@ -50,4 +50,8 @@ ALTER TABLE gauges RENAME COLUMN n TO level;
 INSERT INTO gauges (id, note) VALUES (10, NULL); -- error
 CREATE TABLE copied_gauges LIKE gauges;
 INSERT INTO copied_gauges (id) VALUES (1); -- error
+CREATE TABLE selected_gauges SELECT id, level FROM gauges;
+INSERT INTO selected_gauges (id) VALUES (20); -- error
+INSERT IGNORE INTO selected_gauges (id) VALUES (21);
+SELECT * FROM selected_gauges ORDER BY id;
 SELECT * FROM gauges ORDER BY id;

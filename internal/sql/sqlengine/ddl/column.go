@@ -46,7 +46,7 @@ func newColumn(node *syntax.ColumnDefinition, tableCollation string, evaluate Ev
 	}
 	column := &protocol.Column{
 		Name: node.Name, Type: columnType, AutoIncrement: node.IsAutoIncrement,
-		Nullable: !node.IsNotNull && !node.IsAutoIncrement, Comment: node.Comment,
+		Nullable: !node.IsNotNull && !node.IsAutoIncrement, Comment: node.Comment, HasNoDefault: node.HasNoDefault,
 	}
 	if node.Generation != nil {
 		if err := setGeneration(column, node); err != nil {

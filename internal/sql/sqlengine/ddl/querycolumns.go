@@ -45,7 +45,7 @@ func defineQueryColumn(field scalar.Field, isNullable bool, location *time.Locat
 	if err := catalog.ValidateName(field.Name, sqlerror.WrongColumnName); err != nil {
 		return nil, sqlerror.New(sqlerror.WrongColumnName, "Incorrect column name '%.100s'; give the select item an alias", field.Name)
 	}
-	text := "`c` " + formatComputedType(field.Type)
+	text, hasNoDefault := "`c` "+formatComputedType(field.Type), false
 	if field.Schema != nil && (field.Source != nil || field.IsBit()) {
 		column := *field.Schema.Columns[field.SchemaColumnIndex]
 		original := column.Definition
@@ -60,14 +60,14 @@ func defineQueryColumn(field scalar.Field, isNullable bool, location *time.Locat
 		if original.AutoIncrement {
 			column.Definition.DefaultSql = "0"
 		}
-		text = formatColumn(&protocol.Table{}, &column, "", location)
+		text, hasNoDefault = formatColumn(&protocol.Table{}, &column, "", location), original.HasNoDefault
 	}
 	parsed, err := syntax.Parse("CREATE TABLE t ("+text+")", syntax.Options{IsStored: true})
 	if err != nil {
 		return nil, err
 	}
 	definition := parsed.Node.(*syntax.CreateTable).Columns[0]
-	definition.Name, definition.IsExplicitlyNullable = field.Name, false
+	definition.Name, definition.IsExplicitlyNullable, definition.HasNoDefault = field.Name, false, hasNoDefault
 	return definition, nil
 }
 

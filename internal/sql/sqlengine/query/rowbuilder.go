@@ -104,7 +104,7 @@ func (s *Statement) compileDefault(column *rowcodec.Column) *scalar.Expression {
 
 // lacksNullDefault reports whether column is nullable but needs a value, because of DROP DEFAULT.
 func lacksNullDefault(column *rowcodec.Column) bool {
-	return column.Definition.HasNoDefault && column.Kind != protocol.TypeKind_TYPE_ENUM
+	return column.Nullable && column.Definition.HasNoDefault && column.Kind != protocol.TypeKind_TYPE_ENUM
 }
 
 func newNoDefaultError(column *rowcodec.Column) *sqlerror.Error {

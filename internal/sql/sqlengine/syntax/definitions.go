@@ -28,6 +28,8 @@ type ColumnDefinition struct {
 	Reference  *ForeignKeyDefinition
 	// IsExplicitlyNullable is the attribute NULL.
 	IsExplicitlyNullable bool
+	// HasNoDefault has no syntax. CREATE TABLE ... SELECT copies it from a column after DROP DEFAULT.
+	HasNoDefault bool
 }
 
 // GetIndex returns the index that the attribute PRIMARY KEY or UNIQUE declares.
