@@ -39,12 +39,11 @@ A grammar that is narrowed to one form shows its rule far sooner than fresh seed
 | `LEAST` and `GREATEST` of three or four operands with nested placeholders | 1,200 | 57 | 0 | The type that the first two take from the context also goes to the later ones |
 | A string or bound time before a list of rows with dates and times | 1,500 | 588 | 105, of which 103 are error 1525 for an invalid date | [A list of rows](row_list_with_bound_null.md) |
 
-Before those fixes, 72,000 executions of only writes (seeds 9301 to 9306) had 18 differences. None is fixed:
+Before those fixes, 72,000 executions of only writes (seeds 9301 to 9306) had 18 differences. Only [those of `LIKE`](like_of_conditional_placeholders.md) are fixed:
 
 | Kind | Count | Why it stays |
 |---|---|---|
 | An error on one side only, mostly at an operand that cannot change the result | 9 | MySQL evaluates both bounds of `BETWEEN`. Doing so would fail writes that succeed today, and the planner separates the bounds |
-| `LIKE` with a `CASE` of only placeholders, which MySQL takes as binary | 2 | MySQL then misses `'ABC' LIKE 'abc'` for ordinary text |
 | `NULLIF` of times, a UTC offset, an unsigned number that equals -3, `-00:00:00`, or JSON after earlier executions | 7 | MySQL loses or alters the value in most of them |
 
 In a list of several rows, MySQL also rounds a fraction for an integer subject. Copying that would make `DELETE ... WHERE (a, id) IN ((1, 1.5), (0, 0))` remove the row with id 2.

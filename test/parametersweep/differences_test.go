@@ -60,12 +60,6 @@ var documentedDifferences = []struct {
 		newReplacement(`11:00:00\+01:00`, "10:00:00"),
 	},
 	{
-		regexp.MustCompile(`(IF\(.*, \?, \?\)|THEN \? +END|THEN \? ELSE \? END) LIKE|LIKE IF\(.*, \?, \?\)`),
-		"SELECT IF(id = 1, ?, ?) LIKE 'abc' FROM t WHERE id = 1 <- 'ABC'; 'b'",
-		"SELECT IF(id = 1, ?, ?) = 'abc' FROM t WHERE id = 1 <- 'ABC'; 'b'",
-		newReplacement("_binary", ""),
-	},
-	{
 		regexp.MustCompile(`[-+] YEAR\(|YEAR\([\w?]+\) [-+]|BETWEEN YEAR\(`),
 		"SELECT YEAR(dt) + ? FROM t WHERE id = 1 <- '1.5'",
 		"SELECT YEAR(dt) + ? FROM t WHERE id = 1 <- 1.50",

@@ -36,6 +36,16 @@ func (p Parameters) IsIntegerQuotient(node *ast.Binary) bool {
 	})
 }
 
+// IsBinaryInLike reports whether node is an IF or CASE of only placeholders that have taken a string type from their
+// context. MySQL's LIKE selects its collation before such an operand has one, and so takes it for a binary string.
+func (p Parameters) IsBinaryInLike(node ast.Expr) bool {
+	_, isCase := unwrapOperand(node).(*ast.Case)
+	call, isCall := unwrapOperand(node).(*ast.Call)
+	return (isCase || isCall && call.Name == "if") && p.dependsOnlyOn(node, func(parameter Parameter) bool {
+		return parameter.Kind == rowcodec.KindString && parameter.origin == originContext
+	})
+}
+
 // Pass derives the unresolved types in Parameters. The caller resolves names, and calls
 // ResolveNode for each expression before its operands. A Pass without Parameters does nothing.
 type Pass struct {

@@ -8,6 +8,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/data/jsondoc"
 	"github.com/hotsplit/hotsplit/internal/data/rowcodec"
 	"github.com/hotsplit/hotsplit/internal/data/temporal"
+	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/ast"
 	"github.com/hotsplit/hotsplit/internal/sql/sqlengine/syntax"
 )
 
@@ -168,7 +169,9 @@ func (c Compiler) convertRowList(subject []*Expression, candidates [][]*Expressi
 		return
 	}
 	isConstant := !slices.ContainsFunc(candidates, func(row []*Expression) bool { return !areConstant(row) })
-	if isConstant && c.Inputs == nil && !slices.ContainsFunc(subject, (*Expression).mayBeNull) {
+	if c.Inputs != nil && slices.ContainsFunc(candidates, c.hasNullBesideParameter) {
+		c.Fail(ErrNoTemplate)
+	} else if isConstant && c.Inputs == nil && !slices.ContainsFunc(subject, (*Expression).mayBeNull) {
 		c.spreadBoundNulls(candidates)
 	}
 	for _, row := range candidates {
@@ -187,19 +190,16 @@ func (c Compiler) convertRowList(subject []*Expression, candidates [][]*Expressi
 	}
 }
 
-// spreadBoundNulls makes each row with a bound NULL all NULL, so that a subject without a match gives NULL. MySQL
-// searches a constant list for a subject that is never NULL as it does a list of single values, unless it has a literal NULL.
+// spreadBoundNulls makes each row with a NULL all NULL, so that a subject without a match gives NULL. MySQL
+// searches a constant list for a subject that is never NULL as it does a list of single values, unless a row hasLiteralNull.
 func (c Compiler) spreadBoundNulls(candidates [][]*Expression) {
-	isNull := func(candidate *Expression) bool {
-		return candidate.isKnown() && inspectConstant(c, candidate, Value.IsNull)
-	}
 	var nullRows [][]*Expression
 	for _, row := range candidates {
-		if slices.ContainsFunc(row, func(candidate *Expression) bool { return !candidate.isFolded && isNull(candidate) }) {
+		if slices.ContainsFunc(row, c.isKnownNull) {
 			nullRows = append(nullRows, row)
 		}
 	}
-	if nullRows == nil || slices.ContainsFunc(slices.Concat(candidates...), func(candidate *Expression) bool { return candidate.isFolded && isNull(candidate) }) {
+	if nullRows == nil || slices.ContainsFunc(candidates, c.hasLiteralNull) {
 		return
 	}
 	for _, row := range nullRows {
@@ -207,6 +207,57 @@ func (c Compiler) spreadBoundNulls(candidates [][]*Expression) {
 			row[index] = NewNull()
 		}
 	}
+}
+
+func (c Compiler) hasNullBesideParameter(row []*Expression) bool {
+	return slices.ContainsFunc(row, func(candidate *Expression) bool { return candidate.readsParameter }) && slices.ContainsFunc(row, c.isKnownNull)
+}
+
+func (c Compiler) isKnownNull(candidate *Expression) bool {
+	return candidate.isKnown() && inspectConstant(c, candidate, Value.IsNull)
+}
+
+// hasLiteralNull reports whether row has a NULL among its leading literals. MySQL notices no later one when it resolves the statement.
+func (c Compiler) hasLiteralNull(row []*Expression) bool {
+	for _, candidate := range row {
+		if !candidate.isFolded && candidate.foldedField == nil {
+			break
+		} else if c.isKnownNull(candidate) {
+			return true
+		}
+	}
+	return false
+}
+
+// listSubqueryNullTests is spreadBoundNulls for the candidates with a subquery of a table, whose values are not yet known.
+// Each result is NULL if its candidate is, and otherwise false.
+func (c Compiler) listSubqueryNullTests(subject []*Expression, list ast.Tuple, candidates [][]*Expression) (tests []*Expression) {
+	if len(candidates) == 1 || !areConstant(slices.Concat(candidates...)) || slices.ContainsFunc(subject, (*Expression).mayBeNull) {
+		return nil
+	}
+	for rowIndex, item := range list {
+		if row, isRow := ast.StripParentheses(item).(ast.Tuple); isRow && len(row) == len(subject) {
+			for index, node := range row {
+				if containsTableSubquery(node) {
+					tests = append(tests, newUnaryFunction(booleanType, candidates[rowIndex][index], func(Value) (Value, error) { return rowcodec.NewBoolean(false), nil }))
+				}
+			}
+		}
+	}
+	if tests == nil || slices.ContainsFunc(candidates, c.hasLiteralNull) {
+		return nil
+	}
+	return tests
+}
+
+func containsTableSubquery(root ast.Expr) (isFound bool) {
+	ast.Walk(root, func(node ast.Expr) {
+		if subquery, isSubquery := node.(*ast.Subquery); isSubquery {
+			block, isBlock := subquery.Query.(*ast.Select)
+			isFound = isFound || !isBlock || len(block.From) > 0
+		}
+	})
+	return isFound
 }
 
 // requireJSONNumber makes operand fail if it is a JSON constant other than a number and other is a

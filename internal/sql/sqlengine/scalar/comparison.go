@@ -238,7 +238,11 @@ func (c Compiler) compileIn(node *ast.Comparison) *Expression {
 			return c.failColumnCount(len(left))
 		}
 	}
+	var nullTests []*Expression
 	if len(left) > 1 {
+		if node.IsNegated { // They would hide the key ranges of IN, which selects the same rows without them.
+			nullTests = c.listSubqueryNullTests(left, list, candidates)
+		}
 		c.convertRowList(left, candidates)
 	} else {
 		operands := slices.Concat(left, slices.Concat(candidates...))
@@ -271,6 +275,9 @@ func (c Compiler) compileIn(node *ast.Comparison) *Expression {
 	isRounded := func(operand *Expression) bool { return operand.unrounded != nil }
 	if len(candidates) >= minHashedCandidateCount && !slices.ContainsFunc(left, isRounded) {
 		c.hashCandidates(result, left, candidates)
+	}
+	if nullTests != nil {
+		return newLogical(expression.Or, append([]*Expression{result}, nullTests...)...)
 	}
 	return result
 }

@@ -81,6 +81,12 @@ func (c Compiler) compileLike(node *ast.Comparison) *Expression {
 		})
 		c.checkConstant(operands[2])
 	}
+	for index, operand := range []ast.Expr{node.Left, node.Right} {
+		if c.ParameterTypes.IsBinaryInLike(operand) && operands[1-index].coercibility <= coercibilityLiteral {
+			binary := newStringType(rowcodec.BinaryCollation, coercibilityLiteral)
+			operands[index] = newUnaryFunction(binary, operands[index], binary.Cast)
+		}
+	}
 	collation := c.resolveCollation(operands[:2])
 	matcher := characterMatcher{c.Environment, collation}
 	like := newStrictFunction(booleanType, operands, func(values []Value) (Value, error) {
