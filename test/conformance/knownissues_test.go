@@ -101,6 +101,11 @@ func TestNestedPlaceholdersInLeast(t *testing.T) {
 	assert.NoError(t, c.checkRows(t, "SELECT LEAST(? + ?, FLOOR(?), GREATEST(?, ?)) FROM t", 9007199254740993, "9007199254740993", 9007199254740993, "7", "1e1"))
 }
 
+func TestPlaceholderBesideNullIsBinary(t *testing.T) {
+	c := startFixture(t).startComparison(t, "besidenull", "CREATE DATABASE ~; USE ~")
+	knownissue.Expect(t, "residual_sweep_differences", func() error { return c.checkRows(t, "SELECT COALESCE(?, NULL) = 'ABC'", "abc") })
+}
+
 func TestComputedTimeInListOfPlaceholders(t *testing.T) {
 	c := startFixture(t).startComparison(t, "timelist", "CREATE DATABASE ~; USE ~")
 	knownissue.Expect(t, "residual_sweep_differences", func() error {
