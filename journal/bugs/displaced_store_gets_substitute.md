@@ -6,5 +6,6 @@
 - **Cause:** Without a grant, the copy needed only the other voter and the controllers. The learner never heard of it, and the controllers recorded no number, so they gave the original a grant.
 - **Fix:** The controllers save a process's number before they answer its queries. One with a lower number gets neither a witness nor a grant, and exits.
 - **Cost:** One write of the controllers for each start that asks for a witness.
-- **What remains, by reading:** A displaced sole voter has no peer, and asks for no witness. It resumes without the writes of its copy.
+- **What remains:** A displaced sole voter has no peer, and asks for no witness. On processes it resumed without the writes of its copy (`displaced_sole_voter_resumes`).
+  No fix was tried. A number in the heartbeat would stop it only after its first answers.
 - **Test:** `TestOriginalGetsNoSubstitute`, which fails without the fix on four of four seeds. On processes the original now exits, and all 30 rows are found.

@@ -196,3 +196,23 @@ func TestOriginalGetsNoSubstitute(t *testing.T) {
 		second.start()
 	})
 }
+
+func TestDisplacedSoleVoterServesNothing(t *testing.T) {
+	t.Parallel()
+	expectSymptom(t, "displaced_sole_voter_resumes", "was acknowledged", func() {
+		options := newDefaultOptions()
+		options.settings.ReplicationFactor = 1
+		newScenario(options).runScript(func(s *scenario) {
+			s.workloads.stop()
+			s.writeWatchedRow()
+			storeID := uint64(slices.Index(s.stores, s.waitForVoters(1)) + 1)
+			d := s.displaceStore(storeID)
+			d.clone.start()
+			s.writeWatchedRow()
+			time.Sleep(2 * time.Second)
+			d.clone.kill()
+			d.resumeOriginal()
+			s.readDirectly(2*time.Second, storeID)
+		})
+	})
+}
