@@ -12,3 +12,4 @@ Another model reviewed the replacements. Their first forms also repeated the `IN
 
 **Not changed.** With four chaos clusters on about two CPUs, `slow-disk` and `queue-requests` saw no handover within 2 minutes, once each.
 All stores were then as slow as the faulty one, and such stores do not hand over. `make test-chaos` needs about two CPUs for each cluster.
+Beside other tests on five CPUs, the handover in `queue-requests` sometimes took 66 s. That matches the minute for which late probes cause none while the successors have queues too.
