@@ -59,3 +59,17 @@ The same machine type ran both commits alternately, with `step 90000` and with `
 
 The withheld CPUs order the results of both commits, so these runs show no cost, and cannot exclude a small one. With 9.3 CPUs withheld, both scenarios lost much of their load; the older commit had no such run.
 On the quiet host, 90,000/s missed the read gate by 3 ms.
+
+## The fixes of quorums and displaced processes
+
+The same two scenarios, on a host that withheld far more.
+
+| | fcb15350 | a2abaea2 |
+|---|---|---|
+| CPUs withheld, on average over both scenarios | 10.4, 11.4, 5.2 | 10.7, 10.0, 5.3 |
+| 10% lists at 60,000/s: writes/s served | 6,300, 9,700, 22,800 | 9,500, 6,800, 25,700 |
+| CPU µs a request | 567, 422, 297 | 445, 474, 275 |
+| Step at 90,000/s: writes/s served | 10,000, 4,200, 32,000 | 7,800, 11,300, 20,500 |
+| CPU µs a request | 413, 474, 257 | 381, 369, 285 |
+
+No run held, so **the cost of these fixes to the held rate is not measured.** The runs do answer the question above: with ten CPUs withheld, the commit without the routers' shedder loses its load too.
