@@ -29,7 +29,7 @@ compare: build
 
 # Most packages start several clusters. With one package for each CPU, their stores starve beyond the 2 s request timeout.
 PARALLEL_PACKAGE_COUNT := $(shell echo $$((2 + $$(nproc) / 6)))
-# On two cores the simulation takes about 25 minutes.
+# On two cores the simulation takes about 35 minutes.
 TEST_TIMEOUT := $(shell [ $$(nproc) -lt 4 ] && echo 60m || echo 30m)
 # These take longest, so they start first.
 SLOW_PACKAGES := ./test/operations ./internal/sql/sqlengine ./test/clients
