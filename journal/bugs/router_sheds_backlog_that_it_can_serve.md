@@ -38,6 +38,6 @@ A probe passes the same queue as the statements. So until the burst's work is do
 | Served from second 5 on | 940, 1,070, 1,055 | 1,083, 1,186, 1,198 |
 | p99 of those in the first 3 s, s | 1.2, 1.2, 1.2 | 1.5, 1.4, 1.4 |
 
-In one earlier run after the fix, the queue stayed at 0.4 s and 54% were served. That was not traced; a draining backlog may have counted as overhead.
+In one earlier run after the fix, the queue stayed at 0.4 s and 54% were served. That run was not traced, but [a draining backlog counted as overhead](shedder_takes_backlog_for_overhead.md) in others.
 Its profile had 28% in the garbage collector, 12% in system calls, 12% in compiling, and under 1% in the decision to refuse.
 Each concurrent execution of a query needs its own compiled plan, so a long queue makes statements dearer. With an expression of 300 operators, the capacity fell to about a tenth until the admitted statements had ended.

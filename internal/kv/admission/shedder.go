@@ -22,8 +22,10 @@ const (
 	// over twice its cost, so clients that retry at once leave most of the time to the admitted statements.
 	targetRoundDuration = 30 * time.Millisecond
 	refusalAllowance    = 50 * time.Microsecond
-	// If overheadRoundCount rounds miss that target at a quota of one, the shortest is overhead, such as running queries,
+	// If overheadRoundCount rounds miss that target at a quota of one, their median is overhead, such as running queries,
 	// which no refusal removes. Shedding ends, and for overheadLifetime a round may take twice the overhead longer.
+	// The admitted backlog can look the same. So a far shorter round resets the overhead, and with minBacklogCount
+	// refusals in a round the shedding ends only once the rounds miss the raised target too.
 	overheadRoundCount = 6
 	overheadLifetime   = 30 * time.Second
 	maxOverhead        = longRoundDuration
@@ -133,12 +135,19 @@ func (s *Shedder) adaptQuota() {
 			}
 			totalRefusalCount += refusalCount
 			duration := time.Since(startTime)
+			if duration <= max(targetRoundDuration, s.overhead/2) {
+				s.overhead = 0
+			}
 			target := targetRoundDuration + s.getOverheadAllowance() + time.Duration(refusalCount)*refusalAllowance/time.Duration(s.getCPUCount())
 			if quota >= 2 || duration <= target {
 				lateDurations = lateDurations[:0]
 			} else if lateDurations = append(lateDurations, duration); len(lateDurations) == overheadRoundCount {
-				s.overhead, s.overheadTime = min(slices.Min(lateDurations), maxOverhead), time.Now()
-				return
+				slices.Sort(lateDurations)
+				isLastAttempt := s.getOverheadAllowance() > 0 || refusalCount < minBacklogCount
+				if s.overhead, s.overheadTime = min(lateDurations[overheadRoundCount/2], maxOverhead), time.Now(); isLastAttempt {
+					return
+				}
+				lateDurations = lateDurations[:0]
 			}
 			// The root damps the oscillation, since most of a statement's cost arises in the next rounds. An unused quota does not grow.
 			factor := math.Cbrt(float64(target) / float64(duration))

@@ -15,6 +15,8 @@ type processModel struct {
 	shedder *Shedder
 	tasks   chan func()
 	random  *rand.Rand
+	// passCount is the number of times that an admitted statement passes the queue again.
+	passCount int
 	// By class, for the statements that have arrived since measuredTime.
 	measuredTime  time.Time
 	servedCounts  [2]int
@@ -25,7 +27,7 @@ const modelStatementCost, modelRefusalCost = time.Millisecond, 20 * time.Microse
 
 func runProcessModel(t *testing.T, body func(*testing.T, *processModel)) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &processModel{tasks: make(chan func(), 1<<16), random: rand.New(rand.NewPCG(1, 1))}
+		p := &processModel{tasks: make(chan func(), 1<<16), random: rand.New(rand.NewPCG(1, 1)), passCount: 1}
 		p.shedder = NewShedder(func() int { return 1 }, func() {
 			ended := make(chan struct{})
 			p.tasks <- func() { close(ended) }
@@ -58,13 +60,19 @@ func (p *processModel) submitStatement(class uint8) {
 	isMeasured := !arrival.Before(p.measuredTime)
 	p.tasks <- func() {
 		if time.Sleep(modelRefusalCost); !p.shedder.RecordStatement() || p.shedder.Admits(class) {
-			p.tasks <- func() {
-				if time.Sleep(modelStatementCost); isMeasured {
-					p.servedCounts[class]++
-				}
-			}
+			p.submitPass(class, isMeasured, p.passCount)
 		} else if isMeasured {
 			p.refusalDelays[class] = append(p.refusalDelays[class], time.Since(arrival))
+		}
+	}
+}
+
+func (p *processModel) submitPass(class uint8, isMeasured bool, remainingCount int) {
+	p.tasks <- func() {
+		if time.Sleep(modelStatementCost / time.Duration(p.passCount)); remainingCount > 1 {
+			p.submitPass(class, isMeasured, remainingCount-1)
+		} else if isMeasured {
+			p.servedCounts[class]++
 		}
 	}
 }
@@ -168,5 +176,17 @@ func TestSheddingEndsAfterOverloadBesideLongQueries(t *testing.T) {
 		p.offerLoad(0.2, 7*time.Second)
 		p.drainQueue()
 		require.Zero(t, len(p.refusalDelays[0])+len(p.refusalDelays[1]))
+	})
+}
+
+// A statement with ten dependent reads passes the queue ten times, so the admitted backlog lasts for over overheadRoundCount rounds.
+func TestShedderKeepsTheQueueShortAfterALongBacklog(t *testing.T) {
+	runProcessModel(t, func(t *testing.T, p *processModel) {
+		p.passCount, p.measuredTime = 10, time.Now().Add(9*time.Second)
+		p.offerLoad(2, 12*time.Second)
+		time.Sleep(time.Minute)
+		p.drainQueue()
+		require.Greater(t, p.servedCounts[0]+p.servedCounts[1], 2400)
+		require.Less(t, slices.Max(p.refusalDelays[0]), 150*time.Millisecond)
 	})
 }
