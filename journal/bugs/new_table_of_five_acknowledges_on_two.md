@@ -4,6 +4,6 @@
 - **Symptom:** Two stores acknowledged an `UPDATE` of the new table. After both started from old disks, it was gone. With zones of 2, 2 and 1 stores, one zone had two of the table's three voters.
 - **Cause:** `PlaceGroup` used only running stores, so each partition had three voters and a quorum of two.
 - **Fix:** With five replicas and three usable stores, down ones become the other voters, and get a snapshot when they return.
-- **Cost:** The new table needs all three running stores, like the existing ones.
+- **Cost:** The new table needs all three running stores, like the existing ones. After a third failure it can [wait for all five](new_table_of_five_awaits_all_stores.md).
 - **What remains:** Stores that are full, lost or draining get no voter. [Guarantees](../../docs/guarantees.md#1-an-acknowledged-write-is-saved) lists the cases with three voters.
 - **Test:** `TestNewGroupBesideTwoDownStoresHasFiveVoters`. The case now passes on processes.

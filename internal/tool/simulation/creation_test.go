@@ -115,6 +115,31 @@ func TestReturningStoreCompletesAnInterruptedCreation(t *testing.T) {
 	})
 }
 
+// Store 2 restarts after the first request, and store 4 returns without the replica. Four of five stores then run.
+func TestNewTableOfFiveReplicasServesWithoutOneStore(t *testing.T) {
+	t.Parallel()
+	expectSymptom(t, "new_table_of_five_awaits_all_stores", "write without store 5", func() {
+		options := newDefaultOptions()
+		options.storeCount, options.settings.ReplicationFactor = 5, 5
+		newScenario(options).runScript(func(s *scenario) {
+			s.workloads.stop()
+			s.getStore(4).kill()
+			s.getStore(5).kill()
+			time.Sleep(5 * time.Second)
+			s.intercept = func(frame simnet.Frame) bool {
+				return isRaftTo("store2")(frame) || frame.To == "store2" && frame.Method == protocol.MethodAdmin
+			}
+			s.startCreation(s.router, "created", 1)
+			time.Sleep(1500 * time.Millisecond)
+			s.getStore(2).kill()
+			s.intercept, s.watchedID.table = nil, "created"
+			s.getStore(2).start()
+			s.getStore(4).start()
+			waitUntil("write without store 5", 5*time.Second, s.tryWriteWatchedRow)
+		})
+	})
+}
+
 // interruptCreationBesideADownStore moves the watched row to a new table that only store 1 has, and kills the other two.
 func (s *scenario) interruptCreationBesideADownStore() {
 	s.workloads.stop()
