@@ -13,3 +13,9 @@ Another model reviewed the replacements. Their first forms also repeated the `IN
 **Not changed.** With four chaos clusters on about two CPUs, `slow-disk` and `queue-requests` saw no handover within 2 minutes, once each.
 All stores were then as slow as the faulty one, and such stores do not hand over. `make test-chaos` needs about two CPUs for each cluster.
 Beside other tests on five CPUs, the handover in `queue-requests` sometimes took 66 s. That matches the minute for which late probes cause none while the successors have queues too.
+
+## A simulation whose result depended on its seed
+
+`TestOnlyTheSilenceOfSeveralStoresEndsLeadershipsEarly` failed the full CI, and 4 of 60 seeds; at 9ef0bffb it failed 2 of 60. Its cut of 550 ms began at any time between two heartbeats.
+Just after one, the silence ended before the timeout of 500 ms, the next tick of 50 ms and a pre-vote had passed. The cut now begins 50 ms after a heartbeat for the zone, and 195 ms after one for the single store,
+which is the hardest case that the old form could draw for it. So a zone must cause elections within 600 ms of silence, and a store none within 745 ms. It passes 200 of 200 seeds.

@@ -16,6 +16,7 @@ import (
 	"github.com/hotsplit/hotsplit/internal/base/protocol"
 	"github.com/hotsplit/hotsplit/internal/base/transport"
 	"github.com/hotsplit/hotsplit/internal/kv/kvclient"
+	"github.com/hotsplit/hotsplit/internal/kv/slowness"
 	"github.com/hotsplit/hotsplit/internal/tool/simulation/simnet"
 )
 
@@ -278,9 +279,9 @@ func TestOnlyTheSilenceOfSeveralStoresEndsLeadershipsEarly(t *testing.T) {
 		options := newDefaultOptions()
 		options.storeCount, options.zoneCount, options.partitionCount = 6, 3, 24
 		c := startCluster(options)
-		// countElections keeps stores from sending for 550 to 750 ms, depending on their last heartbeat.
-		countElections := func(stores []*node) (count int) {
-			time.Sleep(2 * time.Second)
+		// countElections keeps stores from sending for 550 ms, from heartbeatAge after their last heartbeat.
+		countElections := func(stores []*node, heartbeatAge time.Duration) (count int) {
+			time.Sleep(time.Until(time.Now().Add(2 * time.Second).Truncate(slowness.Period).Add(heartbeatAge)))
 			c.intercept = func(frame simnet.Frame) bool {
 				if hasMessage(frame, func(m *protocol.RaftMessage) bool { return raftpb.MessageType(m.Type) == raftpb.MsgVote }) {
 					count++
@@ -294,7 +295,7 @@ func TestOnlyTheSilenceOfSeveralStoresEndsLeadershipsEarly(t *testing.T) {
 			return count
 		}
 		zone := listZone(c.stores, "zone0")
-		if storeCount, zoneCount := countElections(zone[:1]), countElections(zone); storeCount > 0 || zoneCount == 0 {
+		if storeCount, zoneCount := countElections(zone[:1], 195*time.Millisecond), countElections(zone, 50*time.Millisecond); storeCount > 0 || zoneCount == 0 {
 			failf("a store's silence caused %d vote requests, and a zone's %d; expected none, and some", storeCount, zoneCount)
 		}
 		for _, expected := range []bool{true, false} {
