@@ -19,3 +19,6 @@ Beside other tests on five CPUs, the handover in `queue-requests` sometimes took
 `TestOnlyTheSilenceOfSeveralStoresEndsLeadershipsEarly` failed the full CI, and 4 of 60 seeds; at 9ef0bffb it failed 2 of 60. Its cut of 550 ms began at any time between two heartbeats.
 Just after one, the silence ended before the timeout of 500 ms, the next tick of 50 ms and a pre-vote had passed. The cut now begins 50 ms after a heartbeat for the zone, and 195 ms after one for the single store,
 which is the hardest case that the old form could draw for it. So a zone must cause elections within 600 ms of silence, and a store none within 745 ms. It passes 200 of 200 seeds.
+
+`TestHoldEndsIfTheMoveIsStuck` then failed, as on 2 of 60 seeds: a read during a hold of the writes took 111 ms, where 100 are allowed. The stacks showed no hold of the read. It waited for apply, which waited
+in a write stall of Pebble, since the test gives each sync 25 ms. The disks now have no delay during that one read. The limit is unchanged, and a held read would take 800 ms.

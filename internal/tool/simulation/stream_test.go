@@ -32,12 +32,18 @@ func isRelayedChunk(frame simnet.Frame) bool {
 
 // congestSource slows the disks of stores 1 to 3 under more clients than they can serve promptly.
 func (s *scenario) congestSource() (stop func() time.Duration) {
-	for _, n := range s.stores[:3] {
-		n.setDiskFaults(simdisk.Faults{SyncDelay: 25 * time.Millisecond})
-	}
+	s.setSourceSyncDelay(congestedSyncDelay)
 	stop = s.requireInsertions(400)
 	time.Sleep(time.Second)
 	return stop
+}
+
+const congestedSyncDelay = 25 * time.Millisecond
+
+func (s *scenario) setSourceSyncDelay(delay time.Duration) {
+	for _, n := range s.stores[:3] {
+		n.setDiskFaults(simdisk.Faults{SyncDelay: delay})
+	}
 }
 
 func TestUrgentMoveReadsTheSourceOnce(t *testing.T) {
@@ -104,9 +110,11 @@ func TestHoldEndsIfTheMoveIsStuck(t *testing.T) {
 		stopMoves := runInBackground(func() { _ = s.tryAdminister(s.parentID, s.newUrgentMove(4, 5, 6)) })
 		waitUntilHolding()
 		resume()
+		s.setSourceSyncDelay(0) // A write stall of the slow disk would delay the read too, by several syncs.
 		if start := time.Now(); !<-s.startDirectRead(1) || time.Since(start) > 100*time.Millisecond {
 			failf("a read during the hold of the writes failed, or took %v; expected an answer within 100ms", time.Since(start))
 		}
+		s.setSourceSyncDelay(congestedSyncDelay)
 		time.Sleep(2500 * time.Millisecond)
 		s.counts["longest-write-ms"] = int(stop().Milliseconds())
 		stopMoves()
