@@ -22,3 +22,8 @@ which is the hardest case that the old form could draw for it. So a zone must ca
 
 `TestHoldEndsIfTheMoveIsStuck` then failed, as on 2 of 60 seeds: a read during a hold of the writes took 111 ms, where 100 are allowed. The stacks showed no hold of the read. It waited for apply, which waited
 in a write stall of Pebble, since the test gives each sync 25 ms. The disks now have no delay during that one read. The limit is unchanged, and a held read would take 800 ms.
+
+## A list test under the race detector
+
+`TestRelayedListThatWritesDelayUntilTimeoutAsksForSnapshot` failed once, beside the package's other tests and about 30 simulations on 32 CPUs: for 20 s, no list saw a change before its timeout.
+Starved CPUs are the likely cause, but were not proved to be. By itself it passed 18 of 18 runs in about 4 s. It now runs before the parallel tests, with the same limits.

@@ -21,8 +21,8 @@ func TestListThatWritesDelayUntilTimeoutAsksForSnapshot(t *testing.T) {
 }
 
 // A list of over 32 pieces runs only at relays, which have the default timeout.
+// Its first rounds must end within that, so it does not share the CPUs with the parallel tests.
 func TestRelayedListThatWritesDelayUntilTimeoutAsksForSnapshot(t *testing.T) {
-	t.Parallel()
 	store, _ := newListFixture(t, 100, 40)
 	client := store.newClient(kvclient.Config{Timeout: 1900 * time.Millisecond})
 	relay := scan.NewListRelay(client.Config.Pool, time.Now, 1<<30)
