@@ -26,4 +26,4 @@ in a write stall of Pebble, since the test gives each sync 25 ms. The disks now 
 ## A list test under the race detector
 
 `TestRelayedListThatWritesDelayUntilTimeoutAsksForSnapshot` failed once, beside the package's other tests and about 30 simulations on 32 CPUs: for 20 s, no list saw a change before its timeout.
-Starved CPUs are the likely cause, but were not proved to be. By itself it passed 18 of 18 runs in about 4 s. It now runs before the parallel tests, with the same limits.
+It needs CPU time: twelve copies on one CPU all fail, and six on four CPUs passed 18 of 18 runs. It now runs before the parallel tests, with the same limits.
