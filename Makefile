@@ -44,16 +44,17 @@ test-quick:
 	go test $$(go list $(addprefix ./internal/,base/... control/... data/... kv/... sql/...) | grep -vE '/(dashboard|placement|sqlengine|store)$$')
 
 # The core packages whose tests run them inside the test process. Package placement has no goroutines.
-RACE_PACKAGES := base/transport base/workerpool kv/scan kv/txn \
-	kv/hotspot kv/multiraft kv/partitionmap kv/raftlog kv/restartmarker kv/rowlock kv/slowness kv/statemachine kv/store \
-	kv/sequence sql/fastpath sql/mysqlserver sql/sqlengine
+# Three run at a time, the longest first. All at once can starve each other beyond the product's timeouts.
+RACE_PACKAGES := sql/sqlengine kv/statemachine kv/txn kv/store kv/raftlog base/transport base/workerpool kv/scan \
+	kv/hotspot kv/multiraft kv/partitionmap kv/restartmarker kv/rowlock kv/slowness kv/sequence sql/fastpath sql/mysqlserver
 # These insert all their rows in one commit, which the race detector slows beyond the product's timeouts.
 RACE_SKIPS := LargeScansSurvive|SnapshotLimitIgnores|TopRowsCostDoesNotGrow|ScannedKeyLimitIgnores
 # These run many timers in synctest bubbles, so they get one thread; see test-race-controller.
 RACE_TIMER_PACKAGES := control/controlclient kv/admission kv/barrier kv/kvclient
 test-race: test-race-controller
 	GOMAXPROCS=1 go test -race -p 4 -timeout 15m $(addprefix ./internal/,$(RACE_TIMER_PACKAGES))
-	go test -race -timeout 15m -skip '$(RACE_SKIPS)' $(addprefix ./internal/,$(RACE_PACKAGES))
+	go build -race $(addprefix ./internal/,$(RACE_PACKAGES))
+	go test -race -p 3 -timeout 15m -skip '$(RACE_SKIPS)' $(addprefix ./internal/,$(RACE_PACKAGES))
 
 # The race detector can crash if two threads run timers of one synctest bubble (https://go.dev/issue/78156).
 # The controller's tests have thousands of those, so each gets a process with one thread.

@@ -27,3 +27,6 @@ in a write stall of Pebble, since the test gives each sync 25 ms. The disks now 
 
 `TestRelayedListThatWritesDelayUntilTimeoutAsksForSnapshot` failed once, beside the package's other tests and about 30 simulations on 32 CPUs: for 20 s, no list saw a change before its timeout.
 It needs CPU time: twelve copies on one CPU all fail, and six on four CPUs passed 18 of 18 runs. It now runs before the parallel tests, with the same limits.
+
+Two more tests of that package, `TestRelayRefusesLargeList` and `TestRelayedListResolvesExpiredLocks`, got request timeouts under the race detector at a load of 60 to 70, beside 16 other packages and fault tests on nine of the CPUs.
+They still depend on the real clock. `make test-race` now runs three packages at a time.
