@@ -30,3 +30,6 @@ It needs CPU time: twelve copies on one CPU all fail, and six on four CPUs passe
 
 Two more tests of that package, `TestRelayRefusesLargeList` and `TestRelayedListResolvesExpiredLocks`, got request timeouts under the race detector at a load of 60 to 70, beside 16 other packages and fault tests on nine of the CPUs.
 They still depend on the real clock. `make test-race` now runs three packages at a time.
+
+`TestFailoverDoesNotWaitForASlowApplier` hung in two of three race runs of its package. The stacks show one of its first writes, which have no timeout, waiting while the applier of one store is paused.
+That store had probably become the leader under the parallel tests' load; this was not proved. The test now runs before those.

@@ -11,8 +11,8 @@ import (
 )
 
 // Either follower may win the election, so each has the backlog once.
+// It runs before the parallel tests: their load can elect the paused store before the writes, which have no timeout.
 func TestFailoverDoesNotWaitForASlowApplier(t *testing.T) {
-	t.Parallel()
 	for _, slowIndex := range []int{1, 2} {
 		t.Run(fmt.Sprintf("store %d", slowIndex+1), func(t *testing.T) {
 			c := startTestCluster(t, 3, 3, useTinyLog)
