@@ -45,7 +45,7 @@ test-quick:
 
 # The core packages whose tests run them inside the test process. Package placement has no goroutines.
 # Three run at a time, the longest first. All at once can starve each other beyond the product's timeouts.
-RACE_PACKAGES := sql/sqlengine kv/statemachine kv/txn kv/store kv/raftlog base/transport base/workerpool kv/scan \
+RACE_PACKAGES := sql/sqlengine kv/statemachine kv/txn kv/raftlog base/transport base/workerpool kv/scan \
 	kv/hotspot kv/multiraft kv/partitionmap kv/restartmarker kv/rowlock kv/slowness kv/sequence sql/fastpath sql/mysqlserver
 # These insert all their rows in one commit, which the race detector slows beyond the product's timeouts.
 RACE_SKIPS := LargeScansSurvive|SnapshotLimitIgnores|TopRowsCostDoesNotGrow|ScannedKeyLimitIgnores
@@ -55,6 +55,7 @@ test-race: test-race-controller
 	GOMAXPROCS=1 go test -race -p 4 -timeout 15m $(addprefix ./internal/,$(RACE_TIMER_PACKAGES))
 	go build -race $(addprefix ./internal/,$(RACE_PACKAGES))
 	go test -race -p 3 -timeout 15m -skip '$(RACE_SKIPS)' $(addprefix ./internal/,$(RACE_PACKAGES))
+	go test -race -parallel 8 -timeout 20m ./internal/kv/store
 
 # The race detector can crash if two threads run timers of one synctest bubble (https://go.dev/issue/78156).
 # The controller's tests have thousands of those, so each gets a process with one thread.

@@ -33,3 +33,4 @@ They still depend on the real clock. `make test-race` now runs three packages at
 
 `TestFailoverDoesNotWaitForASlowApplier` hung in two of three race runs of its package. The stacks show one of its first writes, which have no timeout, waiting while the applier of one store is paused.
 That store had probably become the leader under the parallel tests' load; this was not proved. The test now runs before those.
+In one race run on an idle machine, two tests of full voters in `kv/store` failed after their stores had missed heartbeats. That package now runs alone, eight tests at a time. The effect is not measured.
